@@ -28,7 +28,10 @@ Nothing.
 
 A bound query's error still went to the next write. `W7-write-gets-portals-error.md` has that.
 
-## The script can still fail, through its own race
+## The script had a race of its own, and was replaced
 
 `portal_ends_early` failed once after the fix, on a busy machine. With its client starved of the processor it failed 41 times in 96, and each time the
-read log had no `57014`. So the fetch had finished before the cancel came, and asyncpg threw its rows away. The script is in `timed.txt`, unchanged.
+read log had no `57014`. So the fetch had finished before the cancel came, and asyncpg threw its rows away.
+On a release build of `41c00ba`, a probe after the fetch agreed: all 4 failures in 40 runs had a sound transaction, so the server had
+finished the fetch, and all 36 passes had a canceled one. Half of those runs used a lighter query. The fetch now meets a row that
+takes 20 s, so it cannot finish first. The verdict is as it was, and 0.3.0 still fails it.

@@ -24,6 +24,14 @@ pub enum ReadError {
     #[error("waited {limit:?} for {awaited}; retry, or use another projection")]
     WaitLimit { limit: Duration, awaited: Awaited },
 
+    /// SQLSTATE `57014`. Nothing was written.
+    #[error("its client has canceled the request")]
+    Canceled,
+
+    /// SQLSTATE `57014`. Nothing was written.
+    #[error("the request has run for as long as its client allows")]
+    TimedOut,
+
     #[error("this projection has stopped: {0}")]
     Failed(Failure),
 
@@ -81,7 +89,7 @@ pub enum CommitError {
     Deadlock,
 
     /// SQLSTATE `55P03`.
-    #[error("could not obtain the lock without waiting")]
+    #[error("could not obtain the lock without waiting, or within lock_timeout")]
     Locked,
 
     /// SQLSTATE `54000`.

@@ -1,12 +1,10 @@
-//! One execution's surroundings, and its account of time.
+//! One execution's surroundings, and how it notices that it must stop.
 
-use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::Instant;
 
 use daybook_store::Reader;
-use daybook_value::{Result, SqlError, SqlState, Value};
+use daybook_value::{Result, SqlError, SqlState, Value, interrupt};
 
 use crate::exec::{PastCache, StampCache, SubqueryCache};
 use crate::{Host, Limits, NoExtensions};
@@ -17,19 +15,13 @@ pub struct Context<'a> {
     /// The time zone, and what `now()` returns.
     pub settings: &'a daybook_value::Context,
     pub limits: Limits,
-    /// Once it is set, the statement soon ends with `57014`.
-    pub cancel: &'a AtomicBool,
-    /// The session's own `statement_timeout`, which also gives `57014`.
-    pub deadline: Option<Instant>,
     pub host: &'a dyn Host,
 }
 
 impl<'a> Context<'a> {
-    /// The default limits, no host, and no way to cancel.
+    /// The default limits, and no host.
     pub fn new(settings: &'a daybook_value::Context) -> Self {
-        static NEVER: AtomicBool = AtomicBool::new(false);
-        let limits = Limits::default();
-        Self { settings, limits, cancel: &NEVER, deadline: None, host: &NoExtensions }
+        Self { settings, limits: Limits::default(), host: &NoExtensions }
     }
 }
 
@@ -43,8 +35,6 @@ pub struct Env<'a> {
     pub(crate) subqueries: SubqueryCache,
     pub(crate) stamps: StampCache,
     pub(crate) pasts: PastCache,
-    /// The first check, which is soon after the start. A lookup never reads the clock.
-    started: OnceLock<Instant>,
     checks: AtomicUsize,
 }
 
@@ -75,7 +65,6 @@ impl<'a> Env<'a> {
             subqueries: SubqueryCache::default(),
             stamps: StampCache::default(),
             pasts: PastCache::default(),
-            started: OnceLock::new(),
             checks: AtomicUsize::new(0),
         }
     }
@@ -101,23 +90,11 @@ impl<'a> Env<'a> {
     }
 
     pub(crate) fn check_time(&self) -> Result<()> {
-        let cancelled = |why| {
-            SqlError::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {why}"))
-        };
-        if self.context.cancel.load(Relaxed) {
-            return Err(cancelled("user request"));
-        }
         if self.mode == Mode::Brief && self.checks.fetch_add(1, Relaxed) >= BRIEF_CHECKS {
-            return Err(cancelled("its size"));
+            let message = "canceling statement due to its size";
+            return Err(SqlError::new(SqlState::QUERY_CANCELED, message));
         }
-        let (now, limit) = (Instant::now(), self.context.limits.time);
-        if self.context.deadline.is_some_and(|deadline| now >= deadline) {
-            return Err(cancelled("statement timeout"));
-        }
-        if now.saturating_duration_since(*self.started.get_or_init(|| now)) > limit {
-            return Err(SqlError::limit(format!("the statement ran past its limit of {limit:?}")));
-        }
-        Ok(())
+        interrupt::check()
     }
 
     /// Ends a brief execution, whose thread must not wait.

@@ -13,11 +13,13 @@ use daybook_format::Timestamp;
 use daybook_lock::Mutex;
 use daybook_projection::ReadAt;
 use daybook_store::{Snapshot, View};
+use daybook_value::interrupt::Interrupt;
 use daybook_value::{Result, SqlError};
 use daybook_write::WaitBudget;
 use tokio::sync::Notify;
 
 use crate::activity::Activity;
+use crate::budget::Timeouts;
 use crate::holdings::SessionHoldings;
 use crate::lockout::Admission;
 use crate::permit::Standing;
@@ -47,10 +49,11 @@ pub(crate) struct Caller {
     pub key: CancelKey,
     /// What the current statement may still wait.
     pub waits: WaitBudget,
+    pub timeouts: Timeouts,
     pub holdings: SessionHoldings,
     pub pins: Pins,
     /// Set by a cancel request, and cleared by an error or once the session has been idle.
-    pub is_canceled: AtomicBool,
+    pub is_canceled: Arc<AtomicBool>,
     canceled: Notify,
     is_terminated: AtomicBool,
     /// The task of its connection.
@@ -127,6 +130,11 @@ impl Caller {
         self.waits.spend(|left| tokio::time::timeout(left, wait)).await.ok()
     }
 
+    /// [`Caller::unless_canceled`], for a wait that also counts toward its statement's time.
+    pub async fn in_time<T>(&self, clock: &Interrupt, wait: impl Future<Output = T>) -> Result<T> {
+        self.unless_canceled(until_stopped(clock, wait)).await
+    }
+
     /// For waits that can be given up without leaving anything half done.
     pub async fn unless_canceled<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
         let canceled = async {
@@ -139,6 +147,17 @@ impl Caller {
             biased;
             result = wait => result,
             () = canceled => Err(errors::canceled()),
+        }
+    }
+}
+
+/// Ends a wait when the clock runs out, which may be started again meanwhile.
+pub async fn until_stopped<T>(clock: &Interrupt, wait: impl Future<Output = T>) -> Result<T> {
+    let mut wait = std::pin::pin!(wait);
+    loop {
+        match tokio::time::timeout(clock.time_left(), &mut wait).await {
+            Ok(output) => return Ok(output),
+            Err(_) => clock.check()?,
         }
     }
 }
@@ -199,9 +218,10 @@ impl Engine {
                     address: peer.map(|peer| peer.ip().to_string()).unwrap_or_default(),
                     key: CancelKey { session, secret: rand::random() },
                     waits: WaitBudget::default(),
+                    timeouts: Timeouts::default(),
                     holdings: SessionHoldings::default(),
                     pins: Pins::default(),
-                    is_canceled: AtomicBool::new(false),
+                    is_canceled: Arc::default(),
                     canceled: Notify::new(),
                     is_terminated: AtomicBool::new(false),
                     task: Mutex::default(),

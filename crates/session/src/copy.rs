@@ -5,17 +5,18 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
 use daybook_catalog::Catalog;
 use daybook_copy::{CopyEncoder, CopyOptions, Decoder, Format, unpack};
 use daybook_memory::Held;
 use daybook_query::ast::{Ident, ObjectName};
+use daybook_value::interrupt::Interrupt;
 use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{Execution, Loader};
 
 use crate::caller::Caller;
-use crate::errors::{is_transient, timed_out};
+use crate::errors::is_transient;
 use crate::host::HostNames;
 use crate::job::Job;
 use crate::plans::to_columns;
@@ -166,19 +167,21 @@ pub struct CopyIn {
     memory: (Held, usize),
     caller: Arc<Caller>,
     /// The statement's time includes the wait for its data.
-    deadline: Option<Instant>,
+    clock: Arc<Interrupt>,
 }
 
 impl CopyIn {
     /// `job` is that of the `COPY` statement.
     pub(crate) fn new(copy: Invited, job: Job) -> Self {
-        let timeout = job.settings.statement_timeout;
+        let clock = job.caller.interrupt(None, Duration::ZERO);
+        // A client may be as slow as it likes, so the server limits only its silence.
+        clock.start_clock(job.settings.statement_timeout, Duration::MAX);
         Self {
             copy: Arc::new(copy),
             data: Vec::new(),
             memory: (Held::default(), job.shared().options.limits.process_memory_bytes),
             caller: job.caller,
-            deadline: (!timeout.is_zero()).then(|| Instant::now() + timeout),
+            clock,
         }
     }
 
@@ -197,18 +200,17 @@ impl CopyIn {
             let message = format!("one COPY takes at most {} MiB", MAX_COPY_BYTES >> 20);
             return Err(advise_parts(SqlError::limit(message)));
         }
-        self.check_stopped()?;
+        self.clock.check()?;
         self.memory.0.cover(self.data.len() + bytes.len(), self.memory.1)?;
         self.data.extend_from_slice(bytes);
         Ok(())
     }
 
-    fn check_stopped(&self) -> Result<()> {
-        self.caller.check_canceled()?;
-        match self.deadline {
-            Some(deadline) if Instant::now() >= deadline => Err(timed_out()),
-            _ => Ok(()),
-        }
+    /// Waits for more data, unless the statement must end first.
+    pub async fn in_time<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        let limit = self.caller.engine.0.options.limits.time;
+        let waited = self.caller.in_time(&self.clock, tokio::time::timeout(limit, wait)).await?;
+        waited.map_err(|_| SqlError::limit(format!("no COPY data came for {limit:?}")))
     }
 
     /// The call that loads the data.

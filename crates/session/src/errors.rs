@@ -1,14 +1,7 @@
 //! Errors that several modules raise, and which errors are final.
 
+pub use daybook_value::interrupt::canceled;
 use daybook_value::{SqlError, SqlState};
-
-pub fn canceled() -> SqlError {
-    SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to user request")
-}
-
-pub fn timed_out() -> SqlError {
-    SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to statement timeout")
-}
 
 pub fn needs_block(command: &str) -> SqlError {
     let message = format!("{command} can only be used in transaction blocks");

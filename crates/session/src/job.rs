@@ -11,7 +11,6 @@ use daybook_query::{Env, Sink};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, Timestamp, Value};
 use daybook_write::{Drawn, Execution};
-use tokio::time::Instant;
 
 use crate::arguments::read_briefly;
 use crate::budget::Budget;
@@ -92,8 +91,22 @@ impl Job {
     ) -> Result<Option<Arc<Planned>>> {
         self.plan_by(source, |source| match pace {
             Pace::Brief => source.plan_briefly(catalog),
-            Pace::Patient => source.plan(catalog).map(Some),
+            Pace::Patient => Budget::new(self, pace).watch(|| source.plan(catalog)).map(Some),
         })
+    }
+
+    /// Plans in place if that is short, or else on a thread of its own.
+    pub async fn plan_anywhere(
+        &self,
+        source: &Arc<Source>,
+        catalog: &Arc<Catalog>,
+    ) -> Result<Arc<Planned>> {
+        if let Some(planned) = self.plan(source, catalog, Pace::Brief)? {
+            return Ok(planned);
+        }
+        let (job, source, catalog) = (self.clone(), source.clone(), catalog.clone());
+        let plan = move || job.plan(&source, &catalog, Pace::Patient);
+        Ok(Box::pin(self.caller.on_thread(plan)).await??.expect("a patient job always plans"))
     }
 
     /// The plan of an insert whose query has `AS OF`. It may take long.
@@ -181,12 +194,12 @@ impl Job {
         work: impl FnOnce(&daybook_query::Context<'_>) -> Result<T>,
     ) -> Result<T> {
         let catalog = kept.map_or(today, Arc::as_ref);
-        work(&daybook_query::Context {
-            settings: &self.context_with(kept),
-            limits: budget.limits,
-            cancel: budget.cancel,
-            deadline: budget.deadline,
-            host: &SessionHost { job: self, view: view.into(), today, catalog, budget },
+        budget.watch(|| {
+            work(&daybook_query::Context {
+                settings: &self.context_with(kept),
+                limits: budget.limits,
+                host: &SessionHost { job: self, view: view.into(), today, catalog, budget },
+            })
         })
     }
 
@@ -298,12 +311,6 @@ impl Job {
                 context.limits.account().charge(|| work(&mut run))
             },
         )
-    }
-
-    /// When a statement that starts now must have ended, even if its client is slow to read.
-    pub fn deadline(&self) -> Instant {
-        let (timeout, limit) = (self.settings.statement_timeout, self.shared().options.limits.time);
-        Instant::now() + if timeout.is_zero() { limit } else { timeout.min(limit) }
     }
 }
 

@@ -227,6 +227,8 @@ impl Source {
     fn new_plan(&self, catalog: &Arc<Catalog>, account: &Account) -> Result<Arc<Planned>> {
         let tree = self.tree()?;
         let planned = Arc::new(account.charge(|| self.bind(&tree, catalog, None))?);
+        // The binder may have passed over an interruption, so such a plan is not kept.
+        daybook_value::interrupt::check()?;
         if catalog.version() != Position::UNCOMMITTED {
             self.keeper.keep_plan(&self.derived, &planned, (account.bytes(), catalog));
         }

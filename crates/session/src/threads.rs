@@ -85,9 +85,10 @@ impl Caller {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
         let permit = self.thread_in_time(Lane::Writes).await?;
+        let interrupt = self.interrupt(None, self.statement_timeout());
         let done = tokio::task::spawn_blocking(move || {
             let _permit = permit;
-            work()
+            interrupt.watch(work)
         });
         done.await.map_err(|error| SqlError::internal(format!("the statement failed: {error}")))
     }

@@ -7,8 +7,7 @@ mod document;
 mod log;
 mod proofs;
 mod schema_changes;
-
-use std::time::Duration;
+mod waits;
 
 use daybook_catalog::{Catalog, CatalogCache, RoleId};
 use daybook_format::Position;
@@ -18,6 +17,7 @@ use daybook_store::Snapshot;
 use daybook_value::{Context, Result, Type, Value};
 
 pub use self::proofs::position_from;
+pub use self::waits::LogWaits;
 
 /// Tables take the ids from here up. The only function, `checkpoint`, takes this one too.
 const FIRST_ID: u32 = 1 << 14;
@@ -88,7 +88,7 @@ pub struct System<'a> {
     pub today: &'a Catalog,
     pub role: RoleId,
     pub context: Context,
-    pub wait_limit: Duration,
+    pub waits: &'a LogWaits<'a>,
     /// Fails once the statement should stop. For loops that may give no row for a long time.
     pub check: &'a (dyn Fn() -> Result<()> + Sync),
 }

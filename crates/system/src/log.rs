@@ -8,7 +8,6 @@ use daybook_format::{Actor, Entry, Position, Tip};
 use daybook_query::Bounds;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
-use daybook_write::read_error;
 
 use crate::{Emit, System, SystemTable};
 
@@ -104,9 +103,9 @@ impl System<'_> {
     /// Some of the entries after `after`, up to `last`, checked against their hashes, and against
     /// this projection's own if they come that far.
     pub fn fetch(&self, after: Position, last: Position) -> Result<Stretch> {
-        let answer = self.projection.ask_log(Query::Entries { after, last }, self.wait_limit);
+        let ask = |left| self.projection.ask_log(Query::Entries { after, last }, left);
         let own = self.snapshot.view().tip();
-        match pollster::block_on(answer).map_err(read_error)? {
+        match self.waits.ask(ask)? {
             Answer::Entries(stretch)
                 if stretch.before.position == after
                     && stretch.after.position <= last

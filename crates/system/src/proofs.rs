@@ -5,8 +5,6 @@ use daybook_format::protocol::Claim;
 use daybook_proof::Evidence;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
-use daybook_write::read_error;
-use pollster::block_on;
 
 use crate::{Emit, System, SystemTable};
 
@@ -51,7 +49,7 @@ fn size_from(system: &System<'_>, value: &Value) -> Result<Position> {
 }
 
 fn prove(system: &System<'_>, size: Position, claim: Claim) -> Result<Evidence> {
-    block_on(system.projection.prove(size, claim, system.wait_limit)).map_err(read_error)
+    system.waits.ask(|left| system.projection.prove(size, claim, left))
 }
 
 fn strange_answer() -> SqlError {

@@ -13,6 +13,7 @@ mod context;
 mod datetime;
 mod error;
 mod functions;
+pub mod interrupt;
 mod json;
 pub mod key;
 mod layout;

@@ -223,18 +223,22 @@ pub(crate) fn check_size(bytes: usize) -> Result<()> {
 /// Makes a value whose size is known beforehand, if there is room for it.
 pub(crate) fn build<T: Into<Value>>(bytes: usize, make: impl FnOnce() -> T) -> Result<Value> {
     check_size(bytes)?;
+    crate::interrupt::spend(bytes)?;
     let _copy = daybook_memory::book(bytes)?;
     Ok(make().into())
 }
 
-/// Runs a function or a cast within the statement's memory.
+/// Runs a function or a cast within the statement's memory and time.
 #[inline(always)]
 pub(crate) fn guarded(input_bytes: usize, call: impl FnOnce() -> Result<Value>) -> Result<Value> {
     /// What smaller input can grow to is checked as it is built.
     const LARGE_BYTES: usize = 16 << 10;
     /// Most results are no larger than their input, and are copied once.
     const ROOM_PER_BYTE: usize = 2;
+    /// Some calls are slow however short their input.
+    const STEPS_PER_CALL: usize = 256;
 
+    crate::interrupt::spend(STEPS_PER_CALL + input_bytes)?;
     if input_bytes < LARGE_BYTES {
         daybook_memory::check()?;
         return call();

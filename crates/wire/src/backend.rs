@@ -1,10 +1,12 @@
 //! Writing the messages that the server sends.
 
 use std::io;
+use std::time::Duration;
 
 use daybook_session::{CancelKey, Column, Layout, Notice, Tag, TransactionStatus};
 use daybook_value::{SqlError, SqlState, Type, Value, binary, text};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
 
 use crate::frontend::{Format, Formats};
 
@@ -72,6 +74,23 @@ impl Messages {
         stream.write_all(&self.0).await?;
         self.0.clear();
         stream.flush().await
+    }
+
+    /// [`Messages::send`], which gives up on a client that takes nothing for `stall_limit`.
+    pub async fn send_within(
+        &mut self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        stall_limit: Duration,
+    ) -> io::Result<()> {
+        let mut rest = &self.0[..];
+        while !rest.is_empty() {
+            match timeout(stall_limit, stream.write(rest)).await?? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => rest = &rest[written..],
+            }
+        }
+        self.0.clear();
+        timeout(stall_limit, stream.flush()).await?
     }
 
     pub fn shrink(&mut self) {

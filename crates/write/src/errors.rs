@@ -1,7 +1,7 @@
 //! The projection's refusals as SQL errors.
 
 use daybook_projection::{CommitError, ReadError, TooLarge, WriteError};
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError, SqlState, interrupt};
 
 pub fn read_error(error: ReadError) -> SqlError {
     let code = match error {
@@ -9,6 +9,8 @@ pub fn read_error(error: ReadError) -> SqlError {
         ReadError::BeforeHorizon { .. } => SqlState::BEFORE_HORIZON,
         ReadError::WaitLimit { .. } => SqlState::WAIT_LIMIT,
         ReadError::Failed(_) => SqlState::CANNOT_CONNECT_NOW,
+        ReadError::Canceled => return interrupt::canceled(),
+        ReadError::TimedOut => return interrupt::timed_out(),
         ReadError::Store(error) => return error.into(),
     };
     SqlError::new(code, error.to_string())

@@ -45,6 +45,7 @@ pub(crate) fn is_paused(reader: &dyn Reader) -> Result<bool> {
     let Some(period) = reader.get(&spaces::RETENTION.prefix())? else { return Ok(false) };
     let mut keys = reader.scan(&spaces::RETENTION.range())?;
     while let Some(key) = keys.next()? {
+        crate::run::count_row()?;
         if key.position > period.position {
             return Ok(true);
         }

@@ -14,6 +14,12 @@ use crate::{Drawn, FollowUp, LateRow, WaitBudget, Writer};
 /// Loops over rows look for a cancellation once in this many.
 pub(crate) const ROWS_PER_CHECK: u64 = 1024;
 
+/// For loops over rows that keep no count of their own.
+pub(crate) fn count_row() -> Result<()> {
+    const STEPS_PER_ROW: usize = 64;
+    daybook_value::interrupt::spend(STEPS_PER_ROW)
+}
+
 pub struct Execution<'a> {
     pub writer: &'a Writer,
     pub txn: &'a mut Transaction,

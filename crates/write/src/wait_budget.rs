@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use daybook_projection::{Projection, ReadAt, ReadError};
 use daybook_store::Snapshot;
-use daybook_value::Result;
+use daybook_value::{Result, SqlError};
 
 use crate::read_error;
 
@@ -15,6 +15,8 @@ use crate::read_error;
 pub struct WaitBudget {
     limit: AtomicU64,
     left: AtomicU64,
+    /// The most that any statement has waited whose output has yet to leave.
+    before_output: AtomicU64,
 }
 
 impl WaitBudget {
@@ -26,6 +28,8 @@ impl WaitBudget {
 
     /// Starts on another statement.
     pub fn renew(&self, limit: Duration) {
+        let spent = self.limit().saturating_sub(self.left());
+        self.before_output.fetch_max(spent.as_micros() as u64, Relaxed);
         self.limit.store(limit.as_micros() as u64, Relaxed);
         self.set_left(limit);
     }
@@ -41,6 +45,18 @@ impl WaitBudget {
     /// For waits that have kept their own count.
     pub fn set_left(&self, left: Duration) {
         self.left.store(left.as_micros() as u64, Relaxed);
+    }
+
+    pub fn take(&self, waited: Duration) {
+        let waited = waited.as_micros() as u64;
+        _ = self.left.fetch_update(Relaxed, Relaxed, |left| Some(left.saturating_sub(waited)));
+    }
+
+    /// Leaves the output what its statements did not use, but no less than `least` of the limit.
+    pub fn begin_output(&self, least: Duration) {
+        let spent = Duration::from_micros(self.before_output.swap(0, Relaxed));
+        let unused = self.limit().saturating_sub(spent).max(least);
+        self.set_left(self.left().min(unused));
     }
 
     /// Gives `wait` the time that is left, and takes off what it used.
@@ -60,11 +76,35 @@ impl WaitBudget {
     where
         F: Future<Output = Result<T, ReadError>>,
     {
-        self.spend(wait).await.map_err(|mut error| {
-            if let ReadError::WaitLimit { limit, .. } = &mut error {
-                *limit = self.limit();
-            }
-            read_error(error)
-        })
+        self.spend(wait).await.map_err(|error| self.refusal(error))
+    }
+
+    /// An error that names the whole limit, and not the part that was left.
+    pub fn refusal(&self, mut error: ReadError) -> SqlError {
+        if let ReadError::WaitLimit { limit, .. } = &mut error {
+            *limit = self.limit();
+        }
+        read_error(error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn output_has_what_its_statements_left_and_no_less_than_the_least() {
+        let seconds = Duration::from_secs;
+        for (waited, expected) in [(0, 5), (3, 2), (5, 1)] {
+            let waits = WaitBudget::new(seconds(5));
+            waits.take(seconds(waited));
+            // A later statement of the same pipeline waits for nothing.
+            (0..2).for_each(|_| waits.renew(seconds(5)));
+            waits.begin_output(seconds(1));
+            assert_eq!(waits.left(), seconds(expected));
+            waits.set_left(seconds(5));
+            waits.begin_output(seconds(1));
+            assert_eq!(waits.left(), seconds(5), "the next output owes nothing");
+        }
     }
 }

@@ -1,14 +1,12 @@
 //! What one projection's writing statements share, and the work that follows a commit.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, CatalogCache, ClusterKey, Replay};
 use daybook_format::{Label, Position, Space, Timestamp};
 use daybook_projection::{Projection, ReadAt, Transaction};
 use daybook_store::Snapshot;
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError, interrupt};
 use parking_lot::Mutex;
 
 use crate::ddl::backfill::{self, Build};
@@ -84,7 +82,6 @@ pub(crate) struct AfterCommit<'a> {
     pub position: Position,
     label: Label<'a>,
     wait_limit: Duration,
-    cancel: &'a AtomicBool,
 }
 
 impl AfterCommit<'_> {
@@ -99,10 +96,7 @@ impl AfterCommit<'_> {
         &self,
         work: impl FnMut(&mut Transaction) -> Result<T>,
     ) -> Result<(T, Position)> {
-        if self.cancel.load(Relaxed) {
-            let message = "canceling statement due to user request";
-            return Err(SqlError::new(SqlState::QUERY_CANCELED, message));
-        }
+        interrupt::check()?;
         self.writer.transact(self.position, self.label, self.wait_limit, work).await
     }
 }
@@ -136,21 +130,21 @@ impl Writer {
     }
 
     /// Finishes a statement whose transaction committed at `position`, and returns the position
-    /// of its last entry. Building an index reads the whole table on the polling thread.
+    /// of its last entry. Building an index reads the whole table on the polling thread, until
+    /// that thread's interrupt stops it.
     pub async fn follow_up(
         &self,
         work: FollowUp,
         position: Position,
         label: &Label<'_>,
         wait_limit: Duration,
-        cancel: &AtomicBool,
     ) -> Result<Position, Stopped> {
         if work.everywhere {
             self.projection.await_everywhere(position).await;
         }
         // A request id names one entry, and the statement's own has had it.
         let label = Label { request_id: "", ..*label };
-        let mut after = AfterCommit { writer: self, position, label, wait_limit, cancel };
+        let mut after = AfterCommit { writer: self, position, label, wait_limit };
         let mut builds = work.builds;
         if work.has_unlisted_builds {
             let begun = after.latest().await.and_then(|it| backfill::begun_at(self, &it, position));

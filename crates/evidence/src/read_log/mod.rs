@@ -179,6 +179,7 @@ impl ReadLogRows<'_> {
             let (projection, entry) = (batch.projection, stored.position);
             let mut records = batch.unpack(&mut scratch)?;
             while let Some((time, record)) = records.next()? {
+                (self.check)()?;
                 if !visit(Found { time, record, projection, entry })? {
                     return Ok(());
                 }

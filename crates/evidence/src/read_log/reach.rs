@@ -59,12 +59,15 @@ impl Subject<'_> {
 
     /// How many names in it lead to the table. `None` if it may read the table without naming it.
     fn mentions(&self, sql: &str) -> Option<usize> {
-        let mut count = 0;
-        for relation in names(sql)?.iter().filter_map(|name| self.catalog.relation(name)) {
+        let (mut count, mut names_used) = (0, names(sql)?);
+        names_used.sort_unstable();
+        for uses in names_used.chunk_by(String::eq) {
+            let Some(relation) = self.catalog.relation(&uses[0]) else { continue };
             let views = views_in(relation, self.catalog);
             views.iter().try_for_each(|view| names(&view.sql).map(drop))?;
             let mut sources = views.iter().flat_map(|view| &view.sources).map(|source| source.id);
-            count += usize::from(self.is_it(relation) || sources.any(|id| self.ids.contains(&id)));
+            let leads_to_it = self.is_it(relation) || sources.any(|id| self.ids.contains(&id));
+            count += if leads_to_it { uses.len() } else { 0 };
         }
         Some(count)
     }

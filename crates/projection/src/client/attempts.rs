@@ -48,6 +48,8 @@ pub struct Attempts {
     conflicts: u32,
     first_conflict: Option<Time>,
     pub(super) begun: Time,
+    /// How long this statement has spent bringing large reads up to date.
+    pub(super) revalidated_for: Duration,
     /// Whether the current run began at or after `fresh`, and reads only what has committed.
     pub(super) is_fresh: bool,
     pub(super) queueing: Queueing,
@@ -65,6 +67,7 @@ impl Projection {
             conflicts: 0,
             first_conflict: None,
             begun: Time::default(),
+            revalidated_for: Duration::ZERO,
             is_fresh: false,
             queueing: Queueing::default(),
             ack: Ack::OnApply,
@@ -104,6 +107,7 @@ impl Attempts {
     /// Gives later waits their whole limit again: for the next statement of an open transaction.
     pub fn set_wait_limit(&mut self, wait_limit: Duration) {
         (self.waits.limit, self.waits.left, self.first_conflict) = (wait_limit, wait_limit, None);
+        self.revalidated_for = Duration::ZERO;
     }
 
     /// What is left of the wait limit. A caller that has waits of its own takes them off here.
@@ -220,10 +224,11 @@ impl Attempts {
                     }
                     match last_passes <= LAST_PASSES {
                         true if run.has_coarse_reads() => {
-                            Box::pin(self.revalidate(run, snapshot, sending)).await?
+                            Box::pin(self.revalidate(run, snapshot, (run_time, sending))).await?
                         }
                         true if run.puts_back() => {
-                            self.advanced(run, &self.waits.projection.view(), snapshot)?
+                            let view = self.waits.projection.view();
+                            self.advanced(run, &view, snapshot)?
                         }
                         _ => None,
                     }
@@ -269,7 +274,7 @@ impl Attempts {
     /// Gives the keys that the run puts back the ops that they have at the newest position at which its
     /// reads hold, and returns that position.
     fn settle_ops(
-        &self,
+        &mut self,
         run: &Transaction,
         label: Label<'_>,
         since: Position,
@@ -301,7 +306,7 @@ impl Attempts {
         let replaced = run.replaced_spans().collect();
         let answer = if run.joins_writes() && !held.is_among_busy_lockers {
             let claim = self.brief_claim([run.named_spans(held), replaced].concat(), sending);
-            self.claim(claim, self.waits.for_queue()).await
+            self.claim_in_time(claim, self.waits.for_queue()).await
         } else {
             self.claim_writes(run, replaced, sending).await
         };

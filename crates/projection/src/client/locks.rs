@@ -59,7 +59,7 @@ impl Attempts {
             if self.queueing.locked_weight + weight > MAX_LOCKED_WEIGHT {
                 return Err(CommitError::TooManyLocks);
             }
-            let grant = match self.claim(claim, self.waits.left).await {
+            let grant = match self.claim_in_time(claim, self.waits.left).await {
                 Ok(grant) => grant,
                 Err(denial) => {
                     self.after_denial(denial).await?;
@@ -122,7 +122,7 @@ impl Attempts {
             }
         }
         spans.extend(more);
-        self.claim(self.brief_claim(spans, work), self.waits.for_queue()).await
+        self.claim_in_time(self.brief_claim(spans, work), self.waits.for_queue()).await
     }
 
     /// The first missing lock, with all those of its kind.

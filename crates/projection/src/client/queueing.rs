@@ -47,11 +47,12 @@ impl Attempts {
     pub(super) async fn claim(&mut self, claim: Claim, longest: Duration) -> Result<Grant, Denial> {
         // A holder takes a wait that ends early for the end of its place.
         let longest = if self.is_locking() { self.waits.left } else { longest };
-        let place = &mut self.queueing.place;
-        let answer = self.waits.reply(longest, |desk, by| {
+        let (place, now) = (&mut self.queueing.place, self.waits.now());
+        let reply = self.waits.leave(|desk| {
             let place = *place.get_or_insert_with(|| desk.places().open());
-            desk.places().claim(place, claim, by)
+            desk.places().claim(place, claim, now + longest.min(self.waits.left))
         });
+        let answer = self.waits.wait_for_turn(reply, now);
         answer.await.unwrap_or(Err(Denial::Ended)).inspect_err(|_| self.leave_unless_locked())
     }
 
@@ -119,7 +120,7 @@ impl Attempts {
             let (seat, reply) =
                 self.waits.leave(|desk| desk.groups().join(loser, now, now + longest));
             self.queueing.seat = Some(seat);
-            let call = self.waits.wait(reply, now).await;
+            let call = self.waits.wait_for_turn(reply, now).await;
             let Some(Call::Lead(busy)) = call else {
                 match call {
                     Some(Call::Run(permit)) => self.queueing.permit = Some(permit),

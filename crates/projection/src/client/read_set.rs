@@ -190,9 +190,15 @@ impl ReadSet {
         }) || self.all_ranges().any(|range| write.may_meet(&range))
     }
 
-    /// Whether anything here has been changed after `after`, in a way that matters.
-    pub fn written_since(&mut self, view: &View, after: Position) -> Result<bool> {
-        if self.keys_written_since(view, after)? {
+    /// Whether anything here has been changed after `after`, in a way that matters. It says so
+    /// too once `must_stop` does.
+    pub fn written_since(
+        &mut self,
+        view: &View,
+        after: Position,
+        must_stop: &mut dyn FnMut() -> bool,
+    ) -> Result<bool> {
+        if self.keys_written_since(view, after, must_stop)? {
             return Ok(true);
         }
         for range in self.plain_ranges() {
@@ -200,10 +206,15 @@ impl ReadSet {
                 return Ok(true);
             }
         }
-        self.noticed_since(view, after)
+        self.noticed_since(view, after, must_stop)
     }
 
-    fn keys_written_since(&mut self, view: &View, after: Position) -> Result<bool> {
+    fn keys_written_since(
+        &mut self,
+        view: &View,
+        after: Position,
+        must_stop: &mut dyn FnMut() -> bool,
+    ) -> Result<bool> {
         // A Live read is undone only by a write that leaves no row.
         let undoes = |reads: &Self, index: usize| -> Result<bool> {
             let is_live = reads.keys[index].kind == ReadKind::Live;
@@ -211,7 +222,9 @@ impl ReadSet {
         };
         if self.keys.len() <= FEW_KEYS.max(view.tip().position.since(after) as usize) {
             for index in 0..self.keys.len() {
-                if view.written_since(after, self.key(index))?.is_some() && undoes(self, index)? {
+                if must_stop()
+                    || view.written_since(after, self.key(index))?.is_some() && undoes(self, index)?
+                {
                     return Ok(true);
                 }
             }
@@ -228,7 +241,7 @@ impl ReadSet {
                         return Ok(true);
                     }
                 }
-                Ok(false)
+                Ok(must_stop())
             };
             let range = space.map_or_else(KeyRange::all, Space::range);
             if view.find_write_since(after, &range, matters)?.is_some() {
@@ -250,7 +263,12 @@ impl ReadSet {
     }
 
     /// A parallel scan has many ranges, so each space's writes are gone through once for all.
-    fn noticed_since(&self, view: &View, after: Position) -> Result<bool> {
+    fn noticed_since(
+        &self,
+        view: &View,
+        after: Position,
+        must_stop: &mut dyn FnMut() -> bool,
+    ) -> Result<bool> {
         let mut by_space: BTreeMap<_, Vec<&Watched>> = BTreeMap::new();
         for watched in &self.watched {
             by_space.entry(Space::of(&watched.range.start)).or_default().push(watched);
@@ -258,6 +276,9 @@ impl ReadSet {
         for all in by_space.values() {
             let (earlier, later) = (view.at(after)?, view.latest());
             let noticed = |key: &[u8]| {
+                if must_stop() {
+                    return Ok(true);
+                }
                 let mut watches = all.iter().filter(|it| it.range.contains(key)).peekable();
                 if watches.peek().is_none() {
                     return Ok(false);

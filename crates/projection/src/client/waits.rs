@@ -1,5 +1,9 @@
 //! One request's waits, which together take no more than its limit.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use daybook_format::poll::Footprint;
@@ -8,18 +12,19 @@ use daybook_format::{Position, Time};
 use daybook_store::View;
 
 use crate::desk::{CommitPoint, Desk, Reply, Verdict};
-use crate::{Awaited, Projection, ReadError};
+use crate::{Awaited, Client, Projection, ReadError};
 
 pub(super) struct Waits {
     pub projection: Projection,
     pub limit: Duration,
     /// Time spent running statements is not taken from it.
     pub left: Duration,
+    pub client: Option<Arc<dyn Client>>,
 }
 
 impl Waits {
     pub fn new(projection: &Projection, limit: Duration) -> Self {
-        Self { projection: projection.clone(), limit, left: limit }
+        Self { projection: projection.clone(), limit, left: limit, client: None }
     }
 
     pub fn now(&self) -> Time {
@@ -75,6 +80,21 @@ impl Waits {
         reply
     }
 
+    /// [`Waits::wait`], for a turn in the queue. A cancel ends it.
+    pub async fn wait_for_turn<T>(&mut self, reply: Reply<T>, started: Time) -> Option<T> {
+        let Some(client) = self.client.clone() else { return self.wait(reply, started).await };
+        let (mut reply, mut canceled) = (pin!(self.wait(reply, started)), client.canceled());
+        poll_fn(|task| match reply.as_mut().poll(task) {
+            Poll::Pending => canceled.as_mut().poll(task).map(|()| None),
+            replied => replied,
+        })
+        .await
+    }
+
+    pub fn is_canceled(&self) -> bool {
+        self.client.as_ref().is_some_and(|client| client.is_canceled())
+    }
+
     /// How long to wait for an entry that the leader has named, and that may never commit.
     pub fn patience(&self) -> Duration {
         self.projection.0.desk.lock().patience()
@@ -92,6 +112,9 @@ impl Waits {
 
     /// Refuses if there is no point in another try.
     pub fn go_on(&self, awaited: Awaited) -> Result<(), ReadError> {
+        if self.is_canceled() {
+            return Err(ReadError::Canceled);
+        }
         if self.left.is_zero() || self.projection.failure().is_some() {
             return Err(self.refusal(awaited));
         }

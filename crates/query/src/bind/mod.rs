@@ -458,6 +458,7 @@ impl<'a> Binder<'a> {
                 "the statement expands to more than {MAX_TERMS} terms"
             )));
         }
+        daybook_value::interrupt::check()?;
         Ok(daybook_memory::check()?)
     }
 

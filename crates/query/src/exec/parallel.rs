@@ -70,6 +70,7 @@ impl Permits {
     /// Runs `theirs` on each permitted thread and `ours` on this one, and waits for them all.
     fn run<T>(self, theirs: impl Fn() + Sync, ours: impl FnOnce() -> T) -> T {
         let Some(pool) = (self.0 > 0).then(|| POOL.as_ref()).flatten() else { return ours() };
+        let theirs = daybook_value::interrupt::inherited(theirs);
         daybook_memory::with_account(|account| {
             let theirs = || account.map_or_else(&theirs, |account| account.charge(&theirs));
             pool.in_place_scope(|scope| {

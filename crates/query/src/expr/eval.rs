@@ -188,6 +188,7 @@ fn quantify(
     env: &Env,
 ) -> Result<Option<bool>> {
     let Some(items) = array.as_array() else { return Ok(None) };
+    daybook_value::interrupt::spend(items.len())?;
     let truths = items.iter().map(|item| match test {
         Test::Compare(_) if value.is_null() || item.is_null() => Ok(None),
         Test::Compare(op) => Ok(Some(op.holds(value.cmp(item)))),

@@ -1,11 +1,11 @@
 //! Statements that are too large, too deep, too hungry or too slow end with a clear refusal.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use daybook_query::limits::{MAX_CHAIN, MAX_NESTING};
 use daybook_query::{Context, Env, Limits};
 use daybook_value::SqlError;
+use daybook_value::interrupt::Interrupt;
 use itertools::Itertools;
 
 use crate::database::Database;
@@ -136,9 +136,14 @@ const ENDLESS: &str = "SELECT a.a FROM two a, two b, two c, two d, two e, two f,
 
 #[test]
 fn an_endless_statement_ends_at_the_time_limit() {
-    let limits = Limits { time: Duration::ZERO, ..Limits::default() };
+    let (database, interrupt) = (Database::new(TABLES), Interrupt::new(None, Default::default()));
+    let (plan, _, snapshot) =
+        database.prepare(&format!("SELECT count(*) FROM ({ENDLESS}) t")).unwrap();
+    let settings = daybook_value::Context::default();
+    let context = Context::new(&settings);
+    interrupt.start_clock(Duration::ZERO, Duration::from_millis(1));
     let refusal =
-        Database::new(TABLES).run_within(&format!("SELECT count(*) FROM ({ENDLESS}) t"), limits);
+        interrupt.watch(|| plan.execute(&Env::new(&snapshot, &[], &context), &mut |_| Ok(())));
     assert_eq!(refusal.unwrap_err().code.as_str(), "54000");
 }
 
@@ -149,20 +154,19 @@ fn rows_stream_and_stop_when_cancelled_or_when_the_client_goes() {
         (database.prepare(ENDLESS).unwrap(), daybook_value::Context::default());
     let reader = Distorted { snapshot, seed: 0 };
     for cores in [1, 4] {
-        let cancel = AtomicBool::new(false);
-        let context = Context {
-            cancel: &cancel,
-            limits: Limits { cores, ..Limits::default() },
-            ..Context::new(&settings)
-        };
+        let interrupt = Interrupt::new(None, Default::default());
+        let context =
+            Context { limits: Limits { cores, ..Limits::default() }, ..Context::new(&settings) };
         let gone = SqlError::internal("the client has gone");
         assert_eq!(
             plan.execute(&Env::new(&reader, &[], &context), &mut |_| Err(gone.clone())),
             Err(gone.clone())
         );
-        let outcome = plan.execute(&Env::new(&reader, &[], &context), &mut |_| {
-            cancel.store(true, Ordering::Relaxed);
-            Ok(())
+        let outcome = interrupt.watch(|| {
+            plan.execute(&Env::new(&reader, &[], &context), &mut |_| {
+                interrupt.cancel();
+                Ok(())
+            })
         });
         assert_eq!(outcome.unwrap_err().code.as_str(), "57014");
     }

@@ -62,11 +62,15 @@ fn count(database: &Database, sql: &str, deadline: Option<Instant>) -> (Result<V
     let (counter, settings) = (Counter::default(), daybook_value::Context::default());
     let plan =
         Binder::new(&database.catalog, &counter, Vec::new()).query(&parse_query(sql).unwrap());
-    let (context, mut value) =
-        (Context { host: &counter, deadline, ..Context::new(&settings) }, Value::Null);
-    let outcome = plan.unwrap().execute(&Env::new(&database.latest(), &[], &context), &mut |row| {
-        value = row[0].clone();
-        Ok(())
+    let (context, mut value) = (Context { host: &counter, ..Context::new(&settings) }, Value::Null);
+    let interrupt = daybook_value::interrupt::Interrupt::new(None, Default::default());
+    let left = deadline.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
+    interrupt.start_clock(left.max(Duration::from_micros(1)), Duration::MAX);
+    let outcome = interrupt.run(|| {
+        plan.unwrap().execute(&Env::new(&database.latest(), &[], &context), &mut |row| {
+            value = row[0].clone();
+            Ok(())
+        })
     });
     (outcome.map(|_| value), counter.0.load(Relaxed))
 }

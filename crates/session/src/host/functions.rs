@@ -148,7 +148,7 @@ fn sleep(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     }
     let wanted = Duration::try_from_secs_f64(seconds).unwrap_or_default();
     while let Some(left) = wanted.checked_sub(started.elapsed()) {
-        host.check()?;
+        daybook_value::interrupt::check()?;
         std::thread::sleep(left.min(SLEEP_STEP));
     }
     Ok("".into())

@@ -15,7 +15,7 @@ use daybook_format::Position;
 use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema};
 use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
 use daybook_system::{System, SystemNames};
-use daybook_value::{Result, Type, Value};
+use daybook_value::{Result, Type, Value, interrupt};
 
 use self::functions::FUNCTIONS;
 pub use self::reads::{HostReads, HostView};
@@ -180,18 +180,13 @@ impl SessionHost<'_> {
             today: self.today,
             role: job.caller.role,
             context: job.context(),
-            wait_limit: job.settings.wait_limit,
-            check: &|| self.check(),
+            waits: &self.budget.log_waits,
+            check: &interrupt::check,
         })
     }
 
     fn check_may_read_reads(&self, today: &Catalog) -> Result<()> {
         today.check(self.job.caller.role, spaces::READ_LOG, "daybook.reads", Privileges::SELECT)
-    }
-
-    /// For loops that may give no row for a long time.
-    fn check(&self) -> Result<()> {
-        self.budget.check()
     }
 }
 
@@ -216,7 +211,7 @@ impl Host for SessionHost<'_> {
         }
         if ReadLogNames::has(id) {
             self.check_may_read_reads(self.today)?;
-            let (catalogs, check) = (&self.job.shared().catalogs, &|| self.check());
+            let (catalogs, check) = (&self.job.shared().catalogs, &interrupt::check);
             // Later reads, its own among them, come after the transaction. So do their batches.
             self.view.depend_on(keys_before(self.job.now.into()));
             let rows = ReadLogRows { snapshot: self.view.snapshot(), catalogs, check };

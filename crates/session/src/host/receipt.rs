@@ -7,8 +7,6 @@ use daybook_query::ReadPoint;
 use daybook_store::{Reader, Snapshot};
 use daybook_system::position_from;
 use daybook_value::{Result, SqlError, Type, Value};
-use daybook_write::read_error;
-use pollster::block_on;
 
 use super::{SessionFunction, SessionHost};
 use crate::witness::Asked;
@@ -76,8 +74,7 @@ fn snapshot_for(
         (Some(ReadPoint::AtLeast(floor)), Some(wanted)) => (ReadAt::AsOf(wanted), Some(floor)),
         (None, _) => (ReadAt::AsOf(wanted.unwrap_or(host.view.snapshot().position())), None),
     };
-    let read = host.job.shared().projection.read(at, host.job.settings.wait_limit);
-    let snapshot = block_on(read).map_err(read_error)?;
+    let snapshot = host.budget.log_waits.ask(|left| host.job.shared().projection.read(at, left))?;
     match wanted.filter(|&wanted| wanted != snapshot.position() || Some(wanted) < floor) {
         Some(wanted) => Err(SqlError::invalid_parameter(format!(
             "the statement's own AS OF or AT LEAST does not allow position {wanted}"

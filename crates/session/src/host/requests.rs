@@ -55,8 +55,8 @@ fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let recent = host.view.snapshot().history_within(&range, at.previous(), now)?;
     let whole = || host.view.snapshot().history(&range);
     Ok(Value::text(match () {
-        () if any_life(host, recent, |born, died| born == at && died.is_none())? => "kept",
-        () if !any_life(host, whole()?, |_, died| died.is_none())? => "empty",
+        () if any_life(recent, |born, died| born == at && died.is_none())? => "kept",
+        () if !any_life(whole()?, |_, died| died.is_none())? => "empty",
         () if was_emptied(host, &range, at)? => "refilled",
         () if hides_origin(host, &range, at)? => "expired",
         () => "unknown",
@@ -71,7 +71,7 @@ fn hides_origin(host: &SessionHost<'_>, range: &KeyRange, at: Position) -> Resul
     }
     let (mut versions, mut key, mut is_hidden) = (snapshot.history(range)?, Vec::new(), false);
     while let Some(version) = versions.next()? {
-        host.check()?;
+        daybook_value::interrupt::check()?;
         if version.key != key {
             if is_hidden {
                 break;
@@ -88,7 +88,7 @@ fn hides_origin(host: &SessionHost<'_>, range: &KeyRange, at: Position) -> Resul
 fn was_emptied(host: &SessionHost<'_>, range: &KeyRange, since: Position) -> Result<bool> {
     let since = since.max(host.view.snapshot().horizon());
     let mut changes = BTreeMap::from([(since, 0_i64)]);
-    let has_lasting_row = any_life(host, host.view.snapshot().history(range)?, |born, died| {
+    let has_lasting_row = any_life(host.view.snapshot().history(range)?, |born, died| {
         *changes.entry(born.max(since)).or_default() += 1;
         died.inspect(|&died| *changes.entry(died.max(since)).or_default() -= 1);
         born <= since && died.is_none()
@@ -103,13 +103,12 @@ fn was_emptied(host: &SessionHost<'_>, range: &KeyRange, since: Position) -> Res
 
 /// Whether any row passes `test`, which gets the positions of its first version and its delete.
 fn any_life(
-    host: &SessionHost<'_>,
     mut versions: Box<dyn Cursor>,
     mut test: impl FnMut(Position, Option<Position>) -> bool,
 ) -> Result<bool> {
     let (mut key, mut born) = (Vec::new(), None);
     while let Some(version) = versions.next()? {
-        host.check()?;
+        daybook_value::interrupt::check()?;
         if version.key != key {
             if born.take().is_some_and(|born| test(born, None)) {
                 return Ok(true);

@@ -164,9 +164,11 @@ impl Session {
             while moved < count && rows.next().await?.is_some() {
                 moved += 1;
             }
+            rows.pause();
             return Ok(Outcome { tag: Some(Tag::counted("MOVE", moved)), ..Outcome::default() });
         }
         let outcome = rows.collect(count).await?;
+        rows.pause();
         self.note_position(outcome.at);
         let fetched = outcome.table.as_ref().map_or(0, |table| table.rows.len() as u64);
         Ok(Outcome { tag: Some(Tag::counted("FETCH", fetched)), ..outcome })

@@ -119,7 +119,7 @@ pub struct Session {
 
 impl Session {
     pub(crate) fn new(seat: Seat, settings: Settings) -> Self {
-        seat.0.waits.renew(settings.wait_limit);
+        seat.0.renew_budget(&settings);
         let scopes = Scopes::new(Arc::new(settings));
         Self {
             seat,
@@ -182,6 +182,11 @@ impl Session {
             (self.settings().idle_timeout, self.shared().options.max_idle_in_transaction);
         let is_holding = self.status != TransactionStatus::Idle || self.work.is_some();
         is_holding.then(|| if asked.is_zero() || is_copying { most } else { asked.min(most) })
+    }
+
+    /// How long the client may take none of its output, or stall in a long message.
+    pub fn stall_limit(&self) -> Duration {
+        self.shared().options.limits.time
     }
 
     /// Call when the client is told that it may send its next request.
@@ -263,7 +268,7 @@ impl Session {
     /// Call when a statement has ended, so that preparing the next counts toward that one's limit.
     fn renew_wait_limit(&mut self) {
         self.is_last_held = false;
-        self.caller().waits.renew(self.settings().wait_limit);
+        self.caller().renew_budget(self.settings());
     }
 
     /// Checks that rows which were set aside may still be read.

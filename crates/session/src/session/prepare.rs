@@ -350,7 +350,7 @@ impl Session {
             let today = self.catalog(false).await?;
             self.caller().on_thread(move || job.plan_from_past(&source, &today, &catalog)).await??
         } else {
-            let planned = self.plan_job(&job, &source, &catalog).await.map(Some);
+            let planned = job.plan_anywhere(&source, &catalog).await.map(Some);
             let plan = move |catalog: &Arc<Catalog>, _: &Catalog| {
                 job.plan(&source, catalog, Pace::Patient)
             };

@@ -148,9 +148,9 @@ impl Session {
         let (source, catalogs, view) =
             (Arc::clone(source), &self.shared().catalogs, snapshot.view());
         let catalog = catalogs.definitions(&snapshot)?;
-        let mut planned = self.plan_job(&job, &source, &catalog).await?;
+        let mut planned = job.plan_anywhere(&source, &catalog).await?;
         if planned.catalog.as_ref().is_some_and(|kept| !kept.is_whole()) {
-            planned = Box::pin(self.plan_job(&job, &source, &catalogs.of(&snapshot)?)).await?;
+            planned = Box::pin(job.plan_anywhere(&source, &catalogs.of(&snapshot)?)).await?;
         }
         let is_current = snapshot.position() >= view.schema_changed();
         let today = if is_current { catalog } else { catalogs.of(&view.latest())? };
@@ -160,20 +160,6 @@ impl Session {
             job.now = snapshot.stamp(snapshot.position())?.time.into();
         }
         Ok(Query { job, source, planned, snapshot, today })
-    }
-
-    pub(super) async fn plan_job(
-        &self,
-        job: &Job,
-        source: &Arc<Source>,
-        catalog: &Arc<Catalog>,
-    ) -> Result<Arc<Planned>> {
-        if let Some(planned) = job.plan(source, catalog, Pace::Brief)? {
-            return Ok(planned);
-        }
-        let (job, source, catalog) = (job.clone(), source.clone(), catalog.clone());
-        let plan = move || job.plan(&source, &catalog, Pace::Patient);
-        Ok(Box::pin(self.caller().on_thread(plan)).await??.expect("a patient job always plans"))
     }
 
     async fn read_long(&self, query: Query) -> Result<Reply> {

@@ -108,8 +108,7 @@ pub static KNOWN: &[Known] = &[
     setting("jit", "off", EITHER),
     setting("lc_collate", "C", Rule::Fixed),
     setting("lc_ctype", "C", Rule::Fixed),
-    // Nothing ever waits for a lock, so any limit is kept.
-    setting("lock_timeout", "0", Rule::Parsed(|_, v| duration(&mut Duration::default(), v))),
+    setting("lock_timeout", "0", Rule::Parsed(|s, v| duration(&mut s.lock_timeout, v))),
     setting("max_connections", "", Rule::Fixed),
     setting("max_identifier_length", "63", Rule::Fixed),
     setting("max_index_keys", "32", Rule::Fixed),

@@ -36,6 +36,8 @@ pub struct Settings {
     pub wait_limit: Duration,
     /// Zero stands for the server's own limit.
     pub statement_timeout: Duration,
+    /// Zero leaves only the wait limit.
+    pub lock_timeout: Duration,
     /// Zero stands for the server's own limit.
     pub idle_timeout: Duration,
     /// `None` follows `is_read_only_by_default`.
@@ -59,6 +61,7 @@ impl Default for Settings {
             floor: None,
             wait_limit: Duration::ZERO,
             statement_timeout: Duration::ZERO,
+            lock_timeout: Duration::ZERO,
             idle_timeout: Duration::ZERO,
             read_only: None,
             is_read_only_by_default: false,

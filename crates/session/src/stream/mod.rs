@@ -7,9 +7,11 @@ mod progress;
 use std::mem;
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use daybook_format::Position;
-use daybook_value::{Result, Value};
+use daybook_value::interrupt::Interrupt;
+use daybook_value::{Result, SqlError, Value};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -22,7 +24,7 @@ use crate::job::Job;
 use crate::permit::{Needs, Permit};
 use crate::plans::ReadPlan;
 use crate::threads::Lane;
-use crate::{Layout, Outcome, Rows, Tag, TrueAt, errors};
+use crate::{Layout, Outcome, Rows, Tag, TrueAt};
 
 struct Batch {
     parcel: Result<Parcel>,
@@ -79,11 +81,26 @@ pub(crate) async fn start(
 ) -> Result<Start> {
     let permit = job.caller.thread_in_time(Lane::Queries).await?;
     let ((channel, receiver), is_packed) = (mpsc::channel(1), source.is_packed);
-    let (caller, deadline) = (Arc::clone(&job.caller), job.deadline());
-    Producer { caller, channel, deadline, batched: <_>::default(), batched_bytes: 0 }
-        .start(source, permit);
-    let mut rest = Rest { receiver, seen: Seen::default(), _arguments: None };
-    let (mut rows, is_last) = rest.next().await?;
+    // It has a flag of its own, since it may outlast its statement.
+    let (caller, interrupt) = (&job.caller, Interrupt::new(Some(job.number), Arc::default()));
+    interrupt.start_clock(job.settings.statement_timeout, job.shared().options.limits.time);
+    let mut rest = Rest {
+        receiver,
+        seen: Seen::default(),
+        caller: Arc::clone(caller),
+        interrupt: Arc::clone(&interrupt),
+        is_idle: false,
+        _arguments: None,
+    };
+    let (caller, batched) = (Arc::clone(caller), <_>::default());
+    Producer { caller, channel, interrupt, batched, batched_bytes: 0 }.start(source, permit);
+    let first = rest.receive().await;
+    if first.is_err() {
+        // The query must have its record, and let go of its transaction, before the error leaves.
+        rest.interrupt.cancel();
+        rest.receiver.recv().await;
+    }
+    let (mut rows, is_last) = rest.open(first?)?;
     if is_last && !is_packed {
         return Ok(Start::Whole(mem::take(&mut rows.rows)));
     }
@@ -111,6 +128,11 @@ pub(crate) async fn start(
 struct Rest {
     receiver: mpsc::Receiver<Batch>,
     seen: Seen,
+    caller: Arc<Caller>,
+    /// The query's. Only a cancel that comes while its client wants rows is passed on to it.
+    interrupt: Arc<Interrupt>,
+    /// No statement has waited for a batch since the client paused.
+    is_idle: bool,
     /// What the query has read its arguments as.
     _arguments: Option<Claim>,
 }
@@ -118,13 +140,41 @@ struct Rest {
 impl Rest {
     /// The next batch, and whether it is the last.
     async fn next(&mut self) -> Result<(Parcel, bool)> {
-        // A producer leaves without a last word only at its deadline, or by a panic.
-        let Batch { parcel, seen, is_last } =
-            self.receiver.recv().await.ok_or_else(errors::timed_out)?;
+        if mem::take(&mut self.is_idle) {
+            let limit = self.caller.engine.0.options.limits.time;
+            self.interrupt.start_clock(self.caller.statement_timeout(), limit);
+        }
+        self.caller.check_canceled()?;
+        self.interrupt.check()?;
+        let batch = self.receive().await?;
+        self.open(batch)
+    }
+
+    async fn receive(&mut self) -> Result<Batch> {
+        let batch = self.caller.in_time(&self.interrupt, self.receiver.recv()).await?;
+        // A producer leaves without a last word only once it has been stopped, or by a panic.
+        let failed = || SqlError::internal("the query failed");
+        batch.ok_or_else(|| self.interrupt.check().err().unwrap_or_else(failed))
+    }
+
+    fn open(&self, Batch { parcel, seen, is_last }: Batch) -> Result<(Parcel, bool)> {
         if let Some(seen) = seen {
             *self.seen.lock() = seen;
         }
         Ok((parcel?, is_last))
+    }
+
+    /// The query keeps old files from being deleted, so it may idle only as long as a transaction.
+    fn stop_clock(&mut self) {
+        let limit = self.caller.engine.0.options.max_idle_in_transaction;
+        self.interrupt.start_clock(Duration::ZERO, limit);
+        self.is_idle = true;
+    }
+}
+
+impl Drop for Rest {
+    fn drop(&mut self) {
+        self.interrupt.cancel();
     }
 }
 
@@ -216,6 +266,7 @@ impl RowStream {
     /// Call when its client has stopped reading, or comes back for more.
     pub(crate) fn pause(&mut self) {
         self.has_paused = true;
+        self.rest.iter_mut().for_each(|rest| rest.stop_clock());
     }
 
     /// Call once the outcome of the last [`RowStream::collect`] is likely to be gone.

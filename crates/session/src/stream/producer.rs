@@ -10,14 +10,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_query::Sink;
+use daybook_value::interrupt::Interrupt;
 use daybook_value::{Result, Value};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use super::progress::Progress;
 use super::{Batch, Digest, Parcel, Returns};
-use crate::caller::Caller;
+use crate::caller::{Caller, until_stopped};
 use crate::holdings::Claim;
 use crate::threads::{Lane, Permit};
 use crate::{Rows, errors};
@@ -43,7 +44,7 @@ pub struct Source {
 pub(super) struct Producer {
     pub caller: Arc<Caller>,
     pub channel: mpsc::Sender<Batch>,
-    pub deadline: Instant,
+    pub interrupt: Arc<Interrupt>,
     /// What is in batches already.
     pub batched: Progress,
     /// The memory that those batches took.
@@ -72,7 +73,7 @@ impl Producer {
     }
 
     fn run(mut self, mut source: Source, permit: Permit) {
-        let is_resumed = self.batched.restart();
+        let (is_resumed, interrupt) = (self.batched.restart(), Arc::clone(&self.interrupt));
         let mut pass = Pass {
             producer: &mut self,
             digest: &mut source.digest,
@@ -85,7 +86,7 @@ impl Producer {
             ahead_bytes: 0,
             has_stopped: false,
         };
-        let result = (source.query)(is_resumed, &mut |row| pass.push(row));
+        let result = interrupt.watch(|| (source.query)(is_resumed, &mut |row| pass.push(row)));
         let Pass { rows, mut ahead, has_stopped, .. } = pass;
         drop(permit);
         if has_stopped {
@@ -114,9 +115,12 @@ impl Producer {
             }
             let source = source?;
             self.channel.reserve().await.ok()?;
-            Some((source, self.caller.thread(Lane::Queries).await))
+            tokio::select! {
+                permit = self.caller.thread(Lane::Queries) => Some((source, permit)),
+                () = self.channel.closed() => None,
+            }
         };
-        if let Ok(Some((source, permit))) = timeout_at(self.deadline, taken).await {
+        if let Ok(Some((source, permit))) = until_stopped(&self.interrupt, taken).await {
             self.start(source, permit);
         }
     }
@@ -167,17 +171,19 @@ impl Pass<'_> {
 
     /// Gives the batch back if the client is away.
     fn send(&mut self, batch: Batch) -> Result<Option<Batch>> {
-        let (Producer { channel, deadline, .. }, now) = (&*self.producer, Instant::now());
+        let (Producer { channel, interrupt, .. }, now) = (&*self.producer, Instant::now());
         if !self.ahead.is_empty() {
             return if channel.is_closed() { Err(errors::canceled()) } else { Ok(Some(batch)) };
         }
-        let patience = now + LEAST_PATIENCE.max(now - self.began);
-        let until = if self.is_repeatable { patience.min(*deadline) } else { *deadline };
-        let room = Handle::current().block_on(async { timeout_at(until, channel.reserve()).await });
+        let patience = match self.is_repeatable {
+            true => LEAST_PATIENCE.max(now - self.began),
+            false => Duration::MAX,
+        };
+        let room = async { until_stopped(interrupt, timeout(patience, channel.reserve())).await };
+        let room = Handle::current().block_on(room)?;
         self.began += now.elapsed();
         match room {
             Ok(room) => room.map_err(|_| errors::canceled())?.send(batch),
-            Err(_) if until == *deadline => return Err(errors::timed_out()),
             Err(_) => return Ok(Some(batch)),
         }
         Ok(None)

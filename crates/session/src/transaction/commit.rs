@@ -260,16 +260,17 @@ impl Work {
         let mut follow_ups: Vec<_> = effects.filter_map(|effect| effect.follow_up.take()).collect();
         let committed = position;
         self.caller.engine.0.writer.await_everywhere(&mut follow_ups, committed).await;
+        let interrupt = self.caller.interrupt_after_commit();
         for follow_up in follow_ups {
+            let interrupt = Arc::clone(&interrupt);
             let (caller, settings) = (Arc::clone(&self.caller), Arc::clone(settings));
             // Not a `Long`: the entry has committed, so there is no refusing for want of a thread.
             let work = tokio::task::spawn_blocking(move || {
                 let (actor, reason) = (&caller.actor(&settings.person), &settings.reason);
                 let label = Label { actor, request_id: "", reason };
-                let (writer, cancel) = (&caller.engine.0.writer, &caller.is_canceled);
-                let work =
-                    writer.follow_up(*follow_up, committed, &label, settings.wait_limit, cancel);
-                Handle::current().block_on(work)
+                let writer = &caller.engine.0.writer;
+                let work = writer.follow_up(*follow_up, committed, &label, settings.wait_limit);
+                interrupt.watch(|| Handle::current().block_on(work))
             });
             let failed =
                 |error: JoinError| Stopped::Unfinished(SqlError::internal(error.to_string()));

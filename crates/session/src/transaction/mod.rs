@@ -143,7 +143,12 @@ impl Work {
     ) -> Self {
         Self {
             caller: Arc::clone(caller),
-            attempts: caller.engine.0.projection.attempts(settings.wait_limit),
+            attempts: caller
+                .engine
+                .0
+                .projection
+                .attempts(settings.wait_limit)
+                .for_client(caller.clone()),
             run: None,
             lent: None,
             streams: Vec::new(),

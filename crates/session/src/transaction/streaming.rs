@@ -20,6 +20,7 @@ use crate::host::is_drivers_query;
 use crate::job::Job;
 use crate::plans::Plan;
 use crate::position::Basis;
+use crate::statement::Action;
 use crate::stream::{self, Digest, Prefix, Seen, Source, Start};
 use crate::{Claim, CopyEncoder, RowStream, TrueAt};
 
@@ -37,7 +38,8 @@ pub struct Streaming {
 impl Work {
     /// A result that turns out to be short is an ordinary one, and can still be replaced.
     pub(super) async fn start_stream(&mut self, job: &Job) -> Result<(Effect, Option<RowStream>)> {
-        let (source, planned) = self.current().query(job)?;
+        let Action::Planned(source) = job.call.action() else { unreachable!("a query has a plan") };
+        let planned = job.plan_anywhere(source, &self.current().catalog).await?;
         let Plan::Read(plan) = &planned.plan else { unreachable!("only queries stream") };
         let is_drivers = is_drivers_query(source, plan);
         if let Some(copy) = job.call.copy.as_deref() {

@@ -1,5 +1,6 @@
 //! Sessions on a cluster in one process.
 
+mod budgets;
 mod catalogs;
 mod concurrency;
 mod copy;

@@ -65,7 +65,9 @@ impl Outcome {
             // The projections' checker decides whether it had cause to stop.
             ReadError::Failed(_) => Self::Unable,
             ReadError::Store(StoreError::Damaged { .. }) if was_damaged => Self::Unable,
-            ReadError::Store(error) => panic!("a request was refused without cause: {error}"),
+            ReadError::Store(_) | ReadError::Canceled | ReadError::TimedOut => {
+                panic!("a request was refused without cause: {refusal}")
+            }
         }
     }
 }

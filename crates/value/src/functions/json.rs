@@ -9,20 +9,20 @@ use crate::{Context, Json, Result, SqlError, SqlState, Text, Value, text};
 
 pub(super) fn register(r: &mut Scalars) {
     reads(r);
-    r.add("@>", [JSONB; 2], BOOL, f!(|a: &Json, b: &Json| contains_document(a, b)));
-    r.add("<@", [JSONB; 2], BOOL, f!(|a: &Json, b: &Json| contains_document(b, a)));
-    r.add("?", [JSONB, TEXT], BOOL, f!(|json: &Json, key: &str| has(json, key)));
+    r.add("@>", [JSONB; 2], BOOL, f!(|a: &Json, b: &Json| contains_document(a, b)?));
+    r.add("<@", [JSONB; 2], BOOL, f!(|a: &Json, b: &Json| contains_document(b, a)?));
+    r.add("?", [JSONB, TEXT], BOOL, f!(|json: &Json, key: &str| has(json, key)?));
     r.add(
         "?|",
         [JSONB, TEXTS],
         BOOL,
-        f!(|json: &Json, keys: &[Value]| texts(keys).any(|key| has(json, key))),
+        f!(|json: &Json, keys: &[Value]| finds(true, texts(keys), |key| has(json, key))?),
     );
     r.add(
         "?&",
         [JSONB, TEXTS],
         BOOL,
-        f!(|json: &Json, keys: &[Value]| texts(keys).all(|key| has(json, key))),
+        f!(|json: &Json, keys: &[Value]| !finds(false, texts(keys), |key| has(json, key))?),
     );
     r.add("||", [JSONB; 2], JSONB, f!(|a: &Json, b: &Json| concat(a, b).into_checked()?));
     r.add("-", [JSONB, TEXT], JSONB, f!(|json: &Json, key: Rest| without(json, key.0)?));
@@ -132,30 +132,46 @@ fn is_string(json: &Json, wanted: &str) -> bool {
     matches!(json, Json::String(text) if text == wanted)
 }
 
-fn has(json: &Json, key: &str) -> bool {
+/// Whether `test` gives `wanted` for any item. These searches nest, so each turn is counted.
+fn finds<T>(
+    wanted: bool,
+    items: impl IntoIterator<Item = T>,
+    mut test: impl FnMut(T) -> Result<bool>,
+) -> Result<bool> {
+    const STEPS_PER_ITEM: usize = 16;
+    for item in items {
+        crate::interrupt::spend(STEPS_PER_ITEM)?;
+        if test(item)? == wanted {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn has(json: &Json, key: &str) -> Result<bool> {
     match json {
-        Json::Array(items) => items.iter().any(|item| is_string(item, key)),
-        _ => is_string(json, key) || json.member(key).is_some(),
+        Json::Array(items) => finds(true, &items[..], |item| Ok(is_string(item, key))),
+        _ => Ok(is_string(json, key) || json.member(key).is_some()),
     }
 }
 
-fn contains_document(outer: &Json, inner: &Json) -> bool {
+fn contains_document(outer: &Json, inner: &Json) -> Result<bool> {
     match outer {
-        Json::Array(items) if inner.is_scalar() => items.contains(inner),
+        Json::Array(items) if inner.is_scalar() => Ok(items.contains(inner)),
         _ => contains(outer, inner),
     }
 }
 
-fn contains(outer: &Json, inner: &Json) -> bool {
-    match (outer, inner) {
-        (Json::Object(_), Json::Object(members)) => members
-            .iter()
-            .all(|(key, inner)| outer.member(key).is_some_and(|outer| contains(outer, inner))),
-        (Json::Array(outer), Json::Array(inner)) => {
-            inner.iter().all(|inner| outer.iter().any(|outer| contains(outer, inner)))
-        }
+fn contains(outer: &Json, inner: &Json) -> Result<bool> {
+    Ok(match (outer, inner) {
+        (Json::Object(_), Json::Object(members)) => !finds(false, &members[..], |(key, inner)| {
+            outer.member(key).map_or(Ok(false), |outer| contains(outer, inner))
+        })?,
+        (Json::Array(outer), Json::Array(inner)) => !finds(false, &inner[..], |inner| {
+            finds(true, &outer[..], |outer| contains(outer, inner))
+        })?,
         _ => outer == inner,
-    }
+    })
 }
 
 fn concat(a: &Json, b: &Json) -> Json {
@@ -168,10 +184,12 @@ fn concat(a: &Json, b: &Json) -> Json {
 }
 
 fn without(json: &Json, keys: &[Value]) -> Result<Json> {
-    let mut json = json.clone();
+    let (mut json, keys) = (json.clone(), std::collections::BTreeSet::from_iter(texts(keys)));
     match &mut json {
-        Json::Object(members) => members.retain(|member| !texts(keys).any(|key| member.0 == key)),
-        Json::Array(items) => items.retain(|item| !texts(keys).any(|key| is_string(item, key))),
+        Json::Object(members) => members.retain(|member| !keys.contains(&*member.0)),
+        Json::Array(items) => {
+            items.retain(|item| !matches!(item, Json::String(text) if keys.contains(&**text)));
+        }
         scalar => return Err(wrong_kind("delete from", scalar)),
     }
     Ok(json)

@@ -3,9 +3,10 @@
 use super::Scalars;
 use super::resolve::params::*;
 use super::string::lower;
-use crate::{Result, SqlError, SqlState};
+use crate::{Result, SqlError, SqlState, interrupt};
 
 const MAX_STEPS: usize = 1 << 29;
+const STEPS_AT_ONCE: usize = 1 << 12;
 
 pub(super) fn register(r: &mut Scalars) {
     for pair in [[TEXT, TEXT], [BPCHAR, TEXT]] {
@@ -37,8 +38,11 @@ pub fn like_prefix(pattern: &str) -> String {
 fn like(text: &str, pattern: &str, fold: impl Fn(char) -> char) -> Result<bool> {
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut retry = None;
-    // It can take as many steps as the two lengths multiplied, and nothing can cancel it meanwhile.
-    for _ in 0..MAX_STEPS {
+    // It can take as many steps as the two lengths multiplied.
+    for step in 1..=MAX_STEPS {
+        if step % STEPS_AT_ONCE == 0 {
+            interrupt::spend(STEPS_AT_ONCE)?;
+        }
         let wanted = pattern.next();
         if wanted == Some('%') {
             if pattern.as_str().is_empty() {

@@ -1,4 +1,4 @@
-//! Regular expressions and SIMILAR TO. Matching takes linear time, so back-references and
+//! Regular expressions and SIMILAR TO. Finding one match takes linear time, so back-references and
 //! look-around are refused.
 
 use std::cell::{OnceCell, RefCell};
@@ -14,7 +14,7 @@ use super::pattern_syntax::{self, Translation, invalid};
 use super::resolve::params::*;
 use super::{ScalarFn, Scalars, pattern_first};
 use crate::value::check_size;
-use crate::{Result, SqlError, Value};
+use crate::{Result, SqlError, Value, interrupt};
 
 /// How many compiled patterns each thread keeps.
 const CACHED_PATTERNS: usize = 16;
@@ -62,8 +62,9 @@ pub(super) fn register<const FIRST: bool>(r: &mut Scalars) {
     let first_group: ScalarFn =
         f!(|s: &str, p: &str| groups::<FIRST>(s, p, None)?.and_then(|g| g.into_iter().next()));
     r.add("substring", [TEXT; 2], TEXT, first_group);
-    let count: ScalarFn =
-        f!(|s: &str, p: &str| Pattern::get::<FIRST>(p, "")?.matches(s)?.count() as i64);
+    let count: ScalarFn = f!(|s: &str, p: &str| Pattern::get::<FIRST>(p, "")?
+        .matches(s)?
+        .try_fold(0_i64, |count, found| found.map(|_| count + 1))?);
     r.add("regexp_count", [TEXT; 2], INT4, count);
     let body: ScalarFn = f!(|s: &str, p: &str, new: &str, flags: Option<&str>| replace::<FIRST>(
         s,
@@ -116,7 +117,7 @@ impl Pattern {
     }
 
     /// A pattern with a lazy quantifier is matched by the preferences of its quantifiers alone.
-    fn matches<'a>(&'a self, text: &'a str) -> Result<impl Iterator<Item = Captures> + 'a> {
+    fn matches<'a>(&'a self, text: &'a str) -> Result<impl Iterator<Item = Result<Captures>> + 'a> {
         let longest = match self.longest.get() {
             Some(longest) => longest,
             None if self.translation.is_lazy => self.longest.get_or_init(|| self.first.clone()),
@@ -128,6 +129,11 @@ impl Pattern {
         let (mut from, searched) = (Some(0), self.translation.text_to_search(text));
         Ok(std::iter::from_fn(move || {
             let text = &*searched;
+            // Each search may read all the rest of the text.
+            if let Err(error) = interrupt::spend(text.len() - from?) {
+                from = None;
+                return Some(Err(error));
+            }
             let start = self.first.find(Input::new(text).range(from?..))?.start();
             let mut captures = longest.create_captures();
             longest
@@ -138,7 +144,7 @@ impl Pattern {
             } else {
                 text[end..].chars().next().map(|c| end + c.len_utf8())
             };
-            Some(captures)
+            Some(Ok(captures))
         }))
     }
 }
@@ -197,7 +203,8 @@ fn groups<const FIRST: bool>(
     pattern: &str,
     flags: Option<&str>,
 ) -> Result<Option<Vec<Value>>> {
-    let first = Pattern::get::<FIRST>(pattern, flags.unwrap_or(""))?.matches(text)?.next();
+    let first =
+        Pattern::get::<FIRST>(pattern, flags.unwrap_or(""))?.matches(text)?.next().transpose()?;
     Ok(first.map(|captures| {
         let groups = captures.iter().skip(usize::from(captures.group_len() > 1));
         groups.map(|span| span.map(|span| &text[span]).into()).collect()
@@ -211,7 +218,8 @@ pub(super) fn split<const FIRST: bool>(
 ) -> Result<Vec<Value>> {
     let (mut parts, mut from) = (Vec::new(), 0);
     let pattern = Pattern::get::<FIRST>(pattern, flags.unwrap_or(""))?;
-    for found in pattern.matches(text)?.filter_map(|captures| captures.get_match()) {
+    for captures in pattern.matches(text)? {
+        let Some(found) = captures?.get_match() else { break };
         if found.end() > from && found.start() < text.len() {
             check_size(parts.len() * size_of::<Value>())?;
             parts.push(Value::text(&text[from..found.start()]));
@@ -233,6 +241,8 @@ fn replace<const FIRST: bool>(
     for captures in
         Pattern::get::<FIRST>(pattern, &flags.replace('g', ""))?.matches(text)?.take(most)
     {
+        let captures = captures?;
+        interrupt::spend(replacement.len())?;
         let Some(found) = captures.get_match() else { break };
         out.push_str(&text[from..found.start()]);
         from = found.end();

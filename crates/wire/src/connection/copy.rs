@@ -1,19 +1,20 @@
 //! The COPY sub-protocol.
 
+use std::pin::pin;
 use std::{mem, vec};
 
 use daybook_session::{Call, CopyIn, CopyOut, Tag, Then};
 use daybook_value::{SqlError, SqlState};
 
 use super::results::Presentation;
-use super::{Connection, Flow, Mode};
+use super::{Connection, Flow, Mode, hangup};
 use crate::Fault;
 use crate::backend::{CopyDirection, Signal};
 use crate::frontend::{Fields, tag, violation};
 use crate::input::Input;
 
 pub struct Copying {
-    copy: CopyIn,
+    pub copy: CopyIn,
     /// The rest of a simple query's script.
     pub later_calls: vec::IntoIter<Call>,
 }
@@ -57,7 +58,10 @@ impl Connection {
 
     async fn finish_copy_in(&mut self, copying: Copying, input: &Input) -> Result<(), Fault> {
         let Copying { copy, later_calls } = copying;
-        let reply = self.session.execute(copy.finish(), Then::More).await?;
+        let reply = {
+            let loaded = pin!(self.session.execute(copy.finish(), Then::More));
+            hangup::watch(&self.stream, &self.interrupter, loaded).await?
+        };
         let presentation =
             Presentation { flow: self.flow, is_described: false, ..Presentation::SIMPLE };
         self.deliver(reply, presentation, input).await?;
@@ -81,7 +85,9 @@ impl Connection {
             self.out.copy_data(|out| out.append(&mut preamble));
         }
         let mut sent = 0;
-        while let Some(rows) = copy.next().await? {
+        loop {
+            let rows = hangup::watch(&self.stream, &self.interrupter, pin!(copy.next())).await?;
+            let Some(rows) = rows else { break };
             for row in rows {
                 self.out.copy_data(|out| {
                     if sent == 0 {

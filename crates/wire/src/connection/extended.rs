@@ -1,13 +1,14 @@
 //! The extended query protocol: named statements, and portals that bind them to arguments.
 
 use std::mem;
+use std::pin::pin;
 
 use daybook_session::{Argument, Expected, Freshness, Reply, RowStream, Statement, Tag, Then};
 use daybook_value::{Result, SqlError, Text, Type};
 
 use super::portals::{Portal, State};
 use super::results::Presentation;
-use super::{Connection, Flow};
+use super::{Connection, Flow, hangup};
 use crate::Fault;
 use crate::backend::Signal;
 use crate::frontend::{Fields, Format, Formats, Target, tag, violation};
@@ -41,7 +42,12 @@ impl Connection {
         let will_be_described = next_if(input, tag::DESCRIBE)
             .is_some_and(|mut next| next.target() == Ok(Target::Statement(name)));
         let freshness = if will_be_described { Freshness::Current } else { Freshness::Local };
-        let statement = self.session.prepare(sql, &declared, freshness).await?;
+        let statement = hangup::watch(
+            &self.stream,
+            &self.interrupter,
+            pin!(self.session.prepare(sql, &declared, freshness)),
+        )
+        .await?;
         self.replace_statement(name, Some(statement));
         self.out.signal(Signal::ParseComplete);
         Ok(())
@@ -274,7 +280,8 @@ impl Connection {
         while let Some((name, call)) = self.portals.bound_query(&self.session) {
             self.session.resume()?;
             self.portals.get(&name)?.state = State::Failed;
-            let started = Box::pin(self.session.start_bound(call)).await?;
+            let started = Box::pin(self.session.start_bound(call));
+            let started = hangup::watch(&self.stream, &self.interrupter, pin!(started)).await?;
             self.place_released();
             self.portals.get(&name)?.state = match started {
                 Ok(mut rows) => {

@@ -15,8 +15,8 @@ use crate::login::Stream;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
-/// Awaits `work`. If that is a long statement and the client hangs up, it is canceled.
-/// Other statements set no timer, and a commit or an index build that has begun goes on.
+/// Awaits `work`. If that runs long or waits for a lock, and the client hangs up, it is canceled.
+/// Other statements set no timer, and a commit that has been sent or an index build goes on.
 pub fn watch<T>(
     stream: &Stream,
     session: &Interrupter,

@@ -35,6 +35,8 @@ use crate::lookahead;
 const SEND_BYTES: usize = 64 << 10;
 /// The most input and output that a pipeline may keep in memory to hold its results back.
 const HOLD_BYTES: usize = 8 << 20;
+/// A longer one holds memory that others may need, so its client may not stall in the middle.
+const LARGE_MESSAGE_BYTES: usize = 256 << 10;
 
 /// Which of the two protocols a statement came by. They end differently after an error.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -146,9 +148,13 @@ impl Connection {
                     let error = self.wait_for_records().await.err().unwrap_or(error);
                     self.session.witness_ending(&error);
                     // The connection ends whether or not the client hears why.
-                    let said = self.out.error(Severity::Fatal, &error).send(&mut self.stream);
+                    let limit = self.session.stall_limit();
+                    let said = async {
+                        let out = self.out.error(Severity::Fatal, &error);
+                        out.send_within(&mut self.stream, limit).await?;
+                        tokio::time::timeout(limit, self.stream.shutdown()).await?
+                    };
                     unless_terminated(&self.interrupter, said).await;
-                    _ = self.stream.shutdown().await;
                     return false;
                 }
                 Fault::Disconnected(_) => return false,
@@ -216,14 +222,16 @@ impl Connection {
     /// Sends everything, once the results that were held back are known to be true.
     async fn send(&mut self) -> Result<(), Fault> {
         if !self.held.is_empty() {
-            Box::pin(self.session.release_for_output()).await?;
+            let released = Box::pin(self.session.release_for_output());
+            hangup::watch(&self.stream, &self.interrupter, pin!(released)).await?;
             self.place_released();
         }
         self.wait_for_records().await.map_err(Fault::Fatal)?;
         self.is_flush_due = false;
         self.attendee.end_wait();
         let _unsent = self.session.hold_output(self.out.len_bytes());
-        let sent = unless_terminated(&self.interrupter, self.out.send(&mut self.stream)).await;
+        let sent = self.out.send_within(&mut self.stream, self.session.stall_limit());
+        let sent = unless_terminated(&self.interrupter, sent).await;
         // A client that is not reading cannot be told why.
         sent.unwrap_or_else(|| Err(std::io::ErrorKind::ConnectionAborted.into()))
             .map_err(Fault::Disconnected)
@@ -238,11 +246,23 @@ impl Connection {
         let bytes = input.unfinished_bytes();
         self.session.make_room(&mut self.message, bytes).await.map_err(Fault::Fatal)?;
         let limit = self.session.idle_limit(matches!(self.mode, Mode::CopyingIn(_)));
+        let stall_limit = self.session.stall_limit();
         let filled = input.fill(&mut self.stream, self.held.first_offset());
         let filled = self.session.wait_for_client(filled);
         let mut filled = pin!(async {
+            let filled = async {
+                match &self.mode {
+                    Mode::CopyingIn(copying) => Box::pin(copying.copy.in_time(filled)).await,
+                    _ if bytes > LARGE_MESSAGE_BYTES => {
+                        let filled = Box::pin(tokio::time::timeout(stall_limit, filled)).await;
+                        let message = || format!("no more of a message came for {stall_limit:?}");
+                        Ok(filled.unwrap_or_else(|_| Err(SqlError::limit(message()))))
+                    }
+                    _ => Ok(filled.await),
+                }
+            };
             let filled = unless_terminated(&self.interrupter, filled).await;
-            Ok(filled.ok_or_else(terminated)?.map_err(Fault::Fatal)??)
+            Ok(filled.ok_or_else(terminated)??.map_err(Fault::Fatal)??)
         });
         let Some(limit) = limit else {
             return poll_fn(|task| match filled.as_mut().poll(task) {
@@ -305,7 +325,7 @@ impl Connection {
 
     /// Ends the implicit transaction, if there is one, and invites the next request.
     async fn sync(&mut self) -> Result<(), Fault> {
-        self.session.sync().await?;
+        hangup::watch(&self.stream, &self.interrupter, pin!(self.session.sync())).await?;
         self.place_released();
         self.ready();
         Ok(())

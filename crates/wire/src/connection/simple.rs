@@ -1,11 +1,12 @@
 //! The simple query protocol: a script of statements, with results in text.
 
+use std::pin::pin;
 use std::vec;
 
 use daybook_session::{Call, Then};
 
 use super::results::Presentation;
-use super::{Connection, HOLD_BYTES, Mode};
+use super::{Connection, HOLD_BYTES, Mode, hangup};
 use crate::Fault;
 use crate::backend::Signal;
 use crate::frontend::Fields;
@@ -20,7 +21,10 @@ impl Connection {
         let sql = fields.text()?;
         fields.end()?;
         self.replace_statement("", None);
-        let calls = match self.session.parse_script(sql).await {
+        let calls =
+            hangup::watch(&self.stream, &self.interrupter, pin!(self.session.parse_script(sql)))
+                .await;
+        let calls = match calls {
             Ok(calls) => calls,
             Err(error) => {
                 for call in self.session.leading_savepoints(sql) {

@@ -13,6 +13,7 @@ mod positions;
 mod read_log;
 mod savepoints;
 mod schema_changes;
+mod stalls;
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

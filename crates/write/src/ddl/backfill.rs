@@ -68,6 +68,7 @@ pub(super) fn at_once(run: &mut Execution<'_>, table: &Table, index: Space) -> R
     let mut rows = run.txn.scan(&table.space().range())?;
     let old = left_behind(run, table, Some(index.space))?;
     while let Some(row) = rows.next()? {
+        crate::run::count_row()?;
         if let Some((key, value)) = missing_entry(run.txn, table, index, row)? {
             let advice = "Create the index, or add the constraint, in a statement of its own.";
             match old {
@@ -259,7 +260,7 @@ fn is_final(error: &SqlError) -> bool {
 }
 
 pub(crate) fn interrupted(error: SqlError) -> Stopped {
-    let hint =
-        "The index is unfinished and unused. Run the statement that added it again, or drop it.";
+    let hint = "The index is unfinished: reads do not use it, but if it is unique it may refuse a \
+                duplicate. Run the statement that added it again, or drop it.";
     Stopped::Unfinished(error.with_hint(hint))
 }

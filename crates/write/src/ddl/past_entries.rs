@@ -69,6 +69,7 @@ pub(super) fn trace(
     // The last version read, unless it was a delete.
     let (mut last_key, mut last_value, mut count) = (Vec::new(), Vec::new(), 0);
     while let Some(VersionRef { key, position, op, value }) = versions.next()? {
+        crate::run::count_row()?;
         if (key, position) < from {
             continue;
         }

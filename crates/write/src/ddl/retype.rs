@@ -62,6 +62,7 @@ impl Editor<'_, '_> {
         for space in spaces {
             let mut versions = past.history(&space.range())?;
             while let Some(version) = versions.next()? {
+                crate::run::count_row()?;
                 env.check()?;
                 row.clear();
                 table.decode(version.key, version.value, Some(&wanted), &mut row)?;

@@ -109,6 +109,7 @@ impl Editor<'_, '_> {
     fn delete_all(&mut self, space: Space) -> Result<()> {
         let mut rows = self.run.txn.scan(&space.range())?;
         while let Some(row) = rows.next()? {
+            crate::run::count_row()?;
             self.run.txn.delete(row.key.to_vec(), row.value.to_vec()).map_err(write_error)?;
         }
         Ok(())
@@ -118,6 +119,7 @@ impl Editor<'_, '_> {
 fn is_large(reader: &dyn Reader, table: &Table) -> Result<bool> {
     let (mut rows, mut count, mut bytes) = (reader.scan(&table.space().range())?, 0, 0);
     while let Some(row) = rows.next()? {
+        crate::run::count_row()?;
         (count, bytes) = (count + 1, bytes + row.key.len() + row.value.len());
         if count > SMALL_ROWS || bytes > SMALL_BYTES {
             return Ok(true);

@@ -113,12 +113,13 @@ fn first_failing<'p>(
         }
     };
     let threads = (context.limits.cores / 2).clamp(1, parts.len().max(1));
+    let work = &daybook_value::interrupt::inherited(work);
     thread::scope(|scope| -> Result<()> {
         let others: Vec<_> = (1..threads).map(|_| scope.spawn(work)).collect();
         let failed = |_| SqlError::internal("a thread that tested rows failed");
         others.into_iter().fold(work(), |all, other| all.and(other.join().map_err(failed)?))
     })?;
-    Ok(parts.get(failing.into_inner()))
+    Ok(parts.get(failing.load(Relaxed)))
 }
 
 impl Test {

@@ -233,6 +233,7 @@ impl Referrer {
             let prefix = [&space, &parent[Space::PREFIX_BYTES..]].concat();
             let mut found = run.txn.scan(&KeyRange::prefixed(&prefix))?;
             while let Some(entry) = found.next()? {
+                crate::run::count_row()?;
                 let (mut key, mut row) = (Vec::new(), Vec::new());
                 if let Some(index) = index {
                     child.row_key(index, entry.key, entry.value, &mut key)?;

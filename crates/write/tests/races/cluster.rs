@@ -125,7 +125,9 @@ impl Node {
 
     pub fn follow_up(&self, work: FollowUp, position: Position, cancelled: bool) -> Result<()> {
         let (label, cancel) = (Label::default(), AtomicBool::new(cancelled));
-        let done = block_on(self.writer.follow_up(work, position, &label, WAIT_LIMIT, &cancel));
+        let interrupt = daybook_value::interrupt::Interrupt::new(None, cancel.into());
+        let done =
+            interrupt.watch(|| block_on(self.writer.follow_up(work, position, &label, WAIT_LIMIT)));
         done.map(drop).map_err(|stopped| match stopped {
             Stopped::Undone(error) | Stopped::Unfinished(error) => error,
             Stopped::Unknown => SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, "unknown"),

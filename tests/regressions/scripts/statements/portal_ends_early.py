@@ -16,10 +16,12 @@ from rig import Cluster, run
 
 ROWS = 60_000
 QUERY = "SELECT id, md5(repeat(id::text, 1000)) FROM rx"
+# A fetch that ends before its cancel comes does not fail, and the driver throws its rows away.
+SLOW = f"{QUERY} WHERE pg_sleep(CASE id WHEN {ROWS // 2} THEN 20 ELSE 0 END)::text = ''"
 
 
 async def timed_out(db: asyncpg.Connection, cursor: asyncpg.cursor.Cursor) -> int:
-    return len(await cursor.fetch(ROWS, timeout=0.02))
+    return len(await cursor.fetch(ROWS, timeout=0.5))
 
 
 async def after_an_error(db: asyncpg.Connection, cursor: asyncpg.cursor.Cursor) -> int:
@@ -33,10 +35,10 @@ async def compare(db: asyncpg.Connection) -> list[str]:
         f"CREATE TABLE rx (id INT PRIMARY KEY); INSERT INTO rx SELECT generate_series(1, {ROWS})"
     )
     wrong = []
-    for failing_fetch in timed_out, after_an_error:
+    for failing_fetch, query in (timed_out, SLOW), (after_an_error, QUERY):
         with contextlib.suppress(asyncpg.PostgresError):
             async with db.transaction():
-                cursor = await db.cursor(QUERY)
+                cursor = await db.cursor(query)
                 count = len(await cursor.fetch(100))
                 with contextlib.suppress(TimeoutError, asyncpg.PostgresError):
                     async with db.transaction():

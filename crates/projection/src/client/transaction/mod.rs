@@ -454,12 +454,19 @@ impl Transaction {
     }
 
     /// Whether the reads, known to be true at `since`, are still true at the view's tip.
-    pub(super) fn holds_in(&self, view: &View, since: Position) -> Result<bool> {
+    /// It gives false once `must_stop`, which it asks for each write that it judges, gives true.
+    pub(super) fn holds_in(
+        &self,
+        view: &View,
+        since: Position,
+        must_stop: &mut dyn FnMut() -> bool,
+    ) -> Result<bool> {
         // Below the horizon, the evidence of a change may have been cleaned up.
         if since < view.horizon() || since < view.schema_changed() || self.has_speculated() {
             return Ok(false);
         }
-        Ok(since == view.tip().position || !self.reads.lock().written_since(view, since)?)
+        Ok(since == view.tip().position
+            || !self.reads.lock().written_since(view, since, must_stop)?)
     }
 
     fn record(&self, range: &KeyRange, watch: Option<&MakeWatch<'_>>) {

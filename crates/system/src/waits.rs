@@ -1,0 +1,84 @@
+//! One run's waits for the log's answers, on a thread that may block.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use daybook_projection::ReadError;
+use daybook_value::{Result, interrupt};
+use daybook_write::WaitBudget;
+
+/// How often a waiting thread looks for a cancel.
+const CHECK_EVERY: Duration = Duration::from_millis(20);
+
+pub struct LogWaits<'a> {
+    statement: &'a WaitBudget,
+    /// A copy, since a cursor's query runs beside its session's later statements.
+    own: WaitBudget,
+    has_asked: AtomicBool,
+}
+
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+impl<'a> LogWaits<'a> {
+    pub fn new(statement: &'a WaitBudget) -> Self {
+        let own = WaitBudget::new(statement.limit());
+        own.set_left(statement.left());
+        Self { statement, own, has_asked: AtomicBool::new(false) }
+    }
+
+    /// Gives `ask` what is left of the wait limit. Only the first answer is taken off it: later ones
+    /// are work that grows with the log.
+    pub fn ask<T, F>(&self, ask: impl FnOnce(Duration) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, ReadError>>,
+    {
+        let (waker, started) = (Waker::from(Arc::new(Unpark(thread::current()))), Instant::now());
+        let mut answer = pin!(ask(self.own.left()));
+        let answer = loop {
+            if let Poll::Ready(answer) = answer.as_mut().poll(&mut Context::from_waker(&waker)) {
+                break answer;
+            }
+            interrupt::check()?;
+            thread::park_timeout(CHECK_EVERY);
+        };
+        if answer.is_err() || !self.has_asked.swap(true, Relaxed) {
+            let waited = started.elapsed();
+            [&self.own, self.statement].iter().for_each(|waits| waits.take(waited));
+        }
+        answer.map_err(|error| self.own.refusal(error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_has_what_its_statement_left_and_only_the_first_is_charged() {
+        let (statement, left) =
+            (WaitBudget::new(Duration::from_secs(7200)), Duration::from_secs(3600));
+        statement.set_left(left);
+        let (waits, wait) = (LogWaits::new(&statement), Duration::from_millis(5));
+        let ask = || {
+            let answer = async |given| {
+                thread::sleep(wait);
+                Ok(given)
+            };
+            waits.ask(answer).unwrap()
+        };
+        assert_eq!(ask(), left);
+        assert!(statement.left() <= left - wait);
+        assert_eq!([ask(), ask()], [statement.left(); 2]);
+    }
+}

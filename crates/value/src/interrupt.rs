@@ -1,0 +1,149 @@
+//! What stops a running statement: a cancel, its own timeout, or the server's limit.
+//!
+//! A thread works for one [`Interrupt`] at a time, as it does for one account of memory. So any
+//! loop can ask [`check`] or [`spend`], however deep it is, without being handed anything.
+
+use std::cell::{Cell, RefCell};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use crate::{Result, SqlError, SqlState};
+
+/// [`spend`] reads the clock once in this many steps. A step is about one byte's worth of work.
+const STEPS_PER_CHECK: usize = 1 << 16;
+const NEVER: u64 = u64::MAX;
+
+thread_local! {
+    static CURRENT: RefCell<Option<Arc<Interrupt>>> = const { RefCell::new(None) };
+    static STEPS_LEFT: Cell<usize> = const { Cell::new(0) };
+}
+
+#[derive(Debug)]
+pub struct Interrupt {
+    /// The statement that it is for, among those of its session.
+    pub statement: Option<u64>,
+    is_canceled: Arc<AtomicBool>,
+    made: Instant,
+    /// In microseconds from `made`, like `limit_at`.
+    timeout_at: AtomicU64,
+    limit_at: AtomicU64,
+    limit_micros: AtomicU64,
+    /// Once it has stopped any work, it stops all, whatever becomes of the flag and the clock.
+    fired: OnceLock<SqlError>,
+}
+
+impl Interrupt {
+    /// Only the flag stops the work, until [`Interrupt::start_clock`].
+    pub fn new(statement: Option<u64>, is_canceled: Arc<AtomicBool>) -> Arc<Self> {
+        let [timeout_at, limit_at, limit_micros] = [NEVER; 3].map(AtomicU64::new);
+        let (made, fired) = (Instant::now(), OnceLock::new());
+        Arc::new(Self { statement, is_canceled, made, timeout_at, limit_at, limit_micros, fired })
+    }
+
+    /// Counts both from now. A `timeout` of zero is none, as in `statement_timeout`.
+    pub fn start_clock(&self, timeout: Duration, limit: Duration) {
+        let now = micros(self.made.elapsed());
+        let timeout = if timeout.is_zero() { NEVER } else { micros(timeout) };
+        self.timeout_at.store(now.saturating_add(timeout), Relaxed);
+        self.limit_at.store(now.saturating_add(micros(limit)), Relaxed);
+        self.limit_micros.store(micros(limit), Relaxed);
+    }
+
+    pub fn cancel(&self) {
+        self.is_canceled.store(true, Relaxed);
+    }
+
+    /// Until its clock stops the work, unless that is started again.
+    pub fn time_left(&self) -> Duration {
+        let at = self.timeout_at.load(Relaxed).min(self.limit_at.load(Relaxed));
+        Duration::from_micros(at).saturating_sub(self.made.elapsed())
+    }
+
+    pub fn check(&self) -> Result<()> {
+        if let Some(error) = self.fired.get() {
+            return Err(error.clone());
+        }
+        let now = micros(self.made.elapsed());
+        let error = match () {
+            () if self.is_canceled.load(Relaxed) => canceled(),
+            () if now >= self.timeout_at.load(Relaxed) => timed_out(),
+            () if now >= self.limit_at.load(Relaxed) => {
+                let limit = Duration::from_micros(self.limit_micros.load(Relaxed));
+                SqlError::limit(format!("the statement ran past its limit of {limit:?}"))
+            }
+            () => return Ok(()),
+        };
+        Err(self.fired.get_or_init(|| error).clone())
+    }
+
+    /// Runs `work` with this thread's checks going to this interrupt.
+    pub fn watch<T>(self: &Arc<Self>, work: impl FnOnce() -> T) -> T {
+        struct Restore(Option<Arc<Interrupt>>);
+
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                CURRENT.set(self.0.take());
+            }
+        }
+
+        let _restore = Restore(CURRENT.replace(Some(Arc::clone(self))));
+        work()
+    }
+
+    /// [`Interrupt::watch`], for work that may pass over an error. No result of that counts.
+    pub fn run<T>(self: &Arc<Self>, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let result = self.watch(work);
+        match (self.fired.get(), &result) {
+            (Some(fired), Err(error)) if error.code == fired.code => result,
+            (Some(fired), _) => Err(fired.clone()),
+            (None, _) => result,
+        }
+    }
+}
+
+fn micros(time: Duration) -> u64 {
+    time.as_micros().try_into().unwrap_or(NEVER)
+}
+
+pub fn canceled() -> SqlError {
+    SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to user request")
+}
+
+pub fn timed_out() -> SqlError {
+    SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to statement timeout")
+}
+
+pub fn current() -> Option<Arc<Interrupt>> {
+    CURRENT.with_borrow(Clone::clone)
+}
+
+/// `work`, for other threads to do under this one's interrupt.
+pub fn inherited<T>(work: impl Fn() -> T + Sync) -> impl Fn() -> T + Sync {
+    let interrupt = current();
+    move || interrupt.as_ref().map_or_else(&work, |interrupt| interrupt.watch(&work))
+}
+
+/// Fails if this thread's statement must stop. It reads the clock.
+pub fn check() -> Result<()> {
+    CURRENT.with_borrow(|current| current.as_ref().map_or(Ok(()), |it| it.check()))
+}
+
+/// [`check`], for loops whose turns are too short for that. It counts `steps` of work.
+#[inline]
+pub fn spend(steps: usize) -> Result<()> {
+    #[cold]
+    fn check_and_renew() -> Result<()> {
+        STEPS_LEFT.set(0);
+        check().map(|()| STEPS_LEFT.set(STEPS_PER_CHECK))
+    }
+
+    match STEPS_LEFT.get().checked_sub(steps) {
+        Some(left) => {
+            STEPS_LEFT.set(left);
+            Ok(())
+        }
+        None => check_and_renew(),
+    }
+}
