@@ -13,3 +13,6 @@ after 64 MiB (`read-log/src/pace.rs`). It is slowed and never refused, and a rea
 
 **Cost.** A read whose parameters were cut is `possible` for its tables, and one whose text was cut for all. Short records are not paced, since a limit low enough to matter would slow ordinary lookups.
 So a role can still grow the log steadily, and an operator must watch the disks.
+
+**Still open.** The script `read_log/small_reads_grow_the_log` shows it: 61 MB in 6 s. Pacing every byte of a role that has no privilege was considered, and not built. One grant escapes it, a monitoring role would be slowed,
+and pacing delays only the answer, so a client that reconnects or cancels is not held. A real bound needs a quota for each role that all projections share, and that refuses before the record is made.

@@ -7,7 +7,7 @@
 **Cause.** A connection's buffers were in no budget, and a script sent nothing until its end. A buffer with one byte left in it was never shrunk.
 
 **Fix.** A message over 256 KiB takes its announced length from a pool before it is read, and waits for room up to the wait limit. A script sends once 8 MiB are waiting, as a pipeline does.
-Output that waits for its client counts against its role's cursors and transactions. Open transactions now have a share for each role too.
+Output that waits for its client counts against its role's cursors and transactions. Open transactions and `COPY` data now have a share for each role too.
 
 **Tests.** `crates/wire/tests/wire/memory.rs`, `one_roles_transactions_leave_room_for_anothers` in `crates/session/tests/session/holdings.rs`, and the scripts `session_memory` and `request_passes_memory_limit`.
 

@@ -7,7 +7,7 @@
 **Cause.** Whoever held a statement held its tree and its plans, which take hundreds of times its text. They were estimated from the text, and limited only for one session. Portals and transactions held them uncounted.
 
 **Fix.** A statement now holds only its text. Trees and plans are measured as they are made, and the oldest are evicted and made again when needed (`session/src/derived.rs`).
-Texts, commands and scripts draw on a pool with a share for each role (`pool.rs`, `session/named.rs`). A text that many sessions prepare counts once. Portals and cursors count their names, texts and settings.
+Texts, commands and scripts draw on a pool with a share for each role (`pool.rs`, `session/named.rs`). A text that many sessions prepare counts once. Portals and cursors count their names, texts and settings, and a large plan that they keep from being evicted.
 
 **Tests.** `holdings.rs` in `crates/session/tests/session`, `little_outlives_a_statement` in `crates/session/tests/memory`, and the scripts `session_memory`, `sessions_pass_memory_limit` and `request_passes_memory_limit`.
 

@@ -20,6 +20,7 @@ use crate::errors::is_transient;
 use crate::host::HostNames;
 use crate::job::Job;
 use crate::plans::to_columns;
+use crate::pool::Share;
 use crate::statement::Action;
 use crate::transaction::Binding;
 use crate::{Call, Column, RowStream, Statement};
@@ -165,6 +166,7 @@ pub struct CopyIn {
     data: Vec<u8>,
     /// Covers `data`, within the second figure.
     memory: (Held, usize),
+    share: Share,
     caller: Arc<Caller>,
     /// The statement's time includes the wait for its data.
     clock: Arc<Interrupt>,
@@ -180,6 +182,7 @@ impl CopyIn {
             copy: Arc::new(copy),
             data: Vec::new(),
             memory: (Held::default(), job.shared().options.limits.process_memory_bytes),
+            share: Share::default(),
             caller: job.caller,
             clock,
         }
@@ -201,6 +204,7 @@ impl CopyIn {
             return Err(advise_parts(SqlError::limit(message)));
         }
         self.clock.check()?;
+        self.caller.cover_copy(&mut self.share, self.data.len() + bytes.len())?;
         self.memory.0.cover(self.data.len() + bytes.len(), self.memory.1)?;
         self.data.extend_from_slice(bytes);
         Ok(())

@@ -76,16 +76,12 @@ impl Keeper {
         self.add(Entry { owner: Arc::downgrade(owner), plan: None, bytes }, 0);
     }
 
-    pub fn keep_plan(
-        &self,
-        owner: &Arc<Derived>,
-        plan: &Arc<Planned>,
-        (bytes, catalog): (usize, &Catalog),
-    ) {
+    pub fn keep_plan(&self, owner: &Arc<Derived>, plan: &Arc<Planned>, catalog: &Catalog) {
         let mut plans = owner.plans.write();
         let _oldest = (plans.len() >= PLANS_PER_STATEMENT).then(|| plans.remove(0));
         plans.push(Arc::clone(plan));
         drop(plans);
+        let bytes = plan.memory_bytes;
         let (owner, plan) = (Arc::downgrade(owner), Some(Arc::downgrade(plan)));
         self.add(Entry { owner, plan, bytes }, catalog.age_bytes());
     }

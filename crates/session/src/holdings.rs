@@ -26,6 +26,8 @@ pub(crate) struct Holdings {
     pub statements: Pool,
     messages: Pool,
     transactions: Pool,
+    /// It only keeps one role from taking all that running statements may.
+    copies: Pool,
 }
 
 impl Holdings {
@@ -44,11 +46,27 @@ impl Holdings {
             ),
             messages: Pool::new("long messages", later, options.message_memory_bytes),
             transactions: Pool::new("open transactions", later, options.transaction_memory_bytes),
+            copies: Pool::new("COPY data", later, options.limits.process_memory_bytes),
         }
     }
 }
 
 impl Caller {
+    /// Counts a large plan that a query keeps from being evicted, for as long as its client likes.
+    pub fn hold_plan(&self, bytes: usize) -> Result<Share> {
+        let pool = &self.engine.0.holdings.statements;
+        if bytes <= ASSURED_ROW_BYTES {
+            return Ok(Share::default());
+        }
+        pool.check(self.role).map(|()| pool.take(self.role, bytes))
+    }
+
+    /// Grows `share` to cover the data of a `COPY`, or refuses and changes nothing.
+    pub fn cover_copy(&self, share: &mut Share, bytes: usize) -> Result<()> {
+        let pool = &self.engine.0.holdings.copies;
+        pool.cover(share, self.role, bytes.saturating_sub(ASSURED_ROW_BYTES))
+    }
+
     /// Grows `share` to cover a transaction that holds `bytes`, or refuses and changes nothing.
     pub fn cover_transaction(&self, share: &mut Share, bytes: usize) -> Result<()> {
         let pool = &self.engine.0.holdings.transactions;
@@ -69,7 +87,7 @@ impl Session {
         while pool.cover(share, caller.role, bytes).is_err() {
             // Two that waited with what they had before could each be in the other's way.
             *share = Share::default();
-            if Instant::now() >= end {
+            if Instant::now() >= end || self.interrupter().is_terminated() {
                 return pool.cover(share, caller.role, bytes);
             }
             sleep(RETRY_INTERVAL).await;

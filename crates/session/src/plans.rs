@@ -57,6 +57,8 @@ pub struct Planned {
     pub needs: Arc<Needs>,
     pub parameters: Vec<Type>,
     pub columns: Option<Arc<[Column]>>,
+    /// 0 for one that is never kept.
+    pub memory_bytes: usize,
 }
 
 pub enum Plan {
@@ -226,11 +228,13 @@ impl Source {
 
     fn new_plan(&self, catalog: &Arc<Catalog>, account: &Account) -> Result<Arc<Planned>> {
         let tree = self.tree()?;
-        let planned = Arc::new(account.charge(|| self.bind(&tree, catalog, None))?);
+        let planned = account.charge(|| self.bind(&tree, catalog, None))?;
         // The binder may have passed over an interruption, so such a plan is not kept.
         daybook_value::interrupt::check()?;
+        let memory_bytes = account.bytes().max(self.sql.len());
+        let planned = Arc::new(Planned { memory_bytes, ..planned });
         if catalog.version() != Position::UNCOMMITTED {
-            self.keeper.keep_plan(&self.derived, &planned, (account.bytes(), catalog));
+            self.keeper.keep_plan(&self.derived, &planned, catalog);
         }
         Ok(planned)
     }
@@ -298,6 +302,7 @@ impl Source {
             needs,
             parameters,
             columns,
+            memory_bytes: 0,
         })
     }
 }

@@ -169,12 +169,13 @@ impl Session {
         let packer = copy.map(|copy| CopyEncoder::new(copy.clone(), layout.clone())).transpose()?;
         let job = query.job.clone();
         let pin = job.caller.pins.add(query.snapshot.view());
+        let share = job.caller.hold_plan(planned.memory_bytes)?;
         let source = stream::Source {
             is_repeatable: plan.is_repeatable(),
             is_packed: packer.is_some(),
             digest: None,
             query: Box::new(move |is_resumed, sink| {
-                let _held_with_the_snapshot = &pin;
+                let _held_with_the_query = (&pin, &share);
                 query.run(Pace::Patient, (packer.as_ref(), is_resumed), sink).map(drop)
             }),
         };

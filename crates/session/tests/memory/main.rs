@@ -9,7 +9,7 @@ use daybook_catalog::{ClusterKey, genesis};
 use daybook_memory::Counting;
 use daybook_projection::standalone::Standalone;
 use daybook_query::Limits;
-use daybook_session::{Engine, Options, Session};
+use daybook_session::{Engine, Options, Reply, Session, Then};
 use daybook_value::SqlState;
 use tokio::task::JoinSet;
 
@@ -133,6 +133,14 @@ async fn greedy_statements_are_refused_within_the_limit() {
         .query("SELECT n FROM generate_series(1, 200000) n ORDER BY -n OFFSET 199999")
         .await
         .unwrap();
+
+    // One role's COPY data leaves room for the statements of others.
+    session.query("COMMIT").await.unwrap();
+    let call = session.parse_script("COPY pair FROM STDIN").await.unwrap().remove(0);
+    let Ok(Reply::CopyIn(mut copy)) = session.execute(call, Then::Sync).await else { panic!() };
+    let taken = (0..).take_while(|_| copy.push(&vec![b'x'; 1 << 20]).is_ok()).count();
+    assert_eq!(taken, (LIMIT_BYTES >> 20) / 4 * 3 + 2);
+    drop(copy);
 
     let options = Options { plan_memory_bytes: LIMIT_BYTES / 16, ..Options::default() };
     let engine = Engine::new(running.projection(0), [7; 32], options);

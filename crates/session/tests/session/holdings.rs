@@ -162,3 +162,13 @@ async fn tokens_are_counted_whatever_quotes_come_before_them() {
     let long = format!("SELECT length($${}$$)", ", ".repeat(1 << 20));
     assert_eq!(say(&mut admin, &long).await, ["| 2097152"]);
 }
+
+#[tokio::test]
+async fn a_cursor_counts_the_large_plan_that_it_keeps() {
+    let options = Options { statement_memory_bytes: 16 << 20, ..Options::default() };
+    let ((cluster, _admin), long) = (start(options).await, "x".repeat(3 << 20));
+    let ann = &mut cluster.session(0, "ann").await;
+    let query = format!("SELECT n FROM generate_series(1, 1000000) n WHERE n::text <> '{long}'");
+    let declare = |n| format!("DECLARE c{n} CURSOR WITH HOLD FOR {query}");
+    assert_eq!(until_refused(ann, declare).await, 3);
+}

@@ -109,10 +109,10 @@ async fn an_expired_snapshot_refuses_to_read() {
 
 #[tokio::test]
 async fn the_oldest_cursors_of_the_role_that_holds_most_are_ended() {
-    let ((cluster, mut admin), mut sessions) = (start(7 << 20).await, Vec::new());
+    let ((cluster, mut admin), mut sessions) = (start(14 << 20).await, Vec::new());
     let cursor = "DECLARE c CURSOR FOR SELECT n FROM t, generate_series(1, 1000000) n";
     flush_after(&cluster, &mut admin, "SELECT 1").await;
-    for (k, role) in ["bob", "ann", "ann", "ann"].into_iter().enumerate() {
+    for (k, role) in ["bob"].into_iter().chain(["ann"; 9]).enumerate() {
         admin.query(&format!("INSERT INTO big VALUES ({k}, repeat('x', 2000000))")).await.unwrap();
         // The cursor begins while the tail has this row. A flush that comes first would spoil that.
         loop {
@@ -125,6 +125,6 @@ async fn the_oldest_cursors_of_the_role_that_holds_most_are_ended() {
         flush_after(&cluster, &mut admin, "SELECT 1").await;
     }
     let survivors = survivors(&cluster, &mut sessions);
-    assert_eq!((survivors[0], survivors[1], survivors[3]), (true, false, true));
+    assert_eq!((survivors[0], survivors[1], survivors[9]), (true, false, true));
     assert_eq!(say(&mut sessions[0], "FETCH 1 c").await.len(), 1);
 }
