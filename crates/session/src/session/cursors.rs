@@ -8,7 +8,7 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::prepare::unprepared;
 use super::{Session, Then, TransactionStatus};
-use crate::errors::needs_block;
+use crate::errors::{is_transient, needs_block};
 use crate::position::Basis;
 use crate::statement::Action;
 use crate::syntax::Command;
@@ -140,19 +140,19 @@ impl Session {
 
     /// An error closes the cursor, since rows may have been lost with it.
     pub(super) async fn fetch(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {
-        let fetched = async {
-            let outcome = self.take_rows(name, count, is_move).await?;
-            self.confirm_rows().await.map(|()| outcome)
-        };
-        fetched.await.inspect_err(|_| self.close_cursor(name))
+        let taken = self.take_rows(name, count, is_move).await;
+        self.confirm_rows(taken).await.inspect_err(|_| self.close_cursor(name))
     }
 
-    /// Call when more rows have been taken from a cursor or a portal, before they leave.
-    pub async fn confirm_rows(&mut self) -> Result<()> {
-        match &mut self.work {
-            Some(work) => work.confirm_rows().await,
-            None => Ok(()),
+    /// Call when more rows have been taken from a cursor or a portal, before they leave. An error
+    /// that ends them is as much a part of the result, and may quote a row.
+    pub async fn confirm_rows<T>(&mut self, taken: Result<T>) -> Result<T> {
+        if let Some(work) = &mut self.work
+            && !taken.as_ref().is_err_and(is_transient)
+        {
+            work.confirm_rows().await?;
         }
+        taken
     }
 
     async fn take_rows(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {

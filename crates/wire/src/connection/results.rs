@@ -89,8 +89,9 @@ impl Connection {
         let mut sent = 0;
         while limit != Some(sent) {
             if rows.is_between_batches() {
-                hangup::watch(&self.stream, &self.interrupter, pin!(rows.next_batch())).await?;
-                self.session.confirm_rows().await?;
+                let taken =
+                    hangup::watch(&self.stream, &self.interrupter, pin!(rows.next_batch())).await;
+                self.session.confirm_rows(taken).await?;
             }
             let Some(row) = rows.next().await? else {
                 self.out.command_complete(&rows.tag(sent));

@@ -196,3 +196,38 @@ async fn a_flush_commits_no_block_and_no_pipeline() {
         assert_eq!(saved(client).await, "1 columns, [0], SELECT 1, ready I", "{first}");
     }
 }
+
+#[tokio::test]
+async fn a_cursors_error_is_checked_where_the_horizon_has_moved_it() {
+    for (corrected, code) in [(50_000, "YD002"), (0, "22P02")] {
+        for is_portal in [true, false] {
+            let cluster = Cluster::start().await;
+            let (client, other) = (&mut cluster.client().await, &mut cluster.client().await);
+            let fill = "CREATE TABLE u (k INT PRIMARY KEY, v TEXT); CREATE TABLE t (k INT); \
+                        INSERT INTO u SELECT generate_series(1, 49999), '1'; \
+                        INSERT INTO u VALUES (50000, 'bad')";
+            other.script(fill).answer().await;
+            let query = "SELECT v::int FROM u ORDER BY k";
+            client.script("BEGIN READ ONLY").answer().await;
+            match is_portal {
+                true => client.parse("", query).bind_portal(("p", ""), false, &[]),
+                false => client.run(&format!("DECLARE p CURSOR FOR {query}")),
+            };
+            let take = async |client: &mut Client, rows: u32| match is_portal {
+                true => fetch(client, rows).await,
+                false => client.run(&format!("FETCH {rows} p")).sync().answer().await,
+            };
+            assert!(take(client, 1).await.ends_with("ready T"));
+            let change =
+                format!("UPDATE u SET v = '2' WHERE k = {corrected}; INSERT INTO t VALUES (1)");
+            other.script(&change).answer().await;
+            let horizon = other.positions.last().unwrap();
+            other.script(&format!("CALL daybook.advance_horizon({horizon})")).answer().await;
+            assert!(client.script("SELECT k FROM t; SAVEPOINT s").answer().await.contains("[1]"));
+            let rest = take(client, 50_000).await;
+            assert!(rest.ends_with(&format!("error {code}, ready E")), "{is_portal}, {code}");
+            let end = client.script("ROLLBACK TO s; COMMIT").answer().await;
+            assert_eq!(end, "ROLLBACK, COMMIT, ready I", "{is_portal}, {code}");
+        }
+    }
+}
