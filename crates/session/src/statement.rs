@@ -39,8 +39,6 @@ pub(crate) struct Told {
     sent: Option<Expected>,
     /// Another is to come with a result.
     is_promised: bool,
-    /// The statement is a write, and has been executed.
-    is_used: bool,
 }
 
 impl Prepared {
@@ -128,11 +126,6 @@ impl Statement {
     /// Call when a description is left to come with its result.
     pub fn promise_description(&self) {
         self.0.told.lock().is_promised = true;
-    }
-
-    /// Returns whether it has been called before.
-    pub(crate) fn note_use(&self) -> bool {
-        std::mem::replace(&mut self.0.told.lock().is_used, true)
     }
 
     pub fn is_description_promised(&self) -> bool {

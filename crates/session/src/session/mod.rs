@@ -247,7 +247,7 @@ impl Session {
         }
         self.batches.note(&call);
         if self.may_be_retry(&call) {
-            Box::pin(self.refuse_retry(&call)).await?;
+            self.refuse_retry(&call)?;
         }
         // A commit that a held result depends on is part of that statement's wait.
         if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {

@@ -7,12 +7,11 @@
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 
-use daybook_format::Position;
-use daybook_value::{Result, SqlError, SqlState, Text, Type};
+use daybook_value::{Result, SqlError, SqlState, Type};
 use foldhash::fast::FixedState;
 
 use super::{Session, TransactionStatus};
-use crate::request::{self, put_row};
+use crate::request::put_row;
 use crate::statement::Action;
 use crate::{Call, is_stale};
 
@@ -22,8 +21,8 @@ const MAX_COMPARED_ARGUMENTS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Retry {
-    /// The transaction's first write, and whether its statement had been used before.
-    first: Option<(Call, bool)>,
+    /// The transaction's first write.
+    first: Option<Call>,
     /// One for each failure that a driver may yet answer, oldest first.
     awaited: VecDeque<Failed>,
 }
@@ -32,8 +31,6 @@ struct Failed {
     write: Write,
     /// A hash of its id and reason.
     label: u64,
-    /// Its id and the position that it failed at, unless its statement may have been a cached one.
-    request: Option<(Text, Position)>,
 }
 
 /// Hashes of a write's text and arguments.
@@ -77,14 +74,13 @@ impl Session {
         if !matches!(call.action(), Action::Planned(source) if source.is_write) {
             return false;
         }
-        let was_used = call.statement.note_use();
         if self.status == TransactionStatus::Idle {
-            self.retry.first.get_or_insert_with(|| (call.clone(), was_used));
+            self.retry.first.get_or_insert_with(|| call.clone());
         }
         !self.retry.awaited.is_empty()
     }
 
-    pub(super) async fn refuse_retry(&mut self, call: &Call) -> Result<()> {
+    pub(super) fn refuse_retry(&mut self, call: &Call) -> Result<()> {
         let (write, label) = (Write::of(call), self.label());
         if label.is_some() || self.status != TransactionStatus::Idle {
             // The application has sent it again, so its driver has not.
@@ -92,18 +88,7 @@ impl Session {
             return Ok(());
         }
         let place = self.retry.awaited.iter().position(|it| it.write.may_be(&write));
-        let Some(failed) = place.and_then(|place| self.retry.awaited.remove(place)) else {
-            return Ok(());
-        };
-        // The same holds if it has sent the request on another connection since.
-        if let Some((id, failed_at)) = failed.request {
-            let (key, now) = (request::key(self.caller().role, &id), self.snapshot(None).await?);
-            let found = request::find(&now, &key, self.shared().options.request_id_lifetime)?;
-            if found.is_some_and(|(_, at)| at > failed_at) {
-                return Ok(());
-            }
-        }
-        Err(refusal())
+        place.and_then(|place| self.retry.awaited.remove(place)).map_or(Ok(()), |_| Err(refusal()))
     }
 
     /// Call at each error, before its transaction ends.
@@ -111,13 +96,11 @@ impl Session {
         let may_come =
             is_stale(error) && self.status == TransactionStatus::Idle && self.has_tried_to_write;
         let first = self.retry.first.take().filter(|_| may_come);
-        if let Some(((first, was_used), label)) = first.zip(self.label()) {
+        if let Some((first, label)) = first.zip(self.label()) {
             if self.retry.awaited.len() == MAX_AWAITED {
                 self.retry.awaited.pop_front();
             }
-            let (id, at) = (&self.settings().request_id, self.shared().projection.view().tip());
-            let request = (!was_used && !id.is_empty()).then(|| (id.clone(), at.position));
-            self.retry.awaited.push_back(Failed { write: Write::of(&first), label, request });
+            self.retry.awaited.push_back(Failed { write: Write::of(&first), label });
         }
     }
 

@@ -66,7 +66,11 @@ async def compare(c: Cluster) -> list[str]:
     db, label = await fail(c, "b", sql)
     await other.execute(label)
     await other.fetch(sql, 10)
-    await db.fetch(sql, 10)
+    try:
+        await db.fetch(sql, 10)
+    except asyncpg.SerializationError:
+        # Its messages are those of a driver's own retry: see own_retry_writes_twice.
+        await db.fetch(sql, 10)
     if (count := await other.fetchval("SELECT count(*) FROM b")) != 2:
         wrong.append(
             f"two inserts were acknowledged, one of them with no id, and the table has {count} row"
