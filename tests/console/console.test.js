@@ -628,7 +628,25 @@ inBrowser("who saw a record goes up to now, wherever the bar is", async (page) =
   await sees(page, ".readers .note", `101 to ${total} of ${total} reads`);
   await page.getByRole("link", { name: "Ask the same again" }).first().click();
   await sees(page, "td", "for update");
-  await sees(page, ".note", "If ward worked in another zone");
+  await sees(page, ".note", "as ward asked it, in the zone UTC");
+});
+
+inBrowser("a read is asked again in its reader's zone, with its types", async (page) => {
+  write(`CREATE TABLE shifts (id INTEGER PRIMARY KEY, at TIMESTAMPTZ, n INTEGER);
+         INSERT INTO shifts VALUES (1, '2026-03-02 20:00Z', 45);
+         CREATE ROLE delhi LOGIN PASSWORD 'delhi!'; GRANT SELECT ON shifts TO delhi`);
+  cluster.runAs(
+    "delhi",
+    `SET TimeZone = 'Asia/Kolkata'; PREPARE q (numeric) AS
+     SELECT 'on the third' FROM shifts WHERE extract(day FROM at) = 3 AND n / $1 > 1; EXECUTE q (30)`,
+  );
+  await openTable(page, "shifts");
+  await lookUp(page, "id", "1");
+  await page.getByRole("button", { name: "Who saw this record?" }).click();
+  await page.getByRole("link", { name: "delhi" }).click();
+  await page.getByRole("link", { name: "Ask the same again" }).click();
+  await sees(page, "td", "on the third");
+  assert.equal(await page.getByRole("button", { name: "Receipt" }).count(), 0);
 });
 
 inBrowser("a page, its CSV and its receipt agree, whatever the role's zone", async (page) => {

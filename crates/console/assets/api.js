@@ -1,6 +1,6 @@
 // Requests to the projection, and the login that they are made under.
 
-/** @typedef {{sql: string, parameters: (string | null)[], position: string | null}} Question */
+/** @typedef {{sql: string, parameters: (string | null)[], position: string | null, types?: string[], zone?: string}} Question */
 /** @typedef {{table: string, key: string[], before: string | null}} RecordPage */
 /** @typedef {{name: string, isNumber: boolean}} Column */
 /** @typedef {(string | null)[]} Row */

@@ -28,6 +28,10 @@ const NOWHERE = {
   sql: "",
   /** The role whose query this is, if it is being asked again. */
   askedBy: "",
+  /** That role's time zone, if it was recorded. */
+  zone: "",
+  /** @type {string[]} The types that it gave its parameters. */
+  type: [],
   /** @type {string[]} As JSON, since one may be null. */
   parameter: [],
   /** A position, or empty for the present. */

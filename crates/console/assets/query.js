@@ -21,12 +21,17 @@ const EXAMPLES = new Map([
  * @param {api.Moment} moment
  * @param {AbortSignal} signal
  */
-export async function queryPage({ sql, parameter, askedBy }, { position }, signal) {
+export async function queryPage(place, { position }, signal) {
+  const { sql, parameter, askedBy, zone, type } = place;
   /** @type {api.Row} */
   const parameters = parameter.map((json) => JSON.parse(json));
   /** @param {string} text */
   const run = (text) =>
-    go({ sql: text, askedBy: "", parameter: /\$\d/.test(text) ? parameter : [] });
+    go({
+      sql: text,
+      ...(text !== sql && { askedBy: "", zone: "", type: [] }),
+      parameter: /\$\d/.test(text) ? parameter : [],
+    });
   const editor = el("textarea", {
     id: "sql",
     ariaLabel: "Query",
@@ -60,10 +65,13 @@ export async function queryPage({ sql, parameter, askedBy }, { position }, signa
     askedBy &&
       box(
         "note",
-        `This runs in UTC. If ${askedBy} worked in another zone, which is not recorded, a condition on a day or a time may have shown them other rows.`,
+        zone
+          ? `This runs as ${askedBy} asked it, in the zone ${zone}. Edit it to run it in UTC, or for a receipt.`
+          : `This runs in UTC. The record has neither the zone that ${askedBy} worked in nor the parameters' types, so they may have been shown other rows.`,
       ),
     parameters.length > 0 && el("dl", {}, ...parameters.flatMap(given)),
-    sql.trim() && later(result({ sql, parameters, position }, signal)),
+    sql.trim() &&
+      later(result({ sql, parameters, position, ...(zone && { zone, types: type }) }, signal)),
   );
 }
 

@@ -102,7 +102,8 @@ async function reads(view, source) {
   const through = /^\d+$/.test(place.through) ? place.through : moment.latest;
   const rest = `${source.sql} AND role = $${parameters.length} AND entry <= ${through} ORDER BY time DESC`;
   const columns =
-    "time, person, certainty, position, statement, to_jsonb(parameters) AS parameters";
+    "time, person, certainty, position, statement, to_jsonb(parameters) AS parameters, " +
+    "to_jsonb(_types) AS types, _time_zone AS time_zone";
   const question = { ...source, sql: `SELECT ${columns} ${rest}`, parameters };
   const skip = Math.max(0, Number.parseInt(place.skip, 10) || 0);
   const sql = `SELECT ${columns}, count(*) OVER () ${rest} LIMIT ${PAGE_READS} OFFSET ${skip}`;
@@ -111,7 +112,7 @@ async function reads(view, source) {
     return reads({ ...view, place: { ...place, skip: "" } }, source);
   }
   const total = Number(rows[0]?.at(-1) ?? 0);
-  const items = rows.map(([time, person, certainty, at, statement, given]) => {
+  const items = rows.map(([time, person, certainty, at, statement, given, types, zone]) => {
     /** @type {api.Row} */
     const values = JSON.parse(given ?? "[]");
     const parameter = values.map((text) => JSON.stringify(text));
@@ -121,6 +122,8 @@ async function reads(view, source) {
       parameter,
       at: at ?? "",
       askedBy: place.reader,
+      zone: (types && zone) ?? "",
+      type: JSON.parse(types ?? "[]"),
     };
     const isRetained = at && BigInt(at) >= BigInt(moment.horizon);
     return el(

@@ -125,7 +125,7 @@ export function heading(title, note, question, name, timeline) {
     "heading",
     box("title", el("h2", {}, title), el("p", { className: "note" }, note)),
     download("CSV", "csv", "csv"),
-    question.sql && download("Receipt", "receipt", "receipt.json"),
+    question.sql && !question.zone && download("Receipt", "receipt", "receipt.json"),
     trouble,
   );
 }

@@ -24,7 +24,7 @@ use crate::{Console, Surroundings};
 const MAX_SHOWN_ROWS: usize = 1000;
 const MAX_SHOWN_BYTES: usize = 4 << 20;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Question {
     pub sql: String,
@@ -32,6 +32,10 @@ pub struct Question {
     pub parameters: Vec<Option<String>>,
     /// Where to read, unless the statement says. `None` for the present.
     pub position: Option<String>,
+    /// Those of a recorded read that is asked again.
+    #[serde(default)]
+    pub types: Vec<String>,
+    pub zone: Option<String>,
 }
 
 impl Question {
@@ -44,8 +48,8 @@ impl Question {
     ) -> Result<T> {
         let as_of = self.position.clone().map(|at| ("daybook.as_of_position".to_owned(), at));
         // A receipt is worked out in UTC, and a link must give every role the same answer.
-        let settings: Vec<_> =
-            as_of.into_iter().chain([("TimeZone".into(), "UTC".into())]).collect();
+        let zone = self.zone.clone().unwrap_or_else(|| "UTC".into());
+        let settings: Vec<_> = as_of.into_iter().chain([("TimeZone".into(), zone)]).collect();
         let mut session = match engine.resume(pass, &settings).await {
             Ok(session) => session,
             Err(error) => {
@@ -59,7 +63,7 @@ impl Question {
             }
         };
         let arguments: Vec<_> = self.parameters.iter().map(Option::as_deref).collect();
-        let result = match session.start_query(&self.sql, &arguments).await {
+        let result = match session.start_query(&self.sql, &self.types, &arguments).await {
             Ok(rows) => read(rows, session.position().unwrap_or_default()).await,
             Err(error) => Err(error),
         };

@@ -31,6 +31,9 @@ pub async fn receipt<S: Surroundings>(
     Visitor(pass): Visitor,
     Json(question): Json<Question>,
 ) -> Answer<String> {
+    if question.zone.is_some() || !question.types.is_empty() {
+        Err(SqlError::unsupported("a receipt in a reader's time zone, or with a reader's types"))?;
+    }
     let mut request = Request { pass, question };
     let mut receipt = parse(&testify(&console.engine, &request).await?)?;
     request.question.position = Some(receipt.position.to_string());
@@ -77,7 +80,7 @@ async fn testify(engine: &Engine, Request { pass, question }: &Request) -> Resul
     let call = Question {
         sql: "SELECT daybook.receipt($1, $2, $3)".into(),
         parameters: vec![Some(question.sql.clone()), Some(array), question.position.clone()],
-        position: None,
+        ..Question::default()
     };
     let only_value = async |mut rows: RowStream| {
         let json = rows.next().await?.and_then(|row| row[0].as_str());

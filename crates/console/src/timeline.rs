@@ -186,7 +186,8 @@ impl<'a> Record<'a> {
     }
 
     async fn ask(&self, sql: String, parameters: Row, at: Position) -> Result<Page> {
-        let question = Question { sql, parameters, position: Some(at.to_string()) };
+        let question =
+            Question { sql, parameters, position: Some(at.to_string()), ..<_>::default() };
         question.ask(self.engine, &self.pass, Page::read).await
     }
 

@@ -33,6 +33,8 @@ pub fn ends(
         parameters,
         position: None,
         sqlstate,
+        time_zone: "",
+        types: "",
     };
     [from, until].map(|time| {
         let mut packer = Packer::new(time);

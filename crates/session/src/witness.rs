@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
-use daybook_evidence::read_log::{Kind, MAX_REFUSED_BYTES, Record, put_parameter};
+use daybook_evidence::read_log::{Kind, MAX_REFUSED_BYTES, Record, put_parameter, type_names};
 use daybook_format::{Actor, Position};
 use daybook_read_log::{FREE_BYTES, Outlive, Provisional, ReadLog, Room, Ticket};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
@@ -46,6 +46,8 @@ pub(crate) struct Asked<'a> {
     pub arguments: &'a [Value],
     /// Whether its transaction had changed the schema.
     pub is_of_own_schema: bool,
+    /// It ran in UTC, and not in the session's zone.
+    pub is_in_utc: bool,
 }
 
 /// What an error is about.
@@ -224,7 +226,7 @@ impl Caller {
     }
 
     fn note_length(&self, record: &Record<'_>) {
-        if record.statement.len() + record.parameters.len() > FREE_BYTES {
+        if record.statement.len() + record.parameters.len() + record.types.len() > FREE_BYTES {
             self.unsent.note_long();
         }
     }
@@ -262,6 +264,8 @@ impl Caller {
             parameters: &[],
             position: None,
             sqlstate: "",
+            time_zone: "",
+            types: "",
         }
     }
 }
@@ -360,6 +364,8 @@ impl Job {
             statement: asked.sql,
             parameters: &asked.parameters(&self.context()),
             position,
+            time_zone: if asked.is_in_utc { "UTC" } else { self.settings.zone.name() },
+            types: &type_names(asked.types),
             ..self.caller.record(kind)
         })
     }

@@ -8,11 +8,15 @@ use std::ops::RangeInclusive;
 use daybook_catalog::spaces;
 use daybook_format::codec::{Decoder, put_bytes, put_varint};
 use daybook_format::{DecodeError, KeyRange, Position, Space, Timestamp};
+use daybook_value::Type;
 use foldhash::HashMap;
 use zstd::bulk::{Compressor, Decompressor};
 
-const PLAIN: u8 = 1;
-const COMPRESSED: u8 = 2;
+/// Their records have no time zone and no types.
+const EARLY_PLAIN: u8 = 1;
+const EARLY_COMPRESSED: u8 = 2;
+const PLAIN: u8 = 3;
+const COMPRESSED: u8 = 4;
 /// In place of a record's kind: it was never true, and readers pass over it.
 pub const VOID: u8 = 5;
 /// Every node hashes and stores a batch, so one of this size is worth compressing first.
@@ -69,6 +73,22 @@ pub struct Record<'a> {
     pub parameters: &'a [u8],
     pub position: Option<Position>,
     pub sqlstate: &'a str,
+    /// The one that a read ran in.
+    pub time_zone: &'a str,
+    /// Made by [`type_names`].
+    pub types: &'a str,
+}
+
+/// The types of a read's parameters, with commas between them. One that was left to the statement
+/// is `unknown`.
+pub fn type_names(types: &[Type]) -> String {
+    let name = |ty: &Type| match ty.base() {
+        // `character` would mean a length of one.
+        Type::Bpchar(_) => "bpchar".into(),
+        ty if matches!(ty.element(), Some(Type::Bpchar(_))) => "bpchar[]".into(),
+        ty => ty.to_string(),
+    };
+    Vec::from_iter(types.iter().map(name)).join(",")
 }
 
 pub fn put_parameter(out: &mut Vec<u8>, text: Option<&[u8]>) {
@@ -135,6 +155,8 @@ impl Packer {
             self.put_text(text);
         }
         put_bytes(&mut self.records, record.parameters);
+        self.put_text(record.time_zone);
+        self.put_text(record.types);
         &self.records[start..]
     }
 
@@ -202,6 +224,7 @@ pub struct Stored<'a> {
     pub positions: RangeInclusive<u64>,
     first: Timestamp,
     is_compressed: bool,
+    is_early: bool,
     records: &'a [u8],
 }
 
@@ -217,13 +240,15 @@ impl<'a> Stored<'a> {
         let (mut key, mut input) = (Decoder(key), Decoder(value));
         key.take(Space::PREFIX_BYTES)?;
         let first = Timestamp(i64::from_be_bytes(key.array()?));
-        let is_compressed = match input.byte()? {
-            PLAIN => false,
-            COMPRESSED => true,
+        let (is_compressed, is_early) = match input.byte()? {
+            EARLY_PLAIN => (false, true),
+            EARLY_COMPRESSED => (true, true),
+            PLAIN => (false, false),
+            COMPRESSED => (true, false),
             version => return Err(DecodeError::UnknownVersion(version)),
         };
         let (positions, projection) = (input.varint()?..=input.varint()?, input.text()?);
-        Ok(Self { positions, projection, first, is_compressed, records: input.0 })
+        Ok(Self { positions, projection, first, is_compressed, is_early, records: input.0 })
     }
 
     pub fn unpack(&self, scratch: &'a mut Scratch) -> Result<Unpacker<'a>, DecodeError> {
@@ -238,12 +263,14 @@ impl<'a> Stored<'a> {
             decompressor.decompress_to_buffer(records, plain).map_err(|_| invalid())?;
             records = plain;
         }
-        Ok(Unpacker { first: self.first, texts: Vec::new(), input: Decoder(records) })
+        let (first, is_early) = (self.first, self.is_early);
+        Ok(Unpacker { first, is_early, texts: Vec::new(), input: Decoder(records) })
     }
 }
 
 pub struct Unpacker<'a> {
     first: Timestamp,
+    is_early: bool,
     texts: Vec<&'a str>,
     input: Decoder<'a>,
 }
@@ -271,6 +298,8 @@ impl<'a> Unpacker<'a> {
             statement: self.text()?,
             sqlstate: self.text()?,
             parameters: self.input.bytes()?,
+            time_zone: if self.is_early { "" } else { self.text()? },
+            types: if self.is_early { "" } else { self.text()? },
         };
         Ok((time, record))
     }
@@ -298,6 +327,8 @@ mod tests {
         parameters: b"\x02x\0",
         position: Some(Position::ORIGIN),
         sqlstate: "",
+        time_zone: "UTC",
+        types: "text,date",
     };
 
     #[test]
@@ -309,10 +340,11 @@ mod tests {
         let stored = packer.finish(NAME, &mut Compressor::default());
         let (key, value) = stored.split_at(KEY_BYTES);
         assert_eq!(key, b"\0\0\0\x04\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\x02");
-        let expected: [&[u8]; 3] = [
-            b"\x01\0\x09\x01p",
+        let expected: [&[u8]; 4] = [
+            b"\x03\0\x09\x01p",
             b"\0\0\x01\0\0\0\x07\0\x03ann\x01\0\x02\x0dSELECT $1, $2\x01\x03\x02x\0",
-            b"\0\x03\x0a\0\0\0\x07\0\x01\x02\x01\x03\x02x\0",
+            b"\x03\x03UTC\x04\x09text,date",
+            b"\0\x03\x0a\0\0\0\x07\0\x01\x02\x01\x03\x02x\0\x03\x04",
         ];
         assert_eq!(value, expected.concat());
 
@@ -322,6 +354,32 @@ mod tests {
         assert_eq!(batch.next(), Ok(Some((Timestamp(259), later))));
         assert_eq!(batch.next(), Ok(None));
         assert_eq!(LOOKUP.parameters(), Ok(vec![Some("x"), None]));
+    }
+
+    #[test]
+    fn an_early_batch_has_no_zones_and_no_types() {
+        let records = [
+            &b"\0\0\x01\0\0\0\x07\0\x03ann\x01\0\x02\x0dSELECT $1, $2\x01\x03\x02x\0"[..],
+            b"\0\0\x01\0\0\0\x07\0\x01\x02\x01\x03\x02x\0",
+        ]
+        .concat();
+        let frame = Compressor::default().compress(&records).unwrap();
+        let (key, record) = (key_at(0), Record { time_zone: "", types: "", ..LOOKUP });
+        for (version, records) in [(1, records), (2, frame)] {
+            let (value, scratch) =
+                ([&[version, 0, 0, 1, b'p'], &records[..]].concat(), &mut Scratch::default());
+            let mut batch = Stored::new(&key, &value).unwrap().unpack(scratch).unwrap();
+            (0..2).for_each(|_| assert_eq!(batch.next(), Ok(Some((Timestamp(0), record)))));
+            assert_eq!(batch.next(), Ok(None));
+        }
+    }
+
+    #[test]
+    fn every_types_name_reads_as_that_type() {
+        let arrays = Type::all().filter_map(Type::array);
+        for ty in Type::all().chain(arrays).map(Type::base) {
+            assert_eq!(Type::parse(&type_names(&[ty])), Ok(ty));
+        }
     }
 
     #[test]

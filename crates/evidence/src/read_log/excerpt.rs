@@ -4,7 +4,7 @@ use sha2::{Digest, Sha256};
 
 use super::{Kind, Record, put_parameter};
 
-/// Of a statement, and of its parameters.
+/// Of a statement, of its parameters, and of their types.
 const MAX_KEPT_BYTES: usize = 64 << 10;
 /// Each parameter keeps at least this much, while there is room.
 const LEAST_SHARE_BYTES: usize = 64;
@@ -15,7 +15,8 @@ impl Record<'_> {
     /// Gives `then` what the log may keep of this record: no password, and the start and a digest of
     /// what is too long.
     pub fn fit_to_keep<T>(&self, then: impl FnOnce(&Record<'_>) -> T) -> T {
-        self.without_passwords(|record| record.excerpt(then))
+        let types = if self.types.len() <= MAX_KEPT_BYTES { self.types } else { "" };
+        Record { types, ..*self }.without_passwords(|record| record.excerpt(then))
     }
 
     /// Whether any of its parameters may be only the start of a value.

@@ -21,7 +21,7 @@ use daybook_value::{Result, Type, Value};
 use batch::keys_during;
 pub use batch::{
     COMPRESSED_FROM_BYTES, KEY_BYTES, Kind, Name, Packer, Record, Scratch, Stored, VOID,
-    keys_before, put_parameter,
+    keys_before, put_parameter, type_names,
 };
 pub use passwords::{BLANK, CUT, sets_password};
 use readers::Sieve;
@@ -53,6 +53,8 @@ const READS_COLUMNS: &[(&str, Type)] = &[
     ("projection", Type::Text),
     ("entry", Type::Int8),
     ("person", Type::Text),
+    ("_types", Type::TEXT_ARRAY),
+    ("_time_zone", Type::Text),
 ];
 
 const READERS_COLUMNS: &[(&str, Type)] = &[
@@ -67,6 +69,8 @@ const READERS_COLUMNS: &[(&str, Type)] = &[
     ("session", Type::Int4),
     ("projection", Type::Text),
     ("entry", Type::Int8),
+    ("_types", Type::TEXT_ARRAY),
+    ("_time_zone", Type::Text),
 ];
 
 /// The declarations, for binding.
@@ -213,6 +217,8 @@ impl Found<'_> {
                 "certainty" => text(certainty),
                 "statement" => text(record.statement),
                 "parameters" => Value::Array(record.parameters()?.into_iter().map(shown).collect()),
+                "_types" => types(record)?,
+                "_time_zone" => text(record.time_zone),
                 "position" => record.position.map_or(Value::Null, position),
                 "sqlstate" => text(record.sqlstate),
                 "address" => text(record.address),
@@ -224,6 +230,13 @@ impl Found<'_> {
         };
         columns.iter().map(value).collect()
     }
+}
+
+/// NULL unless the record has one for each of its parameters.
+fn types(record: &Record<'_>) -> Result<Value> {
+    let names = Vec::from_iter(record.types.split_terminator(',').map(Value::from));
+    let is_whole = !record.time_zone.is_empty() && names.len() == record.parameters()?.len();
+    Ok(if is_whole { Value::Array(names.into_iter().collect()) } else { Value::Null })
 }
 
 /// Earlier releases stored zero bytes, at which a client written in C would take the text to end.

@@ -325,6 +325,8 @@ mod tests {
             parameters,
             position: None,
             sqlstate,
+            time_zone: "",
+            types: "",
         };
         record.without_passwords(|once| {
             once.without_passwords(|twice| assert_eq!(once, twice));

@@ -208,7 +208,7 @@ impl KeyPart {
         }))
     }
 
-    /// The record of a read has neither its parameters' types nor its time zone. So this says no only
+    /// An early record has neither its parameters' types nor its time zone. So this says no only
     /// where none of them could have made `given` equal to the key.
     fn is(&self, given: &str) -> Option<bool> {
         if given == self.text {

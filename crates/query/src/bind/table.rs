@@ -364,7 +364,8 @@ impl Binder<'_> {
         }
         let mut columns = Vec::new();
         for (column, ty) in &table.columns {
-            columns.push(Column::in_slot(column, self.new_slot(format!("{name}.{column}"))?, *ty));
+            let found = Column::in_slot(column, self.new_slot(format!("{name}.{column}"))?, *ty);
+            columns.push(Column { hidden: column.starts_with('_'), ..found });
         }
         self.virtual_tables.push((table.id, self.open_view()));
         let source = Source::Virtual { name: name.into(), table };

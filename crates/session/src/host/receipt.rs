@@ -41,9 +41,14 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     if !prepared.bound.virtual_tables.is_empty() {
         host.check_may_read_reads(&today)?;
     }
-    let types = &vec![Type::Text; parameters.len()];
-    let asked =
-        Asked { sql: &question.statement, types, arguments: parameters, is_of_own_schema: false };
+    let types = &vec![Type::Unknown; parameters.len()];
+    let asked = Asked {
+        sql: &question.statement,
+        types,
+        arguments: parameters,
+        is_of_own_schema: false,
+        is_in_utc: true,
+    };
     host.job.witness_inner_read(asked, (at, &today))?;
     let answer = host.job.within(&snapshot, &today, |context| prepared.answer(context))?;
 

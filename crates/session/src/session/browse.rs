@@ -6,7 +6,7 @@ use daybook_catalog::{Lineage, Privileges, Table};
 use daybook_format::{Position, Timestamp};
 use daybook_query::ReadPoint;
 use daybook_store::Reader;
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError, SqlState, Type};
 
 use super::{Session, Then};
 use crate::RowStream;
@@ -42,14 +42,17 @@ impl Session {
         today.tables().filter(may_read).map(with_lineage).collect()
     }
 
-    /// Starts one query, with its arguments in text form. Any other statement is refused. After
+    /// Starts one query, with its arguments in text form and any names of their types. Any other statement is refused. After
     /// an error from this or from the rows, call [`Session::abort`].
     pub async fn start_query(
         &mut self,
         sql: &str,
+        types: &[String],
         arguments: &[Option<&str>],
     ) -> Result<RowStream> {
-        let call = self.bind_text(sql, arguments).await?;
+        let types =
+            types.iter().take(arguments.len()).map(|name| Type::parse(name).map(Type::base));
+        let call = self.bind_text(sql, &types.collect::<Result<Vec<_>>>()?, arguments).await?;
         if !call.is_query() {
             self.at_fault = Some(Refused::text(sql));
             let message = "only a query can be run here";

@@ -1,6 +1,6 @@
 //! Whole requests in one call, for code in the same process.
 
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError, SqlState, Type};
 
 use super::{Freshness, Session, Then};
 use crate::witness::Refused;
@@ -16,13 +16,14 @@ impl Session {
 
     /// Runs one statement, with its arguments in text form.
     pub async fn query_with(&mut self, sql: &str, arguments: &[Option<&str>]) -> Result<Outcome> {
-        let call = self.bind_text(sql, arguments).await;
+        let call = self.bind_text(sql, &[], arguments).await;
         Ok(self.request(call.map(|call| vec![call])).await?.pop().unwrap_or_default())
     }
 
     pub(super) async fn bind_text<'a>(
         &mut self,
         sql: &str,
+        types: &[Type],
         arguments: &[Option<&'a str>],
     ) -> Result<Call> {
         self.forget_cancel();
@@ -32,7 +33,7 @@ impl Session {
             let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
             return Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message));
         }
-        let statement = self.prepare(sql, &[], Freshness::Local).await?;
+        let statement = self.prepare(sql, types, Freshness::Local).await?;
         let (given, needed) = (arguments.len(), statement.parameters().len());
         if given != needed {
             return Err(SqlError::syntax(format!("{given} arguments for {needed} parameters")));

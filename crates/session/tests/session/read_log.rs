@@ -338,3 +338,23 @@ async fn an_insert_that_skips_only_some_rows_is_a_read() {
     let said = "DISTINCT substring(statement || parameters::text FROM 'one|two|all|new')";
     assert_eq!(of_ann(&mut admin, said, "kind = 'read' ORDER BY 1").await, ["| one", "| two"]);
 }
+
+#[tokio::test]
+async fn a_read_is_settled_by_its_recorded_zone_and_types() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    cluster.deliver();
+    let query = "SELECT 45 / 30.0 > 1, extract(day FROM timestamptz '2026-03-02 20:00Z'), drug \
+        FROM rx WHERE id = 'a' AND 45 / length(drug) < 5.5 AND length(drug) < 5000000000";
+    ann.query("SET TimeZone = 'Asia/Kolkata'").await.unwrap();
+    let shown = say(&mut ann, query).await;
+    assert_eq!(shown, ["| t | 3 | warfarin"]);
+    cluster.flush().await;
+    let script = "format('SET TimeZone = %L; PREPARE s (%s) AS %s; EXECUTE s (%s)', _time_zone, \
+        array_to_string(_types, ','), statement, \
+        (SELECT string_agg(quote_nullable(p), ',') FROM unnest(parameters) p))";
+    let script = of_ann(&mut admin, script, "kind = 'read'").await.remove(0);
+    assert_eq!(say(&mut admin, &script[2..]).await.last(), shown.last(), "{script}");
+    let whole = of_ann(&mut admin, "*", "kind = 'read'").await.remove(0);
+    assert!(!whole.contains("Kolkata"), "stored views and receipts keep their columns");
+    assert_eq!(of_ann(&mut admin, "_types, _time_zone", "kind = 'login'").await, ["| NULL | NULL"]);
+}
