@@ -12,7 +12,7 @@ A column that a `*` only passes along is in none of the earlier ones, so a migra
 **What failed.** Storing the columns that a query names ended the [needless refusal](S8-replayed-view-closes-past.md), but could not tell a `*` that shows more from one that hides rows.
 A counter of replacements would have closed the past of a view whose migration was rolled back.
 
-**Tests.** `session/tests/stories/view_secrets.txt`, and the script `same_text_opens_past`.
+**Tests.** `session/tests/stories/view_secrets.txt`, and the scripts `same_text_opens_past` and `old_view_same_text`.
 
 **Cost.** Two optional fields in a stored view. Writing a `SELECT DISTINCT *` again after its table gains a column closes its past. So may writing any view again under a release that binds it to another tree.
 

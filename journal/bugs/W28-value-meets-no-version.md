@@ -8,11 +8,12 @@ So did a second use of a `MATERIALIZED` query.
 **Cause.** The join's value was checked on finished rows, and there were none. A shared query was read before any outer condition was known.
 
 **Fix.** The planner gives such a join a probe (`plan/probe.rs`): the same join without the history, which looks for a row whose value has expired.
-Conditions on the history's key carry over through the join's equalities, so a row that the statement drops is not refused. Outer, semi and anti joins and correlated subqueries get one too.
+Conditions on the history's key carry over through the join's equalities, so a row that the statement drops is not refused. Outer, semi and anti joins, correlated subqueries, each arm of an `OR` and a group's `FILTER` get one too.
 Each use of a shared query checks its own conditions against that query's scans.
 
 **Tests.** `session/tests/stories/expired_spans.txt`, and the script `expired_record_in_join`.
 
 **Cost.** Once there is a horizon, such a join reads its other side once more, and is no longer run as a prepared lookup even without one.
 
-**Left.** Another table's value is not checked against a second use of a shared query, nor against an expired record in a `FILTER` or an `OR`. Conditions are followed through four shared queries.
+**Left.** Another table's value is not checked against a second use of a shared query, as the script `expired_value_unchecked` shows. Both uses have the same slots, so a check of one would take the other's exemptions.
+Binding each use anew would mend it, but takes exponential time, which sharing is there to prevent. Constant conditions are followed through four shared queries.

@@ -4,7 +4,7 @@
 
 use super::latest::is_by_record;
 use super::spans::inline_within_bounds;
-use crate::tree::{Grouping, Node};
+use crate::tree::{Grouping, Node, Window, WindowFunction};
 use crate::{Expr, Slot};
 
 /// `above` are the conditions on the node's own rows.
@@ -12,7 +12,17 @@ pub(super) fn asked_of_input(node: &Node, above: &[Vec<Expr>]) -> Vec<Expr> {
     let through = |assignments: &[(Slot, Expr)]| {
         let mut all = Expr::And(above.concat());
         let is_read = all.reads_any(&assignments.iter().map(|it| it.0).collect());
-        inline_within_bounds(&mut all, assignments);
+        all.replace(&mut |term| {
+            let is_compound = matches!(term, Expr::And(_) | Expr::Or(_) | Expr::Not(_));
+            (!is_compound).then(|| {
+                let mut test = term.clone();
+                // A test of two values compares versions with each other, and names no span.
+                if test.slots().len() == 1 {
+                    inline_within_bounds(&mut test, assignments);
+                }
+                test
+            })
+        });
         is_read.then(|| also(all))
     };
     match node {
@@ -23,10 +33,11 @@ pub(super) fn asked_of_input(node: &Node, above: &[Vec<Expr>]) -> Vec<Expr> {
             let args = calls().flat_map(|call| tests_in(&call.args, &call.filter));
             [filters].into_iter().chain(args).chain(through(&extremes(input, grouping))).collect()
         }
-        Node::Window { window, .. } => {
+        Node::Window { input, window } => {
             let calls = || window.calls.iter().map(|it| &it.1);
             let args = calls().flat_map(|call| tests_in(&call.args, &call.filter));
-            [any_of(calls().map(|it| &it.filter), true)].into_iter().chain(args).collect()
+            let filters = any_of(calls().map(|it| &it.filter), true);
+            [filters].into_iter().chain(args).chain(through(&borrowed(input, window))).collect()
         }
         Node::Recursive { slots, seed, round, .. } => {
             let each = [seed, round]
@@ -67,13 +78,33 @@ fn extremes(input: &Node, grouping: &Grouping) -> Vec<(Slot, Expr)> {
     let keys = Vec::from_iter(grouping.keys.iter().copied().map(Expr::Slot));
     let each = grouping.calls.iter().filter_map(|(slot, call)| {
         let value = call.args.first().filter(|it| it.is_cheap())?;
-        let mut stamp = value;
-        while let Expr::Cast { input, .. } = stamp {
-            stamp = input;
-        }
-        let is_latest = || call.filter.is_none() && is_by_record(input, keys.iter(), stamp);
+        let is_latest = || call.filter.is_none() && is_by_record(input, keys.iter(), uncast(value));
         let counts = call.function.name == "min" || call.function.name == "max" && !is_latest();
         counts.then(|| (*slot, value.clone()))
     });
     each.collect()
+}
+
+/// The results that are the value of a row that may be earlier than their own.
+fn borrowed(input: &Node, window: &Window) -> Vec<(Slot, Expr)> {
+    let is_latest_first = window.order.first().is_some_and(|key| key.descending);
+    let each = window.calls.iter().filter_map(|(slot, call)| {
+        let value = call.args.first().filter(|it| it.is_cheap())?;
+        let is_by_record = is_by_record(input, window.partition.iter(), uncast(value));
+        let counts = match &call.function {
+            WindowFunction::Aggregate(it) => it.name == "min" || it.name == "max" && !is_by_record,
+            WindowFunction::Lag | WindowFunction::FirstValue => !(is_latest_first && is_by_record),
+            WindowFunction::Lead | WindowFunction::LastValue => is_latest_first || !is_by_record,
+            other => *other == WindowFunction::NthValue,
+        };
+        counts.then(|| (*slot, value.clone()))
+    });
+    each.collect()
+}
+
+fn uncast(mut value: &Expr) -> &Expr {
+    while let Expr::Cast { input, .. } = value {
+        value = input;
+    }
+    value
 }

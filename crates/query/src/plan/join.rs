@@ -22,12 +22,8 @@ impl Planner<'_> {
     pub(super) fn join(self, mut join: Join, mut wanted: Wanted) -> Result<Step> {
         join.filter.append(&mut wanted.filter);
         let join = self.flatten(join)?;
-        let probes = self.probes(&join.members, &join.filter)?;
-        let step = self.flat_join(join, wanted)?;
-        if probes.is_empty() {
-            return Ok(step);
-        }
-        Ok(step.then(0.0, |input| Op::Probed { input, probes }))
+        let probes = self.join_probes(&join)?;
+        Ok(self.flat_join(join, wanted)?.probed(probes))
     }
 
     fn flat_join(self, Join { mut members, mut filter }: Join, wanted: Wanted) -> Result<Step> {

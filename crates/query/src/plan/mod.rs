@@ -235,6 +235,7 @@ impl<'a> Planner<'a> {
         let mut slots = slots_of(grouping.calls.iter().flat_map(|(_, call)| call.exprs()));
         slots.extend(&grouping.keys);
         let carried = carried(&input, &slots);
+        let probes = self.group_probes(&input, &wanted.filter, &grouping)?;
         let sees_order = |call: &AggregateCall| !call.merges() && call.function.name != "count";
         let ordered =
             grouping.has_spellings || grouping.calls.iter().any(|(_, call)| sees_order(call));
@@ -251,7 +252,7 @@ impl<'a> Planner<'a> {
         let rows = if grouping.keys.is_empty() { 1.0 } else { input.rows.powf(0.75) };
         let order = grouping.keys.clone();
         let step = input.then(cost::HASH_BUILD, |input| Op::Group { input, grouping, carried });
-        Ok(Step { rows, order, ..step }.filtered(held))
+        Ok(Step { rows, order, ..step }.probed(probes).filtered(held))
     }
 
     fn window(self, input: Node, mut window: Window, mut wanted: Wanted) -> Result<Step> {

@@ -5,21 +5,57 @@
 
 use daybook_value::Result;
 
-use super::{Planner, Probe, Wanted};
-use crate::tree::{Join, JoinKind, Member};
+use super::{Op, Planner, Probe, Step, Wanted};
+use crate::tree::{Grouping, Join, JoinKind, Member, Node};
 use crate::{Comparison, Expr, Slot, Slots};
 
 impl Planner<'_> {
     /// For a flat join. With no horizon, folding has left no value to check.
-    pub(super) fn probes(self, members: &[Member], filter: &[Expr]) -> Result<Vec<Probe>> {
+    pub(super) fn join_probes(self, join: &Join) -> Result<Vec<Probe>> {
+        self.probes(join, join.members.iter().flat_map(|member| &member.on).chain(&join.filter))
+    }
+
+    /// For the `FILTER`s of a group, whose rows are those of `input` that pass `filter`.
+    pub(super) fn group_probes(
+        self,
+        mut input: &Node,
+        filter: &[Expr],
+        grouping: &Grouping,
+    ) -> Result<Vec<Probe>> {
+        let asked = grouping.calls.iter().flat_map(|(_, call)| &call.filter);
+        while let Node::Compute { input: below, .. } = input {
+            input = below;
+        }
+        match input {
+            Node::Join(join) if asked.clone().any(has_check) => {
+                let filter = [&join.filter, filter].concat();
+                self.probes(&self.flatten(Join { members: join.members.clone(), filter })?, asked)
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    fn probes<'e>(self, join: &Join, asked: impl Iterator<Item = &'e Expr>) -> Result<Vec<Probe>> {
         let mut probes = Vec::new();
-        for condition in members.iter().flat_map(|member| &member.on).chain(filter) {
-            let Expr::Compare { left, right, .. } = condition else { continue };
+        // Each comes with the conditions that stand beside it, in its arm of an OR.
+        let mut pending =
+            Vec::from_iter(asked.filter(|it| has_check(it)).map(|it| (it, Vec::new())));
+        while let Some((condition, mut beside)) = pending.pop() {
+            let (left, right) = match condition {
+                Expr::Compare { left, right, .. } | Expr::Same(left, right) => (left, right),
+                Expr::And(parts) | Expr::Or(parts) => {
+                    beside.extend(parts.iter().filter(|_| matches!(condition, Expr::And(_))));
+                    let checked = parts.iter().filter(|part| has_check(part));
+                    pending.extend(checked.map(|part| (part, beside.clone())));
+                    continue;
+                }
+                _ => continue,
+            };
             for (stamp, checked) in [(left, right), (right, left)] {
                 if let Expr::Unexpired { value, floor, or_equal } = &**checked
                     && let Some(history) =
-                        members.iter().position(|it| stamp.reads_any(&it.node.filled()))
-                    && let Some(mut rest) = without(members, filter, history, value)
+                        join.members.iter().position(|it| stamp.reads_any(&it.node.filled()))
+                    && let Some(mut rest) = without(join, &beside, history, value)
                 {
                     let op = if *or_equal { Comparison::Lt } else { Comparison::LtEq };
                     rest.filter.push(tried(Expr::compare(
@@ -39,8 +75,23 @@ impl Planner<'_> {
     }
 }
 
+impl Step {
+    pub(super) fn probed(self, probes: Vec<Probe>) -> Self {
+        if probes.is_empty() { self } else { self.then(0.0, |input| Op::Probed { input, probes }) }
+    }
+}
+
+fn has_check(condition: &Expr) -> bool {
+    condition.any(|term| matches!(term, Expr::Unexpired { .. }))
+}
+
 /// A join that has each `value` that a version of the member `history` could have met.
-fn without(members: &[Member], filter: &[Expr], history: usize, value: &Expr) -> Option<Join> {
+fn without(
+    Join { members, filter }: &Join,
+    beside: &[&Expr],
+    history: usize,
+    value: &Expr,
+) -> Option<Join> {
     let is_required = |member: &Member| matches!(member.kind, JoinKind::Inner | JoinKind::Semi);
     let mut gone = members[history].node.filled();
     let required = members.iter().filter(|it| is_required(it)).flat_map(|it| &it.on);
@@ -50,6 +101,7 @@ fn without(members: &[Member], filter: &[Expr], history: usize, value: &Expr) ->
         conditions.retain(|condition| !condition.reads_any(&gone));
         conditions.extend(members[history].on.iter().map(unchecked));
     }
+    conditions.extend(beside.iter().copied().map(unchecked));
     let known = equal_to(&conditions, &gone);
     conditions.iter_mut().for_each(|condition| condition.inline(&known));
     let mut rest = Vec::new();
