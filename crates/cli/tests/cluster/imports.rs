@@ -8,15 +8,15 @@ use daybook_files::import::{Event, ImportError, Options, Stage, import};
 
 use crate::harness::Cluster;
 
-async fn column(cluster: &Cluster, sql: &str) -> Vec<String> {
+pub async fn column(cluster: &Cluster, sql: &str) -> Vec<String> {
     cluster.sql("proj1", sql).await.rows.into_iter().flatten().flatten().collect()
 }
 
-fn save(cluster: &Cluster, name: &str, text: &str) {
+pub fn save(cluster: &Cluster, name: &str, text: &str) {
     fs::write(cluster.scratch().join(name), text).unwrap();
 }
 
-fn dump(body: &str) -> String {
+pub fn dump(body: &str) -> String {
     format!("--\n-- PostgreSQL database dump\n{body}-- PostgreSQL database dump complete\n")
 }
 
@@ -121,11 +121,7 @@ async fn in_any_order(is_dump: bool) {
     let pairs = STEPS.into_iter().flat_map(|a| STEPS.map(|b| [a, b])).filter(|[a, b]| a != b);
     let stories = pairs.flat_map(|steps| [(steps, true), (steps, false)]);
     for (number, (steps, runs_between)) in stories.enumerate() {
-        // With both its ends changed, it is another file.
         let changes_first = |it: &Step| matches!(it, Step::ChangeFirstRow | Step::SkipFirstRow);
-        if !is_dump && steps.iter().any(changes_first) && steps.contains(&Step::CutOffEnd) {
-            continue;
-        }
         let (table, story) = (format!("t{number}"), format!("{steps:?} {runs_between}"));
         let create = format!(
             "CREATE TABLE {table}_parent (id INT PRIMARY KEY); INSERT INTO {table}_parent VALUES (1);
@@ -137,7 +133,7 @@ async fn in_any_order(is_dump: bool) {
         assert!(!load.run(&story).await, "{story}");
         load.take(steps[0]).await;
         let is_whole = runs_between && load.run(&story).await;
-        // So is a dump whose first row is edited after a whole load.
+        // A dump whose first row is edited after a whole load is another dump.
         if is_whole && is_dump && changes_first(&steps[1]) {
             continue;
         }

@@ -9,6 +9,7 @@ mod evidence;
 mod files;
 mod first_release;
 mod harness;
+mod import_copies;
 mod imports;
 mod logins;
 mod members;

@@ -56,12 +56,22 @@ pub enum ImportError {
     )]
     Undone(u64),
     #[error(
-        "this file has the first two rows, the last two or all of those that another file loaded, \
-         from position {0}, so it may be an edited copy. Delete that file's rows, or leave them out \
-         of this one. To load all \
-         of this one beside them, add --again with a new label"
+        "this file and one that was loaded at position {0} share the first two rows, the last two, \
+         or most of either's, so it may be an edited copy. Delete that file's rows, or leave them \
+         out of this one. To load all of this one beside them, add --again with a new label"
     )]
     Edited(u64),
+    #[error(
+        "this file, or one much like it, was loaded into an earlier table named {}, whose rows may \
+         have been copied to this one. Look first, and leave out the lines that are there. To load \
+         the whole file, add --again with a new label", shown(.0)
+    )]
+    Replaced(String),
+    #[error(
+        "table {} already has most of this file's rows. Leave those out of the file, or delete \
+         them. To load all of it beside them, add --again with a new label", shown(.0)
+    )]
+    Present(String),
     #[error(
         "a release before 0.4.0 loaded this file at position {0}, and read some of its values \
          otherwise. To have them read anew, delete those rows, and add --again with a new label"

@@ -14,10 +14,12 @@ mod layout;
 mod mapping;
 mod numbers;
 mod options;
+mod overlap;
 mod parts;
 mod plan;
 mod records;
 mod rows;
+mod sample;
 mod series;
 mod server;
 mod shape;
@@ -34,6 +36,7 @@ use tokio::sync::mpsc;
 
 pub use self::error::{DumpProblem, ImportError, LineProblem, Stopped, ValueProblem};
 pub use self::options::{Dates, Decimal, Options};
+use self::overlap::Overlap;
 use self::parts::{Converter, Part, Stamp};
 use self::plan::Plan;
 use self::series::Names;
@@ -133,11 +136,22 @@ impl Loader<'_> {
         let (Plan { converter, mut checked }, Shape { table, id, .. }) = (plan, self.shape);
         let (mut next, count) = (checked.first.take().map(Ok), checked.stamps.len());
         let options = converter.source.options.clone();
-        let names = Names::new((table, id), options.again.as_deref().unwrap_or_default(), &checked);
-        let series = names.find(&mut self.server).await?;
+        let label = options.again.as_deref().unwrap_or_default();
+        let names = Names::new((table, id), label, &checked);
+        let overlap = Overlap::read(&mut self.server, self.shape, label, &checked).await?;
+        let mut series = names.find(&mut self.server).await?;
         let needs_empty = options.create && !self.loaded.is_created && !series.is_known;
         if needs_empty && self.server.has_rows_after(table, 0).await? {
             return Err(ImportError::TableExists(table.clone()));
+        }
+        if !series.is_known
+            && let Some(objection) = overlap.objection(&mut self.server).await?
+        {
+            // The rows may be those of another run of this file, which has just begun.
+            series = names.find(&mut self.server).await?;
+            if !series.is_known {
+                return Err(objection);
+            }
         }
         let (mut stamps, mut is_noted) = (checked.stamps.iter().enumerate(), false);
         let mut rest = (count > 1).then(|| read_ahead(converter));
@@ -160,6 +174,7 @@ impl Loader<'_> {
                 Slot::Free(id) => {
                     if !std::mem::replace(&mut is_noted, true) {
                         names.note(&mut self.server, &series, self.reason).await?;
+                        overlap.note(&mut self.server, &series.name, self.reason).await?;
                     }
                     self.send(&id, &part, number + 1 == count).await?
                 }

@@ -1,5 +1,6 @@
 //! Rows to binary COPY data, cut into parts of one transaction each.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::mem;
 
@@ -13,6 +14,7 @@ use super::cells::Reading;
 use super::error::{ImportError, LineProblem, ValueProblem};
 use super::records::Record;
 use super::rows::{Row, Source};
+use super::sample::Sample;
 use super::{Stage, former};
 
 /// A part ends with the row that takes it past this.
@@ -83,6 +85,9 @@ pub struct Checked {
     pub ends: [String; 2],
     /// Of the first two rows and the last two, if it has two, and of all in any order, as written.
     pub marks: Vec<String>,
+    pub sample: Sample,
+    /// Of the first part alone.
+    pub first_sample: Sample,
     /// Of the first row as written, which names a file of several parts through later corrections.
     pub opening: String,
     /// For a file of one part, the receipt that a release before 0.4.0 may have given it.
@@ -105,7 +110,9 @@ impl Converter {
         let (mut first, mut last) = (None, Record::default());
         let (mut first_pair, mut previous) = (None, Record::default());
         let mut unordered = 0_u128;
+        let sample = RefCell::new(Sample::default());
         let inspect = |row: &Row<'_>, values: &[Value]| {
+            sample.borrow_mut().add(&self.readings, values);
             unordered = unordered.wrapping_add(self.hash_of(row));
             if first.is_some() {
                 first_pair.get_or_insert_with(|| pair(&last, row.record));
@@ -130,9 +137,12 @@ impl Converter {
         self.convert(Some(Stage::Checking), inspect, |part| {
             checked.rows += part.lines.len() as u64;
             checked.stamps.push(part.stamp.clone());
-            checked.first.get_or_insert(part);
+            if checked.first.is_none() {
+                (checked.first, checked.first_sample) = (Some(part), sample.borrow().clone());
+            }
             Ok::<_, ImportError>(())
         })?;
+        checked.sample = sample.into_inner();
         checked.marks = first_pair.map_or(Vec::new(), |it| vec![it, pair(&previous, &last)]);
         checked.marks.push(format!("{unordered:x}"));
         if checked.stamps.len() == 1 {

@@ -98,8 +98,7 @@ impl<'a> Names<'a> {
         for name in self.of_marks() {
             for other in server.notes(&name).await?.iter().filter(|other| *other != root) {
                 if let Some((_, first)) = self.latest(server, other).await?
-                    && let RowsFate::Kept | RowsFate::Expired =
-                        server.fate(&first, self.table).await?
+                    && server.fate(&first, self.table).await?.may_be_there()
                 {
                     return Err(ImportError::Edited(first.position));
                 }
@@ -169,7 +168,7 @@ impl<'a> Names<'a> {
     }
 }
 
-async fn is_finished(server: &mut Server, series: &str) -> Result<bool, ImportError> {
+pub async fn is_finished(server: &mut Server, series: &str) -> Result<bool, ImportError> {
     let mut part = 0;
     while let Some(receipt) = server.receipt(series, part).await? {
         if Stamp::read(&receipt.digest).is_last {

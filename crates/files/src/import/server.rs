@@ -53,12 +53,20 @@ pub enum RowsFate {
     Kept,
     /// Some row may be one of them, updated, but the history that would tell has expired.
     Expired,
+    /// One was deleted by a write that added rows too, as a change of its key does.
+    Replaced,
     /// The table has no rows.
     Empty,
     /// The table has been empty since. Its rows now may be the same ones, put back.
     Refilled,
     /// None is known to be left, or the table itself is gone.
     Unknown,
+}
+
+impl RowsFate {
+    pub fn may_be_there(self) -> bool {
+        matches!(self, Self::Kept | Self::Expired | Self::Replaced)
+    }
 }
 
 /// One part, and what to send with it.
@@ -112,6 +120,25 @@ impl Server {
         }
     }
 
+    /// The names of its columns.
+    pub async fn primary_key(&mut self, table: &str) -> Result<Vec<String>, ClientError> {
+        let sql = format!(
+            "SELECT attname FROM pg_catalog.pg_constraint, pg_catalog.pg_attribute \
+             WHERE conrelid = {}::regclass AND contype = 'p' \
+             AND attrelid = conrelid AND attnum = ANY (conkey)",
+            quote_literal(&quote_identifier(table))
+        );
+        self.values(&sql).await
+    }
+
+    /// A query's values, or none for a role that may not run it.
+    pub async fn row_if_allowed(&mut self, sql: &str) -> Result<Vec<String>, ClientError> {
+        match self.values(sql).await {
+            Err(error) if is(&error, SqlState::INSUFFICIENT_PRIVILEGE) => Ok(Vec::new()),
+            found => found,
+        }
+    }
+
     pub async fn create(&self, statement: &str, reason: &str) -> Result<(), ClientError> {
         let reason = quote_literal(reason);
         run(
@@ -162,6 +189,7 @@ impl Server {
         Ok(match answer.as_deref() {
             Some("kept") => RowsFate::Kept,
             Some("expired") => RowsFate::Expired,
+            Some("replaced") => RowsFate::Replaced,
             Some("empty") => RowsFate::Empty,
             Some("refilled") => RowsFate::Refilled,
             _ => RowsFate::Unknown,
@@ -177,15 +205,46 @@ impl Server {
         Ok(notes)
     }
 
+    /// How many notes a name has, and the last `most` of them.
+    pub async fn last_notes(
+        &mut self,
+        name: &str,
+        most: usize,
+    ) -> Result<(usize, Vec<Receipt>), ClientError> {
+        let (series, mut start, mut step) = (format!("{name}/notes"), 0, most);
+        while step > 0 {
+            match self.receipt(&series, start + step + most - 1).await? {
+                Some(_) => (start, step) = (start + step, step * 2),
+                None => step /= 2,
+            }
+        }
+        let mut notes = Vec::new();
+        while let Some(receipt) = self.receipt(&series, start + notes.len()).await? {
+            notes.push(receipt);
+        }
+        Ok((start + notes.len(), notes))
+    }
+
     /// Adds a text to a name's notes, unless it is there, and gives its place among them.
     /// A note is a part with no rows, so it needs only the right to insert into `table`.
     pub async fn note(
         &mut self,
+        note: (&str, &str),
+        table: &str,
+        reason: &str,
+    ) -> Result<usize, ClientError> {
+        self.note_from(0, note, table, reason).await
+    }
+
+    /// As [`Server::note`], but passes over the notes before `place`.
+    pub async fn note_from(
+        &mut self,
+        mut place: usize,
         (name, text): (&str, &str),
         table: &str,
         reason: &str,
     ) -> Result<usize, ClientError> {
-        let (series, mut place) = (format!("{name}/notes"), 0);
+        let series = format!("{name}/notes");
         let sql = format!("COPY {} FROM STDIN", quote_identifier(table));
         let pieces = [Piece { sql, data: Some(Bytes::new()), line: None }];
         loop {
@@ -279,6 +338,11 @@ impl Server {
             run(client, "ROLLBACK").await.map(|_| rows > 0)
         })
         .await
+    }
+
+    async fn values(&mut self, sql: &str) -> Result<Vec<String>, ClientError> {
+        let results = self.persist(async |client| run(client, sql).await).await?;
+        Ok(results.into_iter().flat_map(|it| it.rows).flatten().flatten().collect())
     }
 
     async fn ask(&mut self, sql: &str) -> Result<Option<String>, ClientError> {

@@ -1,6 +1,6 @@
 //! What has become of the role's own requests. `daybook import` goes by these answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_catalog::Privileges;
 use daybook_format::{KeyRange, Op, Position};
@@ -41,7 +41,8 @@ fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<(Stored, Position)>
 
 /// `kept` if a row that the request inserted has never been deleted, or else `empty` if the table
 /// is, or else `refilled` if it has been since, or else `expired` if the horizon hides where some
-/// row came from, or else `unknown`. NULL if the request or the table is missing.
+/// row came from, or else `replaced` if one may have another key now, or else `unknown`. NULL if the
+/// request or the table is missing.
 fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let catalog = host.job.shared().catalogs.definitions(host.view.snapshot())?;
     let table = args[1].as_str().and_then(|name| catalog.table(name));
@@ -59,8 +60,27 @@ fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         () if !any_life(whole()?, |_, died| died.is_none())? => "empty",
         () if was_emptied(host, &range, at)? => "refilled",
         () if hides_origin(host, &range, at)? => "expired",
+        () if may_have_moved(host, &range, at)? => "replaced",
         () => "unknown",
     }))
+}
+
+/// Whether a row of today may be one inserted at `at`. A new key is a delete and an insert at once.
+fn may_have_moved(host: &SessionHost<'_>, range: &KeyRange, at: Position) -> Result<bool> {
+    let snapshot = host.view.snapshot();
+    let mut lives = BTreeSet::new();
+    any_life(snapshot.history_within(range, at.previous(), snapshot.position())?, |born, died| {
+        lives.insert((born, died));
+        false
+    })?;
+    let mut moves = BTreeSet::from([at]);
+    for (born, died) in lives {
+        if moves.contains(&born) {
+            let Some(died) = died else { return Ok(true) };
+            moves.insert(died);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether a row of today was updated after `at`, and the versions before that have expired.

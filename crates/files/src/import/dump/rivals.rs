@@ -51,7 +51,9 @@ impl Rivals<'_> {
                     RowsFate::Empty => true,
                     // They may have been put back, unless `--again` says to go on regardless.
                     RowsFate::Refilled => !is_rival && Mark::read(&last.digest).is_chained,
-                    RowsFate::Kept | RowsFate::Expired | RowsFate::Unknown => false,
+                    RowsFate::Kept | RowsFate::Expired | RowsFate::Replaced | RowsFate::Unknown => {
+                        false
+                    }
                 };
                 if has_gone && !self.is_dry_run {
                     server.note((&verdict, GONE), table, self.reason).await?;
