@@ -19,7 +19,9 @@ from record import HEALED, Record, load
 from replay import replay
 
 
-def stages(record: Record, slack: float, catch_up_slack: float) -> Iterator[Findings]:
+def stages(
+    record: Record, slack: float, catch_up_slack: float, one_clock: bool = False
+) -> Iterator[Findings]:
     """The findings so far, after each group of rules. The slowest comes last."""
     findings = Findings()
     history = History(record, findings)
@@ -39,7 +41,7 @@ def stages(record: Record, slack: float, catch_up_slack: float) -> Iterator[Find
         partial(timing.stale_after, slack=slack),
         partial(timing.available, slack=slack),
         partial(timing.connections, slack=slack),
-        timing.entry_times,
+        partial(timing.entry_times, one_clock=one_clock),
         partial(timing.bystanders, slack=slack),
         partial(timing.queues, slack=slack),
         partial(catch_up.within_bound, slack=catch_up_slack),
@@ -51,8 +53,8 @@ def stages(record: Record, slack: float, catch_up_slack: float) -> Iterator[Find
         yield findings
 
 
-def check(record: Record, slack: float, catch_up_slack: float) -> Findings:
-    *_, findings = stages(record, slack, catch_up_slack)
+def check(record: Record, slack: float, catch_up_slack: float, one_clock: bool = False) -> Findings:
+    *_, findings = stages(record, slack, catch_up_slack, one_clock)
     return findings
 
 
@@ -90,11 +92,12 @@ def main() -> None:
         "--slack", type=float, default=1, help="seconds added to the other promises about time"
     )
     parser.add_argument("--catch-up-slack", type=float, default=0, help="and to promise 5's bound")
+    parser.add_argument("--one-clock", action="store_true", help="every node had the same clock")
     parser.add_argument("--show", type=int, default=3, help="violations to print for each rule")
     parser.add_argument("--judge-all", action="store_true", help="fail if a rule judged nothing")
     options = parser.parse_args()
     gc.disable()  # Millions of objects, and no cycles among them.
-    findings = check(load(options.record), options.slack, options.catch_up_slack)
+    findings = check(load(options.record), options.slack, options.catch_up_slack, options.one_clock)
     report(findings, Rule, options.show)
     idle = findings.idle() if options.judge_all else []
     for rule in idle:

@@ -102,7 +102,7 @@ def main() -> None:
         print("VIOLATION", problem, flush=True)
     command = [sys.executable, str(HERE / "checker.py"), str(options.dir / "record")]
     command += ["--slack", options.slack, "--catch-up-slack", options.catch_up_slack]
-    command += ["--judge-all"] * options.judge_all
+    command += ["--one-clock", *["--judge-all"] * options.judge_all]
     checked = subprocess.run(command, check=False)
     sys.exit(1 if problems else checked.returncode)
 

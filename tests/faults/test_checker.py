@@ -30,7 +30,7 @@ from record import (
     load,
 )
 from statements import AUDITOR, FIRST_PASSWORD, GAP, INSPECTOR, LOOKOUT, TILLS
-from timing import stale_after
+from timing import entry_times, stale_after
 
 SLACK = 30
 RECORD = "the record of this statement to be saved"
@@ -465,6 +465,14 @@ def waited_past_the_limit(record: Record) -> None:
     read.waited = read.wait_limit + SLACK + 1
 
 
+@caught_by(Rule.WAIT_LIMIT)
+def constraint_never_ended(record: Record) -> None:
+    add = add_at_end(record, find(record, "all_accounts"))
+    add.steps, add.tag = [Step("add_check")], "last"
+    refuse(add, "YD003")
+    add.waited = add.wait_limit + SLACK + 1
+
+
 @caught_by(Rule.CATCH_UP)
 def stayed_behind_after_healing(record: Record) -> None:
     end, sample = last_moment(record), newest_sample(record)
@@ -676,6 +684,17 @@ def test_a_synced_read_may_be_lost_in_its_gap(original: bytes) -> None:
     record = pickle.loads(original)
     lose_with_the_disk(record, LOOKOUT)
     assert Rule.READ_LOG not in check(record, SLACK, SLACK).violations
+
+
+@pytest.mark.parametrize("one_clock", [False, True])
+def test_one_clock_leaves_an_entry_less_room(original: bytes, one_clock: bool) -> None:
+    record = pickle.loads(original)
+    history, findings = History(record, Findings()), Findings()
+    for position, write in history.writes.items():
+        write.began = write.ended = history.chain.times[position] / 1e6
+    next(write for write in history.writes.values() if write.outcome == OK).ended -= 0.08
+    entry_times(history, findings, one_clock)
+    assert (Rule.ENTRY_TIME in findings.violations) == one_clock
 
 
 def test_a_slack_longer_than_every_wait_limit_leaves_a_rule_idle(original: bytes) -> None:

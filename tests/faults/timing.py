@@ -2,6 +2,7 @@
 
 import math
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
 from statistics import median
@@ -14,6 +15,8 @@ from statements import NOTES_AT_ONCE, SYNCED_ROLES, is_phased, takes_locks
 STALE_AFTER_SECONDS = 10
 #: A leader's clock is held within 100 ms of the median, and the machines' may differ by 50 ms.
 CLOCK_SECONDS = 0.15
+#: Where all share one right clock, only the estimate of its origin can be off.
+ONE_CLOCK_SECONDS = 0.025
 #: The least that `FOR UPDATE` holds its rows.
 LEASE_SECONDS = 1.9
 #: A commit may wait a second longer for each this many bytes of its entry.
@@ -25,10 +28,11 @@ _EVERYWHERE = ("advance_horizon", "revoke", "set_password", "drop_clerk")
 
 
 def wait_limits(history: History, findings: Findings, slack: float) -> None:
+    phases = Counter(operation.tag for operation in history.phases.values())
     for operation in history.operations:
-        if is_phased(operation):
-            continue  # The limit is for each of its commits.
-        limit = operation.wait_limit + slack
+        # The limit is for each commit. The last of a phased statement's may have failed.
+        commits = 1 + phases[operation.tag] * is_phased(operation)
+        limit = commits * operation.wait_limit + slack
         if operation.steps[0].name in _EVERYWHERE:
             limit += STALE_AFTER_SECONDS
         for name, params in operation.steps:
@@ -106,7 +110,7 @@ def connections(history: History, findings: Findings, slack: float) -> None:
             findings.expect(Rule.CONNECTION, kept, "closed with no fault:", operation)
 
 
-def entry_times(history: History, findings: Findings) -> None:
+def entry_times(history: History, findings: Findings, one_clock: bool) -> None:
     """An entry's time lies between its request and its answer, whatever one clock says.
 
     The recorder's clock has an origin of its own, which the quickest writes give away.
@@ -118,9 +122,10 @@ def entry_times(history: History, findings: Findings) -> None:
     ]
     quickest = sorted(writes, key=lambda pair: pair[1].ended - pair[1].began)[:1000]
     origin = median([time - (write.began + write.ended) / 2 for time, write in quickest] or [0])
+    slack = ONE_CLOCK_SECONDS if one_clock else CLOCK_SECONDS
     for time, write in writes:
         error = max(write.began - (time - origin), time - origin - write.ended)
-        findings.expect(Rule.ENTRY_TIME, error <= CLOCK_SECONDS, f"{error:.3f} s off:", write)
+        findings.expect(Rule.ENTRY_TIME, error <= slack, f"{error:.3f} s off:", write)
 
 
 def bystanders(history: History, findings: Findings, slack: float) -> None:
