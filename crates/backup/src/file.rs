@@ -13,8 +13,10 @@ const VERSION: u8 = 2;
 const PART_PREFIX: &str = "part-";
 
 pub const HEAD: &str = "head";
+/// Has the position before the part that was sampled last. A backup is whole without it.
+pub const SAMPLED: &str = "sampled";
 
-/// The one file that is ever replaced. Without it, losing the last parts would go unnoticed.
+/// Without it, losing the last parts would go unnoticed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Head {
     pub cluster: ClusterId,

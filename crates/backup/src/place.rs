@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use daybook_disk::RealDisk;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::Runtime;
 
 use crate::file::{HEAD, part_after};
@@ -21,6 +22,11 @@ pub struct Place {
     name: String,
     store: Box<dyn ObjectStore>,
     runtime: Runtime,
+}
+
+pub(crate) struct Listed {
+    pub bytes: u64,
+    pub modified: SystemTime,
 }
 
 pub(crate) fn runtime() -> Result<Runtime, BackupError> {
@@ -75,11 +81,15 @@ impl Place {
         Self::open(place)
     }
 
-    /// Each file's name and size. A write that has not finished is not listed.
-    pub(crate) fn list(&self) -> Result<BTreeMap<String, u64>, BackupError> {
+    /// By name. A write that has not finished is not listed.
+    pub(crate) fn list(&self) -> Result<BTreeMap<String, Listed>, BackupError> {
         let listing = self.runtime.block_on(self.store.list_with_delimiter(None));
         let files = listing.map_err(failed("list", self))?.objects.into_iter();
-        Ok(files.filter_map(|file| Some((file.location.filename()?.into(), file.size))).collect())
+        let listed = |file: ObjectMeta| {
+            let (bytes, modified) = (file.size, file.last_modified.into());
+            Some((file.location.filename()?.into(), Listed { bytes, modified }))
+        };
+        Ok(files.filter_map(listed).collect())
     }
 
     pub(crate) fn get(&self, file: &str) -> Result<Option<Bytes>, BackupError> {

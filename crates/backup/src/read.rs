@@ -13,8 +13,9 @@ use daybook_proof::{Entries, EntriesError, PublicKeys};
 use parking_lot::Mutex;
 
 use crate::audit::Audit;
-use crate::file::{self, HEAD, Head, part_after, part_name};
+use crate::file::{self, HEAD, Head, SAMPLED, part_after, part_name};
 use crate::part::{Header, Part};
+use crate::place::Listed;
 use crate::{BackupError, Damage, PART_BYTES, Place};
 
 /// In a restore, each takes about 150 MiB.
@@ -29,8 +30,8 @@ const SAMPLE_PARTS: usize = 100;
 pub(crate) struct Parts {
     pub place: Place,
     pub head: Head,
-    /// Each listed part's size, by the position that it follows.
-    listed: BTreeMap<Position, u64>,
+    /// Each listed part, by the position that it follows.
+    listed: BTreeMap<Position, Listed>,
     /// The part read last.
     recent: Mutex<Option<Arc<Part>>>,
     /// Moves on whenever the next part is read, so that reading in order is checking too.
@@ -61,7 +62,7 @@ impl Parts {
     fn list(place: Place, head: Option<Head>) -> Result<Self, BackupError> {
         let files = place.list()?.into_iter();
         let listed: BTreeMap<_, _> =
-            files.filter_map(|(name, size)| Some((part_after(&name)?, size))).collect();
+            files.filter_map(|(name, file)| Some((part_after(&name)?, file))).collect();
         match head {
             Some(head) => {
                 Ok(Self { place, head, listed, recent: Mutex::default(), audit: Mutex::default() })
@@ -163,7 +164,7 @@ impl Parts {
     /// The listed parts that start in a range, by the positions that they follow.
     fn groups(&self, range: Range<Position>) -> Vec<Vec<Position>> {
         let (mut groups, mut bytes) = (Vec::<Vec<_>>::new(), GROUP_BYTES);
-        for (&start, &size) in self.listed.range(range) {
+        for (&start, &Listed { bytes: size, .. }) in self.listed.range(range) {
             bytes = bytes.saturating_add(size);
             match groups.last_mut() {
                 Some(group) if bytes <= GROUP_BYTES => group.push(start),
@@ -208,26 +209,36 @@ impl Parts {
         Ok(())
     }
 
-    /// Tests the checksums of some parts before the last, going round from the one that `draw`
-    /// picks. Returns the size of the others.
-    pub fn check_some(&self, draw: u64) -> Result<u64, BackupError> {
-        let older: Vec<_> = self.listed.iter().rev().skip(1).collect();
-        let (before, from) =
-            older.split_at(draw.checked_rem(older.len() as u64).unwrap_or(0) as usize);
-        let (mut round, mut bytes) = (from.iter().chain(before), 0);
-        for &(&after, size) in round.by_ref().take(SAMPLE_PARTS) {
-            self.header(after)?;
-            bytes += size;
-            if bytes >= SAMPLE_BYTES {
-                break;
+    /// Tests the checksums of the parts that have been touched since the last was written, and of
+    /// some others. Returns the size of the rest.
+    ///
+    /// Runs take the others in turn, going backward, so that new parts cannot keep a round from
+    /// ending. One that finds damage leaves the turn where it was, so the next finds it too.
+    pub fn check_some(&self) -> Result<u64, BackupError> {
+        let Some((&last, newest)) = self.listed.last_key_value() else { return Ok(0) };
+        let noted = self.place.get(SAMPLED)?;
+        let turn = noted.and_then(|it| file::decode(SAMPLED, &it).ok().map(|it| it.0));
+        let turn = turn.unwrap_or(last).min(last);
+        let round = self.listed.range(..turn).rev().chain(self.listed.range(turn..last).rev());
+        let (mut reached, mut bytes, mut unread) = (turn, 0, 0);
+        for (count, (&after, file)) in round.enumerate() {
+            if count < SAMPLE_PARTS && bytes < SAMPLE_BYTES {
+                (reached, bytes) = (after, bytes + file.bytes);
+            } else if file.modified <= newest.modified {
+                unread += file.bytes;
+                continue;
             }
+            self.header(after)?;
         }
-        Ok(round.map(|(_, size)| **size).sum())
+        if unread > 0 {
+            self.place.replace(SAMPLED, file::encode(&reached, &[]).into())?;
+        }
+        Ok(unread)
     }
 
     /// The size of the listed parts.
     pub fn file_bytes(&self) -> u64 {
-        self.listed.values().sum()
+        self.listed.values().map(|file| file.bytes).sum()
     }
 
     /// Checks, in order, every part that is still unchecked up to `last`.

@@ -59,7 +59,7 @@ pub fn back_up(
     claim(&place, source.cluster())?;
     let parts = Parts::open(place)?;
     let start = resume(&parts, source)?;
-    let unchecked_bytes = parts.check_some(rand::random())?;
+    let unchecked_bytes = parts.check_some()?;
     let goal = source.commit_point()?;
     if goal < start.tip.position {
         return Err(BackupError::ClusterBehind { backup: start.tip.position, cluster: goal });
@@ -75,20 +75,34 @@ pub fn back_up(
         let (header, entries) = gather(source, &end, goal, part_bytes)?;
         let stored =
             store(&parts.place, &part_name(end.tip.position), header.encode(&entries).into())?;
-        // It may be another writer's part, and is checked as it would be at a restore.
-        let part = Part::decode(source.cluster(), end.tip.position, &stored)?;
-        part.header.check_signature(source.keys())?;
-        end.pass(&part)?;
+        pass(source, &mut end, &stored)?;
         if end.tip != header.after {
             check_history(source, end.tip)?;
         }
         progress(added(&end));
     }
-    if read_head(&parts.place)?.is_none_or(|head| head.reached.position < end.tip.position) {
-        let head = Head { cluster: source.cluster(), reached: end.tip };
-        parts.place.replace(HEAD, file::encode(&head, &[]).into())?;
-    }
+    advance_head(&parts.place, source, end.clone())?;
     Ok(added(&end))
+}
+
+/// A run that stalls here may replace a later run's head. That run's parts were there first, so
+/// this one goes on until no part follows the head that it wrote.
+fn advance_head(place: &Place, source: &dyn Source, mut end: Audit) -> Result<(), BackupError> {
+    while read_head(place)?.is_none_or(|head| head.reached.position < end.tip.position) {
+        let head = Head { cluster: source.cluster(), reached: end.tip };
+        place.replace(HEAD, file::encode(&head, &[]).into())?;
+        while let Some(stored) = place.get(&part_name(end.tip.position))? {
+            pass(source, &mut end, &stored)?;
+        }
+    }
+    Ok(())
+}
+
+/// It may be another writer's part, and is checked as it would be at a restore.
+fn pass(source: &dyn Source, end: &mut Audit, stored: &Bytes) -> Result<(), BackupError> {
+    let part = Part::decode(source.cluster(), end.tip.position, stored)?;
+    part.header.check_signature(source.keys())?;
+    end.pass(&part)
 }
 
 /// Makes sure that the place has this cluster's head, and that it never overwrites a part.

@@ -1,6 +1,7 @@
 //! Files that are damaged, cut, lost, moved or forged.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use daybook_backup::{BackupError, Damage};
 use daybook_format::{ClusterId, Position};
@@ -85,6 +86,36 @@ fn the_next_backup_names_an_older_part_with_a_flipped_bit() {
     }
     assert_eq!(site.back_up(&site.log(1500)).unwrap().unchecked_bytes, 0);
     assert!(site.back_up(&site.log(1500)).unwrap().unchecked_bytes > 0);
+}
+
+#[test]
+fn damage_past_the_sample_is_found_at_once_if_written_and_in_its_turn_if_silent() {
+    let site = Site::new();
+    let log = site.log(2600);
+    log.commit.set(2500);
+    site.back_up(&log).unwrap();
+    let (path, damaged) = (site.file(&part(11)), (part(11), Damage::Unreadable));
+    let sound = fs::read(&path).unwrap();
+    let mut bytes = sound.clone();
+    bytes[sound.len() / 2] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    let date = |time| fs::File::open(&path).unwrap().set_modified(time).unwrap();
+    date(SystemTime::now() + Duration::from_secs(3600));
+    for _ in 0..5 {
+        assert_eq!(named(site.back_up(&log)), damaged);
+    }
+    date(SystemTime::UNIX_EPOCH);
+    for commit in [2550, 2600] {
+        log.commit.set(commit);
+        site.back_up(&log).unwrap();
+    }
+    for _ in 0..5 {
+        assert_eq!(named(site.back_up(&log)), damaged);
+    }
+    fs::write(&path, sound).unwrap();
+    fs::write(site.file("sampled"), "torn").unwrap();
+    site.back_up(&log).unwrap();
+    site.checked().unwrap();
 }
 
 #[test]

@@ -90,6 +90,20 @@ fn runs_at_once_with_different_ends_and_part_sizes_make_one_backup() {
 }
 
 #[test]
+fn a_run_that_writes_the_head_leaves_it_at_a_later_runs_end() {
+    let site = Site::new();
+    let overtake = |_| {
+        let head = fs::read(site.file("head")).unwrap();
+        site.back_up(&site.log(30)).unwrap();
+        // What the first run read before it stalled.
+        fs::write(site.file("head"), head).unwrap();
+    };
+    back_up(&site.log(10), site.place(), PART_BYTES, overtake).unwrap();
+    fs::remove_file(site.file(&crate::made::part(21))).unwrap();
+    assert!(matches!(site.checked().map(drop), Err(BackupError::Damaged { .. })));
+}
+
+#[test]
 fn another_cluster_or_history_is_refused_and_changes_nothing() {
     let (site, _) = Site::filled();
     let before = site.contents();
