@@ -8,7 +8,7 @@
 
 **Fix.** Both use `cli/src/output.rs`, which follows links, writes a draft, and syncs it and the folder. It appends to a device, a pipe or `/dev/stdout`.
 
-**Cost.** `receipt --out` no longer creates a missing folder. A link to a file in a folder that cannot be written is refused, as that file itself always was, since no draft can be made there.
+**Cost.** `receipt --out` no longer creates a missing folder. For a link to a file in a folder that cannot be written, see R30.
 The first fix failed in a folder that may be written and not read, as the `tools2` tester, a model, showed with `export_to_drop_folder`. There the whole file system is synced.
 
 **Tests.** `a_link_is_kept_and_its_file_is_replaced_only_when_whole` in `crates/cli/tests/cluster/output.rs`, and the script `output_lost_after_success`, which cuts the power to a file system of its own.

@@ -1,7 +1,8 @@
 //! Where a command's output goes. None exits with 0 unless that was kept.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::{fmt, path};
@@ -48,17 +49,35 @@ pub fn check_said() -> anyhow::Result<()> {
 /// disk. Only its owner can read it. A device or a pipe is written through.
 pub fn to_file<T>(path: &Path, fill: impl FnOnce(&File) -> anyhow::Result<T>) -> anyhow::Result<T> {
     let failure = || format!("cannot write {}", path.display());
+    let is_link = path.is_symlink();
     let Some(path) = replaceable(path).with_context(failure)? else {
         return fill(&File::options().append(true).open(path).with_context(failure)?);
     };
     let folder = path.with_file_name("");
-    let draft = tempfile::NamedTempFile::with_prefix_in(".daybook-draft-", &folder)
-        .with_context(failure)?;
+    let draft = match tempfile::NamedTempFile::with_prefix_in(".daybook-draft-", &folder) {
+        Err(error) if is_link && error.kind() == io::ErrorKind::PermissionDenied => {
+            let file = File::options().write(true).open(&path).with_context(failure)?;
+            let draft = tempfile::tempfile().with_context(failure)?;
+            let filled = fill(&draft)?;
+            return overwrite(&file, &draft).with_context(failure).map(|()| filled);
+        }
+        draft => draft.with_context(failure)?,
+    };
     let filled = fill(draft.as_file())?;
     draft.as_file().sync_all().with_context(failure)?;
     let file = draft.persist(&path).with_context(failure)?;
     sync_name(&file, &folder).with_context(failure)?;
     Ok(filled)
+}
+
+/// For a file that cannot be replaced. If the copy fails, it is left empty.
+fn overwrite(mut file: &File, mut draft: &File) -> io::Result<()> {
+    file.set_permissions(fs::Permissions::from_mode(0o600))?;
+    draft.rewind()?;
+    file.set_len(0)?;
+    io::copy(&mut draft, &mut file)
+        .and_then(|_| file.sync_all())
+        .inspect_err(|_| _ = file.set_len(0))
 }
 
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
