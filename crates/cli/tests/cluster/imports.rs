@@ -519,3 +519,25 @@ async fn a_new_column_of_bpchar_takes_any_length() {
     cluster.run("import --table t --create --type v=bpchar --type w=bpchar[] t.csv").await;
     assert_eq!(column(&cluster, "SELECT v, w FROM t").await, ["abc", "{de}"]);
 }
+
+#[tokio::test]
+async fn a_dry_run_tries_what_is_left_of_a_dump_and_every_row_is_counted() {
+    let cluster = Cluster::up(1, 1).await;
+    let save_with = |parent, last| {
+        let body = format!(
+            "CREATE TABLE public.c (\n    n integer,\n    t text\n);
+CREATE TABLE public.p (\n    n integer PRIMARY KEY\n);
+INSERT INTO public.c (n, t) VALUES\n\t(1, 'it''s), (\"'),\n\t(1, ''),\n\t(1, NULL);
+COPY public.p (n) FROM stdin;\n{parent}\n\\.
+ALTER TABLE ONLY public.c\n    ADD CONSTRAINT f FOREIGN KEY (n) REFERENCES public.p(n);\n{last}"
+        );
+        save(&cluster, "d.sql", &dump(&body));
+    };
+    save_with("x", "");
+    cluster.expect_refusal("import d.sql", "The first 3 rows").await;
+    save_with("1", "CREATE TRIGGER nonsense;\n");
+    cluster.expect_refusal("import --dry-run d.sql", "line 19").await;
+    save_with("1", "");
+    assert!(cluster.run("import --dry-run d.sql").await.contains("its 4 rows"));
+    assert!(cluster.run("import d.sql").await.contains("after 3 from"));
+}

@@ -6,8 +6,8 @@ use daybook_value::{Context, Numeric, Type, Value, text};
 
 use super::dates::{self, Moment};
 use super::error::ValueProblem;
-use super::numbers;
 use super::options::{Dates, Decimal, Options};
+use super::{exact, numbers};
 use crate::Column;
 
 const NOT_AN_INTERVAL: ValueProblem = ValueProblem::Not("an interval");
@@ -67,7 +67,11 @@ impl Reading {
                 check_places(time.subsec_nanosecond(), places, options)?;
                 Ok(as_sql(ty, &time.to_string())?)
             }
-            Type::Interval => self.interval(trimmed, scratch),
+            Type::Interval => {
+                let value = self.interval(trimmed, scratch)?;
+                let is_kept = options.round || exact::keeps_interval(scratch);
+                if is_kept { Ok(value) } else { Err(ValueProblem::NeedsRounding) }
+            }
             Type::Bool => {
                 text::parse_bool(trimmed).map(Value::Bool).ok_or(ValueProblem::Not("true or false"))
             }
@@ -117,10 +121,12 @@ impl Reading {
         })
     }
 
-    /// Its numbers, such as that of `1,5 days`, are read with the column's mark.
+    /// Its numbers, such as that of `1,5 days`, are read with the column's mark. It leaves in
+    /// `plain` what SQL was given.
     fn interval(&self, mut field: &str, plain: &mut String) -> Result<Value, ValueProblem> {
         if is_iso_duration(field) {
-            return Ok(as_sql(Type::Interval, &field.replace(',', "."))?);
+            *plain = field.replace(',', ".");
+            return Ok(as_sql(Type::Interval, plain)?);
         }
         // SQL passes over other marks, and would read `<5 days` as five.
         if !field.chars().all(|c| c.is_alphanumeric() || c.is_whitespace() || "+-:.,@".contains(c))
@@ -167,7 +173,9 @@ impl Reading {
         }
         let keeps_any = matches!(ty, Type::NUMERIC | Type::Float4 | Type::Float8);
         if keeps_any || (ty.is_integer() && number.is_whole(mark)) {
-            return Ok(as_sql(ty, plain)?);
+            let value = as_sql(ty, plain)?;
+            let is_kept = options.round || exact::keeps_float(plain, &value);
+            return if is_kept { Ok(value) } else { Err(ValueProblem::NeedsRounding) };
         }
         let exact = Value::Numeric(plain.parse::<Numeric>()?);
         let kept = as_sql(
@@ -231,7 +239,7 @@ fn is_float_word(text: &str) -> bool {
 }
 
 /// An interval's first number or time, between what comes before and after it.
-fn next_run(field: &str) -> Option<(&str, &str, &str)> {
+pub fn next_run(field: &str) -> Option<(&str, &str, &str)> {
     let (before, rest) = field.split_at(field.find(|c: char| c.is_ascii_digit())?);
     let end = rest.find(|c: char| !c.is_ascii_digit() && !".,:".contains(c));
     let run = rest[..end.unwrap_or(rest.len())].trim_end_matches(['.', ',']);
@@ -252,7 +260,9 @@ fn is_misread(is_first: bool, (before, run, after): (&str, &str, &str)) -> bool 
         "-" => has_unit,
         _ => before.contains('-') && !before.ends_with(" -"),
     };
-    let lacks_unit = after.is_empty() && !run.contains(':') && before.contains(char::is_alphabetic);
+    let is_last =
+        ["", "ago"].iter().any(|it| it.eq_ignore_ascii_case(after.trim_matches([' ', ','])));
+    let lacks_unit = is_last && !run.contains(':') && before.contains(char::is_alphabetic);
     !is_first && (is_range || lacks_unit)
 }
 

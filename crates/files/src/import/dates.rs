@@ -163,10 +163,10 @@ impl Spelling {
         }
         let is_possible = day.min(month) >= 1 && day.min(month) <= 12 && day.max(month) <= 31;
         let is_year_short = count == 2;
-        let may_have_year_first = is_order_open
+        let has_month_between = if is_order_open { day <= 12 } else { day != year };
+        let may_have_year_first = has_month_between
             && is_year_short
             && matches!(first, Small(_, 2))
-            && day <= 12
             && (1..=31).contains(&year);
         let offsets = if is_year_short || year >= FIRST_YEAR_OF_ZONES { ZONES } else { MEAN_TIMES };
         let is_offset_real = offset.is_none_or(|it| offsets.contains(&it.seconds()));

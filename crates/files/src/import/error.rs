@@ -222,6 +222,11 @@ pub enum LineProblem {
          top, or pass over all above it with --header-line {header}", shown(.start)
     )]
     AboveHeader { start: String, header: u64 },
+    #[error(
+        "{} could be a title, or the name of one column whose values have commas. Quote those \
+         values, or pass over the title with --header-line {header}", shown(.start)
+    )]
+    TitleOrColumn { start: String, header: u64 },
     #[error("no column is left to load")]
     NoColumns,
     #[error(
@@ -289,7 +294,9 @@ pub enum ValueProblem {
     Loses(&'static str),
     #[error("would lose its leading zeros in this column; make it TEXT, or add --drop-zeros")]
     LosesZeros,
-    #[error("has more decimal places than the column keeps; widen the column, or add --round")]
+    #[error(
+        "has more decimal places or digits than the column keeps; widen the column, or add --round"
+    )]
     NeedsRounding,
     #[error(
         "may be a longer number that a spreadsheet cut short. Save the file again with that \

@@ -47,6 +47,8 @@ struct Sample {
     separator: u8,
     /// None is blank.
     rows: Vec<Record>,
+    /// The lines that have only separators.
+    fillers: HashSet<u64>,
     /// What ended the sample early.
     error: Option<ImportError>,
 }
@@ -96,7 +98,17 @@ impl Layout {
             Some(_) => 0,
             None => sample.header(table)?,
         };
-        let header = &sample.rows[place];
+        let (top, header) = (&sample.rows[0], &sample.rows[place]);
+        let is_unbroken = header.line == top.line + place as u64;
+        if table.is_empty()
+            && place > 0
+            && top.width() == 1
+            && is_unbroken
+            && is_prose(file, options, header.line)?
+        {
+            let start = top.field(0).text.into();
+            return Err(LineProblem::TitleOrColumn { start, header: header.line }.at(top.line));
+        }
         let fields = || header.fields().take(header.extent());
         let is_plain = |name: &str| name.chars().all(|c| c.is_alphanumeric() || " _".contains(c));
         let name = |text| formula::unguard(text).unwrap_or(text).to_owned();
@@ -115,7 +127,7 @@ impl Layout {
 
 impl Sample {
     fn take(file: &File, options: &Options, separator: u8, first_line: u64) -> Self {
-        let mut rows = Vec::new();
+        let (mut rows, mut fillers) = (Vec::new(), HashSet::new());
         let mut read = || {
             let mut records = Records::new(file, options, separator);
             while records.line() < first_line && records.skip_line()?.is_some() {}
@@ -131,12 +143,14 @@ impl Sample {
                     break;
                 } else if record.extent() > 0 {
                     rows.push(record.clone());
+                } else if record.width() > 1 {
+                    fillers.insert(record.line);
                 }
             }
             Ok(())
         };
         let error = read().err();
-        Self { separator, rows, error }
+        Self { separator, rows, fillers, error }
     }
 
     /// The commonest number of fields above one, and how many rows have it.
@@ -223,11 +237,20 @@ impl Sample {
             let is_like_data = filled > 1 && row.fields().enumerate().all(fits);
             row.width() >= header.extent() && (filled * 2 > header.extent() || is_like_data)
         };
+        let is_whole_row = |row: &Record| {
+            row.filled().count() >= header.extent() && row.fields().enumerate().all(fits)
+        };
+        // A line of separators is a spreadsheet's empty line, or a row of NULLs among the data.
+        let mut is_past_filler = false;
         for pair in self.rows[..=place].windows(2).rev() {
-            if pair[1].line > pair[0].line + 1 && !pair[0].has_line_break() {
-                break;
+            let mut between = pair[0].line + 1..pair[1].line;
+            if !between.is_empty() && !pair[0].has_line_break() {
+                if !between.all(|line| self.fillers.contains(&line)) {
+                    break;
+                }
+                is_past_filler = true;
             }
-            if may_be_data(&pair[0]) {
+            if may_be_data(&pair[0]) && (!is_past_filler || is_whole_row(&pair[0])) {
                 let start = pair[0].filled().next().unwrap_or_default().into();
                 let problem = LineProblem::AboveHeader { start, header: header.line };
                 return Err(problem.at(pair[0].line));
@@ -235,6 +258,15 @@ impl Sample {
         }
         Ok(place)
     }
+}
+
+/// Whether a line has commas, each with a space after it, and no quotes.
+fn is_prose(file: &File, options: &Options, line: u64) -> Result<bool, ImportError> {
+    let mut records = Records::new(file, options, b',');
+    while records.line() < line && records.skip_line()?.is_some() {}
+    let text = records.skip_line()?.unwrap_or_default();
+    let is_spaced = text.split(',').skip(1).all(|it| it.starts_with(' '));
+    Ok(text.contains(',') && is_spaced && !text.contains(['"', ';', '\t', '|']))
 }
 
 fn data_in(row: &Record) -> Option<&str> {

@@ -9,6 +9,7 @@ mod codes;
 mod dates;
 mod dump;
 mod error;
+mod exact;
 mod former;
 mod layout;
 mod mapping;

@@ -307,7 +307,11 @@ impl Server {
             stage(client, pieces, &mut line).await?;
             run(client, "ROLLBACK").await.map(drop)
         });
-        rehearsed.await.map_err(|cause| refusal(cause, line))
+        let rehearsed = rehearsed.await;
+        if rehearsed.is_err() {
+            _ = run(&self.client, "ROLLBACK").await;
+        }
+        rehearsed.map_err(|cause| refusal(cause, line))
     }
 
     /// Whether a statement that makes something is refused because that exists. Nothing is kept.

@@ -250,6 +250,18 @@ fn every_type_follows_the_files_spelling() {
         ("interval", "1 year, -3 days 04:05:06.5", "", "1 year -3 days +04:05:06.5"),
         ("char(3)", "\"   \"", "", "   "),
         ("date", "24-01-31", "--years-from 2000 --dates dmy", "2031-01-24"),
+        ("date", "24-Jan-31", "--years-from 1950 --dates dmy", "2031-01-24"),
+        ("date", "24-Jan-24", "--years-from 1950", "2024-01-24"),
+        ("real", "16777217", "--round", "1.6777216e+07"),
+        ("real", "0.100000001", "", "0.1"),
+        ("real", "-0.0000000", "", "-0"),
+        ("float8", "0.10000000000000001", "", "0.1"),
+        ("float8", "5.684341886080802e-14", "", "5.684341886080802e-14"),
+        ("float8", "1.50000000000000000000", "", "1.5"),
+        ("interval", "1h30m ago", "", "-01:30:00"),
+        ("interval", "0.0000004 seconds", "--round", "00:00:00"),
+        ("interval", "0.0000001 minutes", "", "00:00:00.000006"),
+        ("interval", "P1.5Y0.1MT0.0000001M", "", "1 year 6 mons 3 days 00:00:00.000006"),
         ("date", "31/01/99", "--years-from 1950", "1999-01-31"),
         ("date", "0044-03-15 BC", "", "0044-03-15 BC"),
         ("timestamptz", "0044-03-15 12:00:00+01 BC", "", "0044-03-15 11:00:00+00 BC"),
@@ -271,6 +283,15 @@ fn no_type_loses_or_guesses_part_of_a_value() {
         ("time", "2024-01-31 14:05", "", "lose its date"),
         ("time(0)", "14:05:00.7", "", "--round"),
         ("date", "24-01-31", "--years-from 2000", "year first"),
+        ("date", "24-Jan-31", "--years-from 1950", "year first"),
+        ("real", "16777217", "", "--round"),
+        ("real[]", "{3.14159265358979}", "", "--round"),
+        ("float8", "9007199254740993", "", "--round"),
+        ("interval", "1h30 ago", "", "not an interval"),
+        ("interval", "0.0000004 seconds", "", "--round"),
+        ("interval", "00:00:01.0000004", "", "--round"),
+        ("interval", "PT0.0000004S", "", "--round"),
+        ("interval", "1.3 years", "", "--round"),
         ("date", "01-01-31", "--years-from 2000", "year first"),
         ("date", "20240-01-31 10:00", "", "time of day"),
         ("timestamp", "20240-01-31 10:00+02", "", "UTC offset"),
@@ -356,6 +377,13 @@ fn rows_above_the_header_are_not_passed_over() {
     let (file, table) = ("Adams,York\nname,town\nRossi,Hull\n", "name text, town text");
     refused(file, table, "", &["line 1", "Adams", "--header-line 2"]);
     assert_eq!(read(file, table, "--header-line 2"), format!("{table}\nRossi|Hull"));
+    refused("Adams,York\n,\nname,town\nRossi,Hull\n", table, "", &["line 1", "--header-line 3"]);
+    for title in ["Towns, March\n\n", "Towns,\n,\n", "Exported,2024-03-01\n,\n"] {
+        let file = format!("{title}name,town\nRossi,Hull\n");
+        assert_eq!(read(file, table, ""), format!("{table}\nRossi|Hull"));
+    }
+    refused("address\nMain Street, York\n12, High Street\n", "", "", &["one column", "line 2"]);
+    assert_eq!(read("Refills\nn,drug\n12,aspirin\n", "", ""), "n int8, drug text\n12|aspirin");
     let file = "Adams,,1970-01-31,\nname,town,born,note\nRossi,Hull,1980-02-03,x\n";
     for table in ["", "name text, town text, born date, note text"] {
         refused(file, table, "", &["line 1", "Adams", "--header-line 2"]);

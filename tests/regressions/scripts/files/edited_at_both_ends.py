@@ -20,7 +20,9 @@ def check() -> list[str]:
             file = c.scratch / "rx.csv"
             for rows in ROWS, EDITED:
                 file.write_text("\n".join(["id,drug", *rows, ""]))
-                done = daybook("import", "--url", c.url, "--table", table, "--part-rows", part_rows, file)
+                done = daybook(
+                    "import", "--url", c.url, "--table", table, "--part-rows", part_rows, file
+                )
                 assert rows is EDITED or done.returncode == 0, done.stderr
             [(count,)] = db.execute(f"SELECT count(*) FROM {table}")
             wrong += [f"{table}: 10 rows became {count}"] * (count != 10)

@@ -21,7 +21,9 @@ def check() -> list[str]:
 
         def load(table: str, rows, is_swapped: bool = False) -> int:
             file, step = c.scratch / "rx.csv", -1 if is_swapped and not CONTROL else 1
-            file.write_text("".join(",".join(row[::step]) + "\n" for row in [("id", "drug"), *rows]))
+            file.write_text(
+                "".join(",".join(row[::step]) + "\n" for row in [("id", "drug"), *rows])
+            )
             parts = ["--part-rows", 2] * (table == "stopped")
             return daybook("import", "--url", c.url, "--table", table, *parts, file).returncode
 
@@ -38,7 +40,9 @@ def check() -> list[str]:
                 code = load(case, ROWS[:3])
             [(count, distinct)] = db.execute(f"SELECT count(*), count(DISTINCT drug) FROM {case}")
             assert count > 0
-            wrong += [f"{case}: exit {code}, and {count - distinct} rows are there twice"] * (count > distinct)
+            wrong += [f"{case}: exit {code}, and {count - distinct} rows are there twice"] * (
+                count > distinct
+            )
     return wrong
 
 

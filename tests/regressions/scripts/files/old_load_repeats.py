@@ -37,7 +37,10 @@ def check() -> list[str]:
         db.execute("ALTER TABLE widened ALTER id TYPE bigint")
         load("widened", ROWS)
         load("resorted", ROWS[::-1])
-        counts = {it: db.execute(f"SELECT count(*) FROM {it}").fetchone()[0] for it in ("widened", "resorted")}
+        counts = {
+            it: db.execute(f"SELECT count(*) FROM {it}").fetchone()[0]
+            for it in ("widened", "resorted")
+        }
         return [f"{table}: 6 rows became {count}" for table, count in counts.items() if count != 6]
 
 

@@ -26,7 +26,9 @@ def check() -> list[str]:
             wait_for("some rows", lambda: db.execute("SELECT count(*) FROM rx").fetchone()[0])
             first.send_signal(signal.SIGSTOP)  # only so that the migration surely comes in mid-load
             time.sleep(0.3)
-            db.execute("ALTER TABLE rx ALTER id TYPE bigint" if os.environ.get("CONTROL") == "1" else COPY)
+            db.execute(
+                "ALTER TABLE rx ALTER id TYPE bigint" if os.environ.get("CONTROL") == "1" else COPY
+            )
             first.send_signal(signal.SIGCONT)
             said = first.communicate(timeout=100)[1]
         finally:
@@ -36,7 +38,9 @@ def check() -> list[str]:
             return []
         code = daybook(*command).returncode
         [(count, distinct)] = db.execute("SELECT count(*), count(DISTINCT id) FROM rx")
-        return [f"the advised run exited with {code}, and {count - distinct} rows are there twice"] * (count > distinct)
+        return [
+            f"the advised run exited with {code}, and {count - distinct} rows are there twice"
+        ] * (count > distinct)
 
 
 run(check)

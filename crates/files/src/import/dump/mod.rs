@@ -97,6 +97,9 @@ pub(super) async fn import(
                     loader.check_rest_is_new().await?;
                 }
                 if options.dry_run {
+                    if !loader.is_first {
+                        loader.rehearse_rest().await?;
+                    }
                     break;
                 }
                 has_sent = true;
@@ -178,6 +181,27 @@ impl Loader<'_> {
         self.server.rehearse(&statements.map(piece).collect::<Vec<_>>()).await
     }
 
+    /// Tries the statements that an earlier run did not reach.
+    async fn rehearse_rest(&mut self) -> Result<(), ImportError> {
+        let schema = self.queue.iter().take_while(|it| it.kind == Kind::Schema);
+        let next = if self.queue[0].kind == Kind::Schema { 0 } else { self.queue[0].line };
+        let later = self.outline.later.iter().filter(|it| it.line >= next);
+        let mut pieces: Vec<_> = schema.chain(later).map(piece).collect();
+        let lacks_rows = self.loaded.rows < self.outline.rows;
+        loop {
+            let tried = self.server.rehearse(&pieces).await;
+            match &tried {
+                // The rows that it refers to may be still to come.
+                Err(error @ ImportError::Line { line, .. })
+                    if lacks_rows && error.is(SqlState::FOREIGN_KEY_VIOLATION) =>
+                {
+                    pieces.retain(|it| it.line != Some(*line));
+                }
+                _ => return tried,
+            }
+        }
+    }
+
     /// Of the file, up to the end of the next `count` items.
     fn digest(&self, count: usize) -> String {
         let copy = if let Kind::Row(copy) = &self.queue[0].kind { copy } else { "" };
@@ -235,8 +259,9 @@ impl Loader<'_> {
         (self.chain, self.is_first) = (self.digest(count), false);
         let is_data = matches!(self.queue[0].kind, Kind::Row(_) | Kind::Insert);
         if is_data {
-            self.loaded.rows += count as u64;
-            self.loaded.earlier_rows += if is_earlier { count as u64 } else { 0 };
+            let rows: u64 = self.queue.iter().take(count).map(Item::rows).sum();
+            self.loaded.rows += rows;
+            self.loaded.earlier_rows += if is_earlier { rows } else { 0 };
             self.loaded.last_line = self.queue[count - 1].line;
         }
         self.loaded.is_created |= !is_data && !is_earlier;

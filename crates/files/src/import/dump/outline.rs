@@ -30,7 +30,7 @@ impl Outline {
         match item.kind {
             Kind::Setting => self.settings.push(item),
             Kind::Row(_) | Kind::Insert => {
-                self.rows += 1;
+                self.rows += item.rows();
                 if item.kind == Kind::Insert || self.filling.as_ref() != Some(&item.kind) {
                     self.filled.extend(item.table());
                     self.filling = Some(item.kind);

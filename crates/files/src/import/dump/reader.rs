@@ -162,6 +162,22 @@ pub fn table_in(statement: &str) -> Option<String> {
 }
 
 impl Item {
+    /// An `INSERT` has several if the dump was made with `--rows-per-insert`.
+    pub fn rows(&self) -> u64 {
+        let (mut rows, mut depth, mut quote) = (1, 0_i64, None);
+        for byte in self.text.bytes().take_while(|_| self.kind == Kind::Insert) {
+            match (quote, byte) {
+                (Some(mark), _) => quote = quote.filter(|_| byte != mark),
+                (None, b'\'' | b'"') => quote = Some(byte),
+                (None, b'(') => depth += 1,
+                (None, b')') => depth -= 1,
+                (None, b',') if depth == 0 => rows += 1,
+                (None, _) => {}
+            }
+        }
+        rows
+    }
+
     /// The table that it has rows for.
     pub fn table(&self) -> Option<String> {
         match &self.kind {
