@@ -18,6 +18,10 @@ use crate::{NodeError, bundle, folder};
 /// lists what may be cleared away.
 const UNFINISHED: &str = "unfinished";
 
+/// At the end the flag gets the configuration, and is renamed to `cluster.toml`. What it said is
+/// then a comment that starts so.
+const MADE_BY: &str = "# Made by ";
+
 /// The commands that make a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Founder {
@@ -58,8 +62,8 @@ impl HeldHome {
         })?;
         let held = Self { home: home.clone(), founder, has_bundles: false, _lock };
         // A restore may fail before it has written anything, and `up` is the next command.
-        if founder == Founder::Restore && !held.flag().exists() {
-            held.set_flag(&[])?;
+        if founder == Founder::Restore {
+            held.set_flag(&held.read_flag()?.unwrap_or_default().1)?;
         }
         Ok(held)
     }
@@ -78,22 +82,47 @@ impl HeldHome {
         Home::write(&self.flag(), text.as_bytes())
     }
 
-    /// Removes what an interrupted run left, unless it may have been a restore and this is not.
-    fn clear(&self) -> Result<(), NodeError> {
-        let remains = match fs::read_to_string(self.flag()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+    /// The command that left it, and what may be cleared away.
+    fn read_flag(&self) -> Result<Option<(String, Vec<String>)>, ClusterError> {
+        let text = match fs::read_to_string(self.flag()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             read => read.map_err(ClusterError::file("read", &self.flag()))?,
         };
-        let first = remains.lines().next().unwrap_or_default();
+        let first = text.lines().next().unwrap_or_default();
+        let (command, names) = first
+            .strip_prefix(MADE_BY)
+            .and_then(|it| it.split_once(": "))
+            .unwrap_or((first, &text));
+        let is_ours =
+            |name: &&str| ["keys", bundle::FOLDER].contains(name) || name.parse::<Peer>().is_ok();
+        Ok(Some((
+            command.into(),
+            names.split_whitespace().filter(is_ours).map(Into::into).collect(),
+        )))
+    }
+
+    /// In one step, so that a folder is always either whole or one that may be cleared.
+    fn finish(&self, config: &Config) -> Result<(), ClusterError> {
+        config.check()?;
+        let names = self.read_flag()?.unwrap_or_default().1.join(" ");
+        let text = format!("{MADE_BY}{}: {names}\n{}", self.founder.command(), config.to_text());
+        Home::write(&self.flag(), text.as_bytes())?;
+        let path = self.home.config_path();
+        fs::rename(self.flag(), path)
+            .and_then(|()| fs::File::open(self.home.folder())?.sync_all())
+            .map_err(ClusterError::file("write", path))
+    }
+
+    /// Removes what an interrupted run left, unless it may have been a restore and this is not.
+    fn clear(&self) -> Result<(), NodeError> {
+        let Some((first, names)) = self.read_flag()? else { return Ok(()) };
         if self.founder != Founder::Restore && first != self.founder.command() {
             // Releases before 0.4.0 did not name the command.
-            let command = if first.starts_with("daybook ") { first } else { "a command" };
+            let command = if first.starts_with("daybook ") { &first } else { "a command" };
             let (path, command) = (self.home.folder().into(), command.into());
             return Err(NodeError::Unfinished { path, command });
         }
-        let is_ours =
-            |name: &&str| ["keys", bundle::FOLDER].contains(name) || name.parse::<Peer>().is_ok();
-        for name in remains.lines().filter(is_ours) {
+        for name in names {
             let path = self.home.folder().join(name);
             match fs::remove_dir_all(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -164,10 +193,6 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
         bundle::write_of(home, &config, member.name, true)?;
     }
     home.save_admin_url(&config)?;
-    // In this order, a crash can leave a folder that is refused, but never one that is cleared
-    // after it has been used.
-    let flag = held.flag();
-    fs::remove_file(&flag).map_err(ClusterError::file("remove", &flag))?;
-    home.save_config(&config)?;
+    held.finish(&config)?;
     Ok(config)
 }

@@ -231,6 +231,25 @@ async fn a_folder_has_one_founder_and_an_unfinished_restore_stays_one() {
 }
 
 #[tokio::test]
+async fn a_restore_takes_over_an_unfinished_up_and_can_be_repeated_until_its_last_step() {
+    let cluster = Cluster::up(1, 1).await;
+    let (layout, new) = (layout(&cluster), cluster.scratch().join("new"));
+    let restore = format!("restore --from saved --keys daybook-data --dir new {layout}");
+    let up = format!("up --dir new {layout}");
+    fs::create_dir_all(new.join("log1/left")).unwrap();
+    fs::write(new.join("unfinished"), "daybook up\nlog1\nproj1\nkeys").unwrap();
+    cluster.expect_refusal(&restore, "holds no backup").await;
+    assert!(fs::read_to_string(new.join("unfinished")).unwrap().starts_with("daybook restore"));
+
+    cluster.run("backup --to saved").await;
+    cluster.run(&restore).await;
+    fs::rename(new.join("cluster.toml"), new.join("unfinished")).unwrap();
+    cluster.expect_refusal(&up, "daybook restore did not finish").await;
+    cluster.run(&restore).await;
+    assert!(!new.join("unfinished").exists());
+}
+
+#[tokio::test]
 async fn up_does_not_take_a_running_cluster_for_its_copy() {
     let cluster = Cluster::up(1, 1).await;
     let mut copy = std::process::Command::new("cp");
