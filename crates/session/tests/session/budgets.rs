@@ -46,6 +46,8 @@ async fn one_long_call_is_stopped_by_each_limit() {
         "SELECT regexp_count(repeat('a', 3000000), 'a*b|a')".into(),
         "SELECT regexp_replace(repeat('<a', 3000000), '<[^>]*>|<', '', 'g')".into(),
         "SELECT regexp_split_to_array(repeat('a', 1000000), 'a*b|a')".into(),
+        "SELECT repeat('a', 30000000) ~ '(?:a{255}){255}[bc]'".into(),
+        "SELECT regexp_match(repeat('a', 30000000), '(?:a{255}){255}[bc]')".into(),
         format!("SELECT a @> a FROM {numbers}"),
         format!("SELECT a ?| k FROM {numbers}"),
         "SELECT repeat('a', 100000) LIKE ANY (array_agg('%' || repeat('a', 1000) || 'b'))
@@ -61,6 +63,24 @@ async fn one_long_call_is_stopped_by_each_limit() {
         assert_eq!(soon(&mut timed, call).await, ["error 57014"], "{call}");
     }
     assert_eq!(soon(&mut limited.session(0, "admin").await, &calls[0]).await, ["error 54000"]);
+}
+
+#[tokio::test]
+async fn a_search_that_can_be_stopped_gives_the_same_answers() {
+    let (_cluster, mut admin, _) = start().await;
+    // The alternative never matches. It only makes the pattern large.
+    for pattern in [r"(a|ab)(c|bcd)?", r"\m(\w+?)é", "x*", r"(?:d|é)\y"] {
+        let answers = ["", "|(?:z{255}){100}"].map(|large| {
+            let (text, pattern) = ("repeat('abcd Abé ', 4000)", format!("'{pattern}{large}'"));
+            format!(
+                "SELECT {text} ~ {pattern}, regexp_count({text}, {pattern}),
+                 regexp_match({text}, {pattern}), regexp_replace({text}, {pattern}, '<\\1>', 'gi')"
+            )
+        });
+        let expected = say(&mut admin, &answers[0]).await;
+        assert!(expected[0].starts_with("| t"), "{pattern}");
+        assert!(say(&mut admin, &answers[1]).await == expected, "{pattern}");
+    }
 }
 
 #[tokio::test]

@@ -14,6 +14,7 @@ mod number_format;
 mod pattern;
 mod pattern_first;
 mod pattern_marks;
+mod pattern_steps;
 mod pattern_syntax;
 mod quote;
 pub(crate) mod resolve;

@@ -5,11 +5,13 @@ use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
 use regex_automata::meta::Regex;
+use regex_automata::nfa::thompson::NFA;
 use regex_automata::util::captures::Captures;
 use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind};
 
 use super::like::escape_character;
+use super::pattern_steps::{Goal, Search};
 use super::pattern_syntax::{self, Translation, invalid};
 use super::resolve::params::*;
 use super::{ScalarFn, Scalars, pattern_first};
@@ -20,6 +22,10 @@ use crate::{Result, SqlError, Value, interrupt};
 const CACHED_PATTERNS: usize = 16;
 const MAX_PATTERN_BYTES: usize = 64 << 10;
 const MAX_SEARCH_BYTES: usize = 256 << 20;
+/// The most states times bytes that the library is left to search, which is a few seconds at worst.
+const MAX_UNBROKEN_STEPS: usize = 1 << 29;
+/// No pattern has enough states to reach that in so short a text.
+const SHORT_TEXT_BYTES: usize = 1 << 10;
 
 /// `FIRST`, here and below, says that patterns are under [`crate::Reading::First`].
 pub(super) fn register<const FIRST: bool>(r: &mut Scalars) {
@@ -87,6 +93,8 @@ struct Pattern {
     first: Regex,
     /// From that start, finds the longest match, as POSIX wants. Compiled on first use.
     longest: OnceCell<Regex>,
+    /// Compiled for the first long text.
+    automaton: OnceCell<Option<NFA>>,
 }
 
 impl Pattern {
@@ -109,11 +117,23 @@ impl Pattern {
                 translation,
                 first,
                 longest: OnceCell::new(),
+                automaton: OnceCell::new(),
             });
             recent.truncate(CACHED_PATTERNS - 1);
             recent.insert(0, pattern.clone());
             Ok(pattern)
         })
+    }
+
+    /// A search that can be stopped, if the library's might take long over this text.
+    fn in_steps(&self, text: &str) -> Option<Search<'_>> {
+        if text.len() <= SHORT_TEXT_BYTES {
+            return None;
+        }
+        let compile = || NFA::compiler().syntax(options()).build(&self.translation.syntax).ok();
+        let automaton = self.automaton.get_or_init(compile).as_ref()?;
+        let steps = automaton.states().len().saturating_mul(text.len());
+        (steps > MAX_UNBROKEN_STEPS).then(|| Search::new(automaton))
     }
 
     /// A pattern with a lazy quantifier is matched by the preferences of its quantifiers alone.
@@ -127,24 +147,33 @@ impl Pattern {
             }
         };
         let (mut from, searched) = (Some(0), self.translation.text_to_search(text));
-        Ok(std::iter::from_fn(move || {
-            let text = &*searched;
+        let mut in_steps = self.in_steps(text);
+        let mut find = move |text: &str, from: usize| -> Result<Option<Captures>> {
             // Each search may read all the rest of the text.
-            if let Err(error) = interrupt::spend(text.len() - from?) {
-                from = None;
-                return Some(Err(error));
-            }
-            let start = self.first.find(Input::new(text).range(from?..))?.start();
-            let mut captures = longest.create_captures();
-            longest
-                .captures(Input::new(text).range(start..).anchored(Anchored::Yes), &mut captures);
-            let end = captures.get_match()?.end();
-            from = if end > start {
-                Some(end)
-            } else {
-                text[end..].chars().next().map(|c| end + c.len_utf8())
+            interrupt::spend(text.len() - from)?;
+            let Some(search) = &mut in_steps else {
+                return Ok(self.first.find(Input::new(text).range(from..)).map(|first| {
+                    let mut captures = longest.create_captures();
+                    let rest = Input::new(text).range(first.start()..).anchored(Anchored::Yes);
+                    longest.captures(rest, &mut captures);
+                    captures
+                }));
             };
-            Some(Ok(captures))
+            let goal = if self.translation.is_lazy { Goal::Preferred } else { Goal::Longest };
+            let first = search.find(text, from, Goal::First)?.get_match();
+            first.map(|first| search.find(text, first.start(), goal)).transpose()
+        };
+        Ok(std::iter::from_fn(move || {
+            let found = find(&searched, from.take()?).transpose()?;
+            if let Ok(captures) = &found {
+                let (start, end) = captures.get_match().map(|it| (it.start(), it.end()))?;
+                from = if end > start {
+                    Some(end)
+                } else {
+                    searched[end..].chars().next().map(|c| end + c.len_utf8())
+                };
+            }
+            Some(found)
         }))
     }
 }
@@ -176,10 +205,13 @@ fn read<const FIRST: bool>(source: &str, flags: &str) -> Result<Translation> {
     translate(source, ignores_case)
 }
 
+fn options() -> syntax::Config {
+    syntax::Config::new().dot_matches_new_line(true)
+}
+
 fn compile(translation: &Translation, kind: MatchKind) -> Result<Regex> {
-    let (mut builder, options) =
-        (Regex::builder(), syntax::Config::new().dot_matches_new_line(true));
-    builder.syntax(options).configure(Regex::config().match_kind(kind));
+    let mut builder = Regex::builder();
+    builder.syntax(options()).configure(Regex::config().match_kind(kind));
     let regex = builder.build(&translation.syntax).map_err(|error| match error.syntax_error() {
         Some(error) => invalid(error.to_string().rsplit("error: ").next().unwrap_or_default()),
         None => invalid("it is too complex"),
@@ -194,7 +226,11 @@ fn compile(translation: &Translation, kind: MatchKind) -> Result<Regex> {
 
 fn is_match<const FIRST: bool>(text: &str, pattern: &str, flags: Option<&str>) -> Result<bool> {
     let pattern = Pattern::get::<FIRST>(pattern, flags.unwrap_or(""))?;
-    Ok(pattern.first.is_match(&*pattern.translation.text_to_search(text)))
+    let text = &*pattern.translation.text_to_search(text);
+    match pattern.in_steps(text) {
+        Some(mut search) => Ok(search.find(text, 0, Goal::Any)?.is_match()),
+        None => Ok(pattern.first.is_match(text)),
+    }
 }
 
 /// The first match's groups, or the whole match if the pattern has none.
