@@ -111,7 +111,7 @@ async fn one_roles_transactions_leave_room_for_anothers() {
     let insert = |k| format!("INSERT INTO t VALUES ({}, repeat('x', 500000))", k + 2);
     let ann = &mut cluster.session(0, "ann").await;
     ann.query("BEGIN; SAVEPOINT s").await.unwrap();
-    assert!(until_refused(ann, insert).await > 3);
+    assert!((4..16).contains(&until_refused(ann, insert).await));
     let both = format!("BEGIN; {}; {}; SELECT 1; COMMIT", insert(100), insert(101));
     admin.query(&both).await.unwrap();
 }
