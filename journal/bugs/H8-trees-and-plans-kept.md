@@ -12,6 +12,7 @@ Texts, commands and scripts draw on a pool with a share for each role (`pool.rs`
 **Tests.** `holdings.rs` in `crates/session/tests/session`, `little_outlives_a_statement` in `crates/session/tests/memory`, and the scripts `session_memory`, `sessions_pass_memory_limit` and `request_passes_memory_limit`.
 
 **Cost.** A plan in use is made again after 128 MiB of others. A script whose trees take more than that is parsed twice.
+In one run, 3,000 connections with 40 prepared statements each, half of them their own, left the projection at 425 MiB, against 1,941 before.
 
 **Other ways.** The design had trees claim their bytes. That would refuse a few thousand connections of a driver that prepares every statement, literals and all. Eviction refuses nobody.
 
