@@ -12,6 +12,10 @@
 
 **Cost.** One round trip to the log for that write.
 
-**Still open.** A conflict or a fault between the write's answer and the `COMMIT` is still lost on the driver: `odbc_autocommit_write_races` shows it beside a busy table.
-The server cannot tell this block from one whose client will hear the answer. Committing at the write would break `ROLLBACK`, and leaving the cursor out of the transaction would lose
-updates for every client of this option that has autocommit off. The manual says how to avoid it.
+**The rest.** A conflict or a fault between the write's answer and the `COMMIT` was still lost on the driver: `odbc_autocommit_write_races` showed it beside a busy table.
+Committing at the write would break `ROLLBACK`, and leaving the cursor out of the transaction would lose updates for every client of this option that has autocommit off.
+So a write is now refused with `0A000` if its block began with one of the driver's cursors, and one is open (`session/odbc.rs`, and the end of `lost.txt`).
+
+**Its cost.** A trace of both modes against PostgreSQL showed the same messages up to the write. So a program with autocommit off is refused too, until it starts its transaction with another statement.
+
+**What is left.** The driver's cursors are known by their names. One that the application has named gets only the first fix.

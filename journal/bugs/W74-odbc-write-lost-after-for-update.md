@@ -1,4 +1,4 @@
-# W74: with psqlODBC's `UseDeclareFetch=1`, a write in autocommit to a locked row is still lost after a `FOR UPDATE`
+# W74: with psqlODBC's `UseDeclareFetch=1`, a write in autocommit to a locked row was lost after a `FOR UPDATE`
 
 **Found by** the `retries2` tester, a model. 0.3.0 and 0.4.0 have it too.
 
@@ -6,7 +6,6 @@
 
 **Cause.** `await_holders` does not wait in a transaction that has locks, since its place cannot give a claim back.
 
-**It is open.** No fix was tried. Keeping the claim would make others wait for written rows, and could end the transaction's own locks. A claim from a second place would wait for those locks.
-`docs/clients.md` says how to avoid it.
+**Fix.** Such a write is refused, as `W74-odbc-autocommit-write-lost.md` says. Keeping the claim would have made others wait for written rows, and could end the transaction's own locks.
 
-**Test.** The regression `odbc_write_lost_after_for_update` shows it.
+**Test.** The regression `odbc_write_lost_after_for_update`.

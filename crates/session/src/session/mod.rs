@@ -14,6 +14,7 @@ mod cursors;
 mod early;
 mod label;
 mod named;
+mod odbc;
 mod prepare;
 mod read;
 mod requests;
@@ -113,6 +114,7 @@ pub struct Session {
     next_review: tokio::time::Instant,
     /// See [`Session::note_early_commit`].
     has_committed_early: bool,
+    opening: odbc::Opening,
     retry: retry::Retry,
     batches: batches::Batches,
 }
@@ -148,6 +150,7 @@ impl Session {
             is_in_script: false,
             next_review: tokio::time::Instant::now(),
             has_committed_early: false,
+            opening: Default::default(),
             retry: Default::default(),
             batches: Default::default(),
         }
@@ -246,6 +249,7 @@ impl Session {
             self.caller().check_role_now()?;
         }
         self.batches.note(&call);
+        self.note_opening(&call);
         if self.may_be_retry(&call) {
             self.refuse_retry(&call)?;
         }
@@ -310,6 +314,7 @@ impl Session {
         let is_past = point.is_some() && floor.is_none();
         if call.is_write() {
             self.check_not_rest_of_batch(&call)?;
+            self.check_commit_will_be_heard()?;
         }
         if is_past && call.is_insert_with_clause() {
             return Box::pin(self.insert_from_past(call, point, (is_alone, is_last))).await;
@@ -450,6 +455,7 @@ impl Session {
         self.work = None;
         self.retry.forget_first();
         self.batches.end_transaction();
+        self.opening = Default::default();
         if std::mem::take(&mut self.has_tried_to_write) {
             self.scopes.clear_label();
         }
