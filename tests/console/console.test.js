@@ -632,15 +632,15 @@ inBrowser("who saw a record goes up to now, wherever the bar is", async (page) =
 });
 
 inBrowser("a read is asked again in its reader's zone, with its types", async (page) => {
-  write(`CREATE TABLE shifts (id INTEGER PRIMARY KEY, at TIMESTAMPTZ, n INTEGER);
-         INSERT INTO shifts VALUES (1, '2026-03-02 20:00Z', 45);
-         CREATE ROLE delhi LOGIN PASSWORD 'delhi!'; GRANT SELECT ON shifts TO delhi`);
+  write(`CREATE TABLE rounds (id INTEGER PRIMARY KEY, at TIMESTAMPTZ, n INTEGER);
+         INSERT INTO rounds VALUES (1, '2026-03-02 20:00Z', 45);
+         CREATE ROLE delhi LOGIN PASSWORD 'delhi!'; GRANT SELECT ON rounds TO delhi`);
   cluster.runAs(
     "delhi",
     `SET TimeZone = 'Asia/Kolkata'; PREPARE q (numeric) AS
-     SELECT 'on the third' FROM shifts WHERE extract(day FROM at) = 3 AND n / $1 > 1; EXECUTE q (30)`,
+     SELECT 'on the third' FROM rounds WHERE extract(day FROM at) = 3 AND n / $1 > 1; EXECUTE q (30)`,
   );
-  await openTable(page, "shifts");
+  await openTable(page, "rounds");
   await lookUp(page, "id", "1");
   await page.getByRole("button", { name: "Who saw this record?" }).click();
   await page.getByRole("link", { name: "delhi" }).click();
