@@ -17,5 +17,6 @@ Committing at the write would break `ROLLBACK`, and leaving the cursor out of th
 So a write is now refused with `0A000` if its block began with one of the driver's cursors, and one is open (`session/odbc.rs`, and the end of `lost.txt`).
 
 **Its cost.** A trace of both modes against PostgreSQL showed the same messages up to the write. So a program with autocommit off is refused too, until it starts its transaction with another statement.
+In autocommit, the driver answers any error by rolling back, and then ends the open result at the rows that it has fetched. A program that goes on after the refusal meets that.
 
 **What is left.** The driver's cursors are known by their names. One that the application has named gets only the first fix.
