@@ -11,4 +11,4 @@ leaves more. If so, the repeat's commit gets `22023`, with a message that the fi
 
 **Test.** That file's test compares it with trying every name, for all orders of nine commands. The regression is `old_id_ignores_savepoint_name`.
 
-**Cost.** A true repeat of such a request, across the upgrade, is refused too. Nothing in the record tells the two apart.
+**Cost.** A true repeat of such a request, across the upgrade, may be refused too. Nothing in the record tells the two apart, and [the entry does not always](W69-old-true-retry-refused.md).

@@ -108,7 +108,7 @@ impl Fingerprint {
         Some(Self::text(job.shared(), &source.outline))
     }
 
-    pub(super) fn shape_of(job: &Job) -> Option<Self> {
+    pub fn shape_of(job: &Job) -> Option<Self> {
         let Action::Planned(source) = job.call.action() else { return None };
         Some(Self::shape(job.shared(), &source.outline))
     }

@@ -32,6 +32,7 @@ struct Additions {
     /// For each step of a record.
     relations: Vec<Option<Vec<Relied>>>,
     answers: Vec<Answer>,
+    shape: Option<Fingerprint>,
 }
 
 /// A table or a view that a statement read.
@@ -82,11 +83,12 @@ pub struct Recorded {
     #[serde(skip)]
     pub relations: Option<Vec<Relied>>,
     #[serde(skip, default = "version")]
-    version: u8,
+    pub(super) version: u8,
 }
 
+/// Until its [`Additions`] have been read.
 fn version() -> u8 {
-    VERSION
+    3
 }
 
 /// What a statement is to its transaction. Two tries are the same if they keep the same.
@@ -248,22 +250,29 @@ impl Stored {
             Self::Record(Record { read_at, steps, .. })
             | Self::LeftOff(Record { read_at, steps, .. }) => {
                 let relations = steps.iter().map(|step| step.relations.clone()).collect();
-                Additions { read_at: *read_at, relations, answers: Vec::new() }
+                Additions { read_at: *read_at, relations, ..Additions::default() }
             }
-            Self::Refusal(Refusal { read_at, answers, .. }) => {
-                Additions { read_at: *read_at, relations: Vec::new(), answers: answers.clone() }
-            }
+            Self::Refusal(Refusal { read_at, answers, shape, .. }) => Additions {
+                read_at: *read_at,
+                relations: Vec::new(),
+                answers: answers.clone(),
+                shape: *shape,
+            },
             Self::Withdrawal | Self::Resumption => Additions::default(),
         }
     }
 
-    fn with(mut self, Additions { read_at, relations, answers }: Additions) -> Self {
+    fn with(mut self, Additions { read_at, relations, answers, shape }: Additions) -> Self {
         match &mut self {
             Self::Record(record) | Self::LeftOff(record) => {
                 record.read_at = read_at;
-                record.steps.iter_mut().zip(relations).for_each(|(step, it)| step.relations = it);
+                for (step, relations) in record.steps.iter_mut().zip(relations) {
+                    (step.relations, step.version) = (relations, VERSION);
+                }
             }
-            Self::Refusal(refusal) => (refusal.read_at, refusal.answers) = (read_at, answers),
+            Self::Refusal(refusal) => {
+                (refusal.read_at, refusal.answers, refusal.shape) = (read_at, answers, shape)
+            }
             Self::Withdrawal | Self::Resumption => {}
         }
         self

@@ -20,7 +20,10 @@ pub struct Refusal {
     pub place: usize,
     pub statement: Identity,
     pub error: SqlError,
-    /// Where the error and the results before it are true. Versions before 4 did not say.
+    /// Of its statement. Versions before 4 had neither this nor what follows.
+    #[serde(skip)]
+    pub shape: Option<Fingerprint>,
+    /// Where the error and the results before it are true.
     #[serde(skip)]
     pub read_at: Option<Position>,
     /// Those results, since its try's refusal before it. Invariant: their places rise.

@@ -103,6 +103,11 @@ impl Repeat {
         !self.is_outcome && self.has_reached_end
     }
 
+    /// Whether its first try may have passed a lock in `ACCESS SHARE` mode that left no step.
+    pub fn may_lack_locks(&self) -> bool {
+        !self.has_strayed && self.record.steps.first().is_some_and(|step| step.version < 4)
+    }
+
     /// The position that goes with its results.
     pub fn true_at(&self) -> Position {
         self.record.read_at.unwrap_or(self.position)

@@ -52,6 +52,7 @@ impl Session {
             error = self.qualify(error, Replaces::Request);
         }
         self.await_retry(&error);
+        self.skip_rest(&error);
         if is_in_block {
             self.status = TransactionStatus::Failed;
             if self.has_lost_savepoint && self.work.as_ref().is_some_and(Work::has_answered) {

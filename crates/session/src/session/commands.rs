@@ -107,7 +107,15 @@ impl Session {
             self.check_writable(as_of.is_some())?;
             return self.add(call.clone(), Position::ORIGIN, (false, false), None).await;
         }
-        let today = self.catalog(false).await?;
+        match self.settings().request_id.is_empty() {
+            true => self.check_lock(lock, call).await.map(Reply::Done),
+            false => Box::pin(self.check_lock_in_request(lock, call)).await.map(Reply::Done),
+        }
+    }
+
+    /// For a lock that makes nobody wait, and so is no part of its transaction.
+    pub(super) async fn check_lock(&mut self, lock: &TableLock, call: &Call) -> Result<Outcome> {
+        let (as_of, today) = (self.settings().as_of, self.catalog(false).await?);
         let catalog = match as_of.map(ReadPoint::AsOf) {
             None => Arc::clone(&today),
             past => self.shared().catalogs.definitions(&self.snapshot(past).await?)?,
@@ -119,7 +127,7 @@ impl Session {
             None => self.or_in_transaction(checked, check, (call.memory_bytes(), false)).await?,
             Some(_) => checked?,
         };
-        Ok(Reply::Done(Outcome::of("LOCK TABLE")))
+        Ok(Outcome::of("LOCK TABLE"))
     }
 
     /// The columns that a command gives.

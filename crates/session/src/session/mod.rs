@@ -86,6 +86,7 @@ pub struct Session {
     has_lost_savepoint: bool,
     /// The transaction uses up the request id and the reason.
     has_tried_to_write: bool,
+    skipped: label::Skipped,
     untold: Untold,
     /// What the next error is about, unless that is a statement whose result is held.
     at_fault: Option<Refused>,
@@ -132,6 +133,7 @@ impl Session {
             doom: None,
             has_lost_savepoint: false,
             has_tried_to_write: false,
+            skipped: Default::default(),
             untold: Untold::default(),
             at_fault: None,
             released: Vec::new(),
@@ -257,7 +259,7 @@ impl Session {
         if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
             self.renew_wait_limit();
         }
-        self.has_tried_to_write |= self.names_write(&call.statement);
+        self.note_try_of(&call);
         let reply = match call.action() {
             Action::Command(_) => Box::pin(self.command(call, then)).await?,
             _ => self.run(call, then).await?,
@@ -391,6 +393,7 @@ impl Session {
             _ => {}
         }
         (self.is_in_script, self.has_committed_early) = (false, false);
+        self.skipped = Default::default();
         if self.work.is_none() || !self.is_last_held {
             self.renew_wait_limit();
         }

@@ -284,6 +284,8 @@ impl Session {
         question: impl Question<T>,
         (bytes, is_write): (usize, bool),
     ) -> Result<T> {
+        // A write that will be refused is no reason to leave the snapshot.
+        let is_write = is_write && self.check_writable(self.settings().as_of.is_some()).is_ok();
         match (&today, &mut self.work) {
             (Err(error), Some(work))
                 if !is_transient(error) && self.status == TransactionStatus::Open =>
@@ -326,7 +328,8 @@ impl Session {
         });
         let parsed = parsed.await.inspect_err(|_| self.at_fault = Some(Refused::text(script)));
         let (calls, share) = parsed?;
-        (self.is_in_script, self.statements.script) = (calls.len() > 1, share);
+        self.statements.script = share;
+        self.note_script(&calls);
         Ok(calls)
     }
 

@@ -5,11 +5,13 @@ use daybook_query::ReadPoint;
 use daybook_value::{Result, SqlError};
 
 use super::{Session, TransactionStatus};
+use crate::errors::is_transient;
 use crate::plans::Source;
 use crate::request::{self, Fingerprint, Record, Recorded, Repeat};
 use crate::syntax::{self, Outline};
+use crate::table_lock::TableLock;
 use crate::transaction::Work;
-use crate::{Call, Reply};
+use crate::{Call, Outcome, Reply};
 
 impl Session {
     /// The record of the session's request id and its position, if there is one.
@@ -62,6 +64,28 @@ impl Session {
             _ => {}
         }
         reply
+    }
+
+    /// The same for a lock that only checks its tables.
+    pub(super) async fn check_lock_in_request(
+        &mut self,
+        lock: &TableLock,
+        call: &Call,
+    ) -> Result<Outcome> {
+        let job = self.job(call.clone());
+        let begin = || Work::new(&job.caller, &job.settings, self.last_write.take());
+        if let Some(outcome) = self.work.get_or_insert_with(begin).recall(&job).await? {
+            return Ok(outcome);
+        }
+        let checked = self.check_lock(lock, call).await;
+        let Some(work) = &mut self.work else { return checked };
+        work.note_past(&job, checked.as_ref());
+        // Earlier versions of a record have no such locks.
+        let is_unrecorded = work.repeat().is_some_and(Repeat::may_lack_locks);
+        checked.or_else(|error| match is_unrecorded && !is_transient(&error) {
+            true => Ok(Outcome::of("LOCK TABLE")),
+            false => Err(error),
+        })
     }
 
     /// Call when text in a block could not be prepared. By a repeat's time, it may be possible.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use daybook_format::Position;
 use daybook_projection::{CommitError, Script, Transaction};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Result, SqlError};
+use daybook_value::{Result, SqlError, SqlState};
 use daybook_write::commit_error;
 
 use super::run::Attempt;
@@ -50,6 +50,7 @@ impl Work {
             Reached::OtherAnswer => true,
         };
         if must_follow {
+            self.has_followed = true;
             if let Some(earlier) = self.earlier_snapshot(&today)? {
                 let refusals = std::mem::take(&mut self.current().refusals);
                 self.begin_on(earlier, Footing::Earlier { steps: self.steps.len() })?;
@@ -129,7 +130,11 @@ impl Work {
             return is_free || !self.was_answered_otherwise(order, place, result);
         };
         let error = &refusal.error;
-        if result.as_ref().err() == Some(error) {
+        // The error may quote a row that the role can no longer read.
+        if result
+            .as_ref()
+            .is_err_and(|it| it == error || it.code == SqlState::INSUFFICIENT_PRIVILEGE)
+        {
             return true;
         }
         if footing == Footing::Today {
@@ -175,7 +180,12 @@ impl Work {
     pub(super) fn refusal_of(&self, order: &Order, place: usize) -> Option<&Refusal> {
         let (fingerprint, standing) = (order.fingerprint?, &self.run.as_ref()?.refusals.standing);
         let place = standing.first().map(|_| self.ordinal(place))?;
-        standing.iter().find(|it| it.place == place && it.statement.fits(&order.job, fingerprint))
+        // Its values may come from an answer that no later try can have, such as a serial.
+        let shape = self.has_followed.then(|| Fingerprint::shape_of(&order.job)).flatten();
+        let fits = |it: &Refusal| {
+            shape.is_some() && it.shape == shape || it.statement.fits(&order.job, fingerprint)
+        };
+        standing.iter().find(|it| it.place == place && fits(it))
     }
 
     /// How many of the request's statements come before a step, without those of its driver.

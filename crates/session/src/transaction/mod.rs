@@ -13,6 +13,7 @@ mod run;
 mod schema_errors;
 mod script;
 mod streaming;
+mod vouching;
 
 use std::sync::Arc;
 
@@ -109,6 +110,8 @@ pub struct Work {
     logged: Option<Logged>,
     /// Its client may have been given an earlier try's answers, which today's state does not give.
     is_following: bool,
+    /// That has been so at some time.
+    has_followed: bool,
     /// Its commit has been asked for, or is being foreseen.
     is_committing: bool,
     /// Since the last error of a step, its client has been given an answer that is no step.
@@ -175,6 +178,7 @@ impl Work {
             refused: None,
             logged: None,
             is_following: false,
+            has_followed: false,
             is_committing: false,
             has_gone_on: false,
             fence: None,

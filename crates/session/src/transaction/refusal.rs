@@ -18,7 +18,7 @@ use daybook_write::{commit_error, write_error};
 use super::following::Footing;
 use super::{Step, Work};
 use crate::arguments::is_about_parameter;
-use crate::request::{self, Identity, Record, Refusal, Refusals, Repeat, Stored};
+use crate::request::{self, Fingerprint, Identity, Record, Refusal, Refusals, Repeat, Stored};
 
 /// The last refusal that a try's client has been given.
 #[derive(Clone, Copy)]
@@ -73,6 +73,7 @@ impl Work {
             place: self.ordinal(place),
             statement: Identity::of(&order.job, fingerprint),
             error: error.clone(),
+            shape: Fingerprint::shape_of(&order.job),
             read_at: Some(read_at),
             answers: self.answers_before(place),
         };

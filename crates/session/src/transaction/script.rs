@@ -80,7 +80,10 @@ impl Script for Work {
                     );
                 }
                 Some(Err(error)) => return Err(self.fail_commit(error.clone())),
-                Some(Ok(())) if repeat.record.is_ambiguous => {
+                Some(Ok(()))
+                    if repeat.record.is_ambiguous
+                        && !Box::pin(self.would_write_entry(repeat.position)).await? =>
+                {
                     let error = request::ambiguous(&self.request_id, repeat.position);
                     return Err(self.fail_commit(error));
                 }

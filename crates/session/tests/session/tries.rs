@@ -104,7 +104,7 @@ struct Request<'a> {
     story: Vec<String>,
 }
 
-fn program(rng: &mut ChaCha8Rng, may_follow_clock: bool) -> Vec<Op> {
+fn program(rng: &mut ChaCha8Rng) -> Vec<Op> {
     let may_lock = rng.random_bool(0.4);
     let op = |rng: &mut ChaCha8Rng| {
         let locks = may_lock && rng.random();
@@ -116,7 +116,7 @@ fn program(rng: &mut ChaCha8Rng, may_follow_clock: bool) -> Vec<Op> {
         ];
         let claim = Op::Claim {
             slot: rng.random_range(0..SLOTS),
-            follows_clock: may_follow_clock && rng.random(),
+            follows_clock: rng.random(),
             kind: [Claim::Query, Claim::Insert, Claim::InsertWithSerial][rng.random_range(0..3)],
             on_error: failing.get(rng.random_range(0..8)).copied().unwrap_or(OnError::GoOn),
         };
@@ -190,7 +190,7 @@ impl Request<'_> {
 
     /// Runs the program up to its commit.
     async fn run(&mut self, it: &mut Try) -> Result<(), End> {
-        let (id, mut clock) = (self.id.clone(), 0);
+        let (id, mut clock, mut serial) = (self.id.clone(), 0, "0".to_owned());
         self.send(it, &format!("BEGIN; SET LOCAL daybook.request_id = '{id}'")).await?;
         for (step, op) in self.program.clone().into_iter().enumerate() {
             let Op::Claim { slot, follows_clock, kind, on_error } = op else {
@@ -198,7 +198,9 @@ impl Request<'_> {
                 continue;
             };
             let slot = (slot + clock * usize::from(follows_clock)) % SLOTS;
-            let query = format!("SELECT '{id}', {step} / (1 - taken) FROM slot WHERE k = {slot}");
+            let query = format!(
+                "SELECT '{id}', {step} / (1 - taken) FROM slot WHERE k = {slot} AND {serial} >= 0"
+            );
             let insert = format!("INSERT INTO saved (request, step) {query}");
             let sql = match kind {
                 Claim::Query => query,
@@ -208,7 +210,11 @@ impl Request<'_> {
             if on_error != OnError::FailWithoutSavepoint {
                 self.send(it, "SAVEPOINT s").await?;
             }
-            let is_taken = self.send(it, &sql).await? == "error 22012";
+            let answer = self.send(it, &sql).await?;
+            let is_taken = answer == "error 22012";
+            if kind == Claim::InsertWithSerial && !is_taken {
+                serial = answer[2..].into();
+            }
             it.seen.push(Seen::Slot(slot, is_taken));
             self.has_failed |= is_taken && on_error != OnError::GoOn;
             if !is_taken {
@@ -320,7 +326,7 @@ async fn a_request_id_keeps_its_invariants() {
         let mut request = Request {
             cluster,
             other,
-            program: program(&mut rng, !changes_schema),
+            program: program(&mut rng),
             rng,
             id: format!("seed {seed}"),
             changes_schema,

@@ -16,6 +16,13 @@ const FAILING: &[Failing] = &[
     (|a| a.script("COPY t FROM STDIN").raw(b'f', b"given up\0"), true),
     (|a| a.script("COPY absent FROM STDIN"), true),
     (|a| a.script("SET TRANSACTION READ ONLY; DELETE FROM t"), true),
+    (|a| a.script("SELECT 1 / 0; DELETE FROM t"), true),
+    (|a| a.run("SELECT 1 / 0").run("DELETE FROM t").sync(), true),
+    (|a| a.parse("w", "DELETE FROM t").run("SELECT 1 / 0").bind("w", &[]).execute(0).sync(), true),
+    (|a| a.script("SELECT 1 / 0; SELECT 1"), false),
+    (|a| a.parse("", "DELETE FROM t").bind("absent", &[]).run("SELECT 1").sync(), false),
+    // A driver may prepare that one, and send both again.
+    (|a| a.bind("absent", &[]).execute(0).run("DELETE FROM t").sync(), false),
     (|a| a.run("SELECT absent FROM t").sync(), false),
     (|a| a.script("SELECT FROM"), false),
     (|a| a.script("SET daybook.person"), false),
