@@ -12,3 +12,5 @@ Checking the reads at the entry would have left no record whenever they had chan
 **Test.** The story `dated` in `crates/session/tests/stories/refusals.txt`, and the regression `given_up_request_misdated`.
 
 **Cost.** None. A record that 0.4.0 stored has no such position, and is dated as before.
+
+**What is left.** The entry itself is still at a position where the error may no longer be true. It writes no row. The outside check replays a failed request at its entry, so its rule `ledger-serial` still objects: once in 512, in a short run after this fix.
