@@ -48,13 +48,16 @@ impl Scene {
         engine
     }
 
-    /// Runs a process on this disk until it has committed what it found.
-    async fn restart(&self, disk: &SimDisk, boot: u64) {
+    /// Runs a process on this disk until it has committed what it found. Returns what a kill then
+    /// leaves: its threads may still change `disk`, as no dead process can.
+    async fn restart(&self, disk: &SimDisk, boot: u64) -> SimDisk {
         let engine = self.process(disk, boot);
         let housekeeping = tokio::spawn(engine.clone().housekeep());
         engine.read_log().wait_for_custody().await;
         engine.flush_read_log().await;
         housekeeping.abort();
+        _ = housekeeping.await;
+        disk.copy(0)
     }
 
     async fn readers(&mut self) -> Vec<String> {
@@ -103,7 +106,7 @@ async fn an_older_copy_of_the_folder_makes_a_gap() {
     scene.read_on(&disk).await.read_log().close().await;
     let old = disk.copy(0);
     scene.read_on(&disk).await.read_log().close().await;
-    scene.restart(&disk, 1).await;
+    let disk = scene.restart(&disk, 1).await;
     let engine = scene.read_on(&disk).await;
     let housekeeping = tokio::spawn(engine.clone().housekeep());
     engine.flush_read_log().await;
@@ -148,7 +151,7 @@ async fn a_folder_from_before_claims_makes_a_gap_if_it_is_lost_or_removed() {
             "removed" => {
                 scene.cluster.engines[0].read_log().account_for(&projection, "proj2").await
             }
-            _ => scene.restart(&disk, 1).await,
+            _ => drop(scene.restart(&disk, 1).await),
         }
         assert_eq!(scene.readers().await, expected, "{fate}");
     }
@@ -176,7 +179,7 @@ async fn a_free_file_of_an_earlier_process_is_removed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_makes_one_gap_whatever_the_modes() {
-    let (mut scene, disk) = (Scene::new("DEFAULT").await, SimDisk::new(0));
+    let (mut scene, mut disk) = (Scene::new("DEFAULT").await, SimDisk::new(0));
     let mut attempts = scene.cluster.running.projection(0).attempts(Duration::from_secs(60));
     let mut txn = attempts.begin_fresh(Position::ORIGIN).await.unwrap();
     let restore = daybook_catalog::genesis_after(Position::new(1), "restored");
@@ -185,7 +188,7 @@ async fn a_restore_makes_one_gap_whatever_the_modes() {
     }
     attempts.finish(&txn, Label::default()).await.unwrap();
     for _ in 0..2 {
-        scene.restart(&disk, 1).await;
+        disk = scene.restart(&disk, 1).await;
         let gaps = "SELECT role, certainty FROM daybook.readers('rx', '1')";
         assert_eq!(say(&mut scene.admin, gaps).await, [GAP, GAP]);
     }
