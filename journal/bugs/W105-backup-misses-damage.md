@@ -10,7 +10,7 @@
 The turn goes backward, since a backup that grows by a sample each run would never come round going forward.
 
 **What is left.** Damage that leaves the time of modification alone, as a failing disk's does, is found only in its turn: within one run for each 32 MiB or 100 parts.
-Only reading the whole backup finds it at once, which `verify` does. The script damages its part by writing, so it does not show this.
+Only reading the whole backup finds it at once, which `verify` does. The script `backup_misses_silent_damage` shows this, and is open.
 
 **Cost.** A large backup has one more small file, replaced at each run. Older releases pass over it. After a copy that loses the times, runs read more until one adds a part.
 

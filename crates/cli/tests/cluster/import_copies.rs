@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::harness::Cluster;
-use crate::imports::{column, save};
+use crate::imports::{column, dump, save};
 
 /// A cluster with a table `t`, and the command for a role that may only insert into it.
 async fn with_loader() -> (Cluster, String) {
@@ -175,4 +175,20 @@ async fn rows_that_no_import_noted_are_found_in_the_table() {
     cluster.expect_refusal("import --table t t.csv", "already has most").await;
     cluster.run("import --table t --again 2 t.csv").await;
     assert_eq!(count(&cluster).await, 2);
+}
+
+#[tokio::test]
+async fn a_dump_of_data_is_refused_while_most_of_its_rows_are_there_from_another() {
+    let (cluster, _) = with_loader().await;
+    let load = |rows: &str| {
+        let rows = rows.replace(' ', "\n");
+        save(&cluster, "d.sql", &dump(&format!("COPY public.t (n) FROM stdin;\n{rows}\n\\.\n")));
+        "import --part-rows 2 d.sql"
+    };
+    cluster.run(load("1 2 3 4 5")).await;
+    cluster.expect_refusal(load("9 2 3 4 8"), "edited copy").await;
+    cluster.run(load("10 2 11")).await;
+    cluster.sql("proj1", "DELETE FROM t WHERE n < 10").await;
+    cluster.run(load("9 2 3 4 8")).await;
+    assert_eq!(count(&cluster).await, 7);
 }

@@ -121,7 +121,6 @@ async fn in_any_order(is_dump: bool) {
     let pairs = STEPS.into_iter().flat_map(|a| STEPS.map(|b| [a, b])).filter(|[a, b]| a != b);
     let stories = pairs.flat_map(|steps| [(steps, true), (steps, false)]);
     for (number, (steps, runs_between)) in stories.enumerate() {
-        let changes_first = |it: &Step| matches!(it, Step::ChangeFirstRow | Step::SkipFirstRow);
         let (table, story) = (format!("t{number}"), format!("{steps:?} {runs_between}"));
         let create = format!(
             "CREATE TABLE {table}_parent (id INT PRIMARY KEY); INSERT INTO {table}_parent VALUES (1);
@@ -133,10 +132,6 @@ async fn in_any_order(is_dump: bool) {
         assert!(!load.run(&story).await, "{story}");
         load.take(steps[0]).await;
         let is_whole = runs_between && load.run(&story).await;
-        // A dump whose first row is edited after a whole load is another dump.
-        if is_whole && is_dump && changes_first(&steps[1]) {
-            continue;
-        }
         load.take(steps[1]).await;
         load.run(&story).await;
         if !steps.contains(&Step::AddParent) {

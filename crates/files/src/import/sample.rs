@@ -30,20 +30,28 @@ impl Sample {
         let fields = readings.iter().zip(values).filter(|(_, value)| !value.is_null());
         let sum = fields.map(|(reading, value)| hash(reading, value)).fold(0, u64::wrapping_add);
         let row = xxh3_64(&sum.to_le_bytes());
-        if row > self.reach() {
-            return;
-        }
-        *self.counts.entry(row).or_default() += 1;
-        if self.counts.len() > HELD_ROWS {
-            self.counts.pop_last();
-            self.is_cut = true;
-        }
+        self.count(row);
         let is_least = self.values.last_key_value().is_some_and(|(last, _)| row < *last);
         if is_least || self.values.len() < SOUGHT_ROWS {
             self.values.insert(row, values.to_vec());
             if self.values.len() > SOUGHT_ROWS {
                 self.values.pop_last();
             }
+        }
+    }
+
+    /// A dump's row, which has one spelling.
+    pub fn add_text(&mut self, table: &str, text: &str) {
+        self.count(xxh3_64_with_seed(text.as_bytes(), xxh3_64(table.as_bytes())));
+    }
+
+    fn count(&mut self, row: u64) {
+        if row <= self.reach() {
+            *self.counts.entry(row).or_default() += 1;
+        }
+        if self.counts.len() > HELD_ROWS {
+            self.counts.pop_last();
+            self.is_cut = true;
         }
     }
 

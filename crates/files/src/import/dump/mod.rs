@@ -82,7 +82,8 @@ pub(super) async fn import(
         return Ok(());
     }
     let (tables, series) = (outline.filled.iter().map(String::as_str).collect(), loader.digest(1));
-    let rivals = Rivals { tables, series, label, reason, is_dry_run: options.dry_run };
+    let sample = &outline.sample;
+    let rivals = Rivals { tables, series, sample, label, reason, is_dry_run: options.dry_run };
     let (mut has_sent, mut has_begun) = (false, false);
     while loader.item(0)?.is_some() {
         match loader.slot().await? {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use super::reader::{Item, Kind, table_in};
+use crate::import::sample::Sample;
 
 #[derive(Default)]
 pub struct Outline {
@@ -17,6 +18,7 @@ pub struct Outline {
     /// The lines of the statements that `schema` stands for.
     pub early_lines: BTreeSet<u64>,
     pub rows: u64,
+    pub sample: Sample,
     /// The tables that it has rows for.
     pub filled: BTreeSet<String>,
     /// The kind of the last row.
@@ -31,6 +33,11 @@ impl Outline {
             Kind::Setting => self.settings.push(item),
             Kind::Row(_) | Kind::Insert => {
                 self.rows += item.rows();
+                let copy = if let Kind::Row(copy) = &item.kind { copy } else { "" };
+                // Such a row is meant to meet itself.
+                if !item.text.ends_with(" ON CONFLICT DO NOTHING;\n") {
+                    self.sample.add_text(copy, &item.text);
+                }
                 if item.kind == Kind::Insert || self.filling.as_ref() != Some(&item.kind) {
                     self.filled.extend(item.table());
                     self.filling = Some(item.kind);
