@@ -14,4 +14,4 @@
 
 **Cost.** Two more small requests for each run that adds something.
 
-**Tests.** `a_run_that_writes_the_head_leaves_it_at_a_later_runs_end` in `crates/backup/tests/backup/writing.rs`, and the script `head_moves_backward`.
+**Tests.** `a_run_that_writes_the_head_leaves_it_at_a_later_runs_end` in `crates/backup/tests/backup/writing.rs`, and the script `head_moves_backward`. It now stalls only the first rename, since the run makes a second.

@@ -1,6 +1,6 @@
 """Two backups at once can move `head` backward. The last part can then be lost, and `verify` and `restore` do not notice.
 
-Needs a C compiler, to stall the first run at its rename of `head`, as a slow disk would. The second run saves a later
+Needs a C compiler, to stall the first run at its first rename of `head`, as a slow disk would. The second run saves a later
 write and exits with 0. Its part is then deleted. Expected: `verify` names the missing file, as backup.md says.
 CONTROL=1 lets the first run finish before the second.
 """
@@ -18,7 +18,8 @@ SHIM = r"""
 #include <sys/syscall.h>
 #include <unistd.h>
 int rename(const char *from, const char *to) {
-  if (!strcmp(strrchr(to, '/'), "/head")) {
+  static int renames;
+  if (!strcmp(strrchr(to, '/'), "/head") && !renames++) {
     close(creat(getenv("HELD"), 0600));
     while (access(getenv("HELD"), F_OK) == 0) usleep(10000);
   }
