@@ -137,6 +137,26 @@ async fn a_peer_that_falls_silent_is_dropped() {
 }
 
 #[tokio::test]
+async fn a_projection_that_has_stood_still_keeps_its_connection() {
+    let pair = Pair::new().await;
+    let (log, projection) = (pair.load(LOG), pair.load(PROJECTION));
+    let (dialled, accepted) =
+        tokio::join!(handshake::dial(&projection, LOG, Lane::Main), pair.accept(&log));
+    let (network, mut events) = Network::start(log);
+    let (serving, mut stream) = (network.clone(), dialled.unwrap().stream);
+    tokio::spawn(async move { serving.serve(accepted.unwrap()).await });
+    assert_eq!(next(&mut events).await, Event::Connected(PROJECTION));
+    while !network.connected().is_empty() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    frame::send(&mut stream, &(0_u8, 7_u8)).await.unwrap();
+    assert_eq!(
+        next(&mut events).await,
+        Event::Message { from: PROJECTION, message: vec![7].into() }
+    );
+}
+
+#[tokio::test]
 async fn another_cluster_or_version_is_refused_by_name() {
     let (pair, other) = (Pair::new().await, Pair::new().await);
     let [dialler, listener] = pair.refusals(&pair.load(PROJECTION), &other.load(LOG)).await;

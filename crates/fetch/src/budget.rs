@@ -6,13 +6,17 @@
 
 use std::time::Duration;
 
+use daybook_format::Time;
 use daybook_format::probe::planted;
+
+use crate::start::Start;
 
 const LEAST_BYTES: f64 = (16 << 10) as f64;
 const MOST_BYTES: f64 = (16 << 20) as f64;
 /// In bytes a second, from the first round trip on. Growing to this would take a long path many rounds.
 const FIRST_RATE: f64 = 8e6;
 const MOST_FIRST_BYTES: f64 = (1 << 20) as f64;
+const PIECE_TIME: Duration = Duration::from_millis(100);
 /// The queue that a fetch may add, or a quarter of a longer round trip.
 const QUEUE: Duration = Duration::from_millis(2);
 /// Links carry bytes in bursts, and on a slow one those alone would use that up. So the queue may be
@@ -39,18 +43,27 @@ pub struct Budget {
     /// The most bytes a second that the path has lately carried.
     proven_rate: f64,
     long_rounds: u32,
+    /// Whether a round trip was known beforehand. On a slow link, the first that is measured is mostly queue.
+    is_expected: bool,
+    /// Until a round shows a queue.
+    start: Option<Start>,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        let (base, round_trip, proven_rate, long_rounds) = Default::default();
-        Self { bytes: LEAST_BYTES, base, round_trip, proven_rate, long_rounds }
+        let (base, round_trip, proven_rate, long_rounds, is_expected, start) = Default::default();
+        Self { bytes: LEAST_BYTES, base, round_trip, proven_rate, long_rounds, is_expected, start }
     }
 }
 
 impl Budget {
     pub fn bytes(&self) -> u64 {
         self.bytes as u64
+    }
+
+    /// The most to send in one piece. One that is long in coming looks like silence.
+    pub fn piece_bytes(&self) -> u64 {
+        LEAST_BYTES.max(self.proven_rate * PIECE_TIME.as_secs_f64()) as u64
     }
 
     /// The last one measured, or zero.
@@ -63,10 +76,17 @@ impl Budget {
         self.base.unwrap_or_default()
     }
 
-    /// Takes the round trip of a ping, which spares a long path a round at the least budget.
+    /// Takes a round trip that is known already, which spares a long path a round at the least budget.
     pub fn expect(&mut self, round_trip: Duration) {
         if self.base.is_none() {
             self.bytes = self.bytes.max(first_bytes(round_trip));
+            (self.is_expected, self.start) = (true, Start::on_path_of(round_trip));
+        }
+    }
+
+    pub fn hear_piece(&mut self, now: Time, bytes: usize) {
+        if let Some(start) = &mut self.start {
+            self.bytes = self.bytes.max(start.hear(now, bytes)).min(MOST_BYTES);
         }
     }
 
@@ -81,6 +101,7 @@ impl Budget {
         let burst = round_trip.mul_f64(BURST_BYTES / self.bytes).min(MOST_FOR_BURSTS);
         let steady_queue = QUEUE.max(base / 4);
         let queue = steady_queue.max(QUEUE + burst);
+        self.start.take_if(|_| round_trip > base + queue);
         let seconds = round_trip.as_secs_f64().max(1e-6);
         let keeping = |queue: Duration| self.bytes * (base + queue).as_secs_f64() / seconds;
         let is_clear = known.is_some() && round_trip <= base + steady_queue / 4;
@@ -98,7 +119,7 @@ impl Budget {
         let harmless = self.proven_rate * (base + HARMLESS_QUEUE).as_secs_f64();
         let harmless = if planted("fetch-yields-to-jitter") { 0.0 } else { harmless };
         self.bytes = yielding.max(pressing).max(harmless).clamp(self.bytes / 2.0, most);
-        let first = if is_first { first_bytes(round_trip) } else { 0.0 };
+        let first = if is_first && !self.is_expected { first_bytes(round_trip) } else { 0.0 };
         self.bytes = self.bytes.max(first).clamp(LEAST_BYTES, MOST_BYTES);
     }
 }

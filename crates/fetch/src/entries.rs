@@ -12,6 +12,13 @@ use crate::{Demand, Fetch, Supply};
 
 /// Every replica has the same entries, so another costs little.
 const PATIENCE: Duration = Duration::from_millis(200);
+/// A source has this long, and some round trips to get up to speed, to gain on the goal. The time
+/// doubles with each that does not, since the slow link may be the receiver's own.
+const TRIAL: Duration = Duration::from_secs(2);
+const LONGEST_TRIAL: Duration = Duration::from_secs(16);
+const ROUND_TRIPS_TO_SPEED: u32 = 10;
+/// With more than this of a parcel in hand, a source is left only at its end.
+const LITTLE_BYTES: usize = 256 << 10;
 /// More than any block holds, so that a bad length cannot cause a huge allocation.
 const MAX_BLOCK_BYTES: usize = 4 * MAX_BODY_BYTES;
 
@@ -70,6 +77,9 @@ pub struct EntryFetch {
     fetch: Fetch<LogId, WantedEntries>,
     /// What the stream began with, and how far it has come.
     asked: Option<(WantedEntries, Position)>,
+    /// Since when the receiver has had room, and what it wanted then.
+    on_trial: Option<(Time, WantedEntries)>,
+    trial: Duration,
 }
 
 impl EntryFetch {
@@ -80,7 +90,7 @@ impl EntryFetch {
 
     /// As [`Fetch::new`].
     pub fn new(random: u64) -> Self {
-        Self { fetch: Fetch::new(random, PATIENCE), asked: None }
+        Self { fetch: Fetch::new(random, PATIENCE), asked: None, on_trial: None, trial: TRIAL }
     }
 
     /// As [`Fetch::advance`]. `wanted.after` is the end of what the caller has taken.
@@ -97,9 +107,27 @@ impl EntryFetch {
             self.fetch.stop();
         }
         if wanted.after >= wanted.last {
+            self.on_trial = None;
             return Supply::Going;
         }
+        self.review_progress(now, wanted, &demand);
         self.fetch.advance(now, demand, || self.asked.insert((wanted, wanted.after)).0)
+    }
+
+    /// Leaves a source whose bytes come, but more slowly than the goal moves.
+    fn review_progress(&mut self, now: Time, wanted: WantedEntries, demand: &Demand<'_, LogId>) {
+        self.on_trial.take_if(|_| !demand.has_room);
+        let (since, then) = *self.on_trial.get_or_insert((now, wanted));
+        let is_over = now.since(since) >= self.trial + self.round_trip() * ROUND_TRIPS_TO_SPEED;
+        if is_over && self.fetch.partial_bytes() < LITTLE_BYTES {
+            self.on_trial = Some((now, wanted));
+            if wanted.last.since(wanted.after) > then.last.since(then.after) {
+                // On the slowest link, a trial must come to outlast a parcel.
+                let longest = if wanted.after > then.after { LONGEST_TRIAL } else { Duration::MAX };
+                self.trial = longest.min(self.trial * 2);
+                self.fetch.try_another(now, demand.sources);
+            }
+        }
     }
 
     /// Returns what this piece completes. Blocks come in order of position, and only those wanted.
@@ -139,6 +167,11 @@ impl EntryFetch {
         self.fetch.pass_over(source);
     }
 
+    /// As [`Fetch::expect`].
+    pub fn expect(&mut self, distance: Duration) {
+        self.fetch.expect(distance);
+    }
+
     /// As [`Fetch::round_trip`].
     pub fn round_trip(&self) -> Duration {
         self.fetch.round_trip()
@@ -152,7 +185,7 @@ impl EntryFetch {
     /// As [`Fetch::finish`].
     pub fn finish(&mut self) {
         self.fetch.finish();
-        self.asked = None;
+        (self.asked, self.on_trial, self.trial) = (None, None, TRIAL);
     }
 
     /// As [`Fetch::pulls`].

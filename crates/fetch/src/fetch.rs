@@ -51,6 +51,8 @@ pub struct Fetch<S, W> {
     source: Option<S>,
     /// For the path from `source`. It outlives a stream.
     budget: Budget,
+    /// The round trip that the caller knows of.
+    distance: Option<Duration>,
     least_rate: f64,
     stream: Option<Stream<W>>,
     /// One that speaks again after a silence is forgiven.
@@ -75,6 +77,7 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             last_number: random,
             source: None,
             budget: Budget::default(),
+            distance: None,
             least_rate: 0.0,
             stream: None,
             failed: BTreeSet::new(),
@@ -89,6 +92,11 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
     /// To the last source, without a queue of this fetch's making. Zero until it is measured.
     pub fn round_trip(&self) -> Duration {
         self.budget.base()
+    }
+
+    /// Takes about the least round trip to the sources, so that a stream need not wait to measure it.
+    pub fn expect(&mut self, distance: Duration) {
+        self.distance = Some(distance);
     }
 
     /// Keeps a stream flowing, and starts one for `want()` if there is none. Call it after each
@@ -117,6 +125,9 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             };
             if self.source.replace(source) != Some(source) {
                 self.budget = Budget::default();
+            }
+            if let Some(distance) = self.distance {
+                self.budget.expect(distance);
             }
             self.last_number = self.last_number.wrapping_add(1);
             self.pings.hurry();
@@ -168,7 +179,7 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             self.stop();
         } else if !sources.contains(&source) {
             self.stop();
-        } else if is_last_resort && stream.is_between_parcels() {
+        } else if is_last_resort && stream.partial_bytes() == 0 {
             if has_preferred {
                 self.stop();
             } else if now.since(stream.began) >= LAST_RESORT_FOR {
@@ -209,6 +220,23 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
     pub fn stop(&mut self) {
         let pull = self.stream.take().map(|stream| closing(stream.number));
         self.outbox.extend(self.source.zip(pull));
+    }
+
+    /// What has come of the next parcel, and would be lost by ending the stream.
+    pub fn partial_bytes(&self) -> usize {
+        self.stream.as_ref().map_or(0, Stream::partial_bytes)
+    }
+
+    /// Goes on from the next live source but the last, since its path may be quicker.
+    pub fn try_another(&mut self, now: Time, sources: &[S]) {
+        let preferred = &sources[..sources.len().saturating_sub(1)];
+        let Some(at) = preferred.iter().position(|&it| Some(it) == self.source) else { return };
+        let mut others = preferred[at + 1..].iter().chain(&preferred[..at]);
+        if let Some(&next) = others.find(|&&it| self.pings.is_alive(now, it)) {
+            self.stop();
+            self.failed.remove(&next);
+            (self.source, self.budget) = (Some(next), Budget::default());
+        }
     }
 
     /// Leaves a source that cannot help, until all the others have failed too.

@@ -9,6 +9,7 @@ mod entries;
 mod fetch;
 mod lender;
 mod pings;
+mod start;
 mod stream;
 
 pub use entries::{Block, EntryFetch, Found};

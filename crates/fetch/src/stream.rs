@@ -76,8 +76,8 @@ impl<W: Clone> Stream<W> {
         }
     }
 
-    pub fn is_between_parcels(&self) -> bool {
-        self.parcel.is_empty()
+    pub fn partial_bytes(&self) -> usize {
+        self.parcel.len()
     }
 
     /// Counts the source's silence from now.
@@ -103,7 +103,7 @@ impl<W: Clone> Stream<W> {
             return None;
         }
         self.pulled_at = now;
-        let piece_bytes = part.min(MAX_PIECE_BYTES) as u32;
+        let piece_bytes = part.min(MAX_PIECE_BYTES).min(budget.piece_bytes()) as u32;
         Some(Pull { stream: self.number, want: self.want.clone(), until: self.until, piece_bytes })
     }
 
@@ -133,6 +133,7 @@ impl<W: Clone> Stream<W> {
             self.early.insert(piece.offset, piece);
         }
         while let Some(piece) = self.early.remove(&self.received) {
+            budget.hear_piece(now, piece.bytes.len());
             self.parcel.extend_from_slice(&piece.bytes);
             self.received += piece.bytes.len() as u64;
             (self.fed_at, self.gap_since) = (now, None);

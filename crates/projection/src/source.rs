@@ -32,6 +32,9 @@ const MAX_RETURN_EVERY: Duration = Duration::from_secs(128);
 const SETTLE: Duration = Duration::from_millis(500);
 /// Two moves within this time suggest that the slow link is this projection's own.
 const RESTLESS: Duration = Duration::from_secs(3);
+/// It then stays for that long with one whose bytes arrive, and twice as long each time that the
+/// others have done no better, up to this.
+const LONGEST_STAY: Duration = Duration::from_secs(24);
 /// A large entry that comes more slowly than this may come sooner from another source.
 const FAIR_BYTES_PER_MICROSECOND: u64 = 8;
 
@@ -64,10 +67,16 @@ pub(crate) struct Source {
     reviewed_at: Time,
     /// When it last left a source that was in trouble.
     moved_at: Option<Time>,
-    /// Until then, arriving bytes are reason enough to stay.
+    /// Until then, arriving bytes are reason enough to stay. Only keeping up puts it off.
     stays_until: Time,
+    /// The length of the last stay, or zero.
+    stay: Duration,
+    /// That stay has kept a source that was long behind.
+    has_endured: bool,
     /// The first sign of a long stretch since it was last heard and not behind.
     arriving_since: Option<Time>,
+    /// The last sign of one.
+    bytes_heard_at: Option<Time>,
     probe: Option<u64>,
     leader: Option<LogId>,
 }
@@ -106,7 +115,10 @@ impl Source {
             reviewed_at: now,
             moved_at: None,
             stays_until: now,
+            stay: Duration::ZERO,
+            has_endured: false,
             arriving_since: None,
+            bytes_heard_at: None,
             probe: None,
             leader: None,
         }
@@ -127,6 +139,9 @@ impl Source {
     /// is known to have reached `known`.
     pub fn heard(&mut self, now: Time, commit: Position, known: Position) {
         if commit >= self.owed {
+            if now < self.stays_until && self.arriving_since.is_some() {
+                self.stays_until = self.stays_until.max(now + RESTLESS);
+            }
             (self.healthy_at, self.owed, self.arriving_since) = (Some(now), known, None);
         }
         if commit > self.commit {
@@ -159,18 +174,39 @@ impl Source {
         if log != self.current {
             return;
         }
+        self.bytes_heard_at = Some(now);
         let taken = now.since(*self.arriving_since.get_or_insert(now));
         let fair = Duration::from_micros(bytes as u64 / FAIR_BYTES_PER_MICROSECOND);
-        if now < self.stays_until {
-            self.stays_until = now + RESTLESS;
-            self.allow_silence(log, now);
-        } else if bytes >= ONE_ENTRY_BYTES && taken < fair && !self.has_just_moved(now) {
+        let is_on_trial = self.has_just_moved(now);
+        let has_time = bytes >= ONE_ENTRY_BYTES && taken < fair && !is_on_trial;
+        self.has_endured |= now < self.stays_until && taken >= RESTLESS / 2;
+        if now < self.stays_until || has_time {
             self.allow_silence(log, now);
         }
     }
 
+    fn begin_stay(&mut self, now: Time) {
+        if now >= self.stays_until {
+            let is_again =
+                std::mem::take(&mut self.has_endured) && now.since(self.stays_until) < RESTLESS;
+            self.stay = if is_again { self.stay * 2 } else { Duration::ZERO };
+            self.stay = self.stay.clamp(RESTLESS, LONGEST_STAY);
+        }
+        self.stays_until = now + self.stay;
+    }
+
     fn has_just_moved(&self, now: Time) -> bool {
         self.moved_at.is_some_and(|last| now.since(last) < RESTLESS)
+    }
+
+    /// A feed on a slow link would hold up the leader's verdicts and commit points. So a source that
+    /// is only slow is left for the leader once no follower answers, or none has done better twice.
+    fn spares_leader(&self, now: Time) -> bool {
+        let is_within = |at: Option<Time>, time| at.is_some_and(|at| now.since(at) < time);
+        let has_tried_all = self.stay > RESTLESS && now.since(self.stays_until) < RESTLESS;
+        is_within(self.bytes_heard_at, PATIENCE)
+            && is_within(self.healthy_at, self.patience + MAX_PATIENCE)
+            && !has_tried_all
     }
 
     pub fn made_progress(&mut self) {
@@ -239,7 +275,7 @@ impl Source {
         } else if self.logs == 1 {
             vec![self.current]
         } else {
-            others.collect()
+            others.filter(|&log| Some(log) != leader || !self.spares_leader(now)).collect()
         };
         if !targets.is_empty() {
             self.probed_at = now;
@@ -279,8 +315,9 @@ impl Source {
     pub fn offered(&mut self, now: Time, log: LogId) -> bool {
         if self.is_troubled(now) || matches!(self.race, Race::WonBy(winner, _) if winner == log) {
             reached("source-replaced");
-            if self.has_just_moved(now) {
-                self.stays_until = now + RESTLESS;
+            // One that was only silent says nothing of this projection's link.
+            if self.has_just_moved(now) && self.arriving_since.is_some() {
+                self.begin_stay(now);
             }
             self.moved_at = Some(now);
             self.patience = MAX_PATIENCE.min(self.patience * 2);
@@ -318,23 +355,54 @@ mod tests {
 
     use super::*;
 
-    /// The milliseconds at which it moves, in 30 s of stretches of `bytes` that never end.
-    fn moves_while_arriving(bytes: usize) -> Vec<u64> {
+    /// The milliseconds at which it moves, in 90 s of stretches of `bytes`. One ends each second,
+    /// and brings `share` of what commits in that time.
+    fn moves_while_bringing(share: f64, bytes: usize) -> Vec<u64> {
         let mut source = Source::new(&Config::new(ProjectionId(0), 3, Vec::new(), 7), Time(0));
-        let moves = |ms: &u64| {
-            let now = Time(ms * 1000);
+        let moves = |&ms: &u64| {
+            let (now, known) = (Time(ms * 1000), Position::new(ms));
             source.hear_bytes(now, source.current(), bytes);
+            if ms % 1000 == 990 && share > 0.0 {
+                source.heard(now, Position::new((ms as f64 * share) as u64), known);
+            }
             let probed = source.probe(now, Some(LogId(2)), Position::ORIGIN, 1);
             probed.last().is_some_and(|&log| source.offered(now, log))
         };
-        (0..30_000).step_by(10).filter(moves).collect()
+        (0..90_000).step_by(10).filter(moves).collect()
+    }
+
+    fn moves_while_arriving(bytes: usize) -> Vec<u64> {
+        moves_while_bringing(0.0, bytes)
     }
 
     #[test]
-    fn it_stops_changing_source_when_every_one_is_as_slow() {
-        for bytes in [100_000, 1_300_000, 60_000_000] {
-            assert_eq!(moves_while_arriving(bytes).len(), 2, "{bytes}");
+    fn it_stops_changing_source_when_every_one_is_as_slow_and_keeps_up() {
+        for bytes in [100_000, 1_300_000] {
+            assert_eq!(moves_while_bringing(1.0, bytes).len(), 2, "{bytes}");
         }
+    }
+
+    #[test]
+    fn it_tries_the_others_again_ever_more_rarely_while_its_source_loses_ground() {
+        for bytes in [100_000, 1_300_000] {
+            let moves = moves_while_arriving(bytes);
+            let stays = moves.windows(2).map(|pair| (pair[1] - pair[0]) / 1000).filter(|&s| s > 0);
+            assert_eq!(stays.collect::<Vec<_>>(), [3, 6, 12, 24, 24], "{moves:?}");
+        }
+        let moves = moves_while_bringing(0.1, 100_000);
+        assert!(moves.len() < 16 && moves.last() > Some(&65_000), "{moves:?}");
+    }
+
+    #[test]
+    fn a_slow_source_is_left_for_the_leader_only_if_no_follower_answers() {
+        let mut source = Source::new(&Config::new(ProjectionId(0), 3, Vec::new(), 7), Time(0));
+        let mut probed = Vec::from_iter((0..100).map(|tick| {
+            source.hear_bytes(Time(tick * 10_000), LogId(0), 100_000);
+            source.probe(Time(tick * 10_000), Some(LogId(2)), Position::ORIGIN, 1)
+        }));
+        probed.retain(|logs| !logs.is_empty());
+        probed.dedup();
+        assert_eq!(probed, [vec![LogId(1)], vec![LogId(1), LogId(2)]]);
     }
 
     #[test]

@@ -32,6 +32,9 @@ const BEAT: Duration = Duration::from_millis(300);
 /// TCP's own retries back off for minutes, so after this many silent beats a new connection is
 /// the quicker way to notice that the network has healed.
 const SILENT_BEATS: u32 = 5;
+/// A projection redials by itself. If it has only stood still, a new connection would cost it four
+/// round trips, so a log replica keeps the old one for this many more, and stops beating.
+const PAUSED_BEATS: u32 = 30;
 /// The most silence that one notice of work excuses. Each beat renews it, so a process that
 /// freezes is not waited for.
 const NOTICE: Duration = Duration::from_millis(500);
@@ -55,6 +58,7 @@ pub(super) struct Outbox {
     queue: Mutex<Vec<u8>>,
     filled: Notify,
     closed: Notify,
+    is_silent: AtomicBool,
 }
 
 impl Outbox {
@@ -68,6 +72,11 @@ impl Outbox {
         drop(queue);
         self.filled.notify_one();
         room
+    }
+
+    /// Whether the connection is kept only in case its peer comes back.
+    pub fn is_silent(&self) -> bool {
+        self.is_silent.load(Relaxed)
     }
 
     pub fn close(&self) {
@@ -242,6 +251,21 @@ impl Channel<'_> {
 
     /// Takes and returns the count of silent beats.
     fn beat(&self, silent: u32) -> io::Result<u32> {
+        let is_heard = self.heard.swap(false, Relaxed) || self.stalled.load(Relaxed);
+        let silent = if is_heard { 0 } else { silent + 1 };
+        let over = silent.checked_sub(SILENT_BEATS + self.grace.load(Relaxed));
+        self.outbox.is_silent.store(over.is_some(), Relaxed);
+        let is_lenient =
+            matches!((self.shared.membership.me(), self.peer), (Peer::Log(_), Peer::Projection(_)));
+        match over {
+            None => self.show_life(),
+            Some(beats) if is_lenient && beats < PAUSED_BEATS => {}
+            Some(_) => return Err(io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent")),
+        }
+        Ok(silent)
+    }
+
+    fn show_life(&self) {
         let until = *self.shared.working_until.lock();
         let work_left = until.and_then(|until| until.checked_duration_since(Instant::now()));
         if (!self.wrote.swap(false, Relaxed) || work_left.is_some())
@@ -252,13 +276,6 @@ impl Channel<'_> {
                 None => queue.extend_from_slice(&frame::EMPTY),
             }
             self.outbox.filled.notify_one();
-        }
-        if self.heard.swap(false, Relaxed) || self.stalled.load(Relaxed) {
-            Ok(0)
-        } else if silent + 1 < SILENT_BEATS + self.grace.load(Relaxed) {
-            Ok(silent + 1)
-        } else {
-            Err(io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent"))
         }
     }
 }

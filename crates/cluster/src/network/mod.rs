@@ -199,10 +199,11 @@ impl Network {
         }
     }
 
-    /// The peers whose main lane is open.
+    /// The peers whose main lane is open, and has not fallen silent.
     pub fn connected(&self) -> Vec<Peer> {
         let open = self.0.open.lock();
-        open.keys().filter(|(_, lane)| *lane == Lane::Main).map(|(peer, _)| *peer).collect()
+        let live = open.iter().filter(|((_, lane), it)| *lane == Lane::Main && !it.is_silent());
+        live.map(|((peer, _), _)| *peer).collect()
     }
 
     /// The newest version that every member supports, if all of them are connected.

@@ -20,6 +20,7 @@ mod handover;
 mod invariants;
 mod leader;
 mod liveness;
+mod pace;
 mod progress;
 mod retired;
 mod slowness;
@@ -173,6 +174,7 @@ impl Raft {
                 if append.batch_bytes > 2 * core.config.sizes.message_bytes {
                     core.latencies.expect_large_entry(core.now.time);
                 }
+                self.slowness.hear_append(core, &append);
                 self.election.hear_message(core, from, append.sent, append.piece.len_bytes());
                 self.follower.receive(core, (from, incarnation), append)?;
             }
@@ -279,10 +281,7 @@ impl Raft {
     /// show that the leader lives, and an acknowledgement shows the leader that it is heard.
     pub fn hear_bytes(&mut self, core: &mut Core, peer: LogId, message_bytes: usize) {
         if self.election.leader() == Some(peer) {
-            if message_bytes >= core.config.sizes.message_bytes / 4 {
-                core.latencies.expect_slow_message(core.now.time);
-            }
-            self.slowness.hear_bytes(core.now.time);
+            self.slowness.hear_bytes(core, message_bytes);
             self.election.hear_bytes(core, peer);
             self.follower.owe_ack();
         }

@@ -9,16 +9,20 @@
 //! carried well. Under a greater one it must last, and then one change is tried.
 //!
 //! Long messages delay pings on any link, so they excuse a leader. But a link that they keep full
-//! may be the leader's own, and then a change is tried too.
+//! may be the leader's own, and then a change is tried too. One batch may fill it for any time, so
+//! that is judged by the leader's [`Pace`].
 
 use std::mem::replace;
 use std::time::Duration;
 
+use bytes::Bytes;
 use daybook_format::probe::{planted, reached};
 use daybook_format::{LogId, Time};
 
+use super::pace::Pace;
 use crate::core::Core;
 use crate::core::is_clearly_slower;
+use crate::message::Append;
 
 /// A leader must be slow for this many pings before a follower complains.
 const PINGS_TO_COMPLAIN: u32 = 10;
@@ -44,6 +48,13 @@ pub struct Slowness {
     resting_until: Time,
     /// From when and until when the leader's messages have been arriving with no lull.
     full_link: Option<(Time, Time)>,
+    /// When there was last a sure sign of a large entry.
+    large_entry_at: Time,
+    pace: Pace,
+    /// Until then it complains of a leader whose batches have always crawled. It begins as one
+    /// ends, so that no entry has to cross twice if every link is as slow.
+    trial_until: Time,
+    next_trial: Time,
 }
 
 /// Bytes of entries committed in a second.
@@ -82,9 +93,28 @@ impl Slowness {
         self.complaint.is_some()
     }
 
-    /// Part of a message has come from the leader.
-    pub fn hear_bytes(&mut self, now: Time) {
+    /// Part of a message of `bytes` has come from the leader.
+    pub fn hear_bytes(&mut self, core: &mut Core, bytes: usize) {
+        let now = core.now.time;
+        if bytes >= long_bytes(core) {
+            core.latencies.expect_slow_message(now);
+            self.pace.hear_bytes(now, bytes);
+        }
         self.full_link = Some((self.full_since(now).unwrap_or(now), now));
+    }
+
+    pub fn hear_append(&mut self, core: &Core, append: &Append) {
+        let (now, piece) = (core.now.time, &append.piece);
+        if append.batch_bytes >= long_bytes(core) {
+            let packed = if piece.awaits_packing() { None } else { piece.packed() };
+            self.pace.hear_piece(now, packed.map_or(piece.len_bytes(), Bytes::len));
+        }
+        let is_last = append.piece_offset.saturating_add(piece.len_bytes()) >= append.batch_bytes;
+        let keeps_crawling = is_last && self.pace.end_batch(now, long_bytes(core));
+        let has_rival = core.latencies.summary().best_round_trip.is_some();
+        if keeps_crawling && has_rival && self.doubtful == 0 && now >= self.next_trial {
+            self.trial_until = now + SPELL;
+        }
     }
 
     fn full_since(&self, now: Time) -> Option<Time> {
@@ -92,14 +122,24 @@ impl Slowness {
     }
 
     /// Every link may be as slow, so each doubtful change triples the time that one may be full.
-    fn is_excused(&mut self, core: &Core) -> bool {
-        let now = core.now.time;
-        if core.latencies.is_sure_of_large_entry(now) {
-            self.full_link = None;
-        }
+    fn has_stayed_full(&self, now: Time, not_before: Time) -> bool {
         let longest = SPELL.saturating_mul(3u32.saturating_pow(self.doubtful));
-        core.latencies.carries_large_entry(now)
-            && self.full_since(now).is_none_or(|since| now.since(since) < longest)
+        self.full_since(now).is_some_and(|since| now.since(since.max(not_before)) >= longest)
+    }
+
+    fn finds_slow(&mut self, core: &Core, leader: LogId) -> bool {
+        let (now, latencies) = (core.now.time, &core.latencies);
+        if latencies.is_sure_of_large_entry(now) {
+            self.large_entry_at = now;
+        }
+        if self.pace.has_fallen(now) && self.has_stayed_full(now, Time::default()) {
+            let is_late = |best| is_clearly_slower(latencies.overdue(now, leader), best);
+            return latencies.summary().best_round_trip.is_some_and(is_late)
+                || is_slow(core, leader);
+        }
+        let is_excused =
+            latencies.carries_large_entry(now) && !self.has_stayed_full(now, self.large_entry_at);
+        !is_excused && is_slow(core, leader)
     }
 
     /// Judges `leader`, which may be this replica. Returns whether a quorum has just left it.
@@ -107,6 +147,9 @@ impl Slowness {
         let was_complaining = self.is_complaining();
         self.review_change(core, leader);
         self.judge(core, leader);
+        if core.now.time < self.trial_until {
+            self.complaint = Some(leader);
+        }
         if self.is_complaining() != was_complaining {
             core.latencies.hurry();
         }
@@ -122,6 +165,7 @@ impl Slowness {
             self.note_change(core, leader);
         }
         (self.spell, self.complaint, self.full_link) = (None, None, None);
+        (self.pace, self.trial_until) = Default::default();
     }
 
     /// Returns false if one has only just been made, since its complaints are heard for a moment more.
@@ -132,6 +176,9 @@ impl Slowness {
         }
         if planted("no-trial-of-new-leader") {
             return true;
+        }
+        if now < self.trial_until {
+            self.next_trial = now + DOUBT;
         }
         self.change = Some(Change { deposed, at: now, stays_slow: true });
         (self.spell, self.carried) = (None, Carried::Nothing);
@@ -156,7 +203,7 @@ impl Slowness {
 
     fn judge(&mut self, core: &mut Core, leader: LogId) {
         let now = core.now.time;
-        let is_slow = !self.is_excused(core) && is_slow(core, leader);
+        let is_slow = self.finds_slow(core, leader);
         let fresh = Spell { is_slow, from: now, committed_bytes: core.storage.write_rate.bytes };
         let spell = self.spell.filter(|spell| spell.is_slow == is_slow).unwrap_or(fresh);
         let (length, load) = (now.since(spell.from), spell.load(fresh));
@@ -194,6 +241,11 @@ impl Spell {
         let millis = until.from.since(self.from).as_millis().max(1) as u64;
         (until.committed_bytes - self.committed_bytes).saturating_mul(1000) / millis
     }
+}
+
+/// A message of this size can delay pings on a sound link.
+fn long_bytes(core: &Core) -> usize {
+    core.config.sizes.message_bytes / 4
 }
 
 /// How long a fault must last. A long queue did not build in an instant, and it keeps the evidence

@@ -133,6 +133,10 @@ impl Desk {
         self.round_trip.patience()
     }
 
+    pub fn distance(&self) -> Option<Duration> {
+        self.round_trip.distance()
+    }
+
     /// The view, if it may be shown and has reached `position`.
     pub fn serving(&self, position: Position) -> Option<&View> {
         (self.state == State::Serving && self.view.tip().position >= position).then_some(&self.view)

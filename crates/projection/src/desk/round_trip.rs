@@ -16,6 +16,7 @@ const MOST_PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct RoundTrip {
     latest: VecDeque<Duration>,
+    least: Option<Duration>,
 }
 
 impl RoundTrip {
@@ -24,6 +25,12 @@ impl RoundTrip {
             self.latest.pop_front();
         }
         self.latest.push_back(sample);
+        self.least = Some(self.least.map_or(sample, |least| least.min(sample)));
+    }
+
+    /// The least ever, once there are enough that one was not held up.
+    pub fn distance(&self) -> Option<Duration> {
+        self.least.filter(|_| self.latest.len() == SAMPLES)
     }
 
     /// How long to allow for an entry that the leader has appended to be applied here, and for

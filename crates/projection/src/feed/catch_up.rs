@@ -69,6 +69,10 @@ impl CatchUp {
         self.fetch.round_trip()
     }
 
+    pub fn expect(&mut self, distance: Duration) {
+        self.fetch.expect(distance);
+    }
+
     pub fn aim(&mut self, goal: Option<Goal>) {
         if goal.is_none() && self.goal.is_some() {
             self.fetch.finish();

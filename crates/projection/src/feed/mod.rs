@@ -1,8 +1,8 @@
 //! Following the log: checking each stretch of committed entries, and applying it.
 
 mod catch_up;
+mod rate;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,10 +17,8 @@ use crate::source::Source;
 use crate::{Config, Effect, Failure};
 pub(crate) use catch_up::CatchUp;
 use catch_up::Goal;
+use rate::{ApplyRate, Next};
 
-const LONGEST_GAP: Duration = Duration::from_secs(1);
-/// The apply rate forgets what is older than about this, even while it is behind.
-const LONGEST_CATCH_UP: Duration = Duration::from_secs(60);
 const REPORT_EVERY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Feed {
@@ -140,8 +138,15 @@ impl Feed {
         effects: &mut Vec<Effect>,
     ) {
         if self.heard(shared, feed, commit) {
-            let sources = Goal::sources(&shared.config, from, shared.desk.lock().leader());
+            let (leader, distance) = {
+                let desk = shared.desk.lock();
+                (desk.leader(), desk.distance())
+            };
+            let sources = Goal::sources(&shared.config, from, leader);
             let mut catch_up = self.catch_up.lock();
+            if let Some(distance) = distance {
+                catch_up.expect(distance);
+            }
             catch_up.aim(Some(Goal { last: commit, write_rate, sources }));
             catch_up.advance(shared.host.now(), effects);
         }
@@ -245,9 +250,16 @@ impl Feed {
                 shared.desk.lock().applied(shared.host.now(), store.view(), &news.headers);
             settled.into_iter().for_each(|(waiter, verdict)| waiter.answer(verdict));
         }
-        let now = shared.host.now();
+        let (now, end) = (shared.host.now(), stretch.after.position);
+        let next = if end >= commit {
+            Next::Nothing
+        } else if store.is_full() || self.catch_up.lock().fetched() > end {
+            Next::Due
+        } else {
+            Next::Awaited
+        };
         self.source.made_progress();
-        self.rate.record(news.headers.len(), started..now, stretch.after.position < commit);
+        self.rate.record(news.headers.len(), started..now, next);
         self.unreported_bytes += news.entries.len_bytes();
         if self.unreported_bytes >= shared.config.report_bytes && self.running.is_some() {
             self.report(shared, now, effects);
@@ -295,50 +307,5 @@ impl News {
                 news.headers.push((header.position == tip.position).then_some(header)?);
             }
         }
-    }
-}
-
-/// Entries applied for each second spent applying them or, while the source had more, waiting
-/// for it or for room in the store. It covers about the last such second, or all of a catch-up.
-#[derive(Default)]
-pub(crate) struct ApplyRate {
-    entries: u64,
-    busy: Duration,
-    /// When the last stretch was applied, if the source had more then.
-    behind_since: Option<Time>,
-}
-
-impl ApplyRate {
-    fn record(&mut self, entries: usize, applying: Range<Time>, is_behind: bool) {
-        // A longer gap is a fault or a rebuild, and says nothing of the rate after it.
-        let waited = self.behind_since.map(|since| applying.start.since(since));
-        let busy = LONGEST_GAP.min(applying.end.since(applying.start) + waited.unwrap_or_default());
-        self.behind_since = is_behind.then_some(applying.end);
-        if self.busy > if is_behind { LONGEST_CATCH_UP } else { Duration::from_secs(1) } {
-            (self.entries, self.busy) = (self.entries / 2, self.busy / 2);
-        }
-        self.entries += entries as u64;
-        self.busy += busy;
-    }
-
-    pub fn per_second(&self) -> u64 {
-        (u128::from(self.entries) * 1_000_000).checked_div(self.busy.as_micros()).unwrap_or(0)
-            as u64
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn waiting_lowers_the_rate_only_while_the_source_has_more() {
-        let rate = |is_behind| {
-            let mut rate = ApplyRate::default();
-            rate.record(100, Time(0)..Time(1000), is_behind);
-            rate.record(100, Time(3000)..Time(4000), false);
-            rate.per_second()
-        };
-        assert_eq!((rate(false), rate(true)), (100_000, 50_000));
     }
 }

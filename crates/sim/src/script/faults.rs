@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use daybook_disk::{Disk, SimDisk};
 use daybook_format::Position;
+use daybook_projection::Input;
 use rand::Rng;
 
 use super::{Command, Story};
 use crate::faults::Slowness;
-use crate::world::{Node, Route, World};
+use crate::world::{Node, Route, Work, World};
 
 impl Story<'_> {
     /// Returns whether the command is one of these.
@@ -47,6 +48,19 @@ impl Story<'_> {
             "bandwidth" => {
                 for node in self.nodes(command.target()) {
                     self.world.network.set_bandwidth(node, command.number("rate"));
+                }
+            }
+            "narrow" => {
+                for route in self.routes(command) {
+                    let path = self.world.network.paths.entry(route).or_default();
+                    path.bytes_per_second = command.number("rate");
+                }
+            }
+            "connect" => {
+                let node = self.node(command.target());
+                for index in 0..self.world.logs.len() {
+                    let connected = Input::LogConnected(self.world.logs[index].id);
+                    self.world.work(node, Work::Projection(connected));
                 }
             }
             "elections" => {

@@ -57,6 +57,8 @@ pub struct Network {
     /// Each machine's link: what it sends, and what it receives.
     pub uplinks: BTreeMap<Node, Port>,
     pub downlinks: BTreeMap<Node, Port>,
+    /// Routes with a limit of their own, which delays no other.
+    pub paths: BTreeMap<Route, Port>,
     /// Added to everything that these machines send.
     pub delays: BTreeMap<Node, Duration>,
     site_round_trip: Duration,
@@ -73,6 +75,7 @@ impl Network {
             history_rates: BTreeMap::new(),
             uplinks: BTreeMap::new(),
             downlinks: BTreeMap::new(),
+            paths: BTreeMap::new(),
             delays: BTreeMap::new(),
             site_round_trip: profile.site_round_trip,
             last_arrival: BTreeMap::new(),
@@ -109,7 +112,8 @@ impl Network {
     /// What the transport tells the receiver of a message that is slow to arrive, each with how
     /// long before its end.
     pub fn progress(&self, route: Route, work: &Work) -> Vec<(Duration, Work)> {
-        let ports = [self.uplinks.get(&route.0), self.downlinks.get(&route.1)];
+        let ports =
+            [self.uplinks.get(&route.0), self.downlinks.get(&route.1), self.paths.get(&route)];
         let rates = ports.into_iter().flatten().filter_map(|port| port.bytes_per_second);
         let Some(rate) = rates.min() else { return Vec::new() };
         let (lane, bytes) = on_the_wire(work);
@@ -142,6 +146,7 @@ impl Network {
         let (lane, bytes) = on_the_wire(work);
         self.occupy(now, route, lane, work);
         let sent = self.uplinks.entry(route.0).or_default().pass(now, lane, bytes);
+        let sent = self.paths.get_mut(&route).map_or(sent, |path| path.pass(sent, lane, bytes));
         let now = sent.max(self.downlinks.entry(route.1).or_default().pass(now, lane, bytes));
         let now =
             now + self.distance(route) + self.delays.get(&route.0).copied().unwrap_or_default();
