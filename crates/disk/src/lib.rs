@@ -9,6 +9,7 @@ use std::fmt::Debug;
 use std::io;
 use std::sync::Arc;
 
+mod detour;
 mod real;
 mod sim;
 
@@ -33,6 +34,17 @@ pub trait Disk: Debug + Send + Sync {
 
     /// Atomically replaces `to`.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Frees a name without touching its file, which is too damaged to be renamed.
+    fn abandon(&self, _name: &str) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// The files that are still there although their names were freed, replaced or removed.
+    /// It does not wait for the disk.
+    fn abandoned(&self) -> Vec<String> {
+        Vec::new()
+    }
 
     /// Every file's name, sorted.
     fn list(&self) -> io::Result<Vec<String>>;

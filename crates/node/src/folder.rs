@@ -7,7 +7,6 @@ use std::sync::Arc;
 use daybook_cluster::Peer;
 use daybook_disk::{Disk, RealDisk};
 use daybook_format::{ClusterId, ClusterVersion};
-use rustix::io::Errno;
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::NodeError;
@@ -34,7 +33,7 @@ pub fn open(
 
     let text = match disk.read(LABEL) {
         // A bad sector is damage, as wrong bytes are.
-        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Vec::new(),
+        Err(error) if daybook_disk::is_damage(&error) => Vec::new(),
         text => text.map_err(failed)?.unwrap_or_default(),
     };
     let text = String::from_utf8_lossy(&text);

@@ -61,14 +61,15 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
                 folder = marker::for_lone(folder, &options.home);
             }
             let marker = patiently(|| marker::MarkerPlace::open(&folder)).await?;
-            let (log, driver) = LogHandle::start(id, &membership, disk, marker, &network, events)?;
+            let (log, driver) =
+                LogHandle::start(id, &membership, disk.clone(), marker, &network, events)?;
             (Role::Log(log), driver)
         }
         Peer::Projection(id) => {
             let threads = options.threads.or(std::thread::available_parallelism().ok());
             let threads = threads.map_or(1, usize::from);
             let (projection, driver) =
-                ProjectionHandle::start(id, &membership, disk, threads, &network, events)?;
+                ProjectionHandle::start(id, &membership, disk.clone(), threads, &network, events)?;
             let engine = projection.engine.clone();
             // A crash may have come between applying a version and labelling the folder.
             if let Ok(version) = engine.cluster_version()
@@ -87,7 +88,7 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
     let listener =
         listener.map_err(|cause| NodeError::Listen { address: address.clone(), cause })?;
     tracing::info!(%name, %cluster, %address, version = env!("CARGO_PKG_VERSION"), "started");
-    let (address, data) = (member.address.clone(), options.data.clone());
+    let (address, data) = (member.address.clone(), (options.data.clone(), disk));
     let node = Arc::new(Node::new(membership, network, role, address, data));
     tokio::spawn(front::serve(listener, node.clone()));
     tokio::spawn(reload(node.membership.clone()));

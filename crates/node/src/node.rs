@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use daybook_cluster::{Address, Membership, Network};
+use daybook_disk::{Disk, RealDisk};
 use daybook_format::protocol::{Answer, Query};
 
 use crate::driver::Condition;
@@ -20,6 +21,7 @@ pub(crate) struct Node {
     pub role: Role,
     pub address: Address,
     data: PathBuf,
+    disk: Arc<RealDisk>,
     stopping: AtomicBool,
 }
 
@@ -43,9 +45,9 @@ impl Node {
         network: Network,
         role: Role,
         address: Address,
-        data: PathBuf,
+        (data, disk): (PathBuf, Arc<RealDisk>),
     ) -> Self {
-        Self { membership, network, role, address, data, stopping: AtomicBool::new(false) }
+        Self { membership, network, role, address, data, disk, stopping: AtomicBool::new(false) }
     }
 
     /// Gives up whatever others depend on, so that this node's going costs nobody an error.
@@ -100,6 +102,7 @@ impl Node {
             clock: seconds(SystemTime::now()),
             disk_free_bytes,
             disk_total_bytes,
+            stuck_files: self.disk.abandoned(),
             unreachable,
             refusals: self.network.refusals(),
         }

@@ -62,6 +62,9 @@ pub struct Process {
     pub clock: u64,
     pub disk_free_bytes: u64,
     pub disk_total_bytes: u64,
+    /// Files in its data folder that it could neither replace nor remove, and does without.
+    #[serde(default)]
+    pub stuck_files: Vec<String>,
     /// The members that it has no connection to.
     pub unreachable: Vec<Peer>,
     /// Those of them that answer, each with what is in the way.

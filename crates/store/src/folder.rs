@@ -177,7 +177,8 @@ impl Folder {
         })
     }
 
-    /// Removes one file that nothing needs. Returns whether there was one.
+    /// Removes one file that nothing needs. Returns whether there was one. One that cannot be
+    /// removed goes behind all the others.
     pub fn sweep(&self) -> Result<bool> {
         self.check_writable()?;
         loop {
@@ -195,7 +196,7 @@ impl Folder {
                     self.remove_now(*id)
                 }
             };
-            return removed.map(|()| true).inspect_err(|_| self.litter.lock().push(litter));
+            return removed.map(|()| true).inspect_err(|_| self.litter.lock().insert(0, litter));
         }
     }
 

@@ -37,6 +37,8 @@ pub struct Merger {
     jobs: Vec<Job>,
     /// No job starts before this, because one failed.
     resume_at: Time,
+    /// No file is removed before this, because one could not be. Merges go on.
+    sweep_at: Time,
     /// Runs that could not be merged, and until when they are left alone. Others go on merging.
     too_large: Vec<(Span, Time)>,
     /// Since when the horizon has been waiting for a cleanup to start.
@@ -47,8 +49,12 @@ pub struct Merger {
 
 impl Merger {
     pub fn step(&mut self, store: &Shared, now: Time) -> Result<Progress> {
-        if store.folder.sweep()? {
-            return Ok(Progress::Worked);
+        store.folder.check_writable()?;
+        if now >= self.sweep_at {
+            let rest = |_: &StoreError| self.sweep_at = now + store.options.flush_interval;
+            if store.folder.sweep().inspect_err(rest)? {
+                return Ok(Progress::Worked);
+            }
         }
         self.too_large.retain(|&(_, until)| now < until);
         if now >= self.resume_at {

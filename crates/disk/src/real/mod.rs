@@ -10,13 +10,17 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use self::file::{RealFile, wait_for};
+use crate::detour::Detouring;
 use crate::{Disk, File};
 
 /// Runs a call that is about to wait for the disk. It must run it exactly once.
 pub type Waiting = fn(&mut dyn FnMut());
 
 #[derive(Debug)]
-pub struct RealDisk {
+pub struct RealDisk(Detouring<Folder>);
+
+#[derive(Debug)]
+struct Folder {
     path: PathBuf,
     folder: fs::File,
     is_writable: bool,
@@ -31,27 +35,73 @@ impl RealDisk {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
             path.parent().map_or(Ok(()), |parent| fs::File::open(parent)?.sync_all())?;
         }
-        Ok(Self { is_writable: true, ..Self::read_only(path)? })
+        let mut disk = Self::read_only(path)?;
+        disk.0.plain.is_writable = true;
+        Ok(disk)
     }
 
     /// Opens an existing folder, which nothing done through this value can then change.
     pub fn read_only(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        Ok(Self { folder: fs::File::open(&path)?, path, is_writable: false, waiting: None })
+        let folder = fs::File::open(&path)?;
+        Detouring::new(Folder { folder, path, is_writable: false, waiting: None }).map(Self)
     }
 
     /// Sends through `waiting` the opening of a file, and each read that the system's cache cannot
     /// answer. So a thread with other duties can hand them on first.
-    pub fn waiting_with(self, waiting: Waiting) -> Self {
-        Self { waiting: Some(waiting), ..self }
+    pub fn waiting_with(mut self, waiting: Waiting) -> Self {
+        self.0.plain.waiting = Some(waiting);
+        self
     }
 
     /// Excludes other processes that ask for the same lock, until this value is dropped.
     /// Fails with [`io::ErrorKind::WouldBlock`] if one holds it.
     pub fn lock(&self) -> io::Result<()> {
-        Ok(self.folder.try_lock()?)
+        self.0.plain.folder.try_lock()?;
+        // The last holder may have marked a file since this value was made.
+        self.list().map(drop)
+    }
+}
+
+impl Disk for RealDisk {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.create(name)
     }
 
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.open(name)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn abandon(&self, name: &str) -> io::Result<()> {
+        self.0.abandon(name)
+    }
+
+    fn abandoned(&self) -> Vec<String> {
+        self.0.abandoned()
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        self.0.free_bytes()
+    }
+}
+
+impl Folder {
     fn to_change(&self, name: &str) -> io::Result<PathBuf> {
         self.is_writable
             .then(|| self.path.join(name))
@@ -66,7 +116,7 @@ impl RealDisk {
     }
 }
 
-impl Disk for RealDisk {
+impl Disk for Folder {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         match self.remove(name) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),

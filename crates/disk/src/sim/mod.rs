@@ -139,6 +139,11 @@ impl SimDisk {
         Ok(())
     }
 
+    /// From now on that name cannot be removed.
+    pub fn forbid_removal(&self, name: &str) {
+        self.0.lock().locked.insert(name.to_owned());
+    }
+
     fn alive(&self) -> io::Result<MutexGuard<'_, State>> {
         let state = self.0.lock();
         state.check_alive(state.life)?;
@@ -172,6 +177,9 @@ impl Disk for SimDisk {
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut state = self.changing()?;
         state.find(name)?;
+        if state.locked.contains(name) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         state.change_names(NameChange { remove: Some(name.to_owned()), bind: None });
         Ok(())
     }

@@ -46,6 +46,8 @@ pub(super) struct State {
     pub fail_next_read: bool,
     /// Files that no longer open, under any name.
     pub spoiled: Vec<Inode>,
+    /// Names that cannot be removed.
+    pub locked: std::collections::BTreeSet<String>,
     pub next_write_fault: Option<WriteFault>,
     pub capacity_bytes: Option<u64>,
 }
@@ -65,6 +67,7 @@ impl State {
             fail_next_sync: false,
             fail_next_read: false,
             spoiled: Vec::new(),
+            locked: Default::default(),
             next_write_fault: None,
             capacity_bytes: None,
         }

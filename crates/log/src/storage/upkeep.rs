@@ -240,14 +240,6 @@ impl Storage {
                 reached("log-chore-disk-full");
                 self.set_back(now);
             }
-            // The name of a file that is too damaged to open may be no easier to replace.
-            ChoreDone::Failed(LogError::Io { action: "rename", source, .. })
-                if daybook_disk::is_damage(&source) && !self.upkeep.damaged.is_empty() =>
-            {
-                self.upkeep.fetch.finish();
-                self.upkeep.postponements += 1;
-                self.set_back(now);
-            }
             ChoreDone::Failed(error) => return Err(error),
         }
         Ok(())

@@ -45,6 +45,7 @@ pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
     for node in &survey.nodes {
         found.extend(node.process.iter().flat_map(|process| links(node.name, process, survey)));
     }
+    found.extend(survey.nodes.iter().filter_map(stuck_files));
     found.extend(upkeep(survey, generation));
     found
 }
@@ -346,6 +347,21 @@ fn links(name: Peer, process: &Process, survey: &Survey) -> Vec<Advice> {
         ));
     }
     found
+}
+
+fn stuck_files(node: &Report) -> Option<Advice> {
+    let files = &node.process.as_ref()?.stuck_files;
+    (!files.is_empty()).then(|| {
+        advice(
+            format!(
+                "{} does without files that its disk cannot remove: {}.",
+                node.name,
+                files.join(", ")
+            ),
+            "Stop it and check its file system. Then delete just those files, and keep any whose \
+             names end in .stuck or .again.",
+        )
+    })
 }
 
 /// What will go wrong later.

@@ -272,3 +272,10 @@ fn rival_lists_of_members_are_named() {
         assert!(advise(&survey, 1)[0].remedy.contains("daybook member join"));
     }
 }
+
+#[test]
+fn a_stuck_file_is_named() {
+    let mut survey = healthy();
+    survey.nodes[1].process.as_mut().unwrap().stuck_files = vec!["spare".into()];
+    assert_eq!(wrongs(&survey), ["log2 does without files that its disk cannot remove: spare."]);
+}

@@ -141,3 +141,16 @@ fn after_a_failed_sync_nothing_more_is_written() {
         check_all(&node.store.view(), &model).unwrap();
     }
 }
+
+#[test]
+fn a_file_that_cannot_be_removed_stops_no_merge() {
+    let (mut node, mut model) = filled(0, 20);
+    let stuck = node.run_files();
+    stuck.iter().for_each(|name| node.disk.forbid_removal(name));
+    model.append_random(2000);
+    let refusals = (0..200_000).filter(|_| node.step(&mut model).is_err()).count();
+    assert!(refusals > 0);
+    assert_eq!(node.store.durable(), model.last().tip);
+    assert!(node.run_files().len() <= node.store.stats().files as usize + stuck.len());
+    check_all(&node.store.view(), &model).unwrap();
+}
