@@ -190,6 +190,50 @@ fn an_empty_store_keeps_its_copy_while_the_disk_is_full_if_history_has_expired()
     assert_eq!(second.view().tip(), cluster.first.view().tip());
 }
 
+/// A cluster with much expired history, and a second projection's disk that has replayed some of it.
+fn with_partial_replay() -> (Cluster, SimDisk) {
+    let mut cluster = Cluster::with_rows(100);
+    let disk = SimDisk::new(0);
+    let second = cluster.start_second(disk.clone());
+    (0..2000).for_each(|n| cluster.write_row(n % 100, 100 + u64::from(n)));
+    cluster.until("it flushes", |it| second.store().durable() == it.first.view().tip());
+    let disk = disk.copy(0);
+    second.fail(Failure::Store("so that it stays behind".into()));
+    (2000..3000).for_each(|n| cluster.write_row(n % 100, 100 + u64::from(n)));
+    let horizon = cluster.first.view().tip().position;
+    cluster.put(HORIZON, &horizon_value(horizon));
+    cluster.until("cleanup ends", |it| it.first.store().stats().cleaned == horizon);
+    (cluster, disk)
+}
+
+#[test]
+fn a_replay_that_has_filled_the_disk_gives_way_to_a_copy() {
+    for free in [0, 300, 3000] {
+        let (mut cluster, disk) = with_partial_replay();
+        disk.set_capacity(Some(disk.used_bytes() + free));
+        let second = cluster.start_second(disk.clone());
+        cluster.until("it serves", |_| second.status().state == State::Serving);
+        assert_eq!(second.view().tip(), cluster.first.view().tip());
+        assert!(!second.store().is_under_repair());
+    }
+}
+
+#[test]
+fn a_store_on_a_full_disk_is_kept_unless_a_copy_would_fit_in_its_place() {
+    let mut cluster = Cluster::with_rows(100);
+    let disk = cluster.disk.copy(0);
+    (100..1000).for_each(|row| cluster.insert(row));
+    disk.set_capacity(Some(disk.used_bytes()));
+    let second = cluster.start_second(disk.clone());
+    let (kept, freed) = (second.store().durable(), cluster.clock.now() + Duration::from_secs(8));
+    cluster.until("space is freed", |it| it.clock.now() >= freed);
+    disk.set_capacity(Some(1 << 30));
+    cluster.until("it serves", |_| {
+        assert!(second.store().durable().position >= kept.position);
+        second.status().state == State::Serving
+    });
+}
+
 #[test]
 fn a_copy_needs_room_for_what_is_missing_and_some_to_spare() {
     let cluster = Cluster::with_rows(400);

@@ -332,7 +332,17 @@ impl Store {
     /// Durably returns to the origin. Open views stay valid.
     pub fn reset(&self) -> Result<()> {
         self.0.folder.replace_small(REPAIR, &[])?;
+        match self.0.replace(Layout::default(), None) {
+            // No manifest means the origin too, and the old one's space will hold the new.
+            Err(StoreError::DiskFull { .. }) => self.0.folder.remove_small(MANIFEST)?,
+            outcome => return outcome,
+        }
         self.0.replace(Layout::default(), None)
+    }
+
+    /// How much more its disk takes, if that is known.
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.0.folder.free_bytes()
     }
 
     /// Whether it has been reset or erased since the last [`Store::end_repair`], so that its durable

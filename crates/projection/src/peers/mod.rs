@@ -1,6 +1,7 @@
 //! Dealings with other projections: rebuilding from one, and being a donor.
 
 mod donor;
+mod jam;
 mod rebuild;
 mod transfer;
 

@@ -3,6 +3,7 @@
 //! A projection that is far behind replays the log and copies a peer at once, for a short trial.
 //! If the copy will end sooner, it stops replaying and follows the log from the copy's position,
 //! so that it is current when the last file arrives. A damaged projection first empties itself.
+//! So does one whose replay has filled the disk, and it then replays nothing until its copy has ended.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use daybook_store::{Importer, StoreError};
 
 use super::PeerStatus;
 use super::donor::PIN_LIFE;
+use super::jam::Jam;
 use super::transfer::Transfer;
 use crate::feed::Feed;
 use crate::shared::Shared;
@@ -46,6 +48,7 @@ pub(super) struct Rebuild {
     replay_until: Time,
     /// Whether the files of unfinished copies have been removed.
     swept: bool,
+    jam: Jam,
 }
 
 #[derive(Clone, Copy)]
@@ -54,6 +57,8 @@ enum Race {
     Trial(Duration, u64),
     /// The copy won. This is how long replaying was going to take.
     Following(Duration),
+    /// The replay has no room, and is held.
+    Alone,
 }
 
 /// What is applied, and how many entries are known to be committed after it.
@@ -61,6 +66,13 @@ fn backlog(shared: &Shared) -> (Position, u64) {
     let desk = shared.desk.lock();
     let applied = desk.view().tip().position;
     (applied, desk.commit().since(applied))
+}
+
+/// Whether it takes no clients, and cannot until its store has written something.
+fn is_held_up(shared: &Shared) -> bool {
+    let (is_full, desk) = (shared.store.is_full(), shared.desk.lock());
+    let is_out = desk.serving(Position::ORIGIN).is_none() || desk.is_cut_off(shared.host.now());
+    desk.has_met_log() && is_out && (is_full || desk.is_repairing())
 }
 
 impl Rebuild {
@@ -77,6 +89,7 @@ impl Rebuild {
             transfer,
             replay_until,
             swept,
+            jam: Jam::default(),
         }
     }
 
@@ -92,20 +105,11 @@ impl Rebuild {
         let now = shared.host.now();
         if shared.store.damage().is_some() {
             reached("store-damage-found");
-            let mut desk = shared.desk.lock();
-            if !desk.is_repairing() {
-                desk.begin_repair();
-                self.lost = Some(shared.store.durable().position);
-            }
-            // A store that is ahead of the log could never be filled again, and must be kept.
-            if !desk.has_met_log() {
+            if !self.empty(shared, effects)? {
                 return Ok(());
             }
-            drop(desk);
-            self.end_transfer(shared, false, effects);
-            replace_store(shared, &self.feed, effects, || shared.store.reset().map(|()| true))?;
-            (self.emptied, self.replay_until) = (Some(now), now);
         }
+        self.clear_jam(shared, effects)?;
         self.finish_repair(shared, now)?;
         let is_serving = shared.desk.lock().serving(Position::ORIGIN).is_some();
         // Replaying has filled it. A copy would now only leave its clients' writes in doubt.
@@ -129,21 +133,77 @@ impl Rebuild {
         }
         // A source with nothing more is about to be replaced, which is the quicker cure.
         let is_source_spent = shared.gauges.lock().source_commit.is_some_and(|it| it <= applied);
-        if now < self.replay_until || is_source_spent || now.since(self.surveyed) < SURVEY_EVERY {
+        if now < self.replay_until || is_source_spent || !self.survey(shared, effects) {
             return Ok(());
+        }
+        let helps = |peer: &PeerStatus| {
+            let saved = peer.durable.since(applied);
+            let is_worthwhile =
+                saved >= config.rebuild_backlog / 2 && peer.disk_bytes / BYTES_PER_ENTRY < saved;
+            saved > 0 && (is_worthwhile || self.emptied.is_some())
+        };
+        if let Some(donor) = self.choose_donor(shared, helps) {
+            self.begin_transfer(shared, donor, Race::Trial(Duration::ZERO, backlog));
+        }
+        self.advance(shared, Ok(()), effects)
+    }
+
+    /// Stops answering, and returns whether the store has been emptied.
+    fn empty(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<bool, StoreError> {
+        let (now, mut desk) = (shared.host.now(), shared.desk.lock());
+        if !desk.is_repairing() {
+            desk.begin_repair();
+            self.lost = Some(shared.store.durable().position);
+        }
+        // A store that is ahead of the log could never be filled again, and must be kept.
+        if !desk.has_met_log() {
+            return Ok(false);
+        }
+        drop(desk);
+        self.end_transfer(shared, false, effects);
+        replace_store(shared, &self.feed, effects, || shared.store.reset().map(|()| true))?;
+        (self.emptied, self.replay_until, self.jam) = (Some(now), now, Jam::default());
+        Ok(true)
+    }
+
+    /// Throws away a replay that has no room to go on, if a peer's later store fits in its place.
+    fn clear_jam(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<(), StoreError> {
+        let Some(largest) = self.jam.largest_copy(backlog(shared).0) else { return Ok(()) };
+        if !is_held_up(shared) || matches!(self.transfer, Some((_, Race::Alone))) {
+            self.jam = Jam::default();
+            return Ok(());
+        }
+        self.survey(shared, effects);
+        let durable = shared.store.durable().position;
+        let fits = |peer: &PeerStatus| peer.durable > durable && peer.disk_bytes <= largest;
+        if let Some(donor) = self.choose_donor(shared, fits)
+            && self.empty(shared, effects)?
+        {
+            reached("rebuild-replaces-a-replay");
+            self.feed.lock().is_held = true;
+            self.begin_transfer(shared, donor, Race::Alone);
+        }
+        Ok(())
+    }
+
+    /// Asks the peers how they are, and returns true, unless it has just done so.
+    fn survey(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> bool {
+        let now = shared.host.now();
+        if now.since(self.surveyed) < SURVEY_EVERY {
+            return false;
         }
         self.surveyed = now;
         let peers = shared.desk.lock().roll_call().members();
         effects.extend(peers.iter().map(|&to| Effect::ToPeer(to, PeerMessage::AskPeerStatus)));
         self.statuses.retain(|_, (heard, _)| now.since(*heard) < STATUS_LIFE);
-        if let Some(donor) = self.choose_donor(shared, applied) {
-            reached("rebuild-begun");
-            let copy = shared.desk.lock().number();
-            self.transfer =
-                Some((Transfer::new(donor, copy, now), Race::Trial(Duration::ZERO, backlog)));
-            self.swept = false;
-        }
-        self.advance(shared, Ok(()), effects)
+        true
+    }
+
+    fn begin_transfer(&mut self, shared: &Shared, donor: ProjectionId, race: Race) {
+        reached("rebuild-begun");
+        let copy = shared.desk.lock().number();
+        self.transfer = Some((Transfer::new(donor, copy, shared.host.now()), race));
+        self.swept = false;
     }
 
     fn finish_repair(&mut self, shared: &Shared, now: Time) -> Result<(), StoreError> {
@@ -163,13 +223,11 @@ impl Rebuild {
         Ok(())
     }
 
-    fn choose_donor(&self, shared: &Shared, applied: Position) -> Option<ProjectionId> {
-        let helps = |peer: &PeerStatus| {
-            let saved = peer.durable.since(applied);
-            let is_worthwhile = saved >= shared.config.rebuild_backlog / 2
-                && peer.disk_bytes / BYTES_PER_ENTRY < saved;
-            saved > 0 && (is_worthwhile || self.emptied.is_some())
-        };
+    fn choose_donor(
+        &self,
+        shared: &Shared,
+        helps: impl Fn(&PeerStatus) -> bool,
+    ) -> Option<ProjectionId> {
         let donors = self.statuses.iter().filter(|(_, (_, status))| helps(status));
         // Peers that rebuild together start at different donors, and return to the same one.
         let order = |peer: &ProjectionId| {
@@ -211,6 +269,7 @@ impl Rebuild {
                 !wins
             }
             Race::Following(replay) => spent.min(left) > replay,
+            Race::Alone => false,
         };
         if is_slower {
             reached("rebuild-slower-than-replay");
@@ -277,14 +336,21 @@ impl Rebuild {
     ///
     /// But an empty store that has yet to replay expired history keeps its copy, and waits for space.
     /// That history may be far larger than the copy, and none of it goes until the replay has passed it.
+    /// A copy that has replaced a replay waits too.
     pub fn make_room(
         &mut self,
         shared: &Shared,
         effects: &mut Vec<Effect>,
     ) -> Result<(), StoreError> {
-        if let Some((transfer, _)) = &self.transfer {
-            let applied = backlog(shared).0;
-            if self.emptied.is_some() && transfer.horizon().is_none_or(|it| it > applied) {
+        let applied = backlog(shared).0;
+        if let Some(free) = shared.store.free_bytes().filter(|_| is_held_up(shared)) {
+            let copied = self.progress().map_or(0, |progress| progress.copied_bytes);
+            let room = free + copied + shared.store.stats().disk_bytes;
+            self.jam.note_full_disk(shared.host.now(), applied, room);
+        }
+        if let Some((transfer, race)) = &self.transfer {
+            let has_history_ahead = transfer.horizon().is_none_or(|it| it > applied);
+            if matches!(race, Race::Alone) || (self.emptied.is_some() && has_history_ahead) {
                 return Ok(());
             }
             reached("rebuild-has-no-room");
@@ -301,8 +367,10 @@ impl Rebuild {
             if failed {
                 *self.failures.entry(donor).or_default() += 1;
             }
-            if let Race::Following(_) = race {
-                self.feed.lock().redirect(shared, None, effects);
+            match race {
+                Race::Trial(..) => {}
+                Race::Following(_) => self.feed.lock().redirect(shared, None, effects),
+                Race::Alone => self.feed.lock().is_held = false,
             }
         }
     }

@@ -1,0 +1,15 @@
+# H15: a replay filled the disk, and the projection never came back
+
+**Found by** the `operator4` tester, a model. [The last fix](H15-dropped-copy-never-returns.md) had left it.
+
+**How it showed.** A new projection stayed `recovering` with 390 MB of its own files on a disk of 400, where its peer's store took 38. It needed a restart while the disk was short, or a peer that was away at first.
+
+**Cause.** A replay keeps expired history until it passes the entry that moved the horizon. Nothing ever gave that space back, so neither the replay nor a copy could end.
+
+**Fix.** A projection that takes no clients, and whose replay a full disk has stopped for two seconds, empties its store if a peer's later one fits in its place. It goes the way of a damaged store, so its lower durable position is accounted for. The replay is held until the copy ends. The rule does not ask how the store began, so it holds after a restart, and for unmerged runs too. Room is measured while the disk is full, so freeing space never makes a large store go. Emptying now works with no byte free, by removing the old manifest first.
+
+**Tests.** `a_replay_that_has_filled_the_disk_gives_way_to_a_copy` in `crates/projection/tests/recovery.rs`, which fails without the fix, `a_store_on_a_full_disk_is_kept_unless_a_copy_would_fit_in_its_place` beside it, and `recovery/kept_copy_never_fits`.
+
+**Cost.** A store that is an eighth larger than a peer's may be copied afresh, where freeing space would have let it replay. If the donor then dies, the replay starts from the origin.
+
+**What is left.** With no serving peer, or a disk under 9/8 of the peer's store, it still waits for space.
