@@ -8,6 +8,6 @@
 
 **Fix.** Such a repair is put off, and the damage stays reported. The file cannot be replaced until the file system has been checked.
 
-**Cost.** The repair is tried again and again meanwhile.
+**Cost.** The repair is tried again and again meanwhile. That was [a bug](R52-repair-loops-for-ever.md), and this fix has been replaced.
 
 **Tests.** The script `unopenable_file_ends_replica`, which takes 35 s to pass. It has no crate test.

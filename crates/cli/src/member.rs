@@ -217,7 +217,7 @@ impl Change {
         loop {
             self.survey = survey_members(&self.config).await?;
             let others = || self.survey.logs().map(|it| it.0).filter(|node| node.name != name);
-            let sound = others().filter(|node| self.survey.is_sound(node)).count();
+            let sound = self.survey.sound_without(name);
             if sound > all / 2 {
                 return Ok(());
             }

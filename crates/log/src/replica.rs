@@ -139,6 +139,7 @@ impl Replica {
             feeds: 0,
             sound: Vec::new(),
             wrong_clocks: Vec::new(),
+            is_disk_slow: false,
             measured: Measurements::default(),
             troubles: hole
                 .map(|hole| Trouble::Damaged { after: hole.before.position })

@@ -219,6 +219,7 @@ impl Running {
             feeds: self.feeds.count(),
             sound: leader.map(|leader| leader.sound(core)).unwrap_or_default(),
             wrong_clocks: leader.map(wrong_clocks).unwrap_or_default(),
+            is_disk_slow: storage.has_hung_lately(core.now.time),
             measured: self.raft.measured(core),
             troubles: troubles.collect(),
             counters: storage.counters,

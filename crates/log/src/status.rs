@@ -24,6 +24,8 @@ pub struct Status {
     pub sound: Vec<LogId>,
     /// From the leader: the replicas whose clocks are too far from a majority's to help date entries.
     pub wrong_clocks: Vec<LogId>,
+    /// Whether a write has taken seconds, just now or lately.
+    pub is_disk_slow: bool,
     pub measured: Measurements,
     /// What is wrong, each with the next move in its `Display`.
     pub troubles: Vec<Trouble>,

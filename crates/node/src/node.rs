@@ -7,6 +7,7 @@ use std::time::SystemTime;
 
 use daybook_cluster::{Address, Membership, Network};
 use daybook_disk::{Disk, RealDisk};
+use daybook_format::ClusterVersion;
 use daybook_format::protocol::{Answer, Query};
 
 use crate::driver::Condition;
@@ -95,6 +96,7 @@ impl Node {
             http: format!("http://{}", self.address),
             cluster: self.membership.cluster().to_string(),
             version: env!("CARGO_PKG_VERSION").into(),
+            build_version: ClusterVersion::NEWEST.0,
             generation: roster.generation,
             roster: roster.signature.iter().take(8).map(|byte| format!("{byte:02x}")).collect(),
             has_rival_roster: !self.membership.rivals().is_empty(),

@@ -49,6 +49,9 @@ pub struct Process {
     pub http: String,
     pub cluster: String,
     pub version: String,
+    /// The newest cluster version of its build. Zero from a build that does not say.
+    #[serde(default)]
+    pub build_version: u8,
     /// Of the roster that it goes by.
     pub generation: u64,
     /// The start of that roster's signature, which tells two of one generation apart.
@@ -99,6 +102,9 @@ pub struct LogReport {
     pub quorum_round_trip_us: Option<u64>,
     /// Whether that is clearly longer than another replica's, and than its own has been.
     pub slow: bool,
+    /// Whether a write has taken seconds, just now or lately.
+    #[serde(default)]
+    pub slow_disk: bool,
     /// From the leader: what is wrong with the time that entries get.
     pub clock_problem: Option<String>,
     /// From the leader: whether that stops writes.

@@ -63,12 +63,37 @@ impl Survey {
             let is_linked = |process: &Process| !process.unreachable.contains(&node.name);
             log.leader && log.sound.contains(&node.name) && leader.process.iter().all(is_linked)
         };
-        node.is_serving() && (!node.name.is_log() || self.logs().any(vouches))
+        node.is_serving() && node.log().is_none_or(|log| !log.slow_disk && self.logs().any(vouches))
     }
 
-    /// Whether writes are taken, and every node is sound.
+    /// How many log replicas besides `away` could commit together: they are sound, their clocks
+    /// agree, and each has a link to the others.
+    pub fn sound_without(&self, away: Peer) -> usize {
+        let is_on_time =
+            |name| !self.logs().any(|(_, log)| log.leader && log.wrong_clocks.contains(&name));
+        let mut kept: Vec<_> = self.logs().map(|it| it.0).collect();
+        kept.retain(|node| node.name != away && self.is_sound(node) && is_on_time(node.name));
+        loop {
+            let cuts = |node: &Report| kept.iter().filter(|it| is_cut(node, it)).count();
+            match kept.iter().filter(|node| cuts(node) > 0).max_by_key(|node| cuts(node)) {
+                Some(&worst) => kept.retain(|node| node.name != worst.name),
+                None => return kept.len(),
+            }
+        }
+    }
+
+    /// Whether writes are taken, every node is sound, and that would outlast any one log replica.
     pub fn is_whole(&self) -> bool {
-        self.takes_writes() && self.nodes.iter().all(|node| self.is_sound(node))
+        let all = self.logs().count();
+        let can_spare = |(away, _): (&Report, _)| {
+            let has_source = |node: &Report| {
+                self.logs().any(|(log, _)| log.name != away.name && !is_cut(node, log))
+            };
+            self.sound_without(away.name) > all / 2 && self.nodes.iter().all(has_source)
+        };
+        self.takes_writes()
+            && self.nodes.iter().all(|node| self.is_sound(node))
+            && (all < 3 || self.logs().all(can_spare))
     }
 
     /// Whether there is a leader that can date entries, and a projection through which to reach it.
@@ -77,6 +102,13 @@ impl Survey {
         self.logs().any(|(_, log)| log.leader && !log.clocks_disagree)
             && self.nodes.iter().any(serving_projection)
     }
+}
+
+/// Whether either says that it has no connection to the other.
+fn is_cut(one: &Report, other: &Report) -> bool {
+    let lacks =
+        |a: &Report, b: &Report| a.process.iter().any(|it| it.unreachable.contains(&b.name));
+    lacks(one, other) || lacks(other, one)
 }
 
 async fn ask(cluster: ClusterId, member: &Member) -> Report {

@@ -106,6 +106,7 @@ impl Storage {
     }
 
     pub fn finish_write(&mut self, now: Time, mut done: WriteDone) -> Result<(), LogError> {
+        self.hung_until = self.is_hung(now).then_some(now).or(self.hung_until);
         (self.writing_since, self.written_at) = (None, now);
         self.placement.record(&mut self.catalog, &mut done, &self.config.sizes);
         self.ballot_on_disk = done.ballot.or(self.ballot_on_disk);

@@ -80,6 +80,8 @@ pub struct Storage {
     is_all_marked: bool,
     /// When the write that is under way began.
     writing_since: Option<Time>,
+    /// When a write that lasted long enough to count as hung last ended.
+    hung_until: Option<Time>,
     is_full: bool,
     written_at: Time,
     catalog: Catalog,
@@ -118,6 +120,7 @@ impl Storage {
             is_founder: scan.is_founder,
             is_all_marked,
             writing_since: None,
+            hung_until: None,
             is_full: false,
             written_at: now,
             catalog: scan.catalog,
@@ -203,6 +206,11 @@ impl Storage {
 
     pub fn is_hung(&self, now: Time) -> bool {
         self.writing_since.is_some_and(|since| now.since(since) >= HUNG_WRITE)
+    }
+
+    /// Whether a write has hung lately. If each one does, this holds from one to the next.
+    pub fn has_hung_lately(&self, now: Time) -> bool {
+        self.is_hung(now) || self.hung_until.is_some_and(|end| now.since(end) < HUNG_WRITE * 2)
     }
 
     /// Whether sealing, which has work that it can do, has fallen behind the writes.

@@ -2,6 +2,7 @@
 
 use daybook_cluster::Peer;
 use daybook_evidence::compare::Finding;
+use daybook_format::ClusterVersion;
 use serde::Serialize;
 
 use crate::Survey;
@@ -35,6 +36,7 @@ pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
         )];
     }
     let mut found = Vec::from_iter(expiry(survey));
+    found.extend(older_builds(survey));
     found.extend(quorum(survey));
     found.extend(entry_times(survey));
     found.extend(rival_lists(survey));
@@ -96,6 +98,23 @@ fn expiry(survey: &Survey) -> Option<Advice> {
     let wrong =
         format!("A certificate has expired, so no connection opens, on {}.", list(&expired));
     (!expired.is_empty()).then(|| advice(wrong, remedy))
+}
+
+fn is_older_build(node: &Report) -> bool {
+    node.process.as_ref().is_some_and(|it| it.build_version < ClusterVersion::OLDEST.0)
+}
+
+fn older_builds(survey: &Survey) -> Option<Advice> {
+    let older = names(survey, is_older_build);
+    (!older.is_empty()).then(|| {
+        advice(
+            format!(
+                "An older build, whose soundness this one cannot judge, runs on {}.",
+                list(&older)
+            ),
+            "Use that build's `daybook status`. To upgrade, stop every node, then start them all.",
+        )
+    })
 }
 
 fn quorum(survey: &Survey) -> Option<Advice> {
@@ -296,6 +315,7 @@ fn condition(node: &Report, survey: &Survey) -> Option<Advice> {
 fn hindrance(name: Peer, log: &LogReport, commit: u64) -> Option<Advice> {
     let behind = commit.saturating_sub(log.last_position?);
     let wrong = match log.quorum_round_trip_us {
+        _ if log.slow_disk => format!("{name}'s disk has lately taken seconds over one write."),
         None => format!("{name} runs, but hears too few of the other log replicas for a quorum."),
         Some(micros) if log.slow => {
             format!("{name} is slow: its round trips to the others take {} ms.", micros / 1000)
@@ -311,7 +331,7 @@ fn unsoundness(node: &Report, survey: &Survey) -> Option<Advice> {
     let wrong = format!("{} runs, but the leader cannot count on it to commit.", node.name);
     let remedy = "If this lasts, check its network and its disk, and that it has its newest \
                   bundle. Stop no other log replica until `daybook status --wait` passes.";
-    (!survey.is_sound(node)).then(|| advice(wrong, remedy))
+    (!survey.is_sound(node) && !is_older_build(node)).then(|| advice(wrong, remedy))
 }
 
 fn down(survey: &Survey) -> Option<Advice> {

@@ -5,6 +5,7 @@ use crate::report::{ProjectionReport, Rebuild, RoleReport};
 fn healthy() -> Survey {
     let process = Process {
         generation: 1,
+        build_version: ClusterVersion::NEWEST.0,
         certificate_expires: 100 * DAY,
         disk_free_bytes: 50 << 30,
         disk_total_bytes: 100 << 30,
@@ -28,6 +29,7 @@ fn healthy() -> Survey {
             tree: None,
             quorum_round_trip_us: Some(900),
             slow: false,
+            slow_disk: false,
             blank_disks: 0,
             leader,
             commit_position,
@@ -278,4 +280,40 @@ fn a_stuck_file_is_named() {
     let mut survey = healthy();
     survey.nodes[1].process.as_mut().unwrap().stuck_files = vec!["spare".into()];
     assert_eq!(wrongs(&survey), ["log2 does without files that its disk cannot remove: spare."]);
+}
+
+#[test]
+fn a_cluster_is_whole_only_if_any_one_log_replica_may_stop() {
+    let of_three = || {
+        let mut survey = healthy();
+        survey.nodes.drain(3..5);
+        assert!(survey.is_whole());
+        survey
+    };
+    let [log1, log2, log3] = ["log1", "log2", "log3"].map(|name| name.parse().unwrap());
+    let mut survey = of_three();
+    leaders_report(&mut survey).wrong_clocks = vec![log2];
+    assert!(!survey.is_whole() && survey.sound_without(log2) == 2);
+
+    let mut survey = of_three();
+    survey.nodes[2].process.as_mut().unwrap().unreachable = vec![log2];
+    assert!(!survey.is_whole());
+    assert_eq!([log1, log2].map(|away| survey.sound_without(away)), [1, 2]);
+
+    let mut survey = of_three();
+    survey.nodes[3].process.as_mut().unwrap().unreachable = vec![log2, log3];
+    assert!(!survey.is_whole());
+
+    let mut survey = of_three();
+    leaders_report(&mut survey).slow_disk = true;
+    assert!(!survey.is_whole());
+    assert_eq!(wrongs(&survey), ["log1's disk has lately taken seconds over one write."]);
+}
+
+#[test]
+fn an_older_build_is_named_and_not_called_unsound() {
+    let mut survey = healthy();
+    survey.nodes.iter_mut().flat_map(|it| &mut it.process).for_each(|it| it.build_version = 0);
+    leaders_report(&mut survey).sound.clear();
+    assert!(matches!(&wrongs(&survey)[..], [only] if only.starts_with("An older build")));
 }

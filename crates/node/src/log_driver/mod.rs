@@ -117,6 +117,7 @@ impl LogHandle {
                     .quorum_round_trip
                     .map(|it| it.as_micros() as u64),
                 slow: status.measured.is_slow,
+                slow_disk: status.is_disk_slow,
                 clock_problem: status.troubles.iter().find(of_time).map(Trouble::to_string),
                 clocks_disagree: status.troubles.contains(&Trouble::ClocksDisagree),
                 wrong_clocks: status.wrong_clocks.iter().copied().map(Peer::Log).collect(),
