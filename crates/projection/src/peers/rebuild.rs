@@ -179,7 +179,6 @@ impl Rebuild {
         if let Some(donor) = self.choose_donor(shared, fits)
             && self.empty(shared, effects)?
         {
-            reached("rebuild-replaces-a-replay");
             self.feed.lock().is_held = true;
             self.begin_transfer(shared, donor, Race::Alone);
         }
