@@ -12,6 +12,6 @@
 
 **Cost.** While a projection's own link carries less than is written, each trial can send up to 2 MiB twice from each of two sources. A fetch loses up to 256 KiB, and what was in flight.
 
-**What remains.** A fetch that loses ground does not try the leader, so it stays with a slow follower if no other lives.
+**What remains.** After the last change, twelve tries of twelve served within the script's 8 s, but seven shed their clients for some seconds first. A fetch that loses ground does not try the leader, so it stays with a slow follower if no other lives.
 
 **Test.** Three tests in `crates/projection/src/source.rs`, `crates/fetch/tests/sources.rs`, and `availability/stays_with_slow_source`. `it_stops_changing_source_when_every_one_is_as_slow` demanded the bug: two moves in all, though nothing ever arrived whole. It now demands that of a source that keeps up, and another test gives each stay of one that does not.

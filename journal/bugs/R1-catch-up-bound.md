@@ -34,6 +34,8 @@ A trace of real processes at 120 ms then showed three more:
 
 `A` no longer counts waits for the log, which makes the bound stricter. It counts applying, and pauses while the store is full or fetched entries are at hand.
 
+In two runs of `availability/distant_catch_up_overruns`, backlogs of 33,000 to 84,000 entries took 0.55 to 0.70 s, against bounds of 1.1 to 1.2 s. Before, about 80,000 took 1.9 to 2.1 s. Both were debug builds on a busy machine. With the fetch's changes alone, 30,000 to 48,000 took 1.1 to 1.3 s.
+
 ## Tests
 
 The second part of `distant-catch-up`, `a_projection_that_has_stood_still_keeps_its_connection` in `crates/cluster/tests/network.rs`, `only_its_own_pauses_lower_the_rate` in `crates/projection/src/feed/rate.rs`, and `availability/distant_catch_up_overruns`.
