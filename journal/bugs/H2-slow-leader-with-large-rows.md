@@ -12,6 +12,6 @@
 
 **Cost.** The script's leader goes after 3 to 4 s, where 0.4.0 took 1.2 s. If every link is slow and long batches keep crawling, there is one needless election in ten minutes. If all turn slow at once, one entry is sent again.
 
-**What remains.** A change that is in doubt still triples the wait, and noise can cause one. With the load average over 100, the script failed in one run of ten, and `slow_leader_never_replaced` failed with and without this fix. The cause of those was not traced.
+**What remains.** A change that is in doubt still triples the wait, and noise can cause one. With the load average over 100, the script failed in one run of nine, and `slow_leader_never_replaced` failed with and without this fix. The cause of those was not traced.
 
 **Test.** The scenarios `slow-leader-with-large-rows` and `large-rows-on-slow-links`, and `availability/slow_leader_with_large_rows`. They needed a limit on one route alone: the simulator's shared uplink sends to one follower after the other, and the second takes that for silence.
