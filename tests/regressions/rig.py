@@ -165,6 +165,20 @@ class Cluster:
             "status", "--config", self.config, "--wait", seconds, timeout=seconds + 30
         ).check_returncode()
 
+    def settle_with_wrong_clock(self) -> None:
+        """As `settle`, but for the margin that `status --wait` wants among the clocks."""
+
+        def is_settled() -> bool:
+            nodes = self.status().values()
+            return all(node["state"] == "serving" for node in nodes) and any(
+                node.get("leader")
+                and not node.get("clocks_disagree")
+                and set(node.get("sound", self.logs)) == set(self.logs)
+                for node in nodes
+            )
+
+        wait_for("every node to be sound", is_settled)
+
     def status(self) -> dict[str, dict[str, Any]]:
         nodes = json.loads(daybook("status", "--config", self.config, "--json").stdout)["nodes"]
         return {node["name"]: node for node in nodes}

@@ -90,7 +90,7 @@ def check() -> list[str]:
             rows.append((before, (sent - dated).total_seconds() * 1000))
         if not CONTROL:
             c.start("log3")
-        c.settle()
+        c.settle_with_wrong_clock()
         time.sleep(1)
         query = "SELECT id FROM rx AS OF TIME %s WHERE id = %s"
         shown = sum(

@@ -38,7 +38,7 @@ def check() -> list[str]:
         slow, down = (name for name in c.logs if name != leader)
         c.kill(slow)
         c.start(slow, LD_PRELOAD=str(library))
-        c.settle()
+        c.settle_with_wrong_clock()
         db = c.connect(options="-c daybook.wait_limit=10s")
         db.execute("CREATE TABLE rx (id INT PRIMARY KEY, drug TEXT)")
         db.execute("INSERT INTO rx VALUES (1, 'warfarin 50 mg')")
