@@ -10,7 +10,7 @@
 
 **Tests.** `a_cluster_is_whole_only_if_any_one_log_replica_may_stop` in `crates/node`, and `operations/wait_passes_unreliable`.
 
-`time/one_slow_clock` and `time/dead_peer_vouches` used `--wait` to set up a cluster with one wrong clock of three, which it now refuses. They wait for its earlier conditions instead. Their faults and checks are unchanged.
+`time/one_slow_clock`, `time/leader_keeps_refusing` and `time/dead_peer_vouches` used `--wait` to set up a cluster with one wrong clock of three, which it now refuses. They wait for its earlier conditions instead. Their faults and checks are unchanged.
 
 **Cost.** `--wait` takes up to four seconds longer after a stall. With three replicas it fails while one clock is wrong or one link is cut.
 

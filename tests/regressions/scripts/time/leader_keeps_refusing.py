@@ -61,6 +61,9 @@ async def relay(name: str, port: int) -> None:
 
 
 class Relayed(Cluster):
+    def settle(self, seconds: int = 60) -> None:
+        self.settle_with_wrong_clock()
+
     def start(self, *names: str, **env: str) -> None:
         library = self.scratch / "fast_clock.so"
         subprocess.run(
