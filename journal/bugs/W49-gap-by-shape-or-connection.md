@@ -6,7 +6,7 @@
 
 **Cause.** Only the grants at a part's start were compared with today's. [The patch for that](W49-part-misses-lost-table.md) needed the session to know where the last part had ended.
 
-**Fix.** The session's memory is gone. As the feed passes each entry that changes the catalog, it refuses if the role could then read a table that it now leaves out,
+**Fix.** The session's memory was dropped, and [later put back](W49-parts-miss-later-grants.md). As the feed passes each entry that changes the catalog, it refuses if the role could then read a table that it now leaves out,
 or then gained one that had rows at the start. Wherever a follower stops, every position up to there has been checked.
 
 One case cannot be told from the grants. From a start before the role was made, its first grants look like gains. Refusing them would refuse every new auditor,

@@ -53,6 +53,11 @@ fn changes(
     let only = args.get(1).map(|name| named_table(system, name)).transpose()?;
     let last = Position::new((*bounds.of(0).end()).max(0) as u64).min(system.snapshot.position());
     let mut coverage = if only.is_none() { Coverage::new(system, after, last)? } else { None };
+    // Entries below a lower bound are never passed, so the bound is a start too.
+    let skipped = Position::new((*bounds.of(0).start()).max(0) as u64).previous();
+    if only.is_none() && skipped > after {
+        coverage = Coverage::new(system, skipped, last)?.or(coverage);
+    }
     let (feed, view) = (Feed { system, only }, system.snapshot.view());
     if *bounds.of(0).end() > system.snapshot.position().get() as i64 {
         let now = feed.state(system.snapshot.clone())?;
@@ -64,7 +69,8 @@ fn changes(
         let position = entry.header.position;
         let (before, after) = (feed.state(view.at(position.previous())?)?, view.at(position)?);
         Step { feed: &feed, entry, before, after: feed.state(after)? }.give(emit)
-    })
+    })?;
+    coverage.map_or(Ok(()), Coverage::finish)
 }
 
 /// A feed that cannot be complete is refused, never shortened.

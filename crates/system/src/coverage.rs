@@ -6,10 +6,12 @@
 //! - It passes no position at which the role could read a table that it now leaves out.
 //! - It passes no grant of a table that had rows at its start, which earlier answers may have left out.
 //!
-//! Neither rule needs to know where a part will end, or what an earlier part gave.
+//! Neither rule needs to know where a part will end, or what an earlier part gave. But a backlog's
+//! parts are answered with later grants than any they pass, so those of a session's last part must
+//! agree with today's too.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use daybook_catalog::{Catalog, Privileges, ReadLogMode, Table};
 use daybook_evidence::read_log::ReadLogRows;
@@ -18,6 +20,11 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState};
 
 use crate::System;
+
+/// Where a session's last part of the feed ended, and the tables that it could show. It can only add a
+/// refusal: the statement may have filtered the part, so nothing says that the follower has its rows.
+#[derive(Default)]
+pub struct Followed(Mutex<Option<(Position, BTreeSet<Space>)>>);
 
 pub(crate) struct Coverage<'a> {
     system: &'a System<'a>,
@@ -43,6 +50,7 @@ impl<'a> Coverage<'a> {
         let whole = held(system, &then).map(|table| table.id).collect();
         let coverage = Self { system, start, then, last, whole, unasked_until: None };
         coverage.check_none_lost(&coverage.then, after)?;
+        coverage.check_last_part()?;
         // Most refusals can come before the first row.
         let at_end = system.catalogs.of(&view.at(last)?)?;
         coverage.check_none_lost(&at_end, last)?;
@@ -76,6 +84,32 @@ impl<'a> Coverage<'a> {
         Ok(())
     }
 
+    /// Call once the part has been given.
+    pub fn finish(self) -> Result<()> {
+        let at_end =
+            self.system.catalogs.definitions(&self.system.snapshot.view().at(self.last)?)?;
+        let shown = at_end.tables().filter(|table| self.is_shown(table)).map(|table| table.id);
+        *self.system.followed.0.lock().unwrap_or_else(PoisonError::into_inner) =
+            Some((self.last, shown.collect()));
+        Ok(())
+    }
+
+    fn check_last_part(&self) -> Result<()> {
+        let followed = self.system.followed.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let Some((end, shown)) = followed.as_ref().filter(|it| it.0 == self.start.position())
+        else {
+            return Ok(());
+        };
+        for table in self.then.tables() {
+            match (shown.contains(&table.id), self.is_shown(table)) {
+                (true, false) => return Err(self.loss(table, *end)),
+                (false, true) if self.had_rows(table)? => return Err(self.refusal(table)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Whether a role that was made after the start may have been given a part before this entry.
     /// A new role that is granted its tables, and only then asks for their past, has missed nothing.
     fn may_have_asked(&self, entry: &Entry<'_>) -> Result<bool> {
@@ -93,12 +127,15 @@ impl<'a> Coverage<'a> {
 
     fn check_none_lost(&self, catalog: &Catalog, position: Position) -> Result<()> {
         let lost = held(self.system, catalog).find(|table| !self.is_shown(table));
-        let Some(Table { name, .. }) = lost.map(|table| &**table) else { return Ok(()) };
+        lost.map_or(Ok(()), |table| Err(self.loss(table, position)))
+    }
+
+    fn loss(&self, Table { name, .. }: &Table, position: Position) -> SqlError {
         let message = format!(
             "the role could read table {name} at position {position}, and now cannot, so its feed would have a gap"
         );
-        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-            .with_hint(format!("{} Or grant SELECT on {name} again.", self.way_on())))
+        SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+            .with_hint(format!("{} Or grant SELECT on {name} again.", self.way_on()))
     }
 
     /// The tables that `catalog` adds to the whole ones, and that had rows at the start.
@@ -106,11 +143,15 @@ impl<'a> Coverage<'a> {
         let new = held(self.system, catalog).filter(|table| !self.whole.contains(&table.id));
         let mut gained = Vec::new();
         for table in new.filter_map(|table| self.then.table_by_id(table.id)) {
-            if self.start.scan(&table.space().range())?.next()?.is_some() {
+            if self.had_rows(table)? {
                 gained.push(Arc::clone(table));
             }
         }
         Ok(gained)
+    }
+
+    fn had_rows(&self, table: &Table) -> Result<bool> {
+        Ok(self.start.scan(&table.space().range())?.next()?.is_some())
     }
 
     fn is_shown(&self, table: &Table) -> bool {

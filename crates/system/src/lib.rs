@@ -16,6 +16,7 @@ use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
 use daybook_store::Snapshot;
 use daybook_value::{Context, Result, Type, Value};
 
+pub use self::coverage::Followed;
 pub use self::proofs::position_from;
 pub use self::waits::LogWaits;
 
@@ -87,6 +88,7 @@ pub struct System<'a> {
     /// Privileges are today's, whatever position is read.
     pub today: &'a Catalog,
     pub role: RoleId,
+    pub followed: &'a Followed,
     pub context: Context,
     pub waits: &'a LogWaits<'a>,
     /// Fails once the statement should stop. For loops that may give no row for a long time.
