@@ -62,9 +62,11 @@ impl Editor<'_, '_> {
             None => self.new_relation(&name)?,
         };
         let old = replaced.as_ref().and_then(Relation::as_view);
+        // One that no longer binds agrees with nothing.
+        let until_now =
+            old.map(|_| self.lineage(&name).unwrap_or_else(|_| vec![0])).unwrap_or_default();
         let earlier_lineage = match old {
-            // One that no longer binds agrees with nothing.
-            Some(old) if old.lineage.is_empty() => self.lineage(&name).unwrap_or_else(|_| vec![0]),
+            Some(old) if old.lineage.is_empty() => until_now.clone(),
             _ => old.map(|old| old.earlier_lineage.clone()).unwrap_or_default(),
         };
         if let Some(old) = old.filter(|old| old.columns.len() < columns.len()) {
@@ -95,6 +97,10 @@ impl Editor<'_, '_> {
         };
         self.catalog.put_relation(view.clone());
         view.lineage = self.lineage(&view.name)?;
+        // Digests go through the views beneath, which may have been replaced since they were stored.
+        if let Some(same) = same.filter(|_| view.lineage.starts_with(&until_now)) {
+            view.lineage.iter_mut().zip(&same.lineage).for_each(|(new, stored)| *new = *stored);
+        }
         self.catalog.put_relation(view);
         Ok(())
     }
