@@ -1,5 +1,7 @@
 //! One execution's surroundings, and how it notices that it must stop.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -35,6 +37,7 @@ pub struct Env<'a> {
     pub(crate) subqueries: SubqueryCache,
     pub(crate) stamps: StampCache,
     pub(crate) pasts: PastCache,
+    pub(crate) passed_probes: Mutex<BTreeSet<u64>>,
     checks: AtomicUsize,
 }
 
@@ -65,6 +68,7 @@ impl<'a> Env<'a> {
             subqueries: SubqueryCache::default(),
             stamps: StampCache::default(),
             pasts: PastCache::default(),
+            passed_probes: Mutex::default(),
             checks: AtomicUsize::new(0),
         }
     }

@@ -109,7 +109,7 @@ fn asks_for_one(node: &Node, slot: Slot) -> bool {
 }
 
 /// The conditions of `node` and of the inner joins in it, which all of its rows have passed.
-fn passed(node: &Node) -> Vec<Expr> {
+pub(super) fn passed(node: &Node) -> Vec<Expr> {
     let (mut pending, mut found) = (vec![node], Vec::new());
     while let Some(node) = pending.pop() {
         match node {

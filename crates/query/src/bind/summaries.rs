@@ -3,8 +3,9 @@
 //! But for a `FILTER`, such a condition drops no row there, so it can only add a refusal.
 
 use super::latest::is_by_record;
-use super::spans::inline_within_bounds;
-use crate::tree::{Grouping, Node, Window, WindowFunction};
+use super::spans::{inline_within_bounds, passed};
+use crate::horizon::Term;
+use crate::tree::{Grouping, Node, TableSlots, Window, WindowFunction};
 use crate::{Expr, Slot};
 
 /// `above` are the conditions on the node's own rows.
@@ -78,9 +79,10 @@ fn extremes(input: &Node, grouping: &Grouping) -> Vec<(Slot, Expr)> {
     let keys = Vec::from_iter(grouping.keys.iter().copied().map(Expr::Slot));
     let each = grouping.calls.iter().filter_map(|(slot, call)| {
         let value = call.args.first().filter(|it| it.is_cheap())?;
-        let is_latest = || call.filter.is_none() && is_by_record(input, keys.iter(), uncast(value));
+        let is_latest =
+            || call.filter.is_none() && is_by_record(input, keys.iter(), stamp_in(input, value));
         let counts = call.function.name == "min" || call.function.name == "max" && !is_latest();
-        counts.then(|| (*slot, value.clone()))
+        (counts && !is_of_last_versions(input, value)).then(|| (*slot, value.clone()))
     });
     each.collect()
 }
@@ -90,7 +92,7 @@ fn borrowed(input: &Node, window: &Window) -> Vec<(Slot, Expr)> {
     let is_latest_first = window.order.first().is_some_and(|key| key.descending);
     let each = window.calls.iter().filter_map(|(slot, call)| {
         let value = call.args.first().filter(|it| it.is_cheap())?;
-        let is_by_record = is_by_record(input, window.partition.iter(), uncast(value));
+        let is_by_record = is_by_record(input, window.partition.iter(), stamp_in(input, value));
         let counts = match &call.function {
             WindowFunction::Aggregate(it) => it.name == "min" || it.name == "max" && !is_by_record,
             WindowFunction::Lag | WindowFunction::FirstValue => !(is_latest_first && is_by_record),
@@ -100,6 +102,27 @@ fn borrowed(input: &Node, window: &Window) -> Vec<(Slot, Expr)> {
         counts.then(|| (*slot, value.clone()))
     });
     each.collect()
+}
+
+fn tables(input: &Node) -> impl Iterator<Item = TableSlots> {
+    input
+        .nodes()
+        .filter_map(|node| if let Node::Scan(scan) = node { Some(scan.slots) } else { None })
+}
+
+/// Whether `value` comes from a history of which only versions with no end are left in `input`.
+fn is_of_last_versions(input: &Node, value: &Expr) -> bool {
+    tables(input).any(|slots| {
+        value.slots().is_subset(&slots.all().collect())
+            && passed(input).contains(&Expr::IsNull(Box::new(Expr::Slot(slots.until()))))
+    })
+}
+
+/// The stamp that `value` rises with, if there is one.
+fn stamp_in<'e>(input: &Node, value: &'e Expr) -> &'e Expr {
+    let rises =
+        value.slots().len() == 1 && tables(input).any(|it| Term::rising(value, it).is_some());
+    value.terms().find(|term| rises && term.as_slot().is_some()).unwrap_or_else(|| uncast(value))
 }
 
 fn uncast(mut value: &Expr) -> &Expr {

@@ -29,8 +29,8 @@ mod watch;
 mod window;
 
 use std::ops::{Deref, DerefMut};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, PoisonError};
 use std::time::{Duration, Instant};
 
 use daybook_value::{Result, SqlError, SqlState, Value};
@@ -269,11 +269,26 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
 }
 
 /// A value that fails in another way is the join's own error, if a row reaches it.
-fn run_probe(Probe { step, checked }: &Probe, row: &mut Row, env: &Env) -> Result<()> {
+fn run_probe(
+    Probe { step, checked, only_if, once }: &Probe,
+    row: &mut Row,
+    env: &Env,
+) -> Result<()> {
+    let passed = || env.passed_probes.lock().unwrap_or_else(PoisonError::into_inner);
+    if once.is_some_and(|id| passed().contains(&id)) {
+        return Ok(());
+    }
+    for condition in only_if {
+        if condition.eval(row, env)?.as_bool() != Some(true) {
+            return Ok(());
+        }
+    }
     Halt::finish(open(step, row, env)?.drain(row, &mut |row| match checked.eval(row, env) {
         Err(error) if error.code == SqlState::BEFORE_HORIZON => Err(error.into()),
         _ => Ok(()),
-    }))
+    }))?;
+    passed().extend(*once);
+    Ok(())
 }
 
 /// Enough parts to keep the threads evenly busy, and each short enough to hold its rows.

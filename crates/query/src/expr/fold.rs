@@ -26,7 +26,7 @@ impl Expr {
         let is_constant = match &*self {
             Self::Slot(_) | Self::Const(_) | Self::Subquery { .. } => false,
             Self::Host { function, .. } if function.volatile => false,
-            other => other.children().all(|child| child.as_const().is_some()),
+            other => other.children().all(|it| matches!(it, Self::Const(_) | Self::Failing(_))),
         };
         match is_constant.then(|| self.eval(&[], env)) {
             Some(Ok(value))

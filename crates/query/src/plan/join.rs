@@ -8,6 +8,7 @@ use daybook_value::Result;
 
 use super::defer::deferred;
 use super::join_order::{Access, Choice, Edge, Graph, Relation, is_key_of};
+use super::probe::spare_dropped_rows;
 use super::scan::scan_step;
 use super::{JoinStep, Method, Op, Planner, Step, Wanted, cost};
 use crate::exec::Decoder;
@@ -35,6 +36,7 @@ impl Planner<'_> {
                 filter.sort_by_cached_key(|condition| {
                     condition.is_volatile() || condition.can_fail(&varying)
                 });
+                spare_dropped_rows(&mut filter);
                 return self.plan(members.remove(0).node, Wanted { filter, ..wanted });
             }
             _ => {}

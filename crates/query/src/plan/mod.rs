@@ -35,6 +35,8 @@ pub(crate) struct Planner<'a> {
     /// Set while planning a second way to run a join's member, whose own members then get none.
     /// Otherwise nested subqueries would take exponential time to plan.
     is_second_try: bool,
+    /// Set within a view's query, whose reader may not know of the rows that it leaves out.
+    is_in_view: bool,
 }
 
 /// What a node's consumer needs of it.
@@ -72,11 +74,15 @@ impl Wanted {
 
 impl<'a> Planner<'a> {
     pub fn new(env: &'a Env<'a>) -> Self {
-        Self { env: Some(env), is_second_try: false }
+        Self { env: Some(env), is_second_try: false, is_in_view: false }
     }
 
     pub fn blind() -> Self {
-        Self { env: None, is_second_try: false }
+        Self { env: None, is_second_try: false, is_in_view: false }
+    }
+
+    pub fn in_view(self, is_in_view: bool) -> Self {
+        Self { is_in_view, ..self }
     }
 
     pub fn branch(self, branch: Branch) -> Result<Planned> {
@@ -126,7 +132,7 @@ impl<'a> Planner<'a> {
                 let varying = input.filled();
                 let is_fenced = (input.nodes().flat_map(Node::exprs))
                     .any(|it| it.can_fail(&varying) || it.has_subquery());
-                let mut step = self.plan(*input, wanted).map_err(without_values)?;
+                let mut step = self.in_view(true).plan(*input, wanted).map_err(without_values)?;
                 step.is_fenced |= is_fenced;
                 Ok(step.filtered(held))
             }

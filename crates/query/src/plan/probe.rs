@@ -2,6 +2,10 @@
 //!
 //! [`Expr::Unexpired`] fails on a finished row, and a record that has wholly expired gives none. So
 //! a probe first looks for such a value in the rest of the join, without the history.
+//!
+//! A view's joins get none: a probe meets rows that the view does not show, and would tell of them.
+
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use daybook_value::Result;
 
@@ -36,7 +40,11 @@ impl Planner<'_> {
     }
 
     fn probes<'e>(self, join: &Join, asked: impl Iterator<Item = &'e Expr>) -> Result<Vec<Probe>> {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let mut probes = Vec::new();
+        if self.is_in_view {
+            return Ok(probes);
+        }
         // Each comes with the conditions that stand beside it, in its arm of an OR.
         let mut pending =
             Vec::from_iter(asked.filter(|it| has_check(it)).map(|it| (it, Vec::new())));
@@ -57,6 +65,8 @@ impl Planner<'_> {
                         join.members.iter().position(|it| stamp.reads_any(&it.node.filled()))
                     && let Some(mut rest) = without(join, &beside, history, value)
                 {
+                    let own: Slots = rest.members.iter().flat_map(|it| it.node.filled()).collect();
+                    let only_if = rest.filter.extract_if(.., |it| !it.reads_any(&own)).collect();
                     let op = if *or_equal { Comparison::Lt } else { Comparison::LtEq };
                     rest.filter.push(tried(Expr::compare(
                         op,
@@ -64,7 +74,10 @@ impl Planner<'_> {
                         (**floor).clone(),
                     )));
                     let wanted = Wanted { ordered: false, ..Wanted::in_order(value.slots()) };
+                    let outer = Node::Join(rest.clone()).free(std::slice::from_ref(&**checked));
                     probes.push(Probe {
+                        only_if,
+                        once: outer.is_empty().then(|| NEXT_ID.fetch_add(1, Ordering::Relaxed)),
                         step: self.join(rest, wanted)?,
                         checked: (**checked).clone(),
                     });
@@ -78,6 +91,36 @@ impl Planner<'_> {
 impl Step {
     pub(super) fn probed(self, probes: Vec<Probe>) -> Self {
         if probes.is_empty() { self } else { self.then(0.0, |input| Op::Probed { input, probes }) }
+    }
+}
+
+/// Tries the conditions that follow a check ahead of it, so that it meets no row that they drop.
+pub(super) fn spare_dropped_rows(filter: &mut Vec<Expr>) {
+    let Some(first) = filter.iter().position(has_check) else { return };
+    let later = filter[first..].iter();
+    let later = later.filter(|it| !(has_check(it) || it.is_volatile() || it.has_subquery()));
+    let early = Vec::from_iter(later.cloned().map(tried));
+    filter.splice(first..first, early);
+}
+
+/// The conditions within `node` that each of its rows has passed, and that run no query.
+fn passed_within(mut node: &Node) -> Vec<Expr> {
+    let mut found = Vec::new();
+    loop {
+        node = match node {
+            Node::Join(Join { members, filter }) => {
+                found.extend(filter.iter().filter(|it| !it.has_subquery()).map(unchecked));
+                match &members[..] {
+                    [only] if only.kind == JoinKind::Inner => &only.node,
+                    _ => return found,
+                }
+            }
+            Node::Compute { input, .. }
+            | Node::Window { input, .. }
+            | Node::Sort { input, .. }
+            | Node::Fence(input) => input,
+            _ => return found,
+        };
     }
 }
 
@@ -103,6 +146,7 @@ fn without(
     }
     conditions.extend(beside.iter().copied().map(unchecked));
     let known = equal_to(&conditions, &gone);
+    conditions.extend(passed_within(&members[history].node));
     conditions.iter_mut().for_each(|condition| condition.inline(&known));
     let mut rest = Vec::new();
     for (place, member) in members.iter().enumerate() {

@@ -49,6 +49,10 @@ pub(crate) struct Step {
 pub(crate) struct Probe {
     pub step: Step,
     pub checked: Expr,
+    /// Conditions on the outer row alone, none of which can fail.
+    pub only_if: Vec<Expr>,
+    /// Names it if `step` reads no outer row, and so need pass only once in an execution.
+    pub once: Option<u64>,
 }
 
 #[derive(Debug)]

@@ -1,0 +1,13 @@
+# S8: `YD002` told of a row that a view never showed
+
+**Found by** the `past3` tester, a model.
+
+**How it showed.** A view joined incidents to `history()` and kept one shop. A condition on another shop's patient decided whether the query was refused.
+
+**Cause.** [The probe](W28-value-meets-no-version.md) drops the view's conditions on the history, and kept the reader's.
+
+**Fix.** That fix is undone within views: their joins and subqueries get no probe. Holding back the reader's conditions would still tell that such a row exists, and refuse the whole view for it.
+
+**Tests.** The script `probe_tells_hidden_row`.
+
+**Left.** As before the probe, a view's join to a record that has wholly expired gives no rows. The script `expired_record_in_view` shows it.
