@@ -8,6 +8,6 @@
 
 **Fix.** Conditions on the outer row alone are tested ahead of the probe. If the rest reads no outer row, it need pass only once in an execution. Remembering alone did nothing at first: the equality with the key had become `rx.id = rx.id`, which reads the outer row.
 
-**Tests.** The script `probe_scans_per_row`, which depends on time.
+**Tests.** The scripts `probe_reads_table_once`, which counts rows, and `probe_scans_per_row`, which depends on time.
 
 **Cost.** Such a statement still scans the other table once.
