@@ -10,7 +10,7 @@
 not in a driver's cache, and its request has been saved on another connection since.
 
 **Test.** `a_stale_writes_id_and_reason_are_neither_passed_on_nor_dropped` in `crates/wire/tests/wire/schema_changes.rs`, and the regressions `plain_write_gets_40001` and
-`label_taken_by_next_write`, which allows no `40001` again.
+`label_taken_by_next_write`, which allows no `40001` again. It has failed since `S22-own-retry-writes-twice.md` took that exception away.
 
 **Cost.** Any other equal write is still refused once: its messages are those of a retry.
 

@@ -10,6 +10,6 @@
 
 **Test.** The regression `own_retry_writes_twice`, which sends the messages itself, and so is certain.
 
-**Cost.** A new write with the same text and arguments, and no label, is refused once in that case too. So `label_taken_by_next_write` sends it again after one `40001`, and still demands exactly two rows.
+**Cost.** A new write with the same text and arguments, and no label, is refused once in that case too. So `label_taken_by_next_write`, which allows no `40001`, is expected to fail. `label_not_passed_on` is the same script, but sends the write again after one, and still demands exactly two rows.
 
 **Other ways.** Whether the id was set before the Parse tells most of the two apart, but not where a driver has cached a statement without running it.

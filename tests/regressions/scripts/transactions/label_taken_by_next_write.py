@@ -5,7 +5,8 @@ to another write of the same text, with no id and no reason: (a) with other argu
 failed request has been sent again on another connection, as a pool does.
 Expected: that write is saved with no reason, as in 0.3.0, and the failed request can be sent again.
 Got: (a) it is saved under the other's reason, and the other gets 22023; (b) it is acknowledged, and not written.
-With CONTROL=1 the session sends SELECT 1 after the error.
+Both are fixed, but (b) now gets 40001: see own_retry_writes_twice. label_not_passed_on checks the rest.
+With CONTROL=1 the session sends SELECT 1 after the error, and (b) has other arguments too.
 """
 
 import asyncio
@@ -67,10 +68,9 @@ async def compare(c: Cluster) -> list[str]:
     await other.execute(label)
     await other.fetch(sql, 10)
     try:
-        await db.fetch(sql, 10)
+        await db.fetch(sql, 12 if CONTROL else 10)
     except asyncpg.SerializationError:
-        # Its messages are those of a driver's own retry: see own_retry_writes_twice.
-        await db.fetch(sql, 10)
+        return [*wrong, "a new write with no id gets 40001, as a driver's own retry would"]
     if (count := await other.fetchval("SELECT count(*) FROM b")) != 2:
         wrong.append(
             f"two inserts were acknowledged, one of them with no id, and the table has {count} row"

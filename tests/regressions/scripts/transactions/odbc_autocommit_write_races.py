@@ -3,6 +3,7 @@
 Steps, in autocommit, for up to 20 s: start to read a table that another session keeps updating, and insert into another.
 Expected: each INSERT is saved, or fails.
 Got: now and then neither. The update came between the INSERT and the driver's own COMMIT, whose 40001 it ignores.
+In autocommit the write now gets 0A000 first. So it is also made in a block that SET LOCAL begins, where it meets the trigger.
 CONTROL=1 closes the result before the INSERT.
 """
 
@@ -37,19 +38,27 @@ def check() -> list[str]:
 
         (writer := threading.Thread(target=update)).start()
         try:
-            end = time.monotonic() + 20
+            end, in_block = time.monotonic() + 20, True
             while time.monotonic() < end:
+                in_block = not in_block
                 with closing(pyodbc.connect(login, autocommit=True)) as db:
+                    if in_block:
+                        db.autocommit = False
+                        db.execute("SET LOCAL daybook.reason = 'why'")
                     rows = db.execute("SELECT id, fills FROM rx")
                     rows.fetchone()
                     if CONTROL:
                         rows.close()
                     try:
                         db.execute("INSERT INTO reminders VALUES (1)")
-                    except pyodbc.Error:
+                        if in_block:
+                            db.commit()
+                    except pyodbc.Error as error:
+                        if error.args[0] == "0A000" and (in_block or CONTROL):
+                            return [f"an INSERT whose commit would be heard got {error}"]
                         continue
                 if not admin.execute("DELETE FROM reminders").rowcount:
-                    return ["an INSERT in autocommit succeeded, and its row does not exist"]
+                    return ["an INSERT succeeded, and its row does not exist"]
         finally:
             done.set()
             writer.join()

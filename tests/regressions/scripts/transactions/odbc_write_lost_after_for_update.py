@@ -2,6 +2,7 @@
 
 Steps: in autocommit, start to read a table; read another row FOR UPDATE; update a row that another session holds.
 Expected: the UPDATE is saved, or fails. Got: a count of 1, and nothing saved.
+In autocommit the write now gets 0A000 first. So it is also made in a block that SET LOCAL begins, where it meets the trigger.
 CONTROL=1 leaves out the FOR UPDATE.
 """
 
@@ -26,22 +27,33 @@ def check() -> list[str]:
             f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
             f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0;UseDeclareFetch=1"
         )
-        with closing(pyodbc.connect(login, autocommit=True)) as db:
-            db.execute("SET daybook.wait_limit = '500ms'")
-            rows = db.execute("SELECT id FROM rx")
-            rows.fetchone()
-            db.execute(
-                "SELECT id FROM rx WHERE id = 1"
-                + " FOR UPDATE" * (os.environ.get("CONTROL") != "1")
-            ).fetchall()
-            other.execute("BEGIN; SELECT n FROM stock WHERE id = 1 FOR UPDATE")
-            try:
-                count = db.execute("UPDATE stock SET n = 4 WHERE id = 1").rowcount
-            except pyodbc.Error:
-                count = 0
-            other.execute("ROLLBACK")
-        [(n,)] = other.execute("SELECT n FROM stock")
-        return ["an UPDATE in autocommit succeeded, and was not saved"] * (count == 1 and n == 5)
+        wrong = []
+        for in_block in False, True:
+            with closing(pyodbc.connect(login, autocommit=True)) as db:
+                if in_block:
+                    db.autocommit = False
+                    db.execute("SET LOCAL daybook.reason = 'why'")
+                rows = db.execute("SELECT id FROM rx")
+                rows.fetchone()
+                db.execute(
+                    "SELECT id FROM rx WHERE id = 1"
+                    + " FOR UPDATE" * (os.environ.get("CONTROL") != "1")
+                ).fetchall()
+                other.execute("BEGIN; SELECT n FROM stock WHERE id = 1 FOR UPDATE")
+                db.execute("SET daybook.wait_limit = '500ms'")
+                try:
+                    count, state = db.execute("UPDATE stock SET n = 4 WHERE id = 1").rowcount, None
+                    if in_block:
+                        db.commit()
+                except pyodbc.Error as error:
+                    count, state = 0, error.args[0]
+                other.execute("ROLLBACK")
+            [(n,)] = other.execute("SELECT n FROM stock")
+            if count == 1 and n == 5:
+                wrong.append("an UPDATE succeeded, and was not saved")
+            if in_block and (state not in ("YD003", "40003") or n != 5):
+                wrong.append(f"a block's UPDATE of a locked row got {state}, and left {n}")
+        return wrong
 
 
 run(check)

@@ -2,7 +2,8 @@
 
 Steps: another session holds a row FOR UPDATE; in autocommit, start to read another table, and update that row. No race and no fault.
 Expected: the UPDATE is saved, or fails with YD003. Got: a count of 1, and nothing saved. The driver ignores its own COMMIT's error.
-CONTROL=1 closes the result first.
+In autocommit the write now gets 0A000 first. So it is also made in a block that SET LOCAL begins, where it meets the trigger.
+CONTROL=1 closes the result first, or in the block leaves out the lock.
 """
 
 import os
@@ -11,6 +12,8 @@ from contextlib import closing
 import pyodbc
 from psycopg.conninfo import conninfo_to_dict
 from rig import Cluster, run
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def check() -> list[str]:
@@ -26,20 +29,34 @@ def check() -> list[str]:
             f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
             f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0;UseDeclareFetch=1"
         )
-        with closing(pyodbc.connect(login, autocommit=True)) as db:
-            db.execute("SET daybook.wait_limit = '500ms'")
-            rows = db.execute("SELECT id FROM rx")
-            rows.fetchone()
-            if os.environ.get("CONTROL") == "1":
-                rows.close()
-            other.execute("BEGIN; SELECT n FROM stock WHERE id = 1 FOR UPDATE")
-            try:
-                count = db.execute("UPDATE stock SET n = 4 WHERE id = 1").rowcount
-            except pyodbc.Error:
-                count = 0
-            other.execute("ROLLBACK")
-        [(n,)] = other.execute("SELECT n FROM stock")
-        return ["an UPDATE in autocommit succeeded, and was not saved"] * (count == 1 and n == 5)
+        wrong = []
+        for in_block in False, True:
+            other.execute("UPDATE stock SET n = 5")
+            with closing(pyodbc.connect(login, autocommit=True)) as db:
+                if in_block:
+                    db.autocommit = False
+                    db.execute("SET LOCAL daybook.reason = 'why'")
+                rows = db.execute("SELECT id FROM rx")
+                rows.fetchone()
+                if CONTROL and not in_block:
+                    rows.close()
+                is_locked = not (CONTROL and in_block)
+                other.execute("BEGIN; SELECT n FROM stock WHERE id = 1" + " FOR UPDATE" * is_locked)
+                if is_locked:
+                    db.execute("SET daybook.wait_limit = '500ms'")
+                try:
+                    count, state = db.execute("UPDATE stock SET n = 4 WHERE id = 1").rowcount, None
+                except pyodbc.Error as error:
+                    count, state = 0, error.args[0]
+                other.execute("ROLLBACK")
+                if not is_locked:
+                    db.commit()
+            [(n,)] = other.execute("SELECT n FROM stock")
+            if count == 1 and n == 5:
+                wrong.append("an UPDATE succeeded, and was not saved")
+            if in_block and state != ("YD003" if is_locked else None):
+                wrong.append(f"an UPDATE in a block got {state}")
+        return wrong
 
 
 run(check)
