@@ -66,7 +66,7 @@ export async function queryPage(place, { position }, signal) {
       box(
         "note",
         zone
-          ? `This runs as ${askedBy} asked it, in the zone ${zone}. Edit it to run it in UTC, or for a receipt.`
+          ? `This runs as ${askedBy} asked it, in the zone ${zone}, but under your role: if it or a view goes by current_user or a setting, they may have been shown other rows. Edit it to run it in UTC, or for a receipt.`
           : `This runs in UTC. The record has neither the zone that ${askedBy} worked in nor the parameters' types, so they may have been shown other rows.`,
       ),
     parameters.length > 0 && el("dl", {}, ...parameters.flatMap(given)),
