@@ -6,7 +6,7 @@
 
 **Cause.** The rows kept the position of the transaction's snapshot.
 
-**Fix.** The commit gives its position to each cursor of the present that was declared after a write.
+**Fix.** The commit gives its position to each cursor of the present that was declared after a write. That was too many: see `W90-held-cursor-skips-change.md`.
 
 **Test.** The end of `crates/session/tests/stories/positions.txt`, and the regression `held_cursor_false_position`.
 

@@ -101,7 +101,16 @@ impl Needs {
         self.bound.relations.iter().map(|used| used.id)
     }
 
-    /// The same for a request's record. `None` if they do not account for all that it may show.
+    /// Whether it reads history, the feed or a log, which have only what has committed.
+    pub(crate) fn reads_committed_past(&self) -> bool {
+        self.bound.reads_history || self.beyond != Beyond::Nothing
+    }
+
+    pub(crate) fn reads_system_tables(&self) -> bool {
+        !self.bound.virtual_tables.is_empty()
+    }
+
+    /// Its relations, for a request's record. `None` if they do not account for all that it may show.
     pub(crate) fn to_record(&self) -> Option<Vec<Relied>> {
         let relied =
             |used: &RelationUse| Relied { id: used.id.0, through: used.through.map(|it| it.0) };

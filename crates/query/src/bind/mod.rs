@@ -137,6 +137,8 @@ pub struct Bound {
     pub virtual_tables: Vec<(u32, Option<Space>)>,
     /// Whether it, or a view beneath it, may ask what time it is.
     pub uses_clock: bool,
+    /// Whether it, or a view beneath it, reads `history()`.
+    pub reads_history: bool,
     /// Whether it converts a value to or from an object's name, such as a `regclass`.
     pub uses_names: bool,
     /// The tables whose names its own text gives to system functions, which check their own privileges.
@@ -421,6 +423,7 @@ impl<'a> Binder<'a> {
             hides_rows: self.hides_rows,
             virtual_tables: self.virtual_tables,
             uses_clock: self.uses_clock,
+            reads_history: self.reads_history,
             uses_names: self.uses_names,
             named_tables: self.named_tables,
             unrecorded_sources: self.unrecorded_sources,

@@ -6,6 +6,7 @@ use daybook_copy::CopyOptions;
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Value};
 
+use super::odbc::is_drivers_cursor;
 use super::prepare::unprepared;
 use super::{Session, Then, TransactionStatus};
 use crate::errors::{is_transient, needs_block};
@@ -26,6 +27,8 @@ pub(super) struct Cursor {
     _claim: Option<Claim>,
     /// It may show writes that have no position yet.
     awaits_position: bool,
+    /// It gives no more rows, and is kept only because psqlODBC takes it for open.
+    has_failed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,7 +42,7 @@ enum Life {
 impl Session {
     /// The number of a new portal. It lasts until [`Session::take_closed_portals`] says otherwise.
     pub fn open_portal(&mut self, name: &str) -> Result<u64> {
-        if !self.cursors.is_empty() && self.cursors.contains_key(name) {
+        if !self.cursors.is_empty() && self.cursors.get(name).is_some_and(|it| !it.has_failed) {
             let message = format!("cursor \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message));
         }
@@ -66,8 +69,25 @@ impl Session {
 
     /// Call when such a write has committed before its request's end, so that its rows could leave.
     /// Its portal lasts until then, and no error until then may say that nothing was written.
-    pub fn note_early_commit(&mut self) {
+    pub fn note_early_commit(&mut self, had_label: bool) {
         (self.has_committed_early, self.closed_from) = (true, None);
+        self.has_spent_label_early = had_label;
+    }
+
+    /// Whether the next write would have a request id or a reason.
+    pub fn has_label(&self) -> bool {
+        self.settings().has_label()
+    }
+
+    /// A later write of that request would have neither, and each repeat would save it again.
+    pub(super) fn check_label_not_spent(&self) -> Result<()> {
+        if !(self.has_committed_early && self.has_spent_label_early) {
+            return Ok(());
+        }
+        Err(SqlError::unsupported(
+            "a write between a cursor's write with a request id or a reason and the next Sync",
+        )
+        .with_hint("Send both inside BEGIN."))
     }
 
     /// Counts rows that the client has left for later.
@@ -127,9 +147,10 @@ impl Session {
         let life = if with_hold { Life::SessionIfCommitted } else { Life::Transaction };
         self.set_aside(&mut rows)?;
         let _claim = self.claim_portal(name, call)?;
-        let awaits_position =
-            self.has_tried_to_write && rows.at.is_none_or(|at| at.basis != Basis::Past);
-        self.cursors.insert(name.into(), Cursor { rows, number, life, _claim, awaits_position });
+        let awaits_position = rows.at.is_none_or(|at| at.basis != Basis::Past)
+            && self.work.as_ref().zip(rows.needs()).is_some_and(|(work, it)| work.shows_own(it));
+        let cursor = Cursor { rows, number, life, _claim, awaits_position, has_failed: false };
+        self.cursors.insert(name.into(), cursor);
         Ok(Outcome::of("DECLARE CURSOR"))
     }
 
@@ -141,7 +162,16 @@ impl Session {
     /// An error closes the cursor, since rows may have been lost with it.
     pub(super) async fn fetch(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {
         let taken = self.take_rows(name, count, is_move).await;
-        self.confirm_rows(taken).await.inspect_err(|_| self.close_cursor(name))
+        self.confirm_rows(taken).await.inspect_err(|_| self.fail_cursor(name))
+    }
+
+    fn fail_cursor(&mut self, name: &str) {
+        let Some(cursor) = self.cursors.get_mut(name).filter(|_| is_drivers_cursor(name)) else {
+            return self.close_cursor(name);
+        };
+        let (tag, layout) = (cursor.rows.tag(0), cursor.rows.layout().clone());
+        cursor.rows = Outcome::with_rows(tag, layout, Default::default()).into();
+        cursor.has_failed = true;
     }
 
     /// Call when more rows have been taken from a cursor or a portal, before they leave. An error
@@ -157,7 +187,8 @@ impl Session {
 
     async fn take_rows(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {
         self.cursors.values_mut().for_each(|cursor| cursor.rows.return_collected());
-        let rows = &mut self.cursors.get_mut(name).ok_or_else(|| no_cursor(name))?.rows;
+        let cursor = self.cursors.get_mut(name).filter(|cursor| !cursor.has_failed);
+        let rows = &mut cursor.ok_or_else(|| no_cursor(name))?.rows;
         rows.pause();
         if is_move {
             let mut moved = 0;

@@ -115,6 +115,8 @@ pub struct Session {
     next_review: tokio::time::Instant,
     /// See [`Session::note_early_commit`].
     has_committed_early: bool,
+    /// That commit had a request id or a reason.
+    has_spent_label_early: bool,
     opening: odbc::Opening,
     retry: retry::Retry,
     batches: batches::Batches,
@@ -152,6 +154,7 @@ impl Session {
             is_in_script: false,
             next_review: tokio::time::Instant::now(),
             has_committed_early: false,
+            has_spent_label_early: false,
             opening: Default::default(),
             retry: Default::default(),
             batches: Default::default(),
@@ -315,6 +318,7 @@ impl Session {
         };
         let is_past = point.is_some() && floor.is_none();
         if call.is_write() {
+            self.check_label_not_spent()?;
             self.check_not_rest_of_batch(&call)?;
             self.check_commit_will_be_heard()?;
         }

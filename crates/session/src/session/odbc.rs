@@ -11,7 +11,9 @@ use crate::Call;
 use crate::statement::Action;
 use crate::syntax::Command;
 
-const CURSOR_PREFIX: &str = "SQL_CUR";
+pub(super) fn is_drivers_cursor(name: &str) -> bool {
+    name.starts_with("SQL_CUR")
+}
 
 /// A block's first statement, not counting savepoints.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -31,7 +33,7 @@ impl Session {
         self.opening = match call.action() {
             Action::Command(Command::Savepoint(_)) => Opening::NoneYet,
             Action::Command(Command::Declare { name, with_hold: true, .. })
-                if name.starts_with(CURSOR_PREFIX) =>
+                if is_drivers_cursor(name) =>
             {
                 Opening::DriversCursor
             }
@@ -42,7 +44,7 @@ impl Session {
     /// In autocommit, the driver ends the block when its last result is closed.
     pub(super) fn check_commit_will_be_heard(&self) -> Result<()> {
         if self.opening != Opening::DriversCursor
-            || !self.cursors.keys().any(|name| name.starts_with(CURSOR_PREFIX))
+            || !self.cursors.keys().any(|name| is_drivers_cursor(name))
         {
             return Ok(());
         }

@@ -203,6 +203,10 @@ impl RowStream {
         &self.layout
     }
 
+    pub(crate) fn needs(&self) -> Option<&Needs> {
+        self.needs.as_deref()
+    }
+
     /// The tag for a client that has just been given the last `rows` rows.
     pub fn tag(&self, rows: u64) -> Tag {
         Tag { command: self.tag.command.clone(), count: self.tag.count.map(|_| rows) }

@@ -163,10 +163,8 @@ impl Connection {
         let name = fields.text()?;
         let limit = u64::try_from(fields.i32()?).ok().filter(|&limit| limit > 0);
         let (presentation, expected) = self.presentation(name).await?;
-        // A driver's cursor asks for rows in this way, and may drop an error that comes after them.
-        let is_lone_cursor = (limit.is_some() || !name.is_empty())
-            && next_if(input, tag::FLUSH).is_some()
-            && self.portals.count() == 1;
+        let is_cursors_write = next_if(input, tag::FLUSH).is_some()
+            && self.may_be_cursors_write(name, limit.is_some());
         let portal = self.portals.get(name)?;
         match &portal.state {
             State::Bound(call) if !self.session.names_query(call) => {}
@@ -177,12 +175,12 @@ impl Connection {
             State::Bound(call) => {
                 let returned_rows = call.returns_rows();
                 let then = if is_sync_next(input) { Then::Sync } else { Then::More };
-                let commits_early =
-                    is_lone_cursor && then == Then::More && self.session.is_lone_write(&call);
+                let commits_early = is_cursors_write && then == Then::More;
                 let then = if commits_early { Then::Sync } else { then };
+                let had_label = commits_early && self.session.has_label();
                 let reply = self.execute_call(call.expecting(expected), then).await?;
                 if commits_early {
-                    self.session.note_early_commit();
+                    self.session.note_early_commit(had_label);
                 }
                 if returned_rows && limit.is_some() {
                     return Box::pin(self.open_cursor(name, reply, presentation, limit, input))
@@ -206,6 +204,23 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// A driver's cursor asks for rows in this way, and may drop an error that comes after them.
+    fn may_be_cursors_write(&mut self, name: &str, has_limit: bool) -> bool {
+        (has_limit || !name.is_empty())
+            && self.portals.count() == 1
+            && self.portals.find(name).is_some_and(|portal| {
+                matches!(&portal.state, State::Bound(call) if self.session.is_lone_write(call))
+            })
+    }
+
+    /// Whether the next message is an Execute that must commit first if Flush follows it.
+    pub(super) fn may_commit_early(&mut self, input: &Input) -> bool {
+        let Some(mut fields) = next_if(input, tag::EXECUTE) else { return false };
+        let (Ok(name), Ok(limit)) = (fields.text(), fields.i32()) else { return false };
+        self.close_ended_portals();
+        self.may_be_cursors_write(name, limit > 0)
     }
 
     /// How a portal's next rows are to be shown, and the columns that its client will take them for.

@@ -169,6 +169,10 @@ impl Connection {
         }
         if lookahead::is_undecided(input) {
             Box::pin(lookahead::read_on(input, &mut self.stream, self.held.first_offset())).await;
+            if lookahead::is_undecided(input) && self.may_commit_early(input) {
+                // Either guess could be wrong: one loses a cursor's write, and one cuts a batch.
+                return self.receive(input).await;
+            }
         }
         if self.interrupter.is_terminated() {
             return Err(terminated());

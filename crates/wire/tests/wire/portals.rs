@@ -231,3 +231,47 @@ async fn a_cursors_error_is_checked_where_the_horizon_has_moved_it() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_write_may_follow_a_cursors_unless_that_had_a_label() {
+    for (set, end, count) in [
+        ("SET daybook.request_id = 'r'", "error 40003, ready I", 1),
+        ("SET daybook.reason = 'why'", "error 40003, ready I", 2),
+        ("RESET daybook.reason", "INSERT 0 1, ready I", 4),
+    ] {
+        let cluster = Cluster::start().await;
+        let client = &mut cluster.client().await;
+        client.script("CREATE TABLE u (k INT)").answer().await;
+        for _ in 0..2 {
+            client.script(set).answer().await;
+            client.parse("", "INSERT INTO u VALUES (1)").bind_portal(("p", ""), false, &[]);
+            client.execute_portal("p", 0).raw(b'H', &[]).until("INSERT", 1).await;
+            let answer = client.run("INSERT INTO u VALUES (2)").sync().answer().await;
+            assert!(answer.ends_with(end), "{set}: {answer}");
+        }
+        assert_eq!(saved(client).await, format!("1 columns, [{count}], SELECT 1, ready I"));
+        assert_eq!(
+            client.script("DELETE FROM u").answer().await,
+            format!("DELETE {count}, ready I")
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_stall_after_execute_neither_delays_a_cursors_commit_nor_cuts_a_batch() {
+    for is_cursor in [true, false] {
+        let cluster = Cluster::start().await;
+        let (client, other) = (&mut cluster.client().await, &mut cluster.client().await);
+        client.script("CREATE TABLE u (k INT)").answer().await;
+        client.parse("", "INSERT INTO u VALUES (1)").bind("", &[]).execute(1).flush().await;
+        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        if is_cursor {
+            client.raw(b'H', &[]).until("INSERT", 1).await;
+        } else {
+            let answer = client.run("SELECT 1 / 0").sync().answer().await;
+            assert!(answer.ends_with("error 22012, ready I"), "{answer}");
+        }
+        let count = u8::from(is_cursor);
+        assert_eq!(saved(other).await, format!("1 columns, [{count}], SELECT 1, ready I"));
+    }
+}

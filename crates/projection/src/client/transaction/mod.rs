@@ -169,6 +169,11 @@ impl Transaction {
         !self.writes.by_key.is_empty()
     }
 
+    pub fn writes_in(&self, space: Space) -> bool {
+        let KeyRange { start, end } = space.range();
+        self.writes.by_key.range(start..end).next().is_some()
+    }
+
     /// Records a read of this range that was made through [`Transaction::snapshot`].
     pub fn depend_on(&self, range: &KeyRange) {
         match range.as_single() {
