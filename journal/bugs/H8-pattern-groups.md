@@ -11,3 +11,5 @@
 **Tests.** The last case of `crates/session/tests/memory/greedy.sql`, and the script `request_passes_memory_limit`.
 
 **Cost.** Such a pattern is refused in a stored check too, when a row is tested. It still binds.
+
+**Replaced.** That cost broke stored checks and views, so the refusal is gone: see [H8-stored-pattern-refused](H8-stored-pattern-refused.md).

@@ -5,7 +5,7 @@ use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
 use regex_automata::meta::Regex;
-use regex_automata::nfa::thompson::NFA;
+use regex_automata::nfa::thompson::{NFA, WhichCaptures};
 use regex_automata::util::captures::Captures;
 use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind};
@@ -21,6 +21,8 @@ use crate::{Result, SqlError, Value, interrupt};
 /// How many compiled patterns each thread keeps.
 const CACHED_PATTERNS: usize = 16;
 const MAX_PATTERN_BYTES: usize = 64 << 10;
+/// The most groups times compiled bytes that the library is left to find groups with. It keeps the
+/// place of every group for every state, and allocates that at once.
 const MAX_SEARCH_BYTES: usize = 256 << 20;
 /// The most states times bytes that the library is left to search, which is a few seconds at worst.
 const MAX_UNBROKEN_STEPS: usize = 1 << 29;
@@ -89,11 +91,11 @@ struct Pattern {
     flags: String,
     is_first: bool,
     translation: Translation,
-    /// Finds where the first match starts.
+    /// Finds where the first match starts. It has no groups.
     first: Regex,
     /// From that start, finds the longest match, as POSIX wants. Compiled on first use.
     longest: OnceCell<Regex>,
-    /// Compiled for the first long text.
+    /// Compiled for the first search that may be made in steps.
     automaton: OnceCell<Option<NFA>>,
 }
 
@@ -108,7 +110,7 @@ impl Pattern {
                 return Ok(known.clone());
             }
             let translation = read::<FIRST>(source, flags)?;
-            let first = compile(&translation, MatchKind::LeftmostFirst)?;
+            let first = compile(&translation, MatchKind::LeftmostFirst, WhichCaptures::Implicit)?;
             let (source, flags) = (source.to_owned(), flags.to_owned());
             let pattern = Rc::new(Self {
                 source,
@@ -125,29 +127,33 @@ impl Pattern {
         })
     }
 
-    /// A search that can be stopped, if the library's might take long over this text.
-    fn in_steps(&self, text: &str) -> Option<Search<'_>> {
-        if text.len() <= SHORT_TEXT_BYTES {
+    /// A search that can be stopped, if the library's might take long over this text, or too much
+    /// memory at once for `regex`.
+    fn in_steps(&self, text: &str, regex: &Regex) -> Option<Search<'_>> {
+        let groups = regex.captures_len();
+        let is_large = groups > 1 && groups * regex.memory_usage() > MAX_SEARCH_BYTES;
+        if text.len() <= SHORT_TEXT_BYTES && !is_large {
             return None;
         }
         let compile = || NFA::compiler().syntax(options()).build(&self.translation.syntax).ok();
         let automaton = self.automaton.get_or_init(compile).as_ref()?;
         let steps = automaton.states().len().saturating_mul(text.len());
-        (steps > MAX_UNBROKEN_STEPS).then(|| Search::new(automaton))
+        (is_large || steps > MAX_UNBROKEN_STEPS).then(|| Search::new(automaton))
     }
 
     /// A pattern with a lazy quantifier is matched by the preferences of its quantifiers alone.
     fn matches<'a>(&'a self, text: &'a str) -> Result<impl Iterator<Item = Result<Captures>> + 'a> {
         let longest = match self.longest.get() {
             Some(longest) => longest,
-            None if self.translation.is_lazy => self.longest.get_or_init(|| self.first.clone()),
             None => {
-                let compiled = compile(&self.translation, MatchKind::All)?;
+                let is_lazy = self.translation.is_lazy;
+                let kind = if is_lazy { MatchKind::LeftmostFirst } else { MatchKind::All };
+                let compiled = compile(&self.translation, kind, WhichCaptures::All)?;
                 self.longest.get_or_init(|| compiled)
             }
         };
         let (mut from, searched) = (Some(0), self.translation.text_to_search(text));
-        let mut in_steps = self.in_steps(text);
+        let mut in_steps = self.in_steps(text, longest);
         let mut find = move |text: &str, from: usize| -> Result<Option<Captures>> {
             // Each search may read all the rest of the text.
             interrupt::spend(text.len() - from)?;
@@ -209,25 +215,19 @@ fn options() -> syntax::Config {
     syntax::Config::new().dot_matches_new_line(true)
 }
 
-fn compile(translation: &Translation, kind: MatchKind) -> Result<Regex> {
+fn compile(translation: &Translation, kind: MatchKind, groups: WhichCaptures) -> Result<Regex> {
     let mut builder = Regex::builder();
-    builder.syntax(options()).configure(Regex::config().match_kind(kind));
-    let regex = builder.build(&translation.syntax).map_err(|error| match error.syntax_error() {
+    builder.syntax(options()).configure(Regex::config().match_kind(kind).which_captures(groups));
+    builder.build(&translation.syntax).map_err(|error| match error.syntax_error() {
         Some(error) => invalid(error.to_string().rsplit("error: ").next().unwrap_or_default()),
         None => invalid("it is too complex"),
-    })?;
-    // A search keeps the place of every group for every state, and allocates that at once.
-    if regex.captures_len() * regex.memory_usage() > MAX_SEARCH_BYTES {
-        return Err(SqlError::limit("the pattern has too many groups for its size")
-            .with_hint("Write (?:...) for a group whose text is not needed."));
-    }
-    Ok(regex)
+    })
 }
 
 fn is_match<const FIRST: bool>(text: &str, pattern: &str, flags: Option<&str>) -> Result<bool> {
     let pattern = Pattern::get::<FIRST>(pattern, flags.unwrap_or(""))?;
     let text = &*pattern.translation.text_to_search(text);
-    match pattern.in_steps(text) {
+    match pattern.in_steps(text, &pattern.first) {
         Some(mut search) => Ok(search.find(text, 0, Goal::Any)?.is_match()),
         None => Ok(pattern.first.is_match(text)),
     }

@@ -108,6 +108,7 @@ impl<'a> Search<'a> {
                 }
                 &State::Capture { next, slot, .. } => {
                     if slot.as_usize() < slots.len() {
+                        daybook_memory::check()?;
                         Rc::make_mut(&mut slots)[slot.as_usize()] = NonMaxUsize::new(at);
                     }
                     self.pending.push((next, slots));
