@@ -20,6 +20,7 @@ impl Work {
             && self.request_id.is_empty()
             && self.attempts.is_fresh()
             && self.seen == self.steps.len();
+        self.drop_spent_rechecks();
         let mut kept = Vec::new();
         // A query that still shares the run has its own pin.
         if let Some(run) = self.run.as_mut().or(self.lent.as_mut().and_then(Arc::get_mut)) {
@@ -27,6 +28,7 @@ impl Work {
             if !run.txn.renew(&newest, may_expire) {
                 kept.push(run.txn.snapshot().view());
             }
+            kept.extend(run.rechecks.iter().map(|recheck| recheck.view()));
         }
         let pasts = self.steps.iter().filter_map(|step| step.order.past.as_deref()?.as_ref().ok());
         kept.extend(pasts.map(|past| past.snapshot.view()));

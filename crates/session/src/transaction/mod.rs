@@ -283,8 +283,9 @@ impl Work {
         // A record cannot speak for what follows the commit, so no constraint may be checked then.
         order.is_alone &= order.fingerprint.is_none();
         self.reclaim();
-        // Even a command looks for its request's record.
-        if let Some(horizon) = self.expired_at().filter(|_| order.fingerprint.is_some()) {
+        // Even a command's error is recorded. Drivers count on a savepoint's success.
+        let may_be_recorded = order.fingerprint.is_some() && !order.changes_savepoints();
+        if let Some(horizon) = self.expired_at().filter(|_| may_be_recorded) {
             Box::pin(self.leave_expired_snapshot(horizon)).await?;
         }
         if self.steps.is_empty() && !self.attempts.is_fresh() {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use daybook_store::View;
 use daybook_value::Result;
 use parking_lot::Mutex;
 
@@ -22,6 +23,10 @@ impl Recheck {
     pub fn new(place: usize, run: &Attempt) -> Self {
         let run = Attempt { rechecks: Vec::new(), ..run.fork() };
         Self { place, run, ahead: Mutex::default() }
+    }
+
+    pub fn view(&self) -> &View {
+        self.run.txn.snapshot().view()
     }
 
     /// Whether the later snapshot gives these rows too, if that is known.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
-use daybook_format::Position;
+use daybook_format::{KeyRange, Position};
 use daybook_projection::{Lock, Savepoint, Transaction};
 use daybook_query::Sink;
 use daybook_store::Reader;
@@ -442,8 +442,14 @@ impl Attempt {
         if let Earlier::NotLookedUp = self.earlier {
             let key = request::key(job.caller.role, &job.settings.request_id);
             let lifetime = job.shared().options.request_id_lifetime;
-            let (repeat, refusals) =
-                request::look_up((&self.txn, self.txn.snapshot()), &key, lifetime)?;
+            let (repeat, refusals) = if self.txn.snapshot().view().expired_at().is_some() {
+                // Its own snapshot has been let go of, and it will leave that before it writes.
+                self.txn.depend_on(&KeyRange::single(&key));
+                let today = job.shared().projection.view().latest();
+                request::look_up((&today, &today), &key, lifetime)?
+            } else {
+                request::look_up((&self.txn, self.txn.snapshot()), &key, lifetime)?
+            };
             self.earlier = repeat.map_or(Earlier::Nothing, |it| Earlier::Repeat(Box::new(it)));
             self.refusals = refusals;
         }

@@ -100,6 +100,21 @@ impl Work {
         }
     }
 
+    /// Drops the rechecks of queries that have ended with no rows left to compare.
+    pub(super) fn drop_spent_rechecks(&mut self) {
+        let Some(run) = self.run.as_mut().or(self.lent.as_mut().and_then(Arc::get_mut)) else {
+            return;
+        };
+        let is_spent = |Streaming { place, seen, confirmed, .. }: &Streaming| {
+            let streamed = self.steps[*place].result.as_ref().ok().and_then(|it| it.streamed);
+            Arc::strong_count(seen) == 1 && confirmed.or(streamed) == Some(*seen.lock())
+        };
+        run.rechecks.retain(|recheck| {
+            let found = self.streams.binary_search_by_key(&recheck.place, |it| it.place);
+            !found.is_ok_and(|found| is_spent(&self.streams[found]))
+        });
+    }
+
     /// Call before more of a query's rows leave. They must be true of the transaction's snapshot.
     /// After an error, drop the query: the rows that were refused no longer count as taken.
     pub async fn confirm_rows(&mut self) -> Result<()> {

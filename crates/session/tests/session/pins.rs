@@ -55,7 +55,7 @@ async fn an_idle_transaction_holds_no_old_tail_and_still_sees_its_own_state() {
     assert_eq!(say(loser, "COMMIT").await, ["error 40001"]);
 }
 
-/// What each of these gives after the horizon has passed its transaction, which has read row 2.
+/// What each of these gives after the horizon has passed its transaction, which has read one row.
 async fn after_the_horizon(is_reviewed: bool) -> Vec<Vec<String>> {
     let next = [
         "COMMIT",
@@ -68,18 +68,32 @@ async fn after_the_horizon(is_reviewed: bool) -> Vec<Vec<String>> {
         "SET LOCAL daybook.request_id = 'r'; SAVEPOINT s; INSERT INTO t VALUES (5, 0); COMMIT",
         "INSERT INTO t VALUES (6, 0); COMMIT",
     ];
+    let named = [
+        "LOCK TABLE t IN ACCESS SHARE MODE; COMMIT",
+        "SELECT sum(v) FROM t AS OF POSITION HORIZON; COMMIT",
+        "SAVEPOINT s; RELEASE s; COMMIT",
+        "SAVEPOINT s; ROLLBACK TO nothing",
+        "SAVEPOINT s; SELECT 1",
+        "SAVEPOINT s; UPDATE big SET v = ''; COMMIT",
+    ];
+    // Each of those follows a read of the row that changes, and one of the row that does not.
+    let named = named.into_iter().flat_map(|sql| [(1, sql), (2, sql)]).zip(0..);
+    let named =
+        named.map(|((k, sql), n)| (k, format!("SET LOCAL daybook.request_id = 'r{n}'; {sql}")));
+    let next = next.into_iter().map(|sql| (2, sql.into())).chain([(1, "SELECT 1".into())]);
+    let next: Vec<(i32, String)> = next.chain(named).collect();
     let ((cluster, mut admin), mut sessions) = (start(0).await, Vec::new());
-    for _ in next {
-        sessions.push(opened(&cluster, "admin", "SELECT v FROM t WHERE k = 2").await);
+    for (k, _) in &next {
+        sessions.push(opened(&cluster, "admin", &format!("SELECT v FROM t WHERE k = {k}")).await);
     }
-    sessions.push(opened(&cluster, "admin", "SELECT v FROM t WHERE k = 1").await);
     admin.query("UPDATE t SET v = 1 WHERE k = 1").await.unwrap();
-    let advance = format!("CALL daybook.advance_horizon({})", admin.position().unwrap());
+    let horizon = admin.position().unwrap().to_string();
+    let advance = format!("CALL daybook.advance_horizon({horizon})");
     flush_after(&cluster, &mut admin, &advance).await;
     assert!(!is_reviewed || !survivors(&cluster, &mut sessions).contains(&false));
     let mut answers = Vec::new();
-    for (session, sql) in sessions.iter_mut().zip(next.into_iter().chain(["SELECT 1"])) {
-        answers.push(say(session, sql).await);
+    for (session, (_, sql)) in sessions.iter_mut().zip(next) {
+        answers.push(say(session, &sql.replace("HORIZON", &horizon)).await);
     }
     answers
 }
@@ -127,4 +141,17 @@ async fn the_oldest_cursors_of_the_role_that_holds_most_are_ended() {
     let survivors = survivors(&cluster, &mut sessions);
     assert_eq!((survivors[0], survivors[1], survivors[9]), (true, false, true));
     assert_eq!(say(&mut sessions[0], "FETCH 1 c").await.len(), 1);
+}
+
+#[tokio::test]
+async fn a_closed_cursor_holds_no_tail_of_the_snapshot_that_its_transaction_moved_to() {
+    let (cluster, mut admin) = start(0).await;
+    let cursor = "DECLARE c CURSOR FOR SELECT n FROM generate_series(1, 1000000) n; FETCH 1 c";
+    let mut sessions = [opened(&cluster, "ann", cursor).await];
+    admin.query("CREATE TABLE x (k INT); INSERT INTO big VALUES (1, 'a')").await.unwrap();
+    admin.query("SELECT count(*) FROM x").await.unwrap();
+    sessions[0].query("INSERT INTO t VALUES (3, 0); FETCH 5000 c; CLOSE c").await.unwrap();
+    flush_after(&cluster, &mut admin, "UPDATE big SET v = 'b'").await;
+    assert_eq!(survivors(&cluster, &mut sessions), [true]);
+    assert_eq!(say(&mut sessions[0], "COMMIT; SELECT count(*) FROM t").await, ["COMMIT", "| 3"]);
 }
