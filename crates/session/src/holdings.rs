@@ -12,6 +12,7 @@ use daybook_value::Result;
 use tokio::time::{Instant, sleep};
 
 use crate::caller::Caller;
+use crate::plans::Planned;
 use crate::pool::{Pool, Share};
 use crate::{Options, Session};
 
@@ -53,12 +54,15 @@ impl Holdings {
 
 impl Caller {
     /// Counts a large plan that a query keeps from being evicted, for as long as its client likes.
-    pub fn hold_plan(&self, bytes: usize) -> Result<Share> {
-        let pool = &self.engine.0.holdings.statements;
+    pub fn hold_plan(&self, planned: &Planned) -> Result<Option<Arc<Share>>> {
+        let (pool, bytes) = (&self.engine.0.holdings.statements, planned.memory_bytes);
         if bytes <= ASSURED_ROW_BYTES {
-            return Ok(Share::default());
+            return Ok(None);
         }
-        pool.check(self.role).map(|()| pool.take(self.role, bytes))
+        if !planned.share.is_held() {
+            pool.check(self.role)?;
+        }
+        Ok(Some(planned.share.of(planned, || pool.take(self.role, bytes))))
     }
 
     /// Grows `share` to cover the data of a `COPY`, or refuses and changes nothing.

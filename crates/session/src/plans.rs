@@ -1,10 +1,9 @@
 //! Parsed statements and their plans, shared by every session.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
-use daybook_lock::Mutex;
 use daybook_memory::Account;
 use daybook_query::{Binder, Bound, Limits, OutputColumn, Parsed, ReadClause, ast};
 use daybook_value::{Result, SqlError, Type};
@@ -14,7 +13,7 @@ use quick_cache::sync::Cache;
 use crate::derived::{Derived, Keeper};
 use crate::host::WatchedNames;
 use crate::permit::Needs;
-use crate::pool::Share;
+use crate::pool::CommonShare;
 use crate::{Column, Layout, Outcome, Rows, Tag, syntax};
 
 /// For the statements' texts. Their trees and plans are the [`Keeper`]'s.
@@ -41,7 +40,9 @@ pub struct Source {
     derived: Arc<Derived>,
     keeper: Arc<Keeper>,
     /// Held by the sessions that have given it a name.
-    share: Mutex<Weak<Share>>,
+    pub(crate) text_share: CommonShare,
+    /// The same for the description that was last given a name with it.
+    pub(crate) columns_share: CommonShare,
 }
 
 /// A statement bound against one catalog. It depends on no role or setting.
@@ -59,6 +60,8 @@ pub struct Planned {
     pub columns: Option<Arc<[Column]>>,
     /// 0 for one that is never kept.
     pub memory_bytes: usize,
+    /// Held by the queries that keep it from being evicted.
+    pub(crate) share: CommonShare,
 }
 
 pub enum Plan {
@@ -159,7 +162,8 @@ impl Source {
             limits: *limits,
             derived: Arc::default(),
             keeper: Arc::clone(keeper),
-            share: Mutex::default(),
+            text_share: CommonShare::default(),
+            columns_share: CommonShare::default(),
         };
         keeper.keep_tree(&source.derived, Arc::new(statement), tree_bytes);
         Ok(source)
@@ -169,14 +173,6 @@ impl Source {
     pub fn memory_bytes(&self) -> usize {
         let parts = self.sql.len() + self.outline.memory_bytes() + size_of_val(&self.declared[..]);
         size_of::<Self>() + size_of::<Derived>() + parts
-    }
-
-    /// The one share that covers it, which `take` makes if nobody holds one.
-    pub fn share(&self, take: impl FnOnce(usize) -> Share) -> Arc<Share> {
-        let mut known = self.share.lock();
-        let share = known.upgrade().unwrap_or_else(|| Arc::new(take(self.memory_bytes())));
-        *known = Arc::downgrade(&share);
-        share
     }
 
     /// It is parsed again if it has been evicted.
@@ -303,6 +299,7 @@ impl Source {
             parameters,
             columns,
             memory_bytes: 0,
+            share: CommonShare::default(),
         })
     }
 }

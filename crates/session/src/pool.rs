@@ -1,6 +1,6 @@
 //! Memory that all of a projection's sessions draw on, and of which no one role can take the whole.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use daybook_catalog::RoleId;
 use daybook_lock::Mutex;
@@ -18,10 +18,12 @@ struct Inner {
     used: Mutex<Used>,
 }
 
-/// Invariant: each figure is the sum of the [`Share`]s that it covers.
 #[derive(Default)]
 struct Used {
+    /// Invariant: the sum of `by_role`, each up to a role's limit. So a role's excess, which came
+    /// too late to be refused, refuses only that role.
     all: usize,
+    /// Invariant: each is the sum of the role's [`Share`]s.
     by_role: HashMap<RoleId, usize>,
 }
 
@@ -31,6 +33,25 @@ pub struct Share {
     bytes: usize,
     /// `None` until it first has a size, so that an empty one touches nothing shared.
     source: Option<(Pool, RoleId)>,
+}
+
+/// The one share for something that sessions have in common, while any of them holds it.
+#[derive(Default)]
+pub(crate) struct CommonShare(Mutex<(usize, Weak<Share>)>);
+
+impl CommonShare {
+    /// `take` makes it, unless one is held for this very `thing`. Keep that as long as the share.
+    pub fn of<T: ?Sized>(&self, thing: &T, take: impl FnOnce() -> Share) -> Arc<Share> {
+        let (mut known, address) = (self.0.lock(), std::ptr::from_ref(thing).addr());
+        let held = known.1.upgrade().filter(|_| known.0 == address);
+        let share = held.unwrap_or_else(|| Arc::new(take()));
+        *known = (address, Arc::downgrade(&share));
+        share
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.0.lock().1.strong_count() > 0
+    }
 }
 
 impl Pool {
@@ -74,7 +95,7 @@ impl Pool {
     }
 
     fn record(&self, used: &mut Used, share: &mut Share, role: RoleId, bytes: usize) {
-        used.change(role, share.bytes, bytes);
+        self.change(used, role, share.bytes, bytes);
         share.bytes = bytes;
         share.source.get_or_insert_with(|| (self.clone(), role));
     }
@@ -82,7 +103,7 @@ impl Pool {
     fn fits(&self, used: &Used, role: RoleId, more_bytes: usize) -> Result<()> {
         let (limit, of_role) = (self.0.limit_bytes, used.by_role.get(&role).copied().unwrap_or(0));
         for (holder, held, limit) in
-            [("a role's", of_role, limit / 4 * 3), ("a projection's", used.all, limit)]
+            [("a role's", of_role, self.role_limit_bytes()), ("a projection's", used.all, limit)]
         {
             if held + more_bytes > limit {
                 return Err(self.refusal(holder, limit));
@@ -95,14 +116,18 @@ impl Pool {
         let message = format!("{holder} {} may take {} MiB", self.0.contents, limit_bytes >> 20);
         SqlError::limit(message).with_hint(self.0.hint)
     }
-}
 
-impl Used {
-    fn change(&mut self, role: RoleId, from: usize, to: usize) {
-        self.all = self.all - from + to;
-        match self.by_role.get(&role).unwrap_or(&0) - from + to {
-            0 => self.by_role.remove(&role),
-            bytes => self.by_role.insert(role, bytes),
+    fn role_limit_bytes(&self) -> usize {
+        self.0.limit_bytes / 4 * 3
+    }
+
+    fn change(&self, used: &mut Used, role: RoleId, from: usize, to: usize) {
+        let before = used.by_role.get(&role).copied().unwrap_or(0);
+        let (after, limit) = (before - from + to, self.role_limit_bytes());
+        used.all = used.all - before.min(limit) + after.min(limit);
+        match after {
+            0 => used.by_role.remove(&role),
+            bytes => used.by_role.insert(role, bytes),
         };
     }
 }
@@ -110,7 +135,7 @@ impl Used {
 impl Drop for Share {
     fn drop(&mut self) {
         if let Some((pool, role)) = &self.source {
-            pool.0.used.lock().change(*role, self.bytes, 0);
+            pool.change(&mut pool.0.used.lock(), *role, self.bytes, 0);
         }
     }
 }

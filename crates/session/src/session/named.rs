@@ -28,8 +28,8 @@ pub(super) struct Named {
 struct Kept {
     statement: Statement,
     bytes: usize,
-    /// For this name, and for its text. Sessions that prepare the same text have one share for it.
-    _shares: Option<(Share, Arc<Share>)>,
+    /// For this name, its text and its columns. Sessions have one share for what is common to them.
+    _shares: Option<(Share, [Arc<Share>; 2])>,
 }
 
 impl Named {
@@ -41,13 +41,20 @@ impl Named {
 impl Kept {
     fn new(name: &str, statement: Statement, caller: &Caller) -> Self {
         let (own, text) = (name.len() + statement.own_bytes(), statement.memory_bytes());
+        let columns = statement.0.description.as_ref().ok().and_then(|it| it.as_deref());
+        let columns = columns.unwrap_or_default();
+        let described =
+            size_of_val(columns) + columns.iter().map(|it| it.name.len()).sum::<usize>();
         let take = |bytes| caller.engine.0.holdings.statements.take(caller.role, bytes);
         let shares = || match &statement.0.action {
-            Action::Planned(source) => (take(own), source.share(take)),
-            _ => (take(own), Arc::new(take(text))),
+            Action::Planned(source) => {
+                let text = source.text_share.of(&**source, || take(text));
+                (take(own), [text, source.columns_share.of(columns, || take(described))])
+            }
+            _ => (take(own), [text, described].map(take).map(Arc::new)),
         };
         let is_counted = !name.is_empty() || own + text > LONG_SQL_BYTES;
-        Self { _shares: is_counted.then(shares), statement, bytes: own + text }
+        Self { _shares: is_counted.then(shares), statement, bytes: own + text + described }
     }
 }
 

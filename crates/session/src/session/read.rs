@@ -169,7 +169,7 @@ impl Session {
         let packer = copy.map(|copy| CopyEncoder::new(copy.clone(), layout.clone())).transpose()?;
         let job = query.job.clone();
         let pin = job.caller.pins.add(query.snapshot.view());
-        let share = job.caller.hold_plan(planned.memory_bytes)?;
+        let share = job.caller.hold_plan(&planned)?;
         let source = stream::Source {
             is_repeatable: plan.is_repeatable(),
             is_packed: packer.is_some(),

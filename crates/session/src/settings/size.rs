@@ -35,6 +35,13 @@ impl Settings {
             bytes +=
                 size_of_val(&self.texts[..]) + changed.map(|(own, _)| own.len()).sum::<usize>();
         }
-        bytes + if Arc::ptr_eq(&self.custom, &other.custom) { 0 } else { self.custom_bytes }
+        if Arc::ptr_eq(&self.custom, &other.custom) {
+            return bytes;
+        }
+        // A copy of the map has its own names, but shares the long values.
+        let shared = self.custom.iter().filter(|&(name, own)| {
+            other.custom.get(name).is_some_and(|its| std::ptr::eq(own.as_str(), its.as_str()))
+        });
+        bytes + self.custom_bytes - shared.map(|(_, own)| own.len()).sum::<usize>()
     }
 }

@@ -95,9 +95,9 @@ async fn scripts_and_settings_are_counted() {
     assert_eq!(say(&mut admin, &"SHOW TimeZone;".repeat(20_000)).await, REFUSED);
     assert_eq!(say(&mut admin, &"SHOW TimeZone;".repeat(1000)).await.len(), 1000);
     let ann = &mut cluster.session(0, "ann").await;
-    assert!(until_refused(ann, |n| format!("SET app.n{n} = '{long}'")).await > 100);
+    assert!(until_refused(ann, |n| format!("SET app.{long}{n} = 1")).await > 100);
     ann.query("BEGIN").await.unwrap();
-    assert!(until_refused(ann, |_| "SET app.n0 = 1; SELECT 1".into()).await < 5);
+    assert!(until_refused(ann, |_| format!("SET app.{long}0 = 2; SELECT 1")).await < 5);
     // Settings that do not change cost a savepoint nothing.
     ann.query(&format!("ROLLBACK; BEGIN; {} COMMIT", "SAVEPOINT s;".repeat(100))).await.unwrap();
     ann.query("RESET ALL").await.unwrap();
@@ -171,4 +171,74 @@ async fn a_cursor_counts_the_large_plan_that_it_keeps() {
     let query = format!("SELECT n FROM generate_series(1, 1000000) n WHERE n::text <> '{long}'");
     let declare = |n| format!("DECLARE c{n} CURSOR WITH HOLD FOR {query}");
     assert_eq!(until_refused(ann, declare).await, 3);
+}
+
+#[tokio::test]
+async fn a_plan_that_many_cursors_keep_counts_once() {
+    let options = Options { statement_memory_bytes: 16 << 20, ..Options::default() };
+    let ((_cluster, mut admin), long) = (start(options).await, "x".repeat(200_000));
+    let query = format!("SELECT n FROM generate_series(1, 1000000) n WHERE n::text <> '{long}'");
+    let union = ["SELECT n FROM one"; 20].join(" UNION ALL ");
+    admin.query(&format!("CREATE VIEW one AS {query}; CREATE VIEW many AS {union}")).await.unwrap();
+    for n in 0..12 {
+        admin
+            .query(&format!("DECLARE c{n} CURSOR WITH HOLD FOR SELECT n FROM many"))
+            .await
+            .unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_setting_counts_for_a_transaction_each_time_that_it_is_set() {
+    let options = Options { transaction_memory_bytes: 2 << 20, ..Options::default() };
+    let ((_cluster, mut admin), long) = (start(options).await, "x".repeat(8000));
+    admin.query(&format!("SET app.a = '{long}'; SET app.b = '{long}'")).await.unwrap();
+    admin.query("BEGIN").await.unwrap();
+    for n in 0..200 {
+        admin.query(&format!("SET LOCAL app.row = {n}; SELECT 1")).await.unwrap();
+    }
+    until_refused(&mut admin, |_| format!("SET LOCAL app.a = '{long}'; SELECT 1")).await;
+}
+
+#[tokio::test]
+async fn the_columns_of_prepared_statements_count_once() {
+    let options = Options { statement_memory_bytes: 8 << 20, ..Options::default() };
+    let (cluster, _admin) = start(options).await;
+    let ann = &mut cluster.session(0, "ann").await;
+    let columns: Vec<_> = (0..500).map(|n| format!("{}{n} INT", "c".repeat(55))).collect();
+    ann.query(&format!("CREATE TABLE w ({})", columns.join(", "))).await.unwrap();
+    let (mut sessions, sql) = (Vec::new(), |n| format!("SELECT * FROM w t{n}"));
+    let count = prepare_all(ann, sql).await;
+    assert!((20..70).contains(&count), "{count}");
+    for _ in 0..8 {
+        let other = sessions.push_mut(cluster.session(0, "ann").await);
+        assert_eq!(prepare_all(other, sql).await, count);
+    }
+}
+
+#[tokio::test]
+async fn a_roles_unread_output_refuses_only_that_role() {
+    let (cursor_memory_bytes, transaction_memory_bytes) = (64 << 20, 64 << 20);
+    let options = Options { cursor_memory_bytes, transaction_memory_bytes, ..Options::default() };
+    let (cluster, _admin) = start(options).await;
+    let (ann, bob) = (&mut cluster.session(0, "ann").await, &mut cluster.session(0, "bob").await);
+    let large = "BEGIN; UPDATE t SET v = repeat('x', 3000000); SELECT length(v) FROM t; ROLLBACK";
+    let unread = ann.hold_output(200 << 20);
+    bob.query(large).await.unwrap();
+    assert_eq!(say(ann, large).await.last().unwrap(), REFUSED[0]);
+    drop(unread);
+    ann.query(&format!("ROLLBACK; {large}")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_pattern_with_many_groups_takes_only_what_its_search_needs() {
+    let (_cluster, mut admin) = start(Options::default()).await;
+    let line = (1..=40).map(|n| n.to_string()).collect::<Vec<_>>().join(" ");
+    for group in [r"(\S{1,100})", r"(\S{1,100}?)"] {
+        let both = format!("'{line}', '^{}$'", [group; 40].join(" "));
+        let sql = format!(
+            "SELECT 1 WHERE regexp_like({both}); SELECT array_to_string(regexp_match({both}), ' ')"
+        );
+        assert_eq!(say(&mut admin, &sql).await, ["| 1".into(), format!("| {line}")]);
+    }
 }
