@@ -4,13 +4,13 @@
 //! copying keeps. A new file is compared with those. Rows that the list cannot know of, such as
 //! another role's or an earlier release's, are sought in the table itself.
 
-use daybook_value::{Context, Type, Value, quote_identifier, quote_literal, text};
+use daybook_value::{Context, SqlState, Type, Value, quote_identifier, quote_literal, text};
 
 use super::error::ImportError;
 use super::parts::{Checked, digest};
 use super::sample::Sample;
 use super::series::is_finished;
-use super::server::{RowsFate, Server};
+use super::server::{RowsFate, Server, is};
 use super::shape::Shape;
 use crate::Column;
 
@@ -27,6 +27,8 @@ struct Load {
     is_fresh: bool,
     whole: Sample,
     first_part: Sample,
+    /// A digest of the file. Unlike the samples, it outlasts a change of a column's name or type.
+    bytes: String,
 }
 
 impl Load {
@@ -39,6 +41,7 @@ impl Load {
             is_fresh: word() == "true",
             whole: Sample::read(word()),
             first_part: Sample::read(word()),
+            bytes: word().into(),
         }
     }
 }
@@ -88,7 +91,7 @@ impl<'a> Overlap<'a> {
         let (Self { shape, file, is_fresh, .. }, whole) = (self, self.file.sample.text());
         let first_part =
             if file.stamps.len() > 1 { file.first_sample.text() } else { String::new() };
-        let text = format!("{series} {} {is_fresh} {whole} {first_part}", shape.id);
+        let text = format!("{series} {} {is_fresh} {whole} {first_part} {}", shape.id, file.bytes);
         if !self.loads.contains(&Load::read(&text)) {
             server.note_from(self.end, (&self.list, &text), &shape.table, reason).await?;
         }
@@ -99,7 +102,8 @@ impl<'a> Overlap<'a> {
     pub async fn objection(&self, server: &mut Server) -> Result<Option<ImportError>, ImportError> {
         let (table, sample) = (&self.shape.table, &self.file.sample);
         for load in self.loads.iter().rev() {
-            let is_like = sample.is_like(&load.whole)
+            let is_like = load.table_id != self.shape.id && load.bytes == self.file.bytes
+                || sample.is_like(&load.whole)
                 || sample.is_like(&load.first_part) && !is_finished(server, &load.series).await?;
             if is_like && let Some(first) = server.receipt(&load.series, 0).await? {
                 if load.table_id != self.shape.id {
@@ -134,13 +138,19 @@ impl<'a> Overlap<'a> {
             self.shape.columns.iter().map(|it| quote_identifier(&it.name)).collect();
         let tallies: Vec<_> =
             tests.iter().map(|it| format!("count(*) FILTER (WHERE {it})")).collect();
-        let sql = format!(
-            "SELECT {} FROM (SELECT {} FROM {} LIMIT {SEARCHED_ROWS}) AS first",
-            tallies.join(", "),
-            names.join(", "),
-            quote_identifier(&self.shape.table)
-        );
-        let found = server.row_if_allowed(&sql).await?;
+        let (tallies, names) = (tallies.join(", "), names.join(", "));
+        let table = quote_identifier(&self.shape.table);
+        let mut rows = SEARCHED_ROWS;
+        let found = loop {
+            let sql = format!(
+                "SELECT {tallies} FROM (SELECT {names} FROM {table} LIMIT {rows}) AS first"
+            );
+            match server.row_if_allowed(&sql).await {
+                // The role's timeout may allow the load, and not so long a search.
+                Err(error) if is(&error, SqlState::QUERY_CANCELED) && rows > 1 => rows /= 10,
+                found => break found?,
+            }
+        };
         let shared =
             found.iter().zip(&counts).filter(|(found, count)| **found == count.to_string());
         Ok(shared.count() * 2 > counts.len())

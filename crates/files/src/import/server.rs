@@ -423,7 +423,7 @@ async fn value(client: &Client, sql: &str) -> Result<Option<String>, ClientError
     Ok(last.and_then(|result| result.rows.into_iter().next()?.into_iter().next()?))
 }
 
-fn is(error: &ClientError, state: SqlState) -> bool {
+pub fn is(error: &ClientError, state: SqlState) -> bool {
     error.code() == Some(state.as_str())
 }
 
