@@ -87,6 +87,10 @@ impl Caller {
     /// Starts on another statement.
     pub fn renew_budget(&self, settings: &Settings) {
         self.waits.renew(settings.wait_limit);
+        self.set_timeouts(settings);
+    }
+
+    pub fn set_timeouts(&self, settings: &Settings) {
         self.timeouts.statement.store(settings.statement_timeout.as_micros() as u64, Relaxed);
         self.timeouts.lock.store(settings.lock_timeout.as_micros() as u64, Relaxed);
     }

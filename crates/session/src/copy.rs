@@ -64,7 +64,11 @@ impl Invited {
     pub fn loader(&self, catalog: &Arc<Catalog>, committed: &Catalog) -> Result<Loader> {
         let is_kept =
             |it: &Loader| self.binding.is_kept_by(&Binding::of_rows(it.target(), committed));
-        self.statement.loader(catalog).ok().filter(is_kept).ok_or_else(|| {
+        let loader = match self.statement.loader(catalog) {
+            Err(error) if crate::errors::is_transient(&error) => return Err(error),
+            loader => loader.ok(),
+        };
+        loader.filter(is_kept).ok_or_else(|| {
             let table = self.statement.table.join(".");
             let message =
                 format!("could not serialize access: \"{table}\" was altered during COPY");

@@ -33,7 +33,9 @@ impl Wake for Unpark {
 impl<'a> LogWaits<'a> {
     pub fn new(statement: &'a WaitBudget) -> Self {
         let own = WaitBudget::new(statement.limit());
-        own.set_left(statement.left());
+        if !interrupt::is_detached() {
+            own.set_left(statement.left());
+        }
         Self { statement, own, has_asked: AtomicBool::new(false) }
     }
 
@@ -54,7 +56,10 @@ impl<'a> LogWaits<'a> {
         };
         if answer.is_err() || !self.has_asked.swap(true, Relaxed) {
             let waited = started.elapsed();
-            [&self.own, self.statement].iter().for_each(|waits| waits.take(waited));
+            self.own.take(waited);
+            if !interrupt::is_detached() {
+                self.statement.take(waited);
+            }
         }
         answer.map_err(|error| self.own.refusal(error))
     }
@@ -80,5 +85,20 @@ mod tests {
         assert_eq!(ask(), left);
         assert!(statement.left() <= left - wait);
         assert_eq!([ask(), ask()], [statement.left(); 2]);
+    }
+
+    #[test]
+    fn a_query_that_has_outlasted_its_statement_shares_no_limit_with_the_next() {
+        let (limit, left) = (Duration::from_secs(7200), Duration::from_secs(3600));
+        let (next, query) =
+            (WaitBudget::new(limit), interrupt::Interrupt::new(None, Arc::default()));
+        next.set_left(left);
+        query.detach();
+        let answer = async |given| {
+            thread::sleep(Duration::from_millis(5));
+            Ok(given)
+        };
+        assert_eq!(query.watch(|| LogWaits::new(&next).ask(answer)).unwrap(), limit);
+        assert_eq!(next.left(), left);
     }
 }

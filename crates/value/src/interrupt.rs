@@ -30,6 +30,10 @@ pub struct Interrupt {
     timeout_at: AtomicU64,
     limit_at: AtomicU64,
     limit_micros: AtomicU64,
+    /// The same two for the current stretch of work, which [`Interrupt::start_clock`] leaves alone.
+    stretch_at: AtomicU64,
+    stretch_micros: AtomicU64,
+    is_detached: AtomicBool,
     /// Once it has stopped any work, it stops all, whatever becomes of the flag and the clock.
     fired: OnceLock<SqlError>,
 }
@@ -37,9 +41,18 @@ pub struct Interrupt {
 impl Interrupt {
     /// Only the flag stops the work, until [`Interrupt::start_clock`].
     pub fn new(statement: Option<u64>, is_canceled: Arc<AtomicBool>) -> Arc<Self> {
-        let [timeout_at, limit_at, limit_micros] = [NEVER; 3].map(AtomicU64::new);
-        let (made, fired) = (Instant::now(), OnceLock::new());
-        Arc::new(Self { statement, is_canceled, made, timeout_at, limit_at, limit_micros, fired })
+        Arc::new(Self {
+            statement,
+            is_canceled,
+            made: Instant::now(),
+            timeout_at: NEVER.into(),
+            limit_at: NEVER.into(),
+            limit_micros: NEVER.into(),
+            stretch_at: NEVER.into(),
+            stretch_micros: NEVER.into(),
+            is_detached: false.into(),
+            fired: OnceLock::new(),
+        })
     }
 
     /// Counts both from now. A `timeout` of zero is none, as in `statement_timeout`.
@@ -51,6 +64,21 @@ impl Interrupt {
         self.limit_micros.store(micros(limit), Relaxed);
     }
 
+    /// Limits the work from now until [`Interrupt::end_stretch`], whatever becomes of the clock.
+    pub fn begin_stretch(&self, limit: Duration) {
+        self.stretch_micros.store(micros(limit), Relaxed);
+        self.stretch_at.store(micros(self.made.elapsed().saturating_add(limit)), Relaxed);
+    }
+
+    pub fn end_stretch(&self) {
+        self.stretch_at.store(NEVER, Relaxed);
+    }
+
+    /// From now on, the work may run beside its session's later statements.
+    pub fn detach(&self) {
+        self.is_detached.store(true, Relaxed);
+    }
+
     pub fn cancel(&self) {
         self.is_canceled.store(true, Relaxed);
     }
@@ -58,6 +86,7 @@ impl Interrupt {
     /// Until its clock stops the work, unless that is started again.
     pub fn time_left(&self) -> Duration {
         let at = self.timeout_at.load(Relaxed).min(self.limit_at.load(Relaxed));
+        let at = at.min(self.stretch_at.load(Relaxed));
         Duration::from_micros(at).saturating_sub(self.made.elapsed())
     }
 
@@ -69,10 +98,8 @@ impl Interrupt {
         let error = match () {
             () if self.is_canceled.load(Relaxed) => canceled(),
             () if now >= self.timeout_at.load(Relaxed) => timed_out(),
-            () if now >= self.limit_at.load(Relaxed) => {
-                let limit = Duration::from_micros(self.limit_micros.load(Relaxed));
-                SqlError::limit(format!("the statement ran past its limit of {limit:?}"))
-            }
+            () if now >= self.limit_at.load(Relaxed) => ran_past(&self.limit_micros),
+            () if now >= self.stretch_at.load(Relaxed) => ran_past(&self.stretch_micros),
             () => return Ok(()),
         };
         Err(self.fired.get_or_init(|| error).clone())
@@ -107,6 +134,11 @@ fn micros(time: Duration) -> u64 {
     time.as_micros().try_into().unwrap_or(NEVER)
 }
 
+fn ran_past(limit_micros: &AtomicU64) -> SqlError {
+    let limit = Duration::from_micros(limit_micros.load(Relaxed));
+    SqlError::limit(format!("the statement ran past its limit of {limit:?}"))
+}
+
 pub fn canceled() -> SqlError {
     SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to user request")
 }
@@ -117,6 +149,11 @@ pub fn timed_out() -> SqlError {
 
 pub fn current() -> Option<Arc<Interrupt>> {
     CURRENT.with_borrow(Clone::clone)
+}
+
+/// Whether this thread's work may have outlasted its statement.
+pub fn is_detached() -> bool {
+    CURRENT.with_borrow(|current| current.as_ref().is_some_and(|it| it.is_detached.load(Relaxed)))
 }
 
 /// `work`, for other threads to do under this one's interrupt.

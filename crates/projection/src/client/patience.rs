@@ -30,6 +30,14 @@ impl Attempts {
         self
     }
 
+    /// How long a run that has lost may queue. A lock may be in the way, and then the next proposal
+    /// meets it. The way to the leader is allowed for, however short the lock timeout is.
+    pub(super) fn longest_after_loss(&self) -> Duration {
+        let timeout = self.waits.client.as_ref().and_then(|client| client.lock_timeout());
+        let longest = self.waits.for_queue();
+        timeout.map_or(longest, |timeout| longest.min(timeout.max(self.waits.patience())))
+    }
+
     /// [`Attempts::claim`], which gives [`Denial::Taken`] once the client's lock timeout has passed.
     pub(super) async fn claim_in_time(
         &mut self,

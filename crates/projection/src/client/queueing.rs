@@ -116,7 +116,7 @@ impl Attempts {
         let loser = first.map(|first| run.as_loser(&self.waits.projection.view(), first));
         let (mut work, mut rows) = (run_time.saturating_mul(2), BTreeSet::new());
         if let Some(loser) = loser.transpose()?.flatten() {
-            let (now, longest) = (self.waits.now(), self.waits.for_queue());
+            let (now, longest) = (self.waits.now(), self.longest_after_loss());
             let (seat, reply) =
                 self.waits.leave(|desk| desk.groups().join(loser, now, now + longest));
             self.queueing.seat = Some(seat);
@@ -136,7 +136,7 @@ impl Attempts {
             self.fresh_view().await?;
         }
         let spans = run.spans(rows).into_iter().chain(self.schema_span(run)).collect();
-        let longest = self.waits.for_queue();
+        let longest = self.longest_after_loss();
         let Ok(grant) = self.claim_briefly(spans, work, first.is_some(), longest).await else {
             return Ok(());
         };

@@ -262,6 +262,7 @@ impl Session {
         if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
             self.renew_wait_limit();
         }
+        self.caller().set_timeouts(self.settings());
         self.note_try_of(&call);
         let reply = match call.action() {
             Action::Command(_) => Box::pin(self.command(call, then)).await?,

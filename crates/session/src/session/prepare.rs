@@ -131,7 +131,7 @@ impl Session {
         let may_fit_later = |error: &SqlError| {
             names_position
                 && (!source.is_write || source.is_insert_with_clause())
-                && error.code != SqlState::WAIT_LIMIT
+                && ![SqlState::WAIT_LIMIT, SqlState::QUERY_CANCELED].contains(&error.code)
         };
         match planned {
             Ok(planned) => {

@@ -72,7 +72,13 @@ impl Producer {
         tokio::task::spawn_blocking(move || self.run(source, permit));
     }
 
+    /// The clock of an idle client does not limit the query's work, so this does.
+    fn begin_stretch(&self) {
+        self.interrupt.begin_stretch(self.caller.engine.0.options.limits.time);
+    }
+
     fn run(mut self, mut source: Source, permit: Permit) {
+        self.begin_stretch();
         let (is_resumed, interrupt) = (self.batched.restart(), Arc::clone(&self.interrupt));
         let mut pass = Pass {
             producer: &mut self,
@@ -87,6 +93,7 @@ impl Producer {
             has_stopped: false,
         };
         let result = interrupt.watch(|| (source.query)(is_resumed, &mut |row| pass.push(row)));
+        interrupt.end_stretch();
         let Pass { rows, mut ahead, has_stopped, .. } = pass;
         drop(permit);
         if has_stopped {
@@ -180,7 +187,10 @@ impl Pass<'_> {
             false => Duration::MAX,
         };
         let room = async { until_stopped(interrupt, timeout(patience, channel.reserve())).await };
+        interrupt.detach();
+        interrupt.end_stretch();
         let room = Handle::current().block_on(room)?;
+        self.producer.begin_stretch();
         self.began += now.elapsed();
         match room {
             Ok(room) => room.map_err(|_| errors::canceled())?.send(batch),

@@ -100,6 +100,8 @@ impl Work {
         let mut attempts = std::mem::replace(&mut self.attempts, stand_in);
         let run = self.run.take().expect("a run has begun");
         let (caller, request_id) = (Arc::clone(&self.caller), self.request_id.clone());
+        // Its connection looks for this only when its own task is polled.
+        let _long_work = Arc::clone(&caller.long_work);
         let proposed = tokio::task::spawn_blocking(move || {
             let (actor, reason) = (&caller.actor(&settings.person), &settings.reason);
             let label = Label { actor, request_id: &request_id, reason };

@@ -34,7 +34,10 @@ impl Work {
             let before = Transaction::new(latest.snapshot_at(entry.previous())?);
             let mut run = Attempt::new(&caller.engine.0, before, Arc::default())?;
             run.take_as_found(Refusals::default());
-            let Some(touched) = rehearse(&mut run, &steps) else { return Ok(false) };
+            let touched = rehearse(&mut run, &steps);
+            // A statement that was stopped says nothing about the entry.
+            daybook_value::interrupt::check()?;
+            let Some(touched) = touched else { return Ok(false) };
             let after = latest.snapshot_at(entry)?;
             for space in touched {
                 if !has_same_writes(&run.txn, &after, &space.range())? {

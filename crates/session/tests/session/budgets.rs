@@ -179,6 +179,39 @@ async fn lock_timeout_ends_only_a_wait_for_a_holder() {
 }
 
 #[tokio::test]
+async fn a_lock_timeout_that_was_undone_does_not_end_the_commits_wait() {
+    let (_cluster, mut writer, mut holder) = start().await;
+    holder.query("BEGIN; LOCK TABLE t").await.unwrap();
+    writer.query("SET daybook.wait_limit = '1h'").await.unwrap();
+    for sql in ["BEGIN; INSERT INTO t VALUES (1, 1); SAVEPOINT s", "SET LOCAL lock_timeout = 1"] {
+        writer.query(sql).await.unwrap();
+    }
+    let release = async {
+        sleep(Duration::from_millis(300)).await;
+        holder.query("ROLLBACK").await.unwrap();
+    };
+    tokio::join!(writer.query("ROLLBACK TO s; COMMIT"), release).0.unwrap();
+    assert_eq!(say(&mut holder, "SELECT count(*) FROM t").await, ["| 2"]);
+}
+
+#[tokio::test]
+async fn an_idle_cursors_query_works_no_longer_than_the_servers_limit() {
+    let mut options = Options::default();
+    options.limits.time = Duration::from_secs(2);
+    let cluster = Cluster::with(options);
+    let mut admin = cluster.session(0, "admin").await;
+    let declare = format!(
+        "DECLARE c CURSOR WITH HOLD FOR {ROWS} WHERE pg_sleep(CASE g WHEN 400 THEN 800 ELSE 0 END)::text = ''"
+    );
+    // A busy machine may take that long to start it.
+    while let Err(error) = admin.query(&declare).await {
+        assert_eq!(error.code.as_str(), "54000");
+    }
+    until(|| cluster.engines[0].stats().long_statements == 0).await;
+    assert_eq!(soon(&mut admin, "MOVE ALL c").await, ["error 54000"]);
+}
+
+#[tokio::test]
 async fn a_cancel_ends_a_commits_wait_for_a_lock() {
     let (cluster, mut writer, mut holder) = start().await;
     holder.query("BEGIN; LOCK TABLE t").await.unwrap();
