@@ -18,3 +18,5 @@ So after 100 or more statements and columns the guard is as it was. After fewer,
 **Cost.** A program that splits a short batch over several Syncs by itself, under one id, is no longer stopped. The writes that the rule cannot tell from a rest are still refused.
 
 **Not done.** A lead asked for the guard after a lone statement with literals, for psycopg2's `executemany`. That is a loop of ordinary writes, so the guard would refuse plain use. The manual names it.
+
+**Undone.** This rule saved a write twice (`R24-batch-of-requests-twice.md`), so the bug is open again.

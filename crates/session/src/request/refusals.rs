@@ -45,6 +45,8 @@ pub struct Refusals {
     pub standing: Vec<Refusal>,
     /// The number of the first free key.
     pub next: u32,
+    /// The record of a try that left off, once another has gone on from it, and its position.
+    pub resumed: Option<(Record, Position)>,
 }
 
 impl Refusals {
@@ -84,12 +86,12 @@ impl Refusals {
         while let key = Self::key(request, found.next)
             && reader.get(&key)?.is_some()
         {
-            left_off = None;
+            let before = left_off.take();
             match super::find(reader, &key, lifetime)? {
                 Some((Stored::LeftOff(record), at)) => left_off = Some((record, at)),
-                Some((Stored::Resumption, _)) => {}
+                Some((Stored::Resumption, _)) => found.resumed = before.or(found.resumed),
                 Some((Stored::Refusal(refusal), _)) => found.standing.push(refusal),
-                _ => found.standing.clear(),
+                _ => (found.standing, found.resumed) = (Vec::new(), None),
             }
             found.next += 1;
         }

@@ -14,6 +14,7 @@ impl Session {
     /// statement can turn out to have failed first.
     pub async fn abort(&mut self, mut error: SqlError) -> SqlError {
         self.is_in_script = false;
+        self.batches.end();
         let (mut refused, context) = (self.at_fault.take(), self.context());
         let (person, ending) = (self.settings().person.clone(), self.ending.take());
         if let Some(Refused::Text(script)) = &refused {

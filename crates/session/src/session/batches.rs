@@ -1,9 +1,7 @@
 //! Outside `BEGIN`, a driver may cut a batch into transactions, of which only the first has the id.
 //! Once that has been answered as a repeat, the rest must not be saved again.
 //!
-//! A driver cuts so that the results in flight cannot fill its socket. So it cuts a long batch
-//! anywhere. It cuts a short one only before a statement that gives rows, whose size it cannot tell,
-//! or before each use of one prepared statement.
+//! Where it is cut is the client's choice, so any write may be the rest of several statements.
 
 use std::sync::Arc;
 
@@ -13,19 +11,16 @@ use daybook_value::{Result, SqlError, SqlState};
 use super::{Session, TransactionStatus};
 use crate::Call;
 use crate::plans::Source;
-use crate::request::Fingerprint;
 use crate::statement::Action;
 
 /// In statements and their columns. JDBC cuts at 64,000 bytes, and reckons 250 for a statement and
-/// at most 64 for a column.
+/// at most 64 for a column. psqlODBC sends scripts of 100 statements.
 const LONG: usize = 100;
 
 #[derive(Default)]
 pub(super) struct Batches {
-    /// Of the transaction so far, with its commands.
+    /// Since the last Sync, with commands. A driver counts across `COMMIT`.
     length: usize,
-    /// Its first statement, while there is a `repeated`.
-    opening: Option<Call>,
     repeated: Option<Repeated>,
 }
 
@@ -38,9 +33,7 @@ struct Repeated {
 enum Kind {
     /// One prepared statement.
     Lone(Arc<Source>),
-    /// The shapes of its statements.
-    Short(Vec<Fingerprint>),
-    Long,
+    Several,
 }
 
 impl Batches {
@@ -48,13 +41,11 @@ impl Batches {
     pub fn note(&mut self, call: &Call) {
         let columns = call.statement.0.description.iter().flatten().map(|columns| columns.len());
         self.length += 1 + columns.sum::<usize>();
-        if self.repeated.is_some() {
-            self.opening.get_or_insert_with(|| call.clone());
-        }
     }
 
-    pub fn end_transaction(&mut self) {
-        (self.length, self.opening) = (0, None);
+    /// Call at a Sync, or an error.
+    pub fn end(&mut self) {
+        self.length = 0;
     }
 
     /// Call when the id is set or reset.
@@ -69,12 +60,13 @@ impl Session {
         let Some(work) = self.work.as_ref().filter(|work| work.tried_to_write()) else { return };
         let Some(repeat) = work.repeat() else { return };
         let kind = match work.calls().collect::<Vec<_>>()[..] {
-            _ if self.batches.length >= LONG => Kind::Long,
+            _ if self.batches.length >= LONG => Kind::Several,
+            _ if self.is_in_script => return,
             [only] => match source_of(only).filter(|_| !only.arguments.are_literals()) {
                 Some(source) => Kind::Lone(Arc::clone(source)),
                 None => return,
             },
-            ref calls => Kind::Short(calls.iter().filter_map(|it| self.shape_of(it)).collect()),
+            _ => Kind::Several,
         };
         let mut after = self.scopes.clone();
         after.commit();
@@ -103,20 +95,10 @@ impl Session {
     }
 
     fn may_be_rest(&self, kind: &Kind, write: &Call) -> bool {
-        let first = self.batches.opening.as_ref().unwrap_or(write);
-        match kind {
-            Kind::Long => true,
-            _ if self.status != TransactionStatus::Idle => false,
-            Kind::Lone(source) => source_of(write).is_some_and(|it| it.sql == source.sql),
-            Kind::Short(_) if self.is_in_script => false,
-            Kind::Short(shapes) => {
-                first.returns_rows() || self.shape_of(first).is_some_and(|it| shapes.contains(&it))
-            }
-        }
-    }
-
-    fn shape_of(&self, call: &Call) -> Option<Fingerprint> {
-        source_of(call).map(|source| Fingerprint::shape(self.shared(), &source.outline))
+        let Kind::Lone(source) = kind else { return true };
+        // A driver that commits each row by itself sends no `BEGIN`.
+        self.status == TransactionStatus::Idle
+            && source_of(write).is_some_and(|it| it.sql == source.sql)
     }
 }
 

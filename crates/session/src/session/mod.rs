@@ -398,6 +398,7 @@ impl Session {
             _ => {}
         }
         (self.is_in_script, self.has_committed_early) = (false, false);
+        self.batches.end();
         self.skipped = Default::default();
         if self.work.is_none() || !self.is_last_held {
             self.renew_wait_limit();
@@ -444,7 +445,7 @@ impl Session {
             self.untold.note(work.fate());
             committed?;
             self.last_write = work.as_last_write();
-            if status == TransactionStatus::Idle && !self.is_in_script {
+            if status == TransactionStatus::Idle {
                 self.notice_repeated_batch();
             }
         }
@@ -462,7 +463,6 @@ impl Session {
         end_scopes(&mut self.scopes);
         self.work = None;
         self.retry.forget_first();
-        self.batches.end_transaction();
         self.opening = Default::default();
         if std::mem::take(&mut self.has_tried_to_write) {
             self.scopes.clear_label();

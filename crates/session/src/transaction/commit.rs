@@ -121,8 +121,13 @@ impl Work {
 
     /// Gives the last statement the error that a commit would get now.
     pub(super) async fn foresee_commit(&mut self) -> Result<()> {
-        self.is_committing = true;
         self.fresh_run().await?;
+        if self.is_on_way_to_refusal() {
+            // Its client did not commit here before.
+            self.may_commit_unheard = false;
+            return Ok(());
+        }
+        self.is_committing = true;
         self.try_today().await?;
         let Self { caller, attempts, run, .. } = self;
         let txn = &run.as_ref().expect("a run has begun").txn;
@@ -142,6 +147,7 @@ impl Work {
             self.settle().await?;
         }
         self.check_answers_are_true()?;
+        self.check_is_same_request()?;
         (self.may_commit_unheard, self.is_committing) = (false, false);
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! moves to the snapshot of the last error, where they are all true, and stays for as long as its
 //! results need that. It can commit only from today's state. If the schema has changed since that
 //! snapshot, or the horizon has passed it, the try stays on today's state and borrows the errors.
+//! So it does if that snapshot would give it a new error, which today's state does not.
 
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use daybook_write::commit_error;
 use super::run::Attempt;
 use super::{Effect, Order, Step, Work};
 use crate::errors::is_transient;
-use crate::request::{Answer, Fingerprint, Identity, Refusal};
+use crate::request::{self, Answer, Fingerprint, Identity, Part, Recorded, Refusal};
 
 /// What a run's results are true of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,10 +53,16 @@ impl Work {
         if must_follow {
             self.has_followed = true;
             if let Some(earlier) = self.earlier_snapshot(&today)? {
-                let refusals = std::mem::take(&mut self.current().refusals);
-                self.begin_on(earlier, Footing::Earlier { steps: self.steps.len() })?;
-                self.current().take_as_found(refusals);
-                reached = self.perform_steps().await?;
+                reached = self.perform_on_earlier(earlier.clone()).await?;
+                if reached == Reached::End
+                    && let Some(place) = self.new_failure()
+                {
+                    self.begin_on(today.clone(), Footing::Borrowing)?;
+                    reached = self.perform_steps().await?;
+                    if reached != Reached::End || self.failure.is_some_and(|it| it <= place) {
+                        reached = self.perform_on_earlier(earlier).await?;
+                    }
+                }
             }
             if reached != Reached::End {
                 self.begin_on(today, Footing::Borrowing)?;
@@ -67,6 +74,18 @@ impl Work {
         }
         self.is_following = must_follow;
         Ok(())
+    }
+
+    async fn perform_on_earlier(&mut self, earlier: Snapshot) -> Result<Reached> {
+        let refusals = std::mem::take(&mut self.current().refusals);
+        self.begin_on(earlier, Footing::Earlier { steps: self.steps.len() })?;
+        self.current().take_as_found(refusals);
+        self.perform_steps().await
+    }
+
+    /// The step at which the run has stopped, unless an earlier try failed there too.
+    fn new_failure(&self) -> Option<usize> {
+        self.failure.filter(|&place| self.refusal_of(&self.steps[place].order, place).is_none())
     }
 
     fn begin_on(&mut self, snapshot: Snapshot, footing: Footing) -> Result<()> {
@@ -119,6 +138,7 @@ impl Work {
     ) -> bool {
         let (footing, is_seen) = (self.footing(), place < self.seen);
         if self.last_refusal().is_none()
+            || order.job.settings.is_read_only() && !self.tried_to_write
             || is_seen && footing == Footing::Today
             || result.as_ref().is_err_and(is_transient)
         {
@@ -178,14 +198,77 @@ impl Work {
     }
 
     pub(super) fn refusal_of(&self, order: &Order, place: usize) -> Option<&Refusal> {
-        let (fingerprint, standing) = (order.fingerprint?, &self.run.as_ref()?.refusals.standing);
-        let place = standing.first().map(|_| self.ordinal(place))?;
-        // Its values may come from an answer that no later try can have, such as a serial.
-        let shape = self.has_followed.then(|| Fingerprint::shape_of(&order.job)).flatten();
-        let fits = |it: &Refusal| {
-            shape.is_some() && it.shape == shape || it.statement.fits(&order.job, fingerprint)
+        let standing = &self.run.as_ref()?.refusals.standing;
+        let (fingerprint, ordinal) =
+            (order.fingerprint?, standing.first().map(|_| self.ordinal(place))?);
+        let is_same = |it: &Identity| it.fits(&order.job, fingerprint);
+        // A timeout or a refused lock leaves no step, so what follows it in only one try has another
+        // place. That is no matter for a statement that each has sent once.
+        let has_moved = |it: &&Refusal| {
+            let is_before = |Step { order, .. }: &Step| {
+                order.fingerprint.is_some_and(|given| it.statement.fits(&order.job, given))
+            };
+            it.read_at.is_some()
+                && is_same(&it.statement)
+                && !self.steps[..place].iter().any(is_before)
+                && !standing.iter().flat_map(|it| &it.answers).any(|it| is_same(&it.statement))
         };
-        standing.iter().find(|it| it.place == place && fits(it))
+        let in_place = standing.iter().find(|it| it.place == ordinal && self.is_of(it, order));
+        in_place.or_else(|| standing.iter().find(has_moved))
+    }
+
+    fn is_of(&self, refusal: &Refusal, order: &Order) -> bool {
+        order.fingerprint.is_some_and(|it| refusal.statement.fits(&order.job, it))
+            || self.may_stand_for(refusal.shape, order)
+    }
+
+    /// A statement's values may come from an answer that no later try can have, such as a serial.
+    fn may_stand_for(&self, shape: Option<Fingerprint>, order: &Order) -> bool {
+        self.has_followed && shape.is_some() && shape == Fingerprint::shape_of(&order.job)
+    }
+
+    /// Refuses to commit other statements than those of the tries that have failed: on their answers,
+    /// or after one of them has rolled back.
+    pub(super) fn check_is_same_request(&self) -> Result<()> {
+        let Some(Attempt { refusals, .. }) = &self.run else { return Ok(()) };
+        if let Some((record, position)) = refusals.resumed.as_ref().filter(|_| self.tried_to_write)
+        {
+            let mut sent = self.steps.iter();
+            let is_sent = |first: &Recorded| {
+                sent.any(|Step { order, result }| {
+                    let is_same = order.fingerprint.is_some_and(|it| first.fits(&order.job, it));
+                    match &first.result {
+                        // A record has the shape only of a statement that gave rows.
+                        Ok(_) if first.shape.is_none() => is_same || self.has_followed,
+                        Ok(_) => is_same || self.may_stand_for(first.shape, order),
+                        Err(error) => result.as_ref().is_err_and(|it| is_same || it == error),
+                    }
+                })
+            };
+            if !record.steps.iter().filter(|it| it.part == Part::Kept).all(is_sent) {
+                return Err(request::reused(&self.request_id, *position));
+            }
+        }
+        if !self.has_untrue_answer() {
+            return Ok(());
+        }
+        let failed: Vec<_> = self.steps.iter().filter(|step| step.result.is_err()).collect();
+        let is_met = |it: &Refusal| failed.iter().any(|step| self.is_of(it, &step.order));
+        match refusals.standing.iter().filter(|it| !is_met(it)).find_map(|it| it.read_at) {
+            Some(position) => Err(request::reused(&self.request_id, position)),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether an earlier try sent the last statement too, and went on from it to an error.
+    pub(super) fn is_on_way_to_refusal(&self) -> bool {
+        let Some((run, Step { order, .. })) = self.run.as_ref().zip(self.steps.last()) else {
+            return false;
+        };
+        let mut answers = run.refusals.standing.iter().flat_map(|it| &it.answers);
+        order
+            .fingerprint
+            .is_some_and(|given| answers.any(|it| it.statement.fits(&order.job, given)))
     }
 
     /// How many of the request's statements come before a step, without those of its driver.

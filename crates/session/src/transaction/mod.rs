@@ -360,7 +360,11 @@ impl Work {
             Box::pin(self.confirm()).await?;
         }
         if is_write && self.may_commit_unheard {
-            Box::pin(self.foresee_commit()).await?;
+            let foreseen = Box::pin(self.foresee_commit()).await;
+            if foreseen.as_ref().is_err_and(|it| !is_transient(it)) && self.failure.is_none() {
+                self.take_back_step();
+            }
+            foreseen?;
         }
         self.note_catalog();
         Ok(())

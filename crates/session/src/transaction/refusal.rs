@@ -112,9 +112,11 @@ impl Work {
     }
 
     /// Call when a commit gets `40001`. Frees the request of the refusals that this try has known of
-    /// from its start, or made. Failing to costs another `40001`.
+    /// from its start, or made, if it has been given one. Failing to costs another `40001`.
     pub(super) async fn take_refusals_back(&mut self) {
-        if let Some(next) = self.fence.filter(|_| self.refused.is_some() || self.is_following) {
+        let has_failed_step = self.steps[..self.seen].iter().any(|step| step.result.is_err());
+        let has_met_one = self.refused.is_some() || self.is_following && has_failed_step;
+        if let Some(next) = self.fence.filter(|_| has_met_one) {
             _ = self.put_unless_overtaken(next, Stored::Withdrawal).await;
         }
     }
@@ -176,7 +178,12 @@ impl Work {
 
     /// Refuses to commit on an answer that is no longer true.
     pub(super) fn check_answers_are_true(&self) -> Result<()> {
-        if self.has_untrue_answer() { Err(commit_error(CommitError::Changed)) } else { Ok(()) }
+        if !self.has_untrue_answer() {
+            return Ok(());
+        }
+        self.check_not_overtaken()?;
+        self.check_is_same_request()?;
+        Err(commit_error(CommitError::Changed))
     }
 
     /// Refuses a try that another's error has overtaken.

@@ -442,7 +442,7 @@ impl Attempt {
         if let Earlier::NotLookedUp = self.earlier {
             let key = request::key(job.caller.role, &job.settings.request_id);
             let lifetime = job.shared().options.request_id_lifetime;
-            let (repeat, refusals) = if self.txn.snapshot().view().expired_at().is_some() {
+            let (repeat, mut refusals) = if self.txn.snapshot().view().expired_at().is_some() {
                 // Its own snapshot has been let go of, and it will leave that before it writes.
                 self.txn.depend_on(&KeyRange::single(&key));
                 let today = job.shared().projection.view().latest();
@@ -451,6 +451,7 @@ impl Attempt {
                 request::look_up((&self.txn, self.txn.snapshot()), &key, lifetime)?
             };
             self.earlier = repeat.map_or(Earlier::Nothing, |it| Earlier::Repeat(Box::new(it)));
+            refusals.standing.iter_mut().try_for_each(|it| job.withhold_quoted_rows(it))?;
             self.refusals = refusals;
         }
         Ok(())

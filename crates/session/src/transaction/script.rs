@@ -97,6 +97,8 @@ impl Script for Work {
             self.fate = Fate::Committed(repeat.position);
             return Ok(Finish::Held(repeat.position));
         }
+        self.check_not_overtaken()?;
+        self.check_is_same_request().map_err(|error| self.fail_commit(error))?;
         if self.drawn.deferred.is_pending() && !Box::pin(self.check_deferred()).await? {
             return Ok(Finish::RunAgain);
         }

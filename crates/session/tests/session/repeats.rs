@@ -204,8 +204,8 @@ async fn nothing_that_a_batch_may_hold_lets_its_rest_through() {
         (200, None, OTHER, true),
         (2, None, "DELETE FROM held WHERE k = 2 RETURNING k", true),
         (2, Some("SET daybook.reason = 'other'"), ADD, true),
-        (2, None, OTHER, false),
-        (2, Some("BEGIN"), ADD, false),
+        (2, None, OTHER, true),
+        (2, Some("BEGIN"), ADD, true),
         (200, Some("SELECT 1"), ADD, true),
         (200, Some("BEGIN"), ADD, true),
         (200, Some("SET daybook.reason = 'other'"), ADD, true),
@@ -231,21 +231,28 @@ async fn nothing_that_a_batch_may_hold_lets_its_rest_through() {
 }
 
 #[tokio::test]
-async fn commands_count_toward_the_length_of_a_batch() {
-    const OTHER: &str = "?DELETE FROM held WHERE k = 2";
+async fn commands_and_earlier_transactions_count_toward_the_length_of_a_batch() {
+    const OTHER: &str = "DELETE FROM held WHERE k = 2";
     for (commands, answer) in [(1, "DELETE 0"), (254, "error 55000")] {
-        let (cluster, mut session) = start().await;
-        for _ in 0..2 {
-            session = cluster.session(1, "admin").await;
+        for is_script in [false, true] {
+            let (cluster, mut session) = start().await;
             let sets = vec!["SET daybook.reason = 'why'"; commands];
-            for sql in [&["SET daybook.request_id = 'r'", ADD], &sets[..], &[ADD]].concat() {
-                let statement = session.prepare(sql, &[], Freshness::Local).await.unwrap();
-                session.execute(Call::new(statement, Vec::new()), Then::More).await.unwrap();
+            let batch = [&sets[..], &["COMMIT", "SET daybook.request_id = 'r'", ADD]].concat();
+            for _ in 0..2 {
+                session = cluster.session(1, "admin").await;
+                if is_script {
+                    session.query(&batch.join(";")).await.unwrap();
+                    continue;
+                }
+                for sql in &batch {
+                    let statement = session.prepare(sql, &[], Freshness::Local).await.unwrap();
+                    session.execute(Call::new(statement, Vec::new()), Then::More).await.unwrap();
+                }
+                session.sync().await.unwrap();
+                assert_eq!(session.take_released().len(), 1);
             }
-            session.sync().await.unwrap();
-            assert_eq!(session.take_released().len(), 2);
+            assert_eq!(say(&mut session, OTHER).await, [answer]);
         }
-        assert_eq!(ask(&mut session, OTHER).await, [answer]);
     }
 }
 

@@ -1,12 +1,13 @@
 //! Random programs, each tried many times under one request id while the data changes.
 //!
 //! Tries handle errors or give up, roll back, are canceled, lose their connection, and stall before
-//! their commit. Whatever they do:
+//! their commit. Between them, readers start as they do, under their id. Whatever they do:
 //!
 //! 1. The writes of one try are saved, once, if any try is told so, and none otherwise.
 //! 2. A request that a try has given up for an error is never saved.
 //! 3. What `request_succeeded` has said stays so.
-//! 4. A try's answers are all true of one state. Those of the one that commits are true then.
+//! 4. A try's answers are all true of one state, up to any that would be a new error there. Those of
+//!    the one that commits are true then.
 //! 5. Once nothing changes, the program ends with a commit or an error of its own.
 
 use daybook_session::{Session, Then};
@@ -259,7 +260,13 @@ impl Request<'_> {
         let session = self.cluster.session(self.rng.random_range(0..2), "admin").await;
         let mut it = Try { session, seen: Vec::new(), written: Vec::new(), has_lock: false };
         let ran = self.run(&mut it).await;
-        let fits = |state| it.seen.iter().all(|seen| seen.holds_in(state));
+        let fits = |state| match it.seen.iter().position(|seen| !seen.holds_in(state)) {
+            None => true,
+            Some(first) => {
+                matches!(it.seen[first], Seen::Slot(_, false))
+                    && it.seen[..first].iter().any(|seen| matches!(seen, Seen::Slot(_, true)))
+            }
+        };
         self.check(self.changes_schema || self.states.iter().any(fits), "4: no state gives these");
         match ran {
             Ok(()) if !it.has_lock && self.happens(0.4) => self.stalled.push(it),
@@ -268,6 +275,21 @@ impl Request<'_> {
             Err(_) => _ = self.send(&mut it, "ROLLBACK").await,
         }
         ran.err().unwrap_or(End::Cut)
+    }
+
+    /// Other work that finds the id set. It starts with the program's lookup, and commits.
+    async fn read_under_id(&mut self) {
+        let session = &mut self.cluster.session(self.rng.random_range(0..2), "admin").await;
+        let mode = if self.rng.random() { "READ ONLY" } else { "" };
+        let start = format!("SET daybook.request_id = '{}'; BEGIN {mode}", self.id);
+        say(session, &start).await;
+        let clock = say(session, "SELECT n FROM clock").await;
+        let end = say(session, "COMMIT").await;
+        self.story.push(format!("reader {mode}: {clock:?} {end:?}"));
+        // A record answers it as a repeat, and then refuses its commit.
+        let is_fresh = clock == [format!("| {}", self.states.last().unwrap().clock)];
+        let is_right = end == ["error 22023"] || end == ["COMMIT"] && is_fresh;
+        self.check(is_right, "a reader was taken for a try");
     }
 
     async fn check_outcome(&mut self) {
@@ -288,6 +310,9 @@ impl Request<'_> {
         for _ in 0..8 {
             while self.happens(0.55) {
                 self.change(false).await;
+            }
+            if self.happens(0.3) {
+                self.read_under_id().await;
             }
             match self.happens(0.25).then(|| self.stalled.pop()).flatten() {
                 Some(stalled) => self.commit(stalled).await,
