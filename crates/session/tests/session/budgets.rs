@@ -200,9 +200,9 @@ async fn an_idle_cursors_query_works_no_longer_than_the_servers_limit() {
     options.limits.time = Duration::from_secs(2);
     let cluster = Cluster::with(options);
     let mut admin = cluster.session(0, "admin").await;
-    let declare = format!(
-        "DECLARE c CURSOR WITH HOLD FOR {ROWS} WHERE pg_sleep(CASE g WHEN 400 THEN 800 ELSE 0 END)::text = ''"
-    );
+    // Its second batch takes minutes. One sleep that is longer than the limit would be refused.
+    let slow = "pg_sleep(CASE WHEN g > 300 THEN 1.5 ELSE 0 END)::text = ''";
+    let declare = format!("DECLARE c CURSOR WITH HOLD FOR {ROWS} WHERE {slow}");
     // A busy machine may take that long to start it.
     while let Err(error) = admin.query(&declare).await {
         assert_eq!(error.code.as_str(), "54000");
