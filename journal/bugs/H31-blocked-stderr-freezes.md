@@ -13,3 +13,5 @@
 **Cost.** Those lines are lost, with no count. A file on a hung disk still blocks.
 
 **Tests.** `availability/blocked_stderr_freezes`.
+
+**What is left.** The `core5` tester, a model, found that a terminal that is not read still blocks: it reports room for less than a line. See `availability/stalled_terminal_freezes`.

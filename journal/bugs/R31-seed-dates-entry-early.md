@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `time/seed_dates_entry_early`.
+
+**Review.** The `core5` tester, a model, read the change. It is narrowly looser, by that one case, and cannot fail by chance.

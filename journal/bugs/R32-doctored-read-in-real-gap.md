@@ -14,3 +14,5 @@ But the run itself wipes `proj1` after five seconds, and that real gap begins at
 It removed all of them, and so could be caught for another read.
 
 **Test.** Those five doctorings, and the new `test_a_synced_read_may_be_lost_in_its_gap`, which shows that nothing but the gap decides them.
+
+**Review.** The `core5` tester, a model, read the change and found it as strict.

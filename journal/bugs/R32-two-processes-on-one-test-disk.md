@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** That test, which then passed 2,400 runs of 2,400, 32 at a time.
+
+**Review.** The `core5` tester, a model, read the change and found it as strict.

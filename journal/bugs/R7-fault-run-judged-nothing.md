@@ -33,3 +33,11 @@ Of 14 runs at 4 s, with a load average of 100 to 320 on 32 cores, 13 passed. In 
 **Review.** The `status2` tester, a model, found the changes needed and as strict, and one way to fail by chance. With the host's syncs paused for 1.5 s,
 `stale-after` blamed a `synced` role's read whose limit was 1 s. As it proposed, a wait for a record is now excused if the limit is less than the slack. The `votes2` tester, a model, called that weaker above one second of slack, so the limit must also have passed.
 The same pause can fail `queue`, through a real bug (`stall_loses_lock`), if it falls in the three seconds that this rule judges.
+
+## One second
+
+Thirteen fresh records then passed at one second, at load averages of 70 to 130, so CI now has that slack. With none, four of them missed `catch-up`'s bound, by up to 0.3 s, at a load of 133. It has four seconds in place of 30.
+Two more excuses are gone. Adding a constraint is timed, and on one machine an entry's time may be off by 25 ms in place of 150; the most in ten records was 3.4 ms.
+The load's largest write is still 5 MB. Larger ones have scripts of their own.
+
+**Review.** The `core5` tester, a model, read these changes and found each stricter. It thinks that the slack and the 25 ms could fail by chance under load.
