@@ -5,7 +5,7 @@ use std::fs::File;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use daybook_cluster::{Address, Authority, Config, Home, Membership, Peer, Roster};
+use daybook_cluster::{Address, Authority, Config, Home, Member, Membership, Peer, Roster};
 use daybook_node::{Control, ControlError, Survey, bundle};
 use futures_util::future::join_all;
 
@@ -55,16 +55,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::List => list(&home.config()?),
         Action::Add { address } => block_on(async {
-            let change = Change::begin(home).await?;
+            let change = Change::begin(home, None).await?;
             let name = Peer::Projection(change.config.roster.next_projection());
             change.admit(name, address, Needs::NoMajority).await
         })?,
-        Action::Join => block_on(async { Change::begin(home).await?.confirm().await })?,
+        Action::Join => block_on(async { Change::begin(home, None).await?.confirm().await })?,
         Action::Remove { name } => {
-            block_on(async { Change::begin(home).await?.remove(name).await })?
+            block_on(async { Change::begin(home, None).await?.remove(name).await })?
         }
         Action::Replace { name, address, disk_is_lost } => block_on(async {
-            let mut change = Change::begin(home).await?;
+            let mut change = Change::begin(home, disk_is_lost.then_some(name)).await?;
             change.config.member(name)?;
             if name.is_log() && !disk_is_lost {
                 change.require_majority_without(name).await?;
@@ -125,11 +125,12 @@ struct Change {
 }
 
 impl Change {
-    async fn begin(home: Home) -> anyhow::Result<Self> {
+    /// `lost` is a node that will never answer again.
+    async fn begin(home: Home, lost: Option<Peer>) -> anyhow::Result<Self> {
         let lock = lock_keys(&home)?;
         let mut change = Self::open(home, lock).await?;
         // If the joined list has two nodes at one address, or no projection, the change must mend it.
-        if change.join_rivals().await {
+        if change.join_rivals(lost).await? {
             if change.config.check().is_err() {
                 return Ok(change);
             }
@@ -155,7 +156,7 @@ impl Change {
     }
 
     /// Takes in the lists that another copy of this folder has signed. Returns whether there were any.
-    async fn join_rivals(&mut self) -> bool {
+    async fn join_rivals(&mut self, lost: Option<Peer>) -> anyhow::Result<bool> {
         let ask = async |node| Control::connect(&self.operator, node).await?.rosters().await;
         let known = self.running().map(async |node| (node, ask(node).await.unwrap_or_default()));
         let (known, Config { cluster, operator_key, roster: ours, .. }) =
@@ -165,15 +166,33 @@ impl Change {
         let mut lists: Vec<_> = [ours].into_iter().chain(rivals).collect();
         // A list that was edited by hand is no version of another.
         if lists.len() == 1 || !ours.is_sealed_by(*cluster, *operator_key) {
-            return false;
+            return Ok(false);
         }
         // The change that most log replicas saved is the one that was reported as made.
         let own_lists = || known.iter().filter(|it| it.0.is_log()).filter_map(|it| it.1.first());
         lists.sort_by_key(|list| Reverse(own_lists().filter(|own| own == list).count()));
         let mut joined = lists[0].clone();
         lists[1..].iter().for_each(|list| joined.join(list));
+
+        let has_answered = |name| known.iter().any(|it| it.0 == name && !it.1.is_empty());
+        let logs = joined.logs().map(Peer::Log);
+        let silent = logs.filter(|&name| !has_answered(name) && Some(name) != lost).count();
+        let holders = |member| own_lists().filter(|own| own.node.contains(member)).count();
+        let is_new = |member: &&Member| !lists.iter().any(|list| list.retired.contains(member));
+        for loser in joined.retired.iter().filter(is_new) {
+            let name = loser.name;
+            ensure!(
+                joined.member(name).is_none_or(|kept| holders(kept) >= holders(loser) + silent),
+                "two lists of members give {name} different keys, and too few log replicas answer \
+                 to tell which is in force, so nothing was changed; start the others, or use the \
+                 other copy of this folder"
+            );
+        }
+        for Member { name, signing_key, .. } in joined.retired.iter().filter(is_new) {
+            say!("the joined list revokes {name}'s key {signing_key}");
+        }
         self.config.roster = joined;
-        true
+        Ok(true)
     }
 
     /// Signs and saves the list, as the next generation.
