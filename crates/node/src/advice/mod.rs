@@ -181,7 +181,9 @@ fn quorum(survey: &Survey) -> Option<Advice> {
 }
 
 fn rival_lists(survey: &Survey) -> Option<Advice> {
-    let processes = || survey.nodes.iter().flat_map(|node| &node.process);
+    // An older build does not say which list it has.
+    let processes =
+        || survey.nodes.iter().flat_map(|node| &node.process).filter(|it| !it.roster.is_empty());
     let has_rival = |one: &Process| {
         one.has_rival_roster
             || processes().any(|it| it.generation == one.generation && it.roster != one.roster)

@@ -268,11 +268,15 @@ fn a_lone_replica_is_not_to_be_emptied() {
 fn rival_lists_of_members_are_named() {
     let changes: [fn(&mut Process); 2] =
         [|it| it.roster = "other".into(), |it| it.has_rival_roster = true];
-    for change in changes {
+    let advises_join = |change: fn(&mut Process)| {
         let mut survey = healthy();
+        let processes = survey.nodes.iter_mut().flat_map(|node| &mut node.process);
+        processes.for_each(|it| it.roster = "ours".into());
         change(survey.nodes[2].process.as_mut().unwrap());
-        assert!(advise(&survey, 1)[0].remedy.contains("daybook member join"));
-    }
+        advise(&survey, 1).first().is_some_and(|it| it.remedy.contains("daybook member join"))
+    };
+    assert!(changes.into_iter().all(advises_join));
+    assert!(!advises_join(|it| it.roster.clear()), "an older build names no list");
 }
 
 #[test]
