@@ -71,7 +71,8 @@ impl Clock {
         self.ranges(now).count()
     }
 
-    /// While a majority agrees, the clocks that could be part of none. `me` is this replica.
+    /// While a majority agrees, the clocks that could be part of none. If there are none such,
+    /// those that could be part of none with one other replica away. `me` is this replica.
     pub fn outliers(&self, me: LogId, now: Now, majority: usize) -> Vec<LogId> {
         let own = offset(now.wall, now.time);
         let own = (me, Bounds { least: own, most: own }.bears_out(TOLERANCE_MICROS));
@@ -79,8 +80,14 @@ impl Clock {
         let meeting = |a: &RangeInclusive<Offset>| {
             all.iter().filter(|(_, b)| a.start() <= b.end() && b.start() <= a.end()).count()
         };
-        let outliers = all.iter().filter(|(_, range)| meeting(range) < majority);
-        self.read(now, majority).map_or(Vec::new(), |_| outliers.map(|(id, _)| *id).collect())
+        let meeting_under = |least| -> Vec<_> {
+            all.iter().filter(|(_, range)| meeting(range) < least).map(|(id, _)| *id).collect()
+        };
+        match meeting_under(majority) {
+            _ if self.read(now, majority).is_none() => Vec::new(),
+            none if none.is_empty() && all.len() > majority => meeting_under(majority + 1),
+            outliers => outliers,
+        }
     }
 
     /// The time nearest to this replica's own that `majority` clocks bear out, if there is one.
@@ -188,6 +195,19 @@ mod tests {
             assert_eq!(outliers(1, wrong_by, 0), [LogId(0)]);
             assert_eq!(outliers(1, wrong_by, -wrong_by), [], "no clock is known to be right");
         }
+    }
+
+    #[test]
+    fn clocks_that_agree_only_through_a_third_are_outliers() {
+        let outliers = |peers: &[i64]| {
+            let mut clock = Clock::default();
+            PEERS.into_iter().zip(peers).for_each(|(id, &by)| hear(&mut clock, id, 1000, 1, by));
+            clock.outliers(LogId(0), Now { time: time(1002), wall: wall(1002) }, 2)
+        };
+        assert_eq!(outliers(&[150, -150]), PEERS);
+        assert_eq!(outliers(&[150, 300]), [PEERS[1], LogId(0)]);
+        assert_eq!(outliers(&[150, 150]), []);
+        assert_eq!(outliers(&[150]), [], "a silent replica accuses nobody");
     }
 
     #[test]
