@@ -173,7 +173,8 @@ class Cluster:
             return all(node["state"] == "serving" for node in nodes) and any(
                 node.get("leader")
                 and not node.get("clocks_disagree")
-                and set(node.get("sound", self.logs)) == set(self.logs)
+                and set(node["sound"]) == set(self.logs)
+                and not set(node["unreachable"]) & set(self.logs)
                 for node in nodes
             )
 
