@@ -1,0 +1,11 @@
+# W68: after a schema change, a true retry on another branch gets `22023` for good
+
+**Found by** the `retries4` tester, a model.
+
+**How it showed.** A try handled two errors, one in a branch, and was cut. After a `CREATE TABLE` its retry skipped the branch, borrowed the other error, and was refused at each commit.
+
+**Cause.** `check_is_same_request` wants every standing refusal met, even by a try that was given today's answers. The fix of W70 caused it.
+
+**Test.** The regression `retry_refused_after_migration`.
+
+**Open.** The finder's mend: give `40001` there. That frees a refusal that the try has not met.

@@ -1,0 +1,11 @@
+# W70: a failed request is saved after a refused lock, if its statement uses a serial
+
+**Found by** the `retries4` tester, a model.
+
+**How it showed.** The request got `23505`. Its next try got a lock that the first had skipped, was not given the error, and was saved.
+
+**Cause.** A refusal was matched by its place or by its values. The lock moves the one and the serial changes the other. 0.3.0 has it too.
+
+**Test.** The regression `serial_and_lock_save_failed`.
+
+**Open.** The finder's mend: match a moved statement by its shape.
