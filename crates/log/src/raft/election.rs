@@ -54,8 +54,8 @@ pub struct Election {
     failed_pre_vote: Option<BTreeMap<LogId, Voter>>,
     /// A vote was given, and may be sent once it is on disk.
     owes_vote: bool,
-    /// Until then, a vote that was just sent may be electing a leader.
-    deciding_until: Time,
+    /// When a vote was sent. It may be electing a leader for one exchange, by the newest measure.
+    voted_at: Option<Time>,
     /// When it last made way for each other replica's pre-vote.
     deferred: BTreeMap<LogId, Time>,
     /// Whether it has done so since it last began a pre-vote of its own.
@@ -160,7 +160,8 @@ impl Election {
             // section 9.6). Granting a pre-vote promises nothing, so it need not be saved.
             let has_leader = self.heard.is_some_and(|(id, at)| now.since(at) < patience(core, id));
             // Slow disks need no longer timeout: no new term can start until they have voted.
-            let is_deciding = self.is_saving(core) || now < self.deciding_until;
+            let is_deciding = self.is_saving(core)
+                || self.voted_at.is_some_and(|at| now.since(at) < core.latencies.exchange());
             let granted = is_fit && !has_leader && !is_deciding;
             if granted && (self.pre_vote.is_none() || theirs > ours || from.0 < core.config.id) {
                 self.defer(core, from.0);
@@ -234,7 +235,7 @@ impl Election {
             self.owes_vote = false;
             if let Some(candidate) = core.me.vote.choice {
                 send_reply(core, candidate, None, true);
-                self.deciding_until = core.now.time + core.latencies.exchange();
+                self.voted_at = Some(core.now.time);
                 self.wait_until(core.now.time + core.latencies.exchange() * 2);
             }
         }

@@ -1,0 +1,18 @@
+"""In one seed of the simulator, a starved projection's client wakes late from its thinking, and that is counted as a wait.
+
+Any change to the system may move this seed's events, so a pass proves no fix. CONTROL=1 runs the next seed.
+"""
+
+import os
+
+from rig import daybook, run
+
+SEED = 5100005921 + (os.environ.get("CONTROL") == "1")
+
+
+def check() -> list[str]:
+    done = daybook("sim", "--seed", SEED)
+    return [line for line in (done.stdout + done.stderr).splitlines() if "violation:" in line]
+
+
+run(check)
