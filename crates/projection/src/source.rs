@@ -180,6 +180,10 @@ impl Source {
         let is_on_trial = self.has_just_moved(now);
         let has_time = bytes >= ONE_ENTRY_BYTES && taken < fair && !is_on_trial;
         self.has_endured |= now < self.stays_until && taken >= RESTLESS / 2;
+        // That time may outlast a stay, which must still double the next.
+        if has_time && self.has_endured && now.since(self.stays_until) < RESTLESS {
+            self.stays_until = self.stays_until.max(now);
+        }
         if now < self.stays_until || has_time {
             self.allow_silence(log, now);
         }
@@ -377,17 +381,19 @@ mod tests {
 
     #[test]
     fn it_stops_changing_source_when_every_one_is_as_slow_and_keeps_up() {
-        for bytes in [100_000, 1_300_000] {
-            assert_eq!(moves_while_bringing(1.0, bytes).len(), 2, "{bytes}");
+        for (bytes, moves) in [(100_000, 2), (1_300_000, 2), (60_000_000, 0)] {
+            assert_eq!(moves_while_bringing(1.0, bytes).len(), moves, "{bytes}");
         }
     }
 
     #[test]
     fn it_tries_the_others_again_ever_more_rarely_while_its_source_loses_ground() {
-        for bytes in [100_000, 1_300_000] {
+        // The largest also gets 7 s from a source that it comes to after a long stay.
+        let (small, large) = (&[3, 6, 12, 24, 24][..], &[7, 7, 12, 7, 24, 7][..]);
+        for (bytes, expected) in [(100_000, small), (1_300_000, small), (60_000_000, large)] {
             let moves = moves_while_arriving(bytes);
             let stays = moves.windows(2).map(|pair| (pair[1] - pair[0]) / 1000).filter(|&s| s > 0);
-            assert_eq!(stays.collect::<Vec<_>>(), [3, 6, 12, 24, 24], "{moves:?}");
+            assert_eq!(stays.collect::<Vec<_>>(), expected, "{moves:?}");
         }
         let moves = moves_while_bringing(0.1, 100_000);
         assert!(moves.len() < 16 && moves.last() > Some(&65_000), "{moves:?}");

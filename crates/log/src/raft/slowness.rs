@@ -105,11 +105,13 @@ impl Slowness {
 
     pub fn hear_append(&mut self, core: &Core, append: &Append) {
         let (now, piece) = (core.now.time, &append.piece);
+        let end = append.piece_offset.saturating_add(piece.len_bytes());
         if append.batch_bytes >= long_bytes(core) {
             let packed = if piece.awaits_packing() { None } else { piece.packed() };
-            self.pace.hear_piece(now, packed.map_or(piece.len_bytes(), Bytes::len));
+            let share = end as f64 / append.batch_bytes as f64;
+            self.pace.hear_piece(now, packed.map_or(piece.len_bytes(), Bytes::len), share);
         }
-        let is_last = append.piece_offset.saturating_add(piece.len_bytes()) >= append.batch_bytes;
+        let is_last = end >= append.batch_bytes;
         let keeps_crawling = is_last && self.pace.end_batch(now, long_bytes(core));
         let has_rival = core.latencies.summary().best_round_trip.is_some();
         if keeps_crawling && has_rival && self.doubtful == 0 && now >= self.next_trial {

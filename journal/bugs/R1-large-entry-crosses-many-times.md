@@ -1,0 +1,13 @@
+# R1: one large entry crosses a projection's slow link several times
+
+This bug is still open. 0.4.0 has it too.
+
+**Found by** the `core5` tester, a model.
+
+**How it showed.** A row of 1 MB took 70 s to reach a projection over a link of 50 KB a second, which needs 20 s. One of 15 MB took twice what its link needed. One of 3 MB at 100 KB a second arrived after 138 s, when the link had carried 13.8 MB.
+
+**Cause,** by reading. A live feed queues the whole entry as one message. The projection leaves that source within a second, `Unfollow` cannot recall the message, and the next source sends it on the same link. The simulator's link carries one message after the other, so there the first copy is not slowed.
+
+**What is left.** No fix was tried. Large entries could be fetched, or fed in pieces that `Unfollow` stops. The manual no longer claims a bound for this case.
+
+**Test.** `availability/large_entry_crosses_many_times`, which needs root and `tc`.
