@@ -20,7 +20,7 @@ use daybook_store::{Reader, Snapshot, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 use daybook_write::read_error;
 
-use crate::coverage::Coverage;
+use crate::coverage::{Coverage, note_part};
 use crate::log::{position_value, role_in, text_or_null};
 use crate::{Emit, System, SystemTable, document};
 
@@ -70,7 +70,7 @@ fn changes(
         let (before, after) = (feed.state(view.at(position.previous())?)?, view.at(position)?);
         Step { feed: &feed, entry, before, after: feed.state(after)? }.give(emit)
     })?;
-    coverage.map_or(Ok(()), Coverage::finish)
+    if feed.only.is_none() && after < last { note_part(system, last) } else { Ok(()) }
 }
 
 /// A feed that cannot be complete is refused, never shortened.

@@ -84,16 +84,6 @@ impl<'a> Coverage<'a> {
         Ok(())
     }
 
-    /// Call once the part has been given.
-    pub fn finish(self) -> Result<()> {
-        let at_end =
-            self.system.catalogs.definitions(&self.system.snapshot.view().at(self.last)?)?;
-        let shown = at_end.tables().filter(|table| self.is_shown(table)).map(|table| table.id);
-        *self.system.followed.0.lock().unwrap_or_else(PoisonError::into_inner) =
-            Some((self.last, shown.collect()));
-        Ok(())
-    }
-
     fn check_last_part(&self) -> Result<()> {
         let followed = self.system.followed.0.lock().unwrap_or_else(PoisonError::into_inner);
         let Some((end, shown)) = followed.as_ref().filter(|it| it.0 == self.start.position())
@@ -176,6 +166,15 @@ impl<'a> Coverage<'a> {
              WHERE position <= {last}, and go on from {last}."
         )
     }
+}
+
+/// Call once a part that ends at `last` has been given, even if it had nothing to check.
+pub(crate) fn note_part(system: &System<'_>, last: Position) -> Result<()> {
+    let at_end = system.catalogs.definitions(&system.snapshot.view().at(last)?)?;
+    let is_shown = |id: &Space| system.today.allows(system.role, *id, Privileges::SELECT);
+    let shown = at_end.tables().map(|table| table.id).filter(is_shown).collect();
+    *system.followed.0.lock().unwrap_or_else(PoisonError::into_inner) = Some((last, shown));
+    Ok(())
 }
 
 /// The tables that `catalog` lets the role read.

@@ -4,6 +4,8 @@
 //! view leaves out, an error could quote that row, or just by happening tell that it exists.
 //! The view's own columns are therefore computed only for the rows that it keeps.
 
+use std::sync::Arc;
+
 use daybook_value::Result;
 
 use super::Binder;
@@ -43,6 +45,7 @@ impl Binder<'_> {
         }
         if hides_rows && !is_in_join {
             let lifted = self.lift(node, Uses::default())?;
+            mark_subqueries(node);
             *node = lifted.into_iter().fold(Node::Fence(Box::new(take(node))), compute);
         } else if merges_or_picks(node) {
             *node = Node::Fence(Box::new(take(node)));
@@ -127,4 +130,44 @@ fn merges_or_picks(node: &Node) -> bool {
 fn hides_rows(join: &Join) -> bool {
     let is_bare = |member: &Member| member.kind == JoinKind::Inner && member.on.is_empty();
     !join.filter.is_empty() || join.members.len() > 1 || !join.members.iter().all(is_bare)
+}
+
+/// Notes that the subqueries within `node` run before a view has chosen its rows.
+fn mark_subqueries(node: &mut Node) {
+    let exprs: Vec<&mut Expr> = match node {
+        Node::Generate(generator) => generator.args.iter_mut().collect(),
+        Node::Join(Join { members, filter }) => {
+            members.iter_mut().flat_map(|it| &mut it.on).chain(filter).collect()
+        }
+        Node::Compute { assignments, .. } => assignments.iter_mut().map(|it| &mut it.1).collect(),
+        Node::Group { grouping, .. } => {
+            let calls = grouping.calls.iter_mut();
+            calls.flat_map(|(_, it)| it.args.iter_mut().chain(&mut it.filter)).collect()
+        }
+        Node::Window { window, .. } => {
+            let calls = window.calls.iter_mut();
+            calls.flat_map(|(_, it)| it.args.iter_mut().chain(&mut it.filter)).collect()
+        }
+        Node::Sort { keys, .. } => keys.iter_mut().map(|key| &mut key.expr).collect(),
+        Node::Append { branches, .. } => {
+            branches.iter_mut().flat_map(|it| &mut it.outputs).collect()
+        }
+        _ => Vec::new(),
+    };
+    exprs.into_iter().for_each(mark_within);
+    node.inputs_mut().into_iter().for_each(|input| crate::with_stack(|| mark_subqueries(input)));
+}
+
+fn mark_within(expr: &mut Expr) {
+    crate::with_stack(|| {
+        if let Expr::Subquery { query, .. } = expr
+            && !query.meets_hidden
+        {
+            let query = Arc::make_mut(query);
+            query.meets_hidden = true;
+            mark_subqueries(&mut query.node);
+            query.outputs.iter_mut().for_each(mark_within);
+        }
+        expr.children_mut().for_each(mark_within);
+    });
 }

@@ -26,12 +26,12 @@ impl Binder<'_> {
         let columns = scope.tables.iter().flat_map(|table| &table.columns).chain(&scope.columns);
         let shown = slots_of(columns.map(|column| &column.value.expr));
         let (read, mut first) = (&shown | &slots_of(&on), Vec::new());
-        self.keep_drawn(&mut right, &read, false, &mut first)?;
+        self.keep_drawn(&mut right, &read, &mut first)?;
         let of_left = left.filled();
         let [matched, unmatched] = if on.iter().any(Expr::is_volatile) {
             self.halves_by_kept_pairs(left, right, on, &shown, &mut first)?
         } else {
-            self.keep_drawn(&mut left, &read, false, &mut first)?;
+            self.keep_drawn(&mut left, &read, &mut first)?;
             let unmatched = self.attach(right.clone(), left.clone(), JoinKind::Anti, on.clone())?;
             [self.attach(left, right, JoinKind::Left, on)?, unmatched]
         };
@@ -73,35 +73,25 @@ impl Binder<'_> {
     }
 
     /// Puts kept rows in place of the least parts of `node` that draw. `read` is read above it.
-    /// A part that is taken from behind a fence gets one of its own.
-    fn keep_drawn(
-        &mut self,
-        node: &mut Node,
-        read: &Slots,
-        is_fenced: bool,
-        first: &mut Vec<Node>,
-    ) -> Result<()> {
+    /// A view is kept whole, with its fence.
+    fn keep_drawn(&mut self, node: &mut Node, read: &Slots, first: &mut Vec<Node>) -> Result<()> {
         if !node.draws() {
             return Ok(());
         }
         let only_inputs_draw = match &*node {
             Node::Join(join) => !join.draws_by_row(),
             Node::Compute { assignments, .. } => !assignments.iter().any(|it| it.1.is_volatile()),
-            other => matches!(other, Node::Fence(_)),
+            _ => false,
         };
         if !only_inputs_draw {
             let whole = std::mem::replace(node, Node::Join(Join::default()));
-            let whole = if is_fenced { Node::Fence(Box::new(whole)) } else { whole };
             *node = Node::Generate(self.kept(whole, read, first)?);
             return Ok(());
         }
         let mut read = read | &slots_of(node.exprs());
         read.extend(node.inputs().into_iter().flat_map(|input| input.free(&[])));
-        let is_fenced = is_fenced || matches!(node, Node::Fence(_));
         let mut inputs = node.inputs_mut().into_iter();
-        inputs.try_for_each(|input| {
-            crate::with_stack(|| self.keep_drawn(input, &read, is_fenced, first))
-        })
+        inputs.try_for_each(|input| crate::with_stack(|| self.keep_drawn(input, &read, first)))
     }
 
     /// Adds a node that keeps the rows of `node` to `first`, and gives what reads them.

@@ -84,6 +84,7 @@ impl Binder<'_> {
             has_stamps,
             draws,
             is_of_view,
+            meets_hidden: false,
         });
         Ok(Expr::Subquery { query, operands })
     }

@@ -37,6 +37,8 @@ pub(crate) struct Planner<'a> {
     is_second_try: bool,
     /// Set within a view's query, whose reader may not know of the rows that it leaves out.
     is_in_view: bool,
+    /// Set where the outer row may be one that a view hides, and that its reader has picked.
+    may_meet_hidden: bool,
 }
 
 /// What a node's consumer needs of it.
@@ -74,15 +76,15 @@ impl Wanted {
 
 impl<'a> Planner<'a> {
     pub fn new(env: &'a Env<'a>) -> Self {
-        Self { env: Some(env), is_second_try: false, is_in_view: false }
+        Self { env: Some(env), is_second_try: false, is_in_view: false, may_meet_hidden: false }
     }
 
     pub fn blind() -> Self {
-        Self { env: None, is_second_try: false, is_in_view: false }
+        Self { env: None, is_second_try: false, is_in_view: false, may_meet_hidden: false }
     }
 
-    pub fn in_view(self, is_in_view: bool) -> Self {
-        Self { is_in_view, ..self }
+    pub fn in_view(self, is_in_view: bool, may_meet_hidden: bool) -> Self {
+        Self { is_in_view, may_meet_hidden: self.may_meet_hidden || may_meet_hidden, ..self }
     }
 
     pub fn branch(self, branch: Branch) -> Result<Planned> {
@@ -132,7 +134,9 @@ impl<'a> Planner<'a> {
                 let varying = input.filled();
                 let is_fenced = (input.nodes().flat_map(Node::exprs))
                     .any(|it| it.can_fail(&varying) || it.has_subquery());
-                let mut step = self.in_view(true).plan(*input, wanted).map_err(without_values)?;
+                let is_picked = matches!(*input, Node::Join(_)) && !wanted.filter.is_empty();
+                let mut step =
+                    self.in_view(true, is_picked).plan(*input, wanted).map_err(without_values)?;
                 step.is_fenced |= is_fenced;
                 Ok(step.filtered(held))
             }

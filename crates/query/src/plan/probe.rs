@@ -3,7 +3,8 @@
 //! [`Expr::Unexpired`] fails on a finished row, and a record that has wholly expired gives none. So
 //! a probe first looks for such a value in the rest of the join, without the history.
 //!
-//! A view's joins get none: a probe meets rows that the view does not show, and would tell of them.
+//! A probe would tell of rows that a view does not show. So a view gets only those that test an outer
+//! row, and only where no reader's condition can pick a hidden one.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -42,7 +43,7 @@ impl Planner<'_> {
     fn probes<'e>(self, join: &Join, asked: impl Iterator<Item = &'e Expr>) -> Result<Vec<Probe>> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let mut probes = Vec::new();
-        if self.is_in_view {
+        if self.may_meet_hidden {
             return Ok(probes);
         }
         // Each comes with the conditions that stand beside it, in its arm of an OR.
@@ -64,6 +65,7 @@ impl Planner<'_> {
                     && let Some(history) =
                         join.members.iter().position(|it| stamp.reads_any(&it.node.filled()))
                     && let Some(mut rest) = without(join, &beside, history, value)
+                    && (!self.is_in_view || rest.members.is_empty())
                 {
                     let own: Slots = rest.members.iter().flat_map(|it| it.node.filled()).collect();
                     let only_if = rest.filter.extract_if(.., |it| !it.reads_any(&own)).collect();

@@ -105,6 +105,11 @@ impl Session {
         self.closed_from = Some(self.closed_from.map_or(first, |earlier| earlier.min(first)));
     }
 
+    /// Call before a write. The commit will then hold more than the open cursors show.
+    pub(super) fn keep_cursor_positions(&mut self) {
+        self.cursors.values_mut().for_each(|cursor| cursor.awaits_position = false);
+    }
+
     /// Call when the transaction has committed.
     pub(super) fn keep_held_cursors(&mut self) {
         let landed = self.work.as_ref().and_then(Work::landed);

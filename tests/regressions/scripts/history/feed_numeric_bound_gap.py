@@ -54,7 +54,8 @@ def late_grant(is_granted_first):
         db.execute("INSERT INTO t VALUES (2)")
         end = pos()
         grant, revoke = "GRANT SELECT ON t TO f", "REVOKE SELECT ON t FROM f"
-        db.execute(grant if is_granted_first else revoke)
+        if is_granted_first:
+            db.execute(grant)
         f = c.connect(user="f", password="pw")
         sql = "SELECT new ->> 'k' FROM daybook.changes(%s) WHERE position <= %s"
         assert f.execute(sql, (start, number(middle))).fetchall() == [("1",)] * is_granted_first
