@@ -285,7 +285,9 @@ impl Work {
         self.reclaim();
         // Even a command's error is recorded. Drivers count on a savepoint's success.
         let may_be_recorded = order.fingerprint.is_some() && !order.changes_savepoints();
-        if let Some(horizon) = self.expired_at().filter(|_| may_be_recorded) {
+        // A lock moves the transaction itself, and its conflict is one to retry.
+        let must_leave = may_be_recorded && !job.call.takes_locks();
+        if let Some(horizon) = self.expired_at().filter(|_| must_leave) {
             Box::pin(self.leave_expired_snapshot(horizon)).await?;
         }
         if self.steps.is_empty() && !self.attempts.is_fresh() {

@@ -95,6 +95,8 @@ async fn scripts_and_settings_are_counted() {
     assert_eq!(say(&mut admin, &"SHOW TimeZone;".repeat(20_000)).await, REFUSED);
     assert_eq!(say(&mut admin, &"SHOW TimeZone;".repeat(1000)).await.len(), 1000);
     let ann = &mut cluster.session(0, "ann").await;
+    assert!(until_refused(ann, |n| format!("SET app.n{n} = '{long}'")).await > 100);
+    ann.query("RESET ALL").await.unwrap();
     assert!(until_refused(ann, |n| format!("SET app.{long}{n} = 1")).await > 100);
     ann.query("BEGIN").await.unwrap();
     assert!(until_refused(ann, |_| format!("SET app.{long}0 = 2; SELECT 1")).await < 5);

@@ -130,7 +130,7 @@ impl Pattern {
     /// A search that can be stopped, if the library's might take long over this text, or too much
     /// memory at once for `regex`.
     fn in_steps(&self, text: &str, regex: &Regex) -> Option<Search<'_>> {
-        let groups = regex.captures_len();
+        let groups = regex.group_info().all_group_len();
         let is_large = groups > 1 && groups * regex.memory_usage() > MAX_SEARCH_BYTES;
         if text.len() <= SHORT_TEXT_BYTES && !is_large {
             return None;
@@ -154,6 +154,7 @@ impl Pattern {
         };
         let (mut from, searched) = (Some(0), self.translation.text_to_search(text));
         let mut in_steps = self.in_steps(text, longest);
+        let starts_in_steps = in_steps.is_some() && self.in_steps(text, &self.first).is_some();
         let mut find = move |text: &str, from: usize| -> Result<Option<Captures>> {
             // Each search may read all the rest of the text.
             interrupt::spend(text.len() - from)?;
@@ -166,7 +167,10 @@ impl Pattern {
                 }));
             };
             let goal = if self.translation.is_lazy { Goal::Preferred } else { Goal::Longest };
-            let first = search.find(text, from, Goal::First)?.get_match();
+            let first = match starts_in_steps {
+                true => search.find(text, from, Goal::First)?.get_match(),
+                false => self.first.find(Input::new(text).range(from..)),
+            };
             first.map(|first| search.find(text, first.start(), goal)).transpose()
         };
         Ok(std::iter::from_fn(move || {
