@@ -28,7 +28,7 @@ impl Projection {
                 match next_answer(&mut waits, &mut open, patience).await {
                     Some(Answer::Unavailable) => {}
                     Some(answer) => return Ok(answer),
-                    None => patience *= 2,
+                    None => patience = patience.saturating_mul(2).min(wait_limit),
                 }
                 waits.go_on(Awaited::LogAnswer)?;
             }

@@ -43,7 +43,9 @@ impl Projection {
             match heard {
                 Heard::Evidence(evidence) => return Ok(evidence),
                 Heard::Agreed(_) => {}
-                Heard::Nothing if was_silent => patience *= 2,
+                Heard::Nothing if was_silent => {
+                    patience = patience.saturating_mul(2).min(wait_limit)
+                }
                 Heard::Nothing => _ = waits.try_applied(Position::UNCOMMITTED, TICK).await,
             }
             waits.go_on(Awaited::Agreement)?;
