@@ -137,7 +137,12 @@ mod tests {
 
         let boot = first.boot;
         drop(first);
-        assert_eq!(MarkerPlace::open(&folder).unwrap().boot, boot);
+        // A child that another test is starting shares the lock until it runs its program.
+        let again = (0..6000).find_map(|_| {
+            let pause = |_: &_| std::thread::sleep(std::time::Duration::from_millis(10));
+            MarkerPlace::open(&folder).inspect_err(pause).ok()
+        });
+        assert_eq!(again.unwrap().boot, boot);
 
         fs::set_permissions(&folder, fs::Permissions::from_mode(0o777)).unwrap();
         assert!(MarkerPlace::open(&folder).unwrap().folder.is_none());
