@@ -315,7 +315,7 @@ Changed tests:
 - wire/schema_changes.rs: needed for the new guard, and still checks the rows. It now asserts a 55000 for what 0.3.0 allowed (find 2).
 - stories/refusals.txt: needed. `SELECT 1` keeps the old case on the refusal path, and NULL is commits-7. As strict, except that a second try getting the standing error is no longer sent there (story `two` covers it). The added `SELECT 1` steps around find 1, and story `ended` asserts it.
 - passwords.rs: the changed expectations cut more, or differ by a space. As strict for those texts, but the rules are looser (find 6).
-- wire/endings.rs: not in fix.diff.
+- wire/endings.rs: not in the change under test.
 
 ## The `tools` tester
 
@@ -652,3 +652,253 @@ What held is in `check.md`.
 ### What held
 Five replicas, two projections, 45 s of reboots without markers, pauses and kills: 3,713 acknowledged writes, none lost; 3,949 reads, none stale.
 Two disks were shrunk in each of six rounds, but `status` showed them full only in the first. Script: `chaos.py` in the tester's folder.
+
+## The `core4` tester
+
+- Find 1 on a distant link, where far smaller writes should fail; and through real psqlODBC.
+- Find 2 through `join.whole`. Find 8 through a suspended portal.
+- `confirm_rows` puts `seen` back on *any* stream whose check meets a transient error. With find 8, a writer's seen error could so be forgotten, and it could commit.
+- After a handover that was given up, a holder's next lock ends all its locks (log.md says so; P19 does not).
+- A schema holder against a migration that holds `LOCK TABLE`: a deadlock that the migration may lose.
+- The rows marked "not tried" in `old-leads.md`, above all full disks, hung disks and power cuts.
+
+## What held
+- `chaos.py SEED SECONDS LOGS` (here; run it inside `unshare -n`): each node in its own network namespace, 3 or 5 replicas and 3 projections. Splits, one-way and random cuts, handovers under cuts, kills, pauses, SIGTERM, lost markers and wipes,
+  beside a moving horizon and index builds. Transfers by locks, cursors, held cursors, merges and request ids. The checker replays the ledger in position order against every value shown.
+  About 51,000 writes and 44,000 reads through 440 faults: none lost, doubled, stale or out of order. The checker was not tested on a planted fault.
+- 24,000 random queries (history, feeds, top-N, indexes, joins, added keys) beside one concurrent change: each commit's result was still true.
+- `ADD FOREIGN KEY` over a transaction's own children, beside a delete of the parent.
+
+## The `clients4` tester
+
+- **Prisma 6.19 with adapter-pg loses a pooled connection at each failed `COMMIT`.** With a pool of 3, three conflicts stop the application for good ("timeout exceeded when trying to connect"), and the error is no `P2034`.
+  It is Prisma's bug, and a deferred key causes it on PostgreSQL too. But here an ordinary conflict does, where PostgreSQL's default isolation commits. Worth a line in clients.md. Repeated, no script kept.
+- A view over `current_setting('TimeZone')` follows the reader's zone. Arguably right.
+- By reading: the upgrade's review of views (`catalog/src/replay.rs:56`) uses `has_query_of`, so it shares find 3's blind spot.
+- Not tried: Npgsql (no NuGet here), pgx 5 (Debian has 4), postgres.js 4 (3.x was used), Prisma's migrations and native engine (no download here), the console, pgx under faults,
+  and what old-leads.md marks so.
+
+## Held
+- Two 100 s loads of postgres.js and Prisma on 3+3 nodes, with kills, stops, pauses, wiped projections and schema changes: 3,197 saved writes and 848 reads; none lost, doubled or stale.
+  Prisma's share fell off as its pool leaked.
+- `outside/local.py` with eight faults, four of them partitions: 42,604 entries. The only rule broken was `known-error`, and each case printed was the known `55000` after a repeated batch.
+- A replaced view's past, for 7 kinds of source by 8 kinds of statement, live and dropped. The same text in another zone, for about 65 expressions.
+
+## The `operator4` tester
+
+### Seen once, no script
+- A role that is dropped and made again under its name loads a stopped file from its first row: 4 rows twice, exit 0. files.md says "the same role".
+- `export --position 55 '... AS OF POSITION 56'` exports 56 with exit 0, and says so. `receipt` refuses that conflict.
+- After a load stops, an `UPDATE` of its rows and a later horizon leave only `--again`, which loads them twice.
+- For a lone log replica that is down, `status` suggests an empty folder or `member replace`. Neither can work.
+- With `tree-head` unreplaceable, a replica warns every ten seconds, and `status` says "All is well".
+### Not tried
+- A corrupt inode for `sealing.new`, `spare`, `vote` or an open segment; by reading, the first two end the start (settle.rs).
+- The donor's disk while a full projection pins its files. S3, power cuts, partitions, systemd. No rolling upgrade exists to try: `daybook-0.4.0` is of version 4.
+### Held
+- Two runs of 110 s (3 and 5 logs, 2 projections, each in its own folder), with 87 `member replace`s, kills, pauses and `renew`: 87,802 acknowledged writes at their positions,
+  3,763 backups none short, 713 imports exact, and every folder verified. Nine backups failed through a race in my harness. Script: `w/chaos.py` in my folder.
+- A passing error on the newest sealed file of one or three replicas loses nothing. A second damaged segment is mended beside an unreplaceable one.
+- A stopped import resumes after an added key, a horizon or a retype. Other `COPY` data under one id gets 22023. `export` cannot write.
+
+## The `past3` tester
+
+- A sample in FROM inside a correlated scalar subquery, or under `EXISTS ... OR`, is drawn again for each outer row. Before too. sql.md's new sentence reads as if it were not.
+- A query of a grouping view that draws gives 0A000 with "a view's query failed on a value", where it named gen_random_uuid().
+## From reading
+- Stored lineages hash the binder's tree and Debug text, so a later change to the binder could close pasts on a same-text replacement.
+- has_read_of scans the read log from a role's creation to its GRANT. Not timed.
+## Held
+- 1,500 random joins with always-true draws equal their plain forms and `41c00ba`.
+- 1,200 history joins with nothing expired: the same with a horizon, without, and before.
+- 40 failing constants, with and without indexes. UPDATE and DELETE by samples.
+## Not tried
+- Load with node faults, upgraded views, the feed's cost over many schema changes.
+## Tests
+- feed_numeric_bound_gap still fails on `41c00ba`. It now takes the refusal, so no second part with a NUMERIC bound is tried.
+- revoke-dropped.test still proves no leak, but no longer checks that an answered feed leaves the table out.
+- view_secrets.txt: `paired` is loosened on purpose, and checks only a count. `taken` keeps its 42501.
+- constant_error_by_index: docstring only.
+
+## The `memory1` tester
+
+- Open cursors' 2 GiB: sessions were first ended at 4.7 GB resident (about 235 cursors, 16 MB written between each, `store_memory_mib = 64`); an earlier run reached 4 GB with none ended.
+  Guess: `Segment::memory_bytes` counts used bytes and not what was allocated. Not compared with `41c00ba`. `lead_pins.py.txt`, `lead_common.py.txt`.
+- `SET CONSTRAINTS` gives `40001` to a reader that the horizon has passed (`41c00ba` too).
+- Not run: a cursor in a transaction has no `hold_plan`, so a volatile one would keep its plan uncounted; `hold_plan` checks and then takes any size; a shared text stays charged to the first role after it has left;
+  an evicted tree parsed again at a commit's replay under memory pressure; no review while blocked in `send`; the message and COPY pools; the catalog's limit; pinned disk (over my disk allowance); renewal during a rebuild; pauses and partitions.
+
+## Held
+- About 130 pairs of statements around an idle gap, with and without the horizon, against `41c00ba`: only find 1 differs (and where `25001` comes, from the `LOCK` change).
+- Renewed snapshots across flushes, TRUNCATE, DROP, index changes and a moving horizon: 770 comparisons, no different rows (the rest were `YD002` for history up to the horizon, and its `25P02`).
+- Eviction under load with savepoints, cursors, ALTER and deep trees: no wrong answer, lost write or crash.
+- Catch-up of 500 MB with 64 MiB of store: right sums, peak 300 MB; a second restart during log kills too.
+- The bystander saw no error or wrong count in any run that had one.
+
+## The `retries3` tester
+
+### Seen once, no script
+- Under an id, `LOCK ... IN ACCESS SHARE MODE` now takes the snapshot: the next query missed a row written after the lock, and the commit got 40001. `41c00ba` committed.
+- That lock's own error (42P01) after a write is no outcome, in both builds; in SHARE mode it is. So a later try could be saved.
+- With a serial, a later try of a request that left off gets 40001 at its first statement past the error, and the next try gets another serial.
+### By reading
+- `would_write_entry` compares only user spaces that the rehearsal touched. I found no way to a wrong acknowledgement.
+- `skip` (wire) ignores a skipped simple Query, and an Execute of a portal that was bound before the error.
+### Not tried
+- Older releases' records on a running cluster; kills, pauses and partitions; cancels; repeats past the horizon; the read log on an earlier snapshot.
+### Held
+- 2,537 random requests, six interleaved tries each, on two projections, with dropped connections, serials, COMMENTs and five ways to give up:
+  none saved twice, lost, or both failed and saved.
+- 11 kinds of statement after a try that left off, and 7 after an earlier snapshot, with DDL and locks: saved once at most.
+- 12 kinds of skipped non-write keep the id; a skipped WITH ... INSERT uses it up.
+- psqlODBC's arrays with default settings, and JDBC's two-statement batch with keys, get 55000.
+### The changed tests
+- `ended`: the same assertions, but a narrower trigger (a bare ROLLBACK). It gives up that ROLLBACK TO, ROLLBACK ends a request. `off` checks 22023 only before any try has gone on (find 6).
+- `left`: f became NULL. The same promise is given up; the changelog says so.
+- `nothing_that_a_batch_may_hold...`: (2, None, OTHER) went from refused to allowed. That gives up P4 in find 1; no row has a COMMIT inside a batch.
+
+## The `answers2` tester
+
+- psqlODBC with autocommit **off** now gets `0A000` for a write after a one-row lookup whose handle is still open, even after `fetchall()`; and after a closed lookup while a result of an earlier transaction is open. An explicit `BEGIN` does not help. Documented, but common.
+- In autocommit that refusal cuts the open result short (100 of 250 rows) with no error of its own. Documented.
+- `TRUNCATE own RESTART IDENTITY` does not restart a sequence `OWNED BY own.k` that another table's default uses (next value 3). Same before.
+- `src/README.md` lines 81 and 99 still list fixed bugs.
+
+## Tests
+- `label_taken_by_next_write`: weaker. (b) accepts one `40001`; the original now fails. The check for a lost write stays.
+- `settled_read_differs`: same assertions, by the new procedure. `replay_in_other_zone`: stricter (no fallback to UTC).
+- `cursor_write_lost`: fails on `41c00ba` in all three forms, and the original passes with the real drivers. It omits Describe and sends Execute and Flush together, unlike pg-cursor (find 4).
+- psqlODBC scripts: not in the diff. `odbc_autocommit_write_lost`, `_write_races`, `odbc_write_lost_at_lock` and `_after_for_update` accept any error, so the new `0A000` satisfies them before their triggers matter.
+  They no longer test `note_held_cursor`, which still guards named cursors and find 3. Nor do their controls assert that the write is saved.
+
+## Held
+pg-cursor and postgres.js, 320 rounds with conflicts and request ids; REVOKE, horizon, ALTER and idleness in a suspended write; JDBC fetch size, max rows and batches; asyncpg fetchrow, executemany, fetchmany; a psycopg pipeline;
+15 joins x 6 failing rows; OWNER TO on tables and views; settling about 20 reads with types and zones; INSERT with WITH or LIMIT; DDL, CALL and EXECUTE beside an ODBC result.
+
+## Not tried
+The console in a browser; upgrades with old read batches; newer JDBC; Skunk, r2dbc and epgsql for find 1; faults under load; the pg_stat_activity change; ON CONFLICT's records under load.
+
+## The `imports2` tester
+
+- `daybook-0.4.0` says that a backup of this build, even of a fresh cluster, was "altered, dropped, added or moved", not "upgrade". It says so of `41c00ba`'s too. Probably an early build (version 4); cause not traced.
+- `24-Jan-31 --dates mdy` is stored as 2031-01-24; the error offers `mdy`, which means nothing for it.
+## From reading only
+- Dumps that an earlier build loaded have no sample. `ON CONFLICT DO NOTHING` rows are not sampled even if the table has no key. A dump's rows that were emptied and put back (`Refilled`) hold no copy back.
+- The search wants equal counts, so a table that has the rows twice takes them a third time.
+- `sampled` is read and written before anything is saved: a failure there (another owner, a policy that lets only `head` be replaced) stops the backup. Deleting it forgets silent damage.
+- Two exports through one link into an unwritable folder have no lock; a full disk empties the old file.
+## Held
+- Loads of up to 900 columns, odd names, and extreme values of 19 types through the new search.
+- Export and import of 32,098 rows of floats (all powers of two) and intervals.
+- A resumed dump's dry run leaves sequences alone. `COMMENT ON CONSTRAINT` is unsupported, so dropping a foreign key from the rehearsal does not break it.
+- Backups of 0.2.0, 0.3.0 and 0.4.0, alone and continued by this build, verify and restore. `41c00ba` verifies, restores and backs up beside `sampled`. Twelve backups at once.
+- `init`, `up` and `restore` killed on either side of the last rename. `export` through a link as an ordinary user; a failed one keeps the old file.
+## Not tried
+S3, power loss, the horizon crossed with samples, node faults under load.
+
+## The `limits1` tester
+
+- 9,000 requests (scripts, locks, savepoints, COPY, request ids, streams) on 3 logs and 2 projections under random cancels, timeouts, lock timeouts and half-closes, half of them with leader pauses: each answer agreed with the stored rows, and a bystander saw no error or broken sum.
+- About 2,000 index and constraint statements, interrupted at random beside a writer: no half-built valid index or false constraint; each `40003` of a lone statement was finished by its repeat; indexed and scanned answers agree, also `AS OF`.
+- Savepoints after a cancel (27 cases); locks after a failed wait; long cursors and portals under a short timeout and others' cancels; a slow COPY FROM.
+- Ten large patterns over 27 KB of text give the same answers as `41c00ba`.
+## portal_ends_early
+Same assertions; both versions show both failures on 0.3.0 and pass now. Case (a) really is canceled. But `pg_sleep` is volatile, so (a) now cancels only a query that keeps its thread; canceling one that stops and runs again is no longer covered. As before, an outer `suppress` lets any server error pass, and nothing asserts that the fetch failed.
+## Leads
+- Regex cliff (documented as "slower"): `~*` with 1,000 keywords takes under 0.05 s before; now 1.5 s on 100 KB, 4 s on 200 KB and over 12 s on 2 MB (debug build).
+- `prepare.rs` `may_fit_later` keeps a `57014` from binding as an `AS OF` statement's description for good. Not run.
+- `vouching.rs` runs brief steps under `on_thread`'s interrupt and reads errors as a mismatch: `22023` for a canceled retry of a 0.3.0 request? Not run.
+- A client's going is not watched during Bind, Describe, or a small commit's catching up. Not run.
+- Not tried: `daybook import` under limits; `Outrun`; kills of nodes.
+
+## The `core5` tester
+
+- All links between replicas drop to 8 Mbit/s after one quick row of 500 kB. A row of 4 MB, which needs 4.3 s, gets `40003` at 6 s, since the leader is deposed half way
+  (`raft/slowness.rs:135`, `has_fallen`). daybook 11/12, before 2/11, control 3/10, at load 100-275. The control is not clean, so repeat `core5_slow_links_fail_large_row.py` on a quiet machine.
+  the changelog admits a needless election, but no failed write; and this path has no ten-minute limit of its own.
+- Beside a repeated bulk UPDATE of other rows, `FOR UPDATE NOWAIT` of a row that nobody locks or writes gets `55P03` hundreds of times (before too). Probably the scan's claim.
+- Three `40001`s among 3,239 short lockers, with `daybook lead` and bulk writes at load 220. Not seen in a second run.
+- `present_at` stops at the horizon, so once that is on a restore's genesis, the same `AS OF TIME` should name the genesis where it named the position before. Not run.
+- Not tried: one-way cuts against the ten-second connection; distant catch-up; `packed.rs`; disk stalls under locks.
+## Held
+- Lockers, bulk writes and bystanders under `lead`, SIGTERM, paused heirs, kills and pauses: no lost, phantom or stale write, and exact counters. `lead` and SIGTERM with no bulk write gave no error at all.
+- `AS OF TIME` after one and two restores, with 3 and 5 replicas.
+## Tests (read, not run)
+- `lose_with_the_disk`: as strict, less left to chance, and has a positive control now.
+- Timed constraints: stricter. `--one-clock`: stricter; 25 ms rests on an estimated origin, so it may fail by chance under load.
+- `run`: stricter (slack 4 to 1, catch-up 30 to 4). May fail by chance on a busy machine, the more so as `apply_rate` now reads higher.
+- `logs.rs`: slightly looser, narrowly. `gaps.rs`: as strict, and a race is gone.
+- The heir's test: as strict on safety, but it accepts any leader, so it does not show that the late order was obeyed or refused. Deterministic.
+- The source's test: weaker. The 60 MB case is gone, and nothing asserts that an entry longer than the 24 s stay arrives. Deterministic.
+- Scenarios: additions only. The bound gained `S/L + 16 r`, which is weaker in words; see find 2.
+
+## The `disks2` tester
+
+- A log replica whose `vote` has a corrupt inode exits at its start (`41c00ba` too). operations.md excepts only an open segment.
+- With 3 of 3 disks blank, `status` advises `backup` of "what the others know". It fails harmlessly.
+## Not tried
+- A join or a rival enforces another copy's failed `member replace logN` with no check that a sound majority is left.
+- Two separate joins with opposite winners leave a log name with no key; `member replace` then finds no such member.
+- The advice to delete stuck files lacks the condition that `.aside` files have ("once status is well").
+- A jam empties the store, and then the donor is lost for good: only a replay, which does not fit, is left.
+- Slow disks, cut links, five or more replicas, and `up` itself.
+## Held, with a bystander
+- Corrupt inodes: old and newest sealed, label, tree-head, manifest, run, read-log files; deleting as advised; `verify` after.
+- Jam: plain, with the projection killed as it empties, and with the donor killed then.
+- Rolling restart, `--wait` and `member replace` under 12 writers at 80 and 240 ms round trips.
+- (No bystander) backup and restore as advised with 2 of 3 disks blank.
+## The three scripts
+Their assertions are unchanged. one_slow_clock and dead_peer_vouches still fail on 0.3.0, as the originals do. leader_keeps_refusing passes
+on 0.3.0 and 0.4.0 in both forms, so it was only read. `settle_with_wrong_clock` omits the old wait's check of the leader's links, and passes if `sound` is absent.
+
+## The `third3` tester
+
+- `daybook.changes(0) WHERE position > p` now gets 55000 if a table with rows at p was granted later. `41c00ba` answered in full, and `changes(0)` and `position + 0 > p` still do. It seems intended; the changelog speaks only of lost tables.
+- Silent past the horizon outside views, in `41c00ba` too: `_position = ANY(i.ats)`, `= (correlated subquery)`, `(_position = i.at) IS TRUE`, `coalesce(...)`, `(_position, 0) <= (i.at, 0)`.
+- A held cursor over `to_regclass('new')` after CREATE TABLE reports its snapshot's position (`41c00ba` too). `shows_own` ignores `uses_names`.
+- Not tested: import takes an operator's cancel for a timeout, and searches fewer rows. A feed with LIMIT never reaches `finish`.
+- full_join_unfences_view uses a plain SELECT, where gen_random_uuid() is refused, so it could pass by 0A000. It should use INSERT ... SELECT.
+- No time or no run: load with faults; the interrupt commit; spent rechecks; views' lineage and the stall before Flush (both read only).
+## Held
+- Nine forms of a second write after a labelled early commit. 18 psqlODBC cases after a failed fetch. Folding of failing constants, to 900 deep.
+- No new leak through 11 views over history(), or 13 sampling views under FULL JOIN. 272 horizon questions outside views: none worse than `41c00ba`.
+- An idle reader's request id, raced six ways. import after a migration in place.
+
+## The `retries4` tester
+
+- Seen, in `41c00ba` too: `BEGIN READ ONLY` under the id of a request that left off gets its recorded, stale answer, then 22023. The manual says "A READ ONLY transaction is no try".
+- By reading: `has_moved` passes over a statement that is sent twice, so find 7 should need no serial then.
+- By reading: after `is_on_way_to_refusal`, `may_commit_unheard` stays false, though the commit may still fail.
+- Not tried: load, kills and partitions, JDBC batches, REVOKE and withheld errors. By reading, batches.rs only refuses more.
+- Held: queries outside BEGIN under a failed id are fresh (plain, script, FOR UPDATE, streamed).
+## The changed tests
+- Invariant 4: weaker than its comment needs. After one excused `Slot(_, false)`, no later answer is checked. Require there that all answers but `Slot(_, true)` hold in one state.
+  `read_under_id` accepts any stale answer if COMMIT gives 22023, also in READ ONLY, so it passes find 1.
+- `commands_...`: as strict for the new rule, and adds scripts and COMMIT. Its last write is no longer prepared; 1 and 254 do not pin the limit of 100.
+- `nothing_that_a_batch...`: stricter. Two rows went from allowed to refused.
+- refusals.txt: only additions. `alike` expects the stale `| 0`; `past` tries only a write that never meets the error, so it misses find 6.
+
+## The `limits2` tester
+
+- 915 random patterns x 8 texts x 7 functions (15 patterns with 45 large groups): the same as `41c00ba`.
+- 166 cases of expired readers with request ids, savepoints and concurrent tries: nothing saved twice.
+- 16 writers on a hot row, 3 logs and 2 projections, lock_timeout 0, 20 ms, 1 s: sums match acknowledgements. At 20 ms, writers behind a bulk UPDATE get 55P03, as in PostgreSQL.
+- Slow and idle cursors under query_limit_seconds = 3: none worse than before.
+## Leads
+- An expired reader does SAVEPOINT; another try of its id errs in a savepoint and commits; the first does the same. Its COMMIT sometimes gets 40001 (2 of 3; 0 of 3 before). The manual allows it, and the retry is acknowledged.
+- Not run: COPY cancels, a client's going, the pools at their limits, dropped rechecks, kills and partitions; a resumed cursor whose skipping of sent rows outlasts one stretch.
+## Tests
+- scripts_and_settings_are_counted is weaker: both loops now use long names, so no test has long values refused by the statements' pool. Keep the old first loop too. Long values in a transaction are covered by the new a_setting_counts_..., with no bound on when the refusal comes.
+- pins.rs after_the_horizon keeps every old case and adds 12.
+
+## The `promises4` tester
+
+- Find 2's overflow in `ask_log`'s other callers: a committed write's late `RETURNING`, which would lose its connection, and the upgrade's replay (`session/src/version.rs:79`). Not run.
+- In r3, writes with a limit of 2 s waited 10 s, and got "the wait limit passed in the queue". They ended 3 s after the large entry was applied, so find 3 may not be the whole cause.
+- In r6, one later try went on past its *own* earlier error after that had become untrue, and saw newer rows. Its commit got `40001`. No script.
+- Under slow syncs on a busy machine, a write with a limit of 2 s took 4.4 s.
+- The refusal that ends a connection is still recorded with no statement.
+- `operations/wait_passes_unreliable` is in `open.txt`, and passed its one run. `recovery/majority_survives_unserved` and `lone_stale_cluster_folder` still show, but are not among `the changelog`'s "Still open".
+- `outside/` is out of date in `known-error` (`YD002`), `ledger-serial`, `ledger-repeat` and one P78 probe, and `Rig.ended` races with a start.
+
+What held is in `check.md`.

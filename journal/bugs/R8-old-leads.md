@@ -143,8 +143,8 @@ Their tables follow, in their own words. A "find" is that tester's own. Each has
 |---|---|---|
 | README | `import` of a file edited at both ends | shows (find 11) |
 | README | `backup` tests only a sample | shows (find 11) |
-| fix.diff | A projection's copy on a full disk | shows (find 3) |
-| fix.diff | A file that cannot be replaced | shows (finds 4, 5, 6) |
+| the change under test | A projection's copy on a full disk | shows (find 3) |
+| the change under test | A file that cannot be replaced | shows (finds 4, 5, 6) |
 | bugs/operator | Write plus index build reports the build's position | shows, no script: 152 for a row at 77. Looks deliberate |
 | bugs/operator | `export` of `history()` cuts a narrowed `VARCHAR` | does not show: narrowed to 3, trailing spaces kept |
 | bugs/operator | `verify` accuses a first fill | not tried; it has a regression script |

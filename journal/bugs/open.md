@@ -2,48 +2,49 @@
 
 Each has a script of that name under `tests/regressions/scripts`, whose opening lines give the steps. Every finder is a tester, and a model.
 A bug has a file of its own once a fix has been tried. Otherwise the cause here is its finder's, from reading the code.
-*New* means that 0.3.0 did not have it. The rows of the first list that are still open are H7, H8, R1, R2, R6 and one case of H11.
+*New* means that 0.3.0 did not have it. Of the first list's scripts, one each of H11, R1 and R6 still shows.
 
 | Bug | Rank | Script | Finder | Cause, and a fix to try |
 |---|---|---|---|---|
-| W74 | 1 | `odbc_autocommit_write_races`, `odbc_write_lost_after_for_update` | `connectors`, `retries2` | The driver ignores the error of its own `COMMIT`. See its files |
-| W29 | 1 | `in_sample_redrawn` | `last2` | `add_member` in `plan/unnest.rs` keeps a side that draws whole only for an outer join. Do so for a semi join too |
-| W70 | 1 | `query_frees_failed_request` | `last2` | A rerun does not give the stored error again, and any `40001` withdraws it |
+| W70 | 1, new | `added_writes_commit` | `retries4` | See its file |
+| W70 | 1 | `serial_and_lock_save_failed` | `retries4` | See its file |
+| W109 | 1 | `dump_rows_load_twice` | `imports2` | A dump has one sample for all its tables, of statements, under the table's id. Keep one for each table, of rows, under its name |
+| W110 | 1 | `loader_copies_load_twice` | `imports2` | The list of loads is under the table's name alone, and a sample of 64 misses an excerpt |
+| W101 | 1 | `edited_file_after_migration` | `third3` | See its file |
+| W104 | 1 | `killed_run_leaves_head_behind` | `imports2` | A run mends `head` only after it has replaced it. Replace it under a lock or a condition |
+| W105 | 1 | `backup_misses_silent_damage` | The fixer of W105 | See its file |
 | W11 | 1 | `lone_stale_cluster_folder` | The fixer of W11 | After a reboot no fix is possible. See its file |
-| W49 | 2 | `feed_limit_gap`, `feed_numeric_bound_gap` | `last1` | `coverage.rs` uses the last part's tables only if the next starts at its very end. Remember its start too |
-| S4 | 2 | `explain_repeat_quotes_value` | `last1` | The guard on a repeat's error leaves out `EXPLAIN` |
-| W49 | 2 | `parts_on_two_connections_miss_table` | `guard2` | Only a session remembers which tables its last part had |
+| W68 | 2, new | `plain_reader_stays_stale` | `retries4` | See its file |
+| W68 | 2 | `try_after_migration_sees_no_one_state` | The fixer of W68 | See its file |
+| W28 | 2, new | `view_lookup_silent_when_picked` | The fixer of W28 | The refusal told of hidden rows. See its file |
+| W28 | 2 | `expired_still_silent`, `expired_record_in_view`, `expired_value_unchecked` | `past3`, and the fixers of W28 | The guard goes by the shape of a condition. See their files |
 | W76 | 2 | `odbc_autocommit_reads_stale` | `connectors` | The driver's hidden transaction reads one snapshot. See its file |
-| W86 | 2, new | `given_up_request_misdated` | `promises3` | `give_up` commits the record without the run's reads. Store the run's position in it |
-| W68 | 2, new | `try_sees_no_one_state`, `repeat_contradicts_itself` | `promises2`, `retries2` | Its fix let a failed request commit, and was undone. It needs a new stored form |
-| W28 | 2 | `expired_record_in_join`, `expired_span_new_holes` | The fixer of W28, `guard2` | The guard goes by the shape of a condition. See its files |
 | W18 | 2 | `horizon_still_changes_op` | `history` | Only for reloads that 0.3.0 stored. See its file |
-| W19 | 2 | `constant_error_by_index` | The fixer of W19 | See its files |
-| W32 | 2 | `replay_in_other_zone` | `console` | The read log does not record the time zone |
-| W87 | 2, new | `canceled_request_keeps_error` | `promises3` | A cancel ends the wait for a read's record after the outcome has committed. Let it not, and give `40003` on a timeout |
-| W70 | 2, new | `rollback_burns_id` | `third` | Its fix broke P14, and was undone. See its files |
-| R24 | 2, new | `repeat_blocks_later_writes` | `promises2` | Its fix saved a batch twice, and was undone |
-| W69 | 2, new | `old_true_retry_refused` | `retries` | A record of 0.3.0 cannot tell this from a false repeat |
-| W23 | 2, new | `repeat_denied_after_migration` | The fixer of W23 | A request's record needs the ids of the relations that it read |
+| S30 | 2 | `restart_forgets_revocation` | `disks2` | Rival lists are kept only in memory |
+| S19 | 2 | `settled_read_as_other_role` | `answers2` | A query cannot be run as its recorded role |
+| S23 | 2 | `failed_projection_records_no_refusal` | `promises` | See its file |
+| W68 | 2, new | `retry_fails_after_changed_query`, `retry_refused_after_migration`, `retry_refused_for_busy_lock`, `odbc_retry_refused` | `retries4` | See their files |
+| R24 | 2, new | `repeat_blocks_later_writes`, `label_taken_by_next_write` | `promises2`, `answers2` | Two fixes each saved a write twice, and were undone |
+| W69 | 2, new | `old_true_retry_with_serial_refused` | The fixer of W69 | A record of 0.3.0 cannot tell this from a false repeat |
 | S7 | 2, new | `access/reader_gets_40001` | `guard2` | A cursor on a replaced view ends. See its file |
-| S8, W49 | 2, new | `replayed_view_closes_past`, `feed_in_parts_refused` | `past2` | Their fixes leaked a column and hid a gap, and were undone |
+| W49 | 2, new | `feed_in_parts_refused` | `past2` | Its fix hid a gap, and was undone |
 | R23 | 2, new | `group_names_refused`, `old_dump_cannot_finish` | `second` | The price of refusing what might be lost or loaded twice |
-| R3 | 2 | `wait_passes_unreliable` | `status2` | Soundness is the leader's view alone, and knows no slow disk and no single wrong clock |
-| H30 | 2 | `stall_loses_lock` | `status2` | Not established. A link that is abandoned during a stall may stop renewing its places |
-| H28 | 2, new | `stays_with_slow_source` | `votes2` | `stays_until` is renewed for as long as bytes arrive. Bound it. The fix was kept, since without it every slow link made a projection change source without end |
-| H2 | 2, new | `slow_leader_with_large_rows` | `votes2` | Arriving bytes still excuse a leader whose rows are over 2 MB. The fix was kept, since without it one large entry stopped the log |
-| H14 | 2 | `reboot_beside_full_disks` | `votes2` | Confirming a replica needs a commit. Keep a reserve on each disk |
-| R16 | 2 | `bulk_write_ends_unrelated_lock` | `votes2` | A bulk write that keeps meeting locks claims whole ranges |
-| H8 | 3 | `projection_catch_up_memory` | `mending` | A projection unpacks whole parcels |
-| R29 | 3, new | `full_join_keeps_whole_side` | `forms2` | `kept_if_drawn` keeps the whole side. Keep only the members that draw |
-| R27 | 3, new | `whole_restore_moves_time` | `operator3` | With no later entry to ask, the genesis takes the last one's time |
-| R30 | 3, new | `export_through_link_refused` | `tools2` | No draft can be made beside the file. See `W33-output-file-not-kept.md` |
-| R31 | 3 | `seed_dates_entry_early` | The simulator | Not traced. The leader may have learned the time in the very step in which it wrote an entry without one |
-| R14 | 3 | `cancel_breaks_other_cursor` | `drivers` | All of a session's queries watch one flag |
+| H11 | 2 | `large_write_fails_others` | `known` | Not attempted. Send a large entry's body ahead of its position |
+| H14 | 2 | `reboot_beside_full_disks` | `votes2` | Confirming a replica needs a commit. See its file |
+| H33 | 2 | `cut_leader_after_large_write` | `promises4` | The grace for a large entry outlasts its work, in `network/channel.rs`. End it with the work |
+| R1 | 2 | `catch_up_bound_large_entry`, `large_entry_crosses_many_times` | `known`, `core5` | No program can meet the first. See their files |
+| R16 | 2 | `bulk_write_ends_late_lock`, `held_cursor_write_ends_lock` (new) | `core5` | See `R16-joined-claim-ends-lock.md` |
+| R33 | 3 | `apply_stops_wait_limit` | `promises4` | Only a tick ends waits, and it queues behind the apply. End them on the driver's own task |
+| R6 | 3 | `majority_survives_unserved` | `promises` | No fix is possible. See its file |
+| H10 | 3 | `small_reads_grow_the_log` | `known` | See its file |
+| H7 | 3, new | `slow_reader_is_cut_off` | `limits1` | See its file |
+| H31 | 3 | `stalled_terminal_freezes` | `core5` | A terminal reports room for less than a line |
+| R60 | 3 | `seed_counts_late_client` | The simulator | The check is at fault. See its file |
 
 With no script yet:
 
 - At `bae3e42`, `daybook sim --seed 126354432608765` missed the catch-up bound. A new cluster's first leader resigned, and no other was elected
   within the second, after one replica had been doubled and another emptied. Seed 800375 missed it at `7cad225`. Neither has been traced further.
-- With one second of slack, 3 of 13 records of CI's fault run broke `wait-limit` on a busy machine. So that run has four.
+- One seed of 2,000 failed beside the fixes of R50 to R53, and its number was not kept. The next 9,000 passed.
+- [R8](R8-old-leads.md) lists small faults that were seen once.
 - What the README's known issues mark as having none, and what each bug's own file says is left.
