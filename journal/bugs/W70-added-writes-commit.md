@@ -8,4 +8,8 @@
 
 **Test.** The regression `added_writes_commit`.
 
-**Open.** The finder's mend: refuse a write that the record lacks, and record every step's shape.
+**Fix.** The writes that a try keeps before the recorded error must be in the record, in its order. A record has the shape of every statement that succeeded, and only one of that shape can stand for it. The format is the same.
+
+**Cost.** 12 bytes for each recorded statement that gave no rows.
+
+**What is left.** An added write still passes if the record has a timeout or a refused lock, which may have kept the first try from it.

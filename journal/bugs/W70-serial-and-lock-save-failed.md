@@ -8,4 +8,6 @@
 
 **Test.** The regression `serial_and_lock_save_failed`.
 
-**Open.** The finder's mend: match a moved statement by its shape.
+**Fix.** A try that has followed gets the error at a statement of the same shape, if that comes later than the failing one did and is the try's first of that shape.
+
+**What is left, by reading.** The statement is still missed if it comes earlier, as when only the later try is refused the lock, or if it is the second of its shape. Neither can be told from a statement that succeeded before.

@@ -52,6 +52,10 @@ impl StoredEffect {
         self.table.as_ref().map_or(&[], |table| &table.columns)
     }
 
+    pub fn has_rows(&self) -> bool {
+        self.table.is_some()
+    }
+
     pub fn command(&self) -> &str {
         self.tag.as_ref().map_or("", |tag| &tag.command)
     }

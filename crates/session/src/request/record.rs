@@ -73,8 +73,8 @@ pub struct Identity {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Recorded {
     pub statement: Identity,
-    /// For a statement that gave rows, so that a repeat can be described before it has arguments.
-    /// For one that failed before it had any, its text.
+    /// For a statement that succeeded, so that it is known without its arguments. Versions before 4
+    /// had it only if it gave rows. For one that failed before it had any, its text.
     pub shape: Option<Fingerprint>,
     pub part: Part,
     pub result: Result<StoredEffect>,
@@ -138,10 +138,9 @@ impl Recorded {
         part: Part,
         result: Result<&Effect, &SqlError>,
     ) -> Self {
-        let has_rows = result.is_ok_and(|effect| effect.outcome.table.is_some());
         Self {
             statement: Identity::of(job, as_given),
-            shape: has_rows.then(|| Fingerprint::shape_of(job)).flatten(),
+            shape: result.ok().and_then(|_| Fingerprint::shape_of(job)),
             part,
             result: result.map(StoredEffect::new).map_err(Clone::clone),
             wording: result.map(|effect| Wording::of(&effect.outcome)).unwrap_or_default(),

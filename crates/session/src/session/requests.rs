@@ -41,7 +41,8 @@ impl Session {
         let shape = Some(Fingerprint::shape(self.shared(), &source.outline));
         let next = self.work.as_ref().and_then(Work::repeat).map_or(0, Repeat::next);
         let (passed, rest) = record.steps.split_at(next.min(record.steps.len()));
-        rest.iter().chain(passed).find(|step| step.shape == shape && step.result.is_ok())
+        let has_rows = |step: &Recorded| step.result.as_ref().is_ok_and(|it| it.has_rows());
+        rest.iter().chain(passed).find(|step| step.shape == shape && has_rows(step))
     }
 
     /// A query of the past is no part of its transaction, but a repeat must be able to get past it.

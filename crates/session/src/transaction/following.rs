@@ -14,10 +14,11 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState};
 use daybook_write::commit_error;
 
+use super::recording::kept;
 use super::run::Attempt;
 use super::{Effect, Order, Step, Work};
 use crate::errors::is_transient;
-use crate::request::{self, Answer, Fingerprint, Identity, Part, Recorded, Refusal};
+use crate::request::{self, Answer, Fingerprint, Identity, Part, Record, Recorded, Refusal};
 
 /// What a run's results are true of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -213,8 +214,15 @@ impl Work {
                 && !self.steps[..place].iter().any(is_before)
                 && !standing.iter().flat_map(|it| &it.answers).any(|it| is_same(&it.statement))
         };
+        // Its values may differ too. Then it must come later than it did, and be the first of its shape.
+        let has_moved_on = |it: &&Refusal| {
+            it.place < ordinal
+                && self.may_stand_for(it.shape, order)
+                && !self.steps[..place].iter().any(|step| self.is_of(it, &step.order))
+                && !standing.iter().flat_map(|it| &it.answers).any(|it| is_same(&it.statement))
+        };
         let in_place = standing.iter().find(|it| it.place == ordinal && self.is_of(it, order));
-        in_place.or_else(|| standing.iter().find(has_moved))
+        in_place.or_else(|| standing.iter().find(|it| has_moved(it) || has_moved_on(it)))
     }
 
     fn is_of(&self, refusal: &Refusal, order: &Order) -> bool {
@@ -231,23 +239,11 @@ impl Work {
     /// or after one of them has rolled back.
     pub(super) fn check_is_same_request(&self) -> Result<()> {
         let Some(Attempt { refusals, .. }) = &self.run else { return Ok(()) };
-        if let Some((record, position)) = refusals.resumed.as_ref().filter(|_| self.tried_to_write)
+        if let Some((record, position)) = &refusals.resumed
+            && self.tried_to_write
+            && !self.begins_as(record)
         {
-            let mut sent = self.steps.iter();
-            let is_sent = |first: &Recorded| {
-                sent.any(|Step { order, result }| {
-                    let is_same = order.fingerprint.is_some_and(|it| first.fits(&order.job, it));
-                    match &first.result {
-                        // A record has the shape only of a statement that gave rows.
-                        Ok(_) if first.shape.is_none() => is_same || self.has_followed,
-                        Ok(_) => is_same || self.may_stand_for(first.shape, order),
-                        Err(error) => result.as_ref().is_err_and(|it| is_same || it == error),
-                    }
-                })
-            };
-            if !record.steps.iter().filter(|it| it.part == Part::Kept).all(is_sent) {
-                return Err(request::reused(&self.request_id, *position));
-            }
+            return Err(request::reused(&self.request_id, *position));
         }
         if !self.has_untrue_answer() {
             return Ok(());
@@ -257,6 +253,37 @@ impl Work {
         match refusals.standing.iter().filter(|it| !is_met(it)).find_map(|it| it.read_at) {
             Some(position) => Err(request::reused(&self.request_id, position)),
             None => Ok(()),
+        }
+    }
+
+    /// Whether it has sent all that a try kept before it left off, and no other write on the way.
+    fn begins_as(&self, record: &Record) -> bool {
+        let mut sent = self.steps.iter();
+        let mut wanted = record.steps.iter().filter(|it| it.part == Part::Kept);
+        if !wanted.all(|first| sent.any(|step| self.repeats(first, step))) {
+            return false;
+        }
+        // A timeout or a refused lock may have kept that try from some of its writes.
+        if record.steps.iter().any(|it| it.result.as_ref().is_err_and(is_transient)) {
+            return true;
+        }
+        let (steps, mut recorded) =
+            (&self.steps[..self.steps.len() - sent.len()], record.steps.iter());
+        let mut writes = steps.iter().zip(kept(steps)).filter(|(step, is_kept)| {
+            *is_kept && step.is_own() && step.result.is_ok() && step.order.job.call.is_write()
+        });
+        writes.all(|(step, _)| recorded.any(|first| self.repeats(first, step)))
+    }
+
+    fn repeats(&self, first: &Recorded, Step { order, result }: &Step) -> bool {
+        let is_same = order.fingerprint.is_some_and(|it| first.fits(&order.job, it));
+        match &first.result {
+            // `COPY` and `LOCK` have no shape.
+            Ok(_) if first.shape.is_none() => {
+                is_same || self.has_followed && Fingerprint::shape_of(&order.job).is_none()
+            }
+            Ok(_) => is_same || self.may_stand_for(first.shape, order),
+            Err(error) => result.as_ref().is_err_and(|it| is_same || it == error),
         }
     }
 

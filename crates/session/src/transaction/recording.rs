@@ -113,7 +113,7 @@ impl Work {
 }
 
 /// For each step, whether no `ROLLBACK TO` has undone it.
-fn kept(steps: &[Step]) -> Vec<bool> {
+pub(super) fn kept(steps: &[Step]) -> Vec<bool> {
     let (mut savepoints, mut live) = (Vec::new(), Vec::new());
     for (place, step) in steps.iter().enumerate() {
         let newest = |name| savepoints.iter().rposition(|&(open, _)| open == name);

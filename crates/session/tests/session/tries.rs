@@ -86,6 +86,7 @@ struct Try {
     seen: Vec<Seen>,
     written: Vec<String>,
     has_lock: bool,
+    tried_to_write: bool,
 }
 
 struct Request<'a> {
@@ -101,6 +102,8 @@ struct Request<'a> {
     stalled: Vec<Try>,
     committed: Option<(Vec<Seen>, Vec<String>)>,
     has_failed: bool,
+    /// A try that had written has ended at an error, which may have left a record.
+    has_ended_at_error: bool,
     said: Option<String>,
     story: Vec<String>,
 }
@@ -211,6 +214,7 @@ impl Request<'_> {
             if on_error != OnError::FailWithoutSavepoint {
                 self.send(it, "SAVEPOINT s").await?;
             }
+            it.tried_to_write |= kind != Claim::Query;
             let answer = self.send(it, &sql).await?;
             let is_taken = answer == "error 22012";
             if kind == Claim::InsertWithSerial && !is_taken {
@@ -258,7 +262,13 @@ impl Request<'_> {
 
     async fn attempt(&mut self) -> End {
         let session = self.cluster.session(self.rng.random_range(0..2), "admin").await;
-        let mut it = Try { session, seen: Vec::new(), written: Vec::new(), has_lock: false };
+        let mut it = Try {
+            session,
+            seen: Vec::new(),
+            written: Vec::new(),
+            has_lock: false,
+            tried_to_write: false,
+        };
         let ran = self.run(&mut it).await;
         let fits = |state| match it.seen.iter().position(|seen| !seen.holds_in(state)) {
             None => true,
@@ -268,6 +278,9 @@ impl Request<'_> {
             }
         };
         self.check(self.changes_schema || self.states.iter().any(fits), "4: no state gives these");
+        self.has_ended_at_error |= ran.is_err()
+            && it.tried_to_write
+            && matches!(it.seen.last(), Some(Seen::Slot(_, true)));
         match ran {
             Ok(()) if !it.has_lock && self.happens(0.4) => self.stalled.push(it),
             Ok(()) => return self.commit(it).await,
@@ -288,7 +301,12 @@ impl Request<'_> {
         self.story.push(format!("reader {mode}: {clock:?} {end:?}"));
         // A record answers it as a repeat, and then refuses its commit.
         let is_fresh = clock == [format!("| {}", self.states.last().unwrap().clock)];
-        let is_right = end == ["error 22023"] || end == ["COMMIT"] && is_fresh;
+        let may_be_repeat = self.committed.is_some() || self.has_ended_at_error;
+        let is_right = match end == ["error 22023"] {
+            // Any other reader may yet write, so it follows a try that has failed.
+            true => may_be_repeat || mode != "READ ONLY",
+            false => end == ["COMMIT"] && is_fresh,
+        };
         self.check(is_right, "a reader was taken for a try");
     }
 
@@ -360,6 +378,7 @@ async fn a_request_id_keeps_its_invariants() {
             stalled: Vec::new(),
             committed: None,
             has_failed: false,
+            has_ended_at_error: false,
             said: None,
             story: Vec::new(),
         };
