@@ -902,3 +902,11 @@ on 0.3.0 and 0.4.0 in both forms, so it was only read. `settle_with_wrong_clock`
 - `outside/` is out of date in `known-error` (`YD002`), `ledger-serial`, `ledger-repeat` and one P78 probe, and `Rig.ended` races with a start.
 
 What held is in `check.md`.
+
+## The `last3` tester
+
+- FULL JOIN to a view that draws anywhere keeps the whole view: 160 MB gets 54000, where LEFT JOIN works. the changelog says that only the items that draw are kept.
+- A held cursor reports a position at which its rows are false after any later write, even one that is rolled back or matches nothing (documented).
+- Past the horizon, under a request id, FOR UPDATE after a changed read gets YD002, where LOCK gets 40001.
+- The feed's parts across nine schema and grant changes; LOCK past the horizon, saved once; four patterns of 1,000 groups.
+- Load with faults; own tests of elections, pace, clocks and rival lists (only the diff's scripts were run).

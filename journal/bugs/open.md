@@ -6,8 +6,6 @@ A bug has a file of its own once a fix has been tried. Otherwise the cause here 
 
 | Bug | Rank | Script | Finder | Cause, and a fix to try |
 |---|---|---|---|---|
-| W70 | 1, new | `added_writes_commit` | `retries4` | See its file |
-| W70 | 1 | `serial_and_lock_save_failed` | `retries4` | See its file |
 | W109 | 1 | `dump_rows_load_twice` | `imports2` | A dump has one sample for all its tables, of statements, under the table's id. Keep one for each table, of rows, under its name |
 | W110 | 1 | `loader_copies_load_twice` | `imports2` | The list of loads is under the table's name alone, and a sample of 64 misses an excerpt |
 | W101 | 1 | `edited_file_after_migration` | `third3` | See its file |
@@ -18,6 +16,8 @@ A bug has a file of its own once a fix has been tried. Otherwise the cause here 
 | W68 | 2 | `try_after_migration_sees_no_one_state` | The fixer of W68 | See its file |
 | W28 | 2, new | `view_lookup_silent_when_picked` | The fixer of W28 | The refusal told of hidden rows. See its file |
 | W28 | 2 | `expired_still_silent`, `expired_record_in_view`, `expired_value_unchecked` | `past3`, and the fixers of W28 | The guard goes by the shape of a condition. See their files |
+| W28 | 2, new | `view_column_lookup_silent`, `hidden_row_refuses_view` | `last3` | Let a lookup mark its row, and raise the error above the view's outermost fence |
+| S8 | 2, new | `lookup_tells_hidden_patient` | `last3` | The same |
 | W76 | 2 | `odbc_autocommit_reads_stale` | `connectors` | The driver's hidden transaction reads one snapshot. See its file |
 | W18 | 2 | `horizon_still_changes_op` | `history` | Only for reloads that 0.3.0 stored. See its file |
 | S30 | 2 | `restart_forgets_revocation` | `disks2` | Rival lists are kept only in memory |

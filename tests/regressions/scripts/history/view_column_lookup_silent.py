@@ -1,0 +1,49 @@
+"""A view's subquery that gives a column answers NULL for an expired version, once a filter stands above a window, group or UNION (P27).
+
+Expected: 30 or YD002; sql.md says that such a subquery is always checked. CONTROL=1 sets no horizon.
+"""
+
+import os
+
+import psycopg
+from rig import Cluster, run
+
+LOOKUP = """(SELECT n FROM history('rx') h WHERE h.id = i.rx AND h._position <= i.at AND status = 'active'
+    ORDER BY _position DESC LIMIT 1)"""
+VIEWS = {
+    "latest": f"""SELECT n FROM (SELECT n, row_number() OVER (PARTITION BY rx ORDER BY at DESC) AS k
+        FROM (SELECT rx, at, {LOOKUP} AS n FROM incident i) y) x WHERE k = 1""",
+    "totals": f"SELECT sum({LOOKUP}) AS n FROM incident i GROUP BY rx HAVING count(*) > 0",
+    "united": f"SELECT n FROM (SELECT rx, {LOOKUP} AS n FROM incident i UNION ALL SELECT 2, 0) x WHERE rx = 1",
+    "large": f"SELECT n FROM (SELECT {LOOKUP} AS n FROM incident i) x WHERE n > 10",
+}
+
+
+def position(db: psycopg.Connection) -> int:
+    return int(db.info.parameter_status("daybook.position"))
+
+
+def check() -> list[str]:
+    wrong = []
+    with Cluster() as c, c.connect() as db:
+        db.execute("CREATE TABLE rx (id int PRIMARY KEY, n int, status text)")
+        db.execute("INSERT INTO rx VALUES (1, 30, 'active')")
+        old = position(db)
+        db.execute("UPDATE rx SET status = 'stopped'")
+        db.execute(
+            f"CREATE TABLE incident (rx int, at bigint); INSERT INTO incident VALUES (1, {old})"
+        )
+        for name, sql in VIEWS.items():
+            db.execute(f"CREATE VIEW {name} AS {sql}")
+        if os.environ.get("CONTROL") != "1":
+            db.execute(f"CALL daybook.advance_horizon({position(db)})")
+        for name in VIEWS:
+            try:
+                if (got := db.execute(f"SELECT n FROM {name}").fetchall()) != [(30,)]:
+                    wrong.append(f"{name}: expected 30 or YD002, got {got}")
+            except psycopg.Error as error:
+                assert error.sqlstate == "YD002", error
+    return wrong
+
+
+run(check)
