@@ -910,3 +910,10 @@ What held is in `check.md`.
 - Past the horizon, under a request id, FOR UPDATE after a changed read gets YD002, where LOCK gets 40001.
 - The feed's parts across nine schema and grant changes; LOCK past the horizon, saved once; four patterns of 1,000 groups.
 - Load with faults; own tests of elections, pace, clocks and rival lists (only the diff's scripts were run).
+
+## The `last4` tester
+
+- Two tries left off; a row changes and an unrelated table is created; the true retry branches to one more write and gets 22023 for good (`begins_as`). Seen once. `41c00ba` refuses too.
+- Find 1 with the wrong error handled: the retry is told 23505 for a free key, and then gets 40001.
+- Held: retries after leaving off whose serial goes into literals, parameters, UPDATE, scripts, 400 rows or COPY; a lock that only the first try got.
+- Not tried: load, kills, partitions, ODBC and JDBC, records of older builds.

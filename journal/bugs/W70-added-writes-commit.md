@@ -13,3 +13,5 @@
 **Cost.** 12 bytes for each recorded statement that gave no rows.
 
 **What is left.** An added write still passes if the record has a timeout or a refused lock, which may have kept the first try from it.
+
+**Still open.** The `last4` tester, a model, showed that a refused lock in the record skips the whole check, even for the writes before it: `transactions/added_write_after_busy_lock`. `41c00ba` gave `22023`.

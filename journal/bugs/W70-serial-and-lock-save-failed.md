@@ -11,3 +11,5 @@
 **Fix.** A try that has followed gets the error at a statement of the same shape, if that comes later than the failing one did and is the try's first of that shape.
 
 **What is left, by reading.** The statement is still missed if it comes earlier, as when only the later try is refused the lock, or if it is the second of its shape. Neither can be told from a statement that succeeded before.
+
+**Undone, so it is open.** The match by shape [gave the error to another row](W70-error-moves-to-other-row.md). The `last4` tester, a model, also showed that it missed the second statement of a shape: `transactions/second_of_shape_saved`.

@@ -6,6 +6,8 @@ A bug has a file of its own once a fix has been tried. Otherwise the cause here 
 
 | Bug | Rank | Script | Finder | Cause, and a fix to try |
 |---|---|---|---|---|
+| W70 | 1, new | `added_write_after_busy_lock` | `last4` | `begins_as` skips its check of writes if the record has a refused lock. Check those before that lock |
+| W70 | 1 | `serial_and_lock_save_failed`, `second_of_shape_saved` | `retries4`, `last4` | A failing statement that has moved and has other values is not recognised. A match by shape was undone |
 | W109 | 1 | `dump_rows_load_twice` | `imports2` | A dump has one sample for all its tables, of statements, under the table's id. Keep one for each table, of rows, under its name |
 | W110 | 1 | `loader_copies_load_twice` | `imports2` | The list of loads is under the table's name alone, and a sample of 64 misses an excerpt |
 | W101 | 1 | `edited_file_after_migration` | `third3` | See its file |

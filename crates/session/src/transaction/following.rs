@@ -214,15 +214,8 @@ impl Work {
                 && !self.steps[..place].iter().any(is_before)
                 && !standing.iter().flat_map(|it| &it.answers).any(|it| is_same(&it.statement))
         };
-        // Its values may differ too. Then it must come later than it did, and be the first of its shape.
-        let has_moved_on = |it: &&Refusal| {
-            it.place < ordinal
-                && self.may_stand_for(it.shape, order)
-                && !self.steps[..place].iter().any(|step| self.is_of(it, &step.order))
-                && !standing.iter().flat_map(|it| &it.answers).any(|it| is_same(&it.statement))
-        };
         let in_place = standing.iter().find(|it| it.place == ordinal && self.is_of(it, order));
-        in_place.or_else(|| standing.iter().find(|it| has_moved(it) || has_moved_on(it)))
+        in_place.or_else(|| standing.iter().find(has_moved))
     }
 
     fn is_of(&self, refusal: &Refusal, order: &Order) -> bool {
