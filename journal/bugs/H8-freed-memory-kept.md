@@ -13,3 +13,5 @@
 **Cost.** Above that size, a large buffer's pages must be cleared again. Below it nothing changes. It works only on Linux.
 
 **Other ways.** A delay of 100 ms still failed the script. No delay at all would bring back the stalls in [the speed journal](../speed.md).
+
+**It is still open.** The script passed for its fixer. In three later runs it showed twice, with 4,828 MiB on a release build and 4,408 on a debug one, against its 4,080. So the fix lowers the peak, and does not bound it.

@@ -2,7 +2,7 @@
 
 Each has a script of that name under `tests/regressions/scripts`, whose opening lines give the steps. Every finder is a tester, and a model.
 A bug has a file of its own once a fix has been tried. Otherwise the cause here is its finder's, from reading the code.
-*New* means that 0.3.0 did not have it. Of the first list's scripts, one each of H11, R1 and R6 still shows.
+*New* means that 0.3.0 did not have it. Of the first list's scripts, one each of H8, H11, R1 and R6 still shows.
 
 | Bug | Rank | Script | Finder | Cause, and a fix to try |
 |---|---|---|---|---|
@@ -38,6 +38,7 @@ A bug has a file of its own once a fix has been tried. Otherwise the cause here 
 | R16 | 2 | `bulk_write_ends_late_lock`, `held_cursor_write_ends_lock` (new) | `core5` | See `R16-joined-claim-ends-lock.md` |
 | R33 | 3 | `apply_stops_wait_limit` | `promises4` | Only a tick ends waits, and it queues behind the apply. End them on the driver's own task |
 | R6 | 3 | `majority_survives_unserved` | `promises` | No fix is possible. See its file |
+| H8 | 3 | `groups_outgrow_memory` | `stress` | It shows in some runs. See `H8-freed-memory-kept.md` |
 | H10 | 3 | `small_reads_grow_the_log` | `known` | See its file |
 | H7 | 3, new | `slow_reader_is_cut_off` | `limits1` | See its file |
 | H31 | 3 | `stalled_terminal_freezes` | `core5` | A terminal reports room for less than a line |
