@@ -89,7 +89,9 @@ struct Session {
     /// How many of the outputs the client has been shown.
     seen: usize,
     has_shown: bool,
-    dawdled: Duration,
+    has_dawdled: bool,
+    /// How long the client itself has stood still, which is no wait of its request's.
+    paused: Duration,
     /// The rows that it was shown locked, and from which moment to which it relied on that.
     locks: (Vec<u32>, Range<u64>),
 }
@@ -129,9 +131,9 @@ impl Script for Client {
     }
 
     async fn replay_briefly(&mut self, run: Transaction) -> Result<bool, Stop> {
-        if self.number % 16 == 2 && self.session.dawdled.is_zero() {
-            self.session.dawdled = DAWDLING;
-            self.around.pause(DAWDLING).await;
+        if self.number % 16 == 2 && !self.session.has_dawdled {
+            self.session.has_dawdled = true;
+            self.pause(DAWDLING).await;
         }
         self.replay(run).await?;
         let has_failed = self.has_failed();
@@ -161,7 +163,7 @@ impl Client {
         let stopwatch = self.around.stopwatch();
         let result = self.converse().await;
         self.attempts.unlock();
-        stopwatch.expect_at_most(self.wait_limit + self.manner.thinking + self.session.dawdled);
+        stopwatch.expect_at_most(self.wait_limit + self.session.paused);
         let outcome = self.check(&projection, result, &stopwatch);
         if let (Outcome::Acknowledged(position), [Statement::AdvanceHorizon(to)]) =
             (outcome, &self.program.0[..])
@@ -200,10 +202,16 @@ impl Client {
             }
         }
         if !thinking.is_zero() {
-            self.around.pause(thinking).await;
+            self.pause(thinking).await;
         }
         self.session.locks.1.end = self.checker.borrow_mut().transactions.moment();
         self.commit().await
+    }
+
+    async fn pause(&mut self, duration: Duration) {
+        let stopwatch = self.around.stopwatch();
+        self.around.pause(duration).await;
+        self.session.paused += stopwatch.ticked();
     }
 
     /// The results so far reach the client.

@@ -61,8 +61,13 @@ impl Stopwatch {
         assert!(waited >= limit, "a request ended as {outcome} after only {waited:?} of {limit:?}");
     }
 
+    /// The time for which the process has run, in whole ticks.
+    pub fn ticked(&self) -> Duration {
+        TICK * (self.readings.get().ticks - self.start.ticks)
+    }
+
     pub fn expect_at_most(&self, limit: Duration) {
-        let waited = TICK * (self.readings.get().ticks - self.start.ticks);
+        let waited = self.ticked();
         let longest = limit + limit / 100 + TICK * OVERRUN_TICKS;
         assert!(waited <= longest, "a request waited {waited:?}, with a limit of {limit:?}");
     }
