@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, RoleId};
 use daybook_query::{Binder, Bound, Extensions, OutputColumn, RelationUse};
 use daybook_value::{Result, SqlError, Type};
 use sqlparser::ast::{self, Statement};
@@ -155,10 +155,16 @@ impl Plan {
         reads
     }
 
+    /// Whether `role` may use every table whose rows the statement reads or writes.
+    pub fn check(&self, role: RoleId) -> Result<()> {
+        self.bound.check(&self.catalog, role)?;
+        if let Work::Rows(dml) = &self.work { dml.check(&self.catalog, role) } else { Ok(()) }
+    }
+
     /// Checks privileges, then runs the statement. After an error the transaction may hold part
     /// of its writes, and must discard them.
     pub fn execute(&self, run: &mut Execution<'_>) -> Result<Outcome> {
-        self.bound.check(&self.catalog, run.role)?;
+        self.check(run.role)?;
         match &self.work {
             Work::Rows(dml) => dml.execute(&self.catalog, run),
             Work::Setval(setval) => setval.execute(&self.catalog, run),

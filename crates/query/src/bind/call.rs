@@ -7,7 +7,7 @@ use sqlparser::ast;
 
 use super::coerce::{check_ordered, types_of};
 use super::scope::Clause;
-use super::{Binder, Typed, qualified_name, refuse, unsupported};
+use super::{Binder, Purpose, Typed, qualified_name, refuse, unsupported};
 use crate::expr::{SubqueryKind, slots_of};
 use crate::tree::AggregateCall;
 use crate::{Comparison, Expr, identifier};
@@ -155,7 +155,10 @@ impl Binder<'_> {
         if builtin && SetFunction::exists(&name) {
             return self.set_call(&name, &args);
         }
-        let args = self.bind_exprs(args)?;
+        let args = match name.as_str() {
+            "coalesce" => self.without_sets("COALESCE", |binder| binder.bind_exprs(args))?,
+            _ => self.bind_exprs(args)?,
+        };
         self.scalar(schema.as_deref(), &name, args)
     }
 
@@ -205,8 +208,30 @@ impl Binder<'_> {
                 let ty = Type::parse(name)?;
                 Ok(Typed { expr: self.coerce(value.clone(), ty, Coercion::Explicit)?, ty })
             }
+            (_, "substring", [_, from, length]) => {
+                let is_pattern = |arg: &Typed| arg.ty == Type::Unknown && arg.expr != Expr::NULL;
+                self.refuse_new(
+                    is_pattern(from) && is_pattern(length),
+                    "substring with a pattern and its escape",
+                    "For a start and a length, cast one of them to integer, or use substr.",
+                )?;
+                self.builtin(name, args)
+            }
             _ => self.builtin(name, args),
         }
+    }
+
+    /// Binds a form that skips some of its parts. A set in one would multiply the rows even then.
+    pub(super) fn without_sets<T>(
+        &mut self,
+        name: &'static str,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let clause = self.level().clause;
+        if !clause.sets || self.purpose() == Purpose::StoredDefinition {
+            return bind(self);
+        }
+        self.in_clause(Clause { name, sets: false, ..clause }, bind)
     }
 
     fn null_if(&mut self, left: &Typed, right: &Typed) -> Result<Typed> {

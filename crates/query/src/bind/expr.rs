@@ -4,11 +4,13 @@ use daybook_value::{Coercion, Interval, Result, SqlError, SqlState, Type, Value}
 use sqlparser::ast;
 
 use super::compare::{array_of, fields, symbol};
-use super::operators::comparison_of;
+use super::operators::{comparison_of, has_loosest_operator};
 use super::{Binder, Typed, qualified_name, refuse, type_from, unsupported};
 use crate::expr::SubqueryKind;
 use crate::parse::parameter_index;
 use crate::{Comparison, Expr, with_stack};
+
+const BRACKETS: &str = "Put brackets around the part that is to be computed first.";
 
 impl Binder<'_> {
     pub(super) fn bind_expr(&mut self, expr: &ast::Expr) -> Result<Typed> {
@@ -91,7 +93,15 @@ impl Binder<'_> {
             E::Value(literal) => self.literal(&literal.value),
             E::Nested(inner) => self.bind_expr(inner),
             E::BinaryOp { left, op, right } => match comparison_of(op) {
-                Some(op) => self.comparison(op, left, right).map(Typed::boolean),
+                Some(comparison) => {
+                    let is_named = matches!(op, ast::BinaryOperator::PGCustomBinaryOperator(_));
+                    self.refuse_new(
+                        is_named && has_loosest_operator(right),
+                        "another operator after a comparison that is written with OPERATOR()",
+                        BRACKETS,
+                    )?;
+                    self.comparison(comparison, left, right).map(Typed::boolean)
+                }
                 None => self.operators(expr),
             },
             E::UnaryOp { .. } => self.operators(expr),
@@ -110,9 +120,10 @@ impl Binder<'_> {
                 self.cast(&E::Value(value.clone()), ty)
             }
             E::Interval(interval) => self.interval(interval),
-            E::Case { operand, conditions, else_result, case_token: _, end_token: _ } => {
-                self.case(operand.as_deref(), conditions, else_result.as_deref())
-            }
+            E::Case { operand, conditions, else_result, case_token: _, end_token: _ } => self
+                .without_sets("CASE", |binder| {
+                    binder.case(operand.as_deref(), conditions, else_result.as_deref())
+                }),
             E::Function(call) => self.call(call),
             E::Subquery(query) => self.subquery(SubqueryKind::Scalar, query),
             E::Array(ast::Array { elem, named: true }) => self.array(elem),
@@ -143,13 +154,7 @@ impl Binder<'_> {
                 let from = substring_from.as_deref().or(substring_for.is_some().then_some(&one));
                 let args = [Some(&**expr), from, substring_for.as_deref()];
                 let args = self.bind_exprs(args.into_iter().flatten())?;
-                let is_pattern = |arg: &Typed| arg.ty == Type::Unknown && arg.expr != Expr::NULL;
-                self.refuse_new(
-                    !shorthand && args.len() == 3 && args[1..].iter().all(is_pattern),
-                    "substring with a pattern and its escape",
-                    "For a start and a length, cast one of them to integer, or use substr.",
-                )?;
-                self.builtin(if *shorthand { "substr" } else { "substring" }, args)
+                self.scalar(None, if *shorthand { "substr" } else { "substring" }, args)
             }
             E::Trim { trim_where, trim_what, expr, trim_characters } => {
                 let characters =
@@ -220,6 +225,8 @@ impl Binder<'_> {
         };
         if let (true, patterns, []) | (false, _, [patterns]) = (any, &pattern, all.as_slice()) {
             refuse([(escape.is_some(), "LIKE ANY or ALL with ESCAPE")])?;
+            let is_chain = any && matches!(pattern, ast::Expr::BinaryOp { .. });
+            self.refuse_new(is_chain, "an operator after LIKE ANY (...)", BRACKETS)?;
             return self.any_or_all(symbol, !any, input, patterns);
         }
         let input = self.bind_expr(input)?;

@@ -40,6 +40,11 @@ fn rank(op: &Binary) -> Rank {
     }
 }
 
+/// Whether the chain has an operator of the rank that PostgreSQL gives every `OPERATOR()`.
+pub(super) fn has_loosest_operator(chain: &ast::Expr) -> bool {
+    flatten(chain).iter().any(|item| matches!(item, Item::Infix(op) if rank(op) == Rank::Other))
+}
+
 /// The chain's items, last first.
 fn flatten(chain: &ast::Expr) -> Vec<Item<'_>> {
     let (mut items, mut waiting) = (Vec::new(), vec![Item::Operand(chain)]);

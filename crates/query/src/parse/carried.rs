@@ -6,7 +6,7 @@ use sqlparser::ast;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::respell::is_word;
+use super::respell::{is_word, starts_with};
 
 const TAGS: [&str; 3] = ["ALTER SEQUENCE", "ALTER TABLE", "SET CONSTRAINTS"];
 
@@ -40,11 +40,6 @@ fn alters_identity(tokens: &[TokenWithSpan]) -> bool {
         let change = tokens.get(at + 2 + usize::from(has_noun)..).unwrap_or_default();
         ["restart", "drop identity", "set generated"].iter().any(|words| starts_with(change, words))
     })
-}
-
-fn starts_with(tokens: &[TokenWithSpan], words: &str) -> bool {
-    let mut tokens = tokens.iter();
-    words.split(' ').all(|word| tokens.next().is_some_and(|token| is_word(token, word)))
 }
 
 impl<'a> Carried<'a> {

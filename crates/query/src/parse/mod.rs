@@ -92,6 +92,7 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     respell::refuse_other_comments(&tokens)?;
     respell::refuse_dropped_words(&tokens)?;
     respell::refuse_dropped_interval(&tokens)?;
+    respell::refuse_key_locks(&tokens)?;
     carried::wrap(&mut tokens);
     let sequence_name = carried::take_sequence_name(&mut tokens);
     let mut statement = parse_whole(tokens, Parser::parse_statement, nested::check_depth)?;

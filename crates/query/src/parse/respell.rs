@@ -33,6 +33,11 @@ pub(super) fn is_word(token: &TokenWithSpan, text: &str) -> bool {
     matches!(&token.token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(text))
 }
 
+pub(super) fn starts_with(tokens: &[TokenWithSpan], words: &str) -> bool {
+    let mut tokens = tokens.iter();
+    words.split(' ').all(|word| tokens.next().is_some_and(|token| is_word(token, word)))
+}
+
 /// Makes the word in `a.trim(` a plain name. The parser would read the brackets as a special form
 /// and then again as a call, which doubles its work at each level.
 pub(super) fn qualified_calls(tokens: &mut [TokenWithSpan]) {
@@ -104,6 +109,15 @@ pub(super) fn refuse_unicode_names(tokens: &[TokenWithSpan]) -> Result<()> {
         return Err(SqlError::unsupported("a name with Unicode escapes"));
     }
     Ok(())
+}
+
+/// Refuses the two row locks that the parser would call syntax errors.
+pub(super) fn refuse_key_locks(tokens: &[TokenWithSpan]) -> Result<()> {
+    let is_there = |lock: &&str| (0..tokens.len()).any(|at| starts_with(&tokens[at..], lock));
+    let found = ["FOR NO KEY UPDATE", "FOR KEY SHARE"].into_iter().find(is_there);
+    found.map_or(Ok(()), |lock| {
+        Err(SqlError::unsupported(lock).with_hint("Use a plain FOR UPDATE."))
+    })
 }
 
 /// Refuses other dialects' column options, which the parser reads and leaves out of its tree.

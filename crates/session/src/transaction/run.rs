@@ -216,7 +216,8 @@ impl Attempt {
                             return Ok(None);
                         };
                         let shows_rows = plan.columns().len() > plan.stamps().len();
-                        if witness::is_read(plan) {
+                        // One that is refused for its privileges meets no row.
+                        if witness::is_read(plan) && plan.check(job.caller.role).is_ok() {
                             let today = self.sight().today;
                             if pace == Pace::Brief && job.caller.must_wait_to_read(today) {
                                 return Ok(None);

@@ -152,7 +152,17 @@ fn other_cases(range: &RangeInclusive<char>) -> impl Iterator<Item = char> {
             let others = letter.to_lowercase().take(1).chain(upper.into_iter().flatten());
             others.filter(move |other| *other != letter).map(move |other| (letter, other))
         };
-        ('A'..='\u{1ffff}').flat_map(pairs).collect()
+        // The capital of a Greek letter with an iota under it is one letter only in title case.
+        let titled = |title: char| {
+            let lower = title.to_lowercase().next()?;
+            let is_capital = lower != title && !title.is_uppercase();
+            (is_capital && lower.to_uppercase().len() > 1).then_some((lower, title))
+        };
+        let letters = 'A'..='\u{1ffff}';
+        let mut all = Vec::from_iter(letters.clone().flat_map(pairs));
+        all.extend(letters.filter_map(titled));
+        all.sort_unstable();
+        all
     });
     let first = PAIRS.partition_point(|(letter, _)| letter < range.start());
     PAIRS[first..].iter().take_while(|(letter, _)| range.contains(letter)).map(|pair| pair.1)

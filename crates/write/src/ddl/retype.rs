@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use daybook_catalog::{Check, EarlierType, Lineage, Table};
+use daybook_query::Expr;
 use daybook_store::Reader;
 use daybook_value::{
     Cast, Coercion, Precision, Reading, Result, SqlError, SqlState, Type, cell, key,
@@ -128,7 +129,14 @@ impl Editor<'_, '_> {
         if let Some(default) = &mut table.columns[place].default {
             *default = checks::default_with_type_kept(default, from, to)?;
         }
-        bind_default(&self.catalog, self.run.extensions, &table.columns[place])?;
+        let default = bind_default(&self.catalog, self.run.extensions, &table.columns[place])?;
+        if let Some(default) = default.filter(|_| !in_place)
+            && default.terms().all(|term| matches!(term, Expr::Const(_) | Expr::Cast { .. }))
+        {
+            default.eval(&[], &self.run.env()).map_err(|error| {
+                error.with_detail(format!("The default of column {name} has such a value."))
+            })?;
+        }
         let reading = self.checks_reading(&before, place)?;
         for number in (0..table.checks.len()).filter(|&it| reading.contains(&before.checks[it])) {
             let (stored, tables) = (&before.checks[number], [&before, &table]);

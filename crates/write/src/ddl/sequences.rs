@@ -324,7 +324,9 @@ impl Editor<'_, '_> {
     }
 
     fn cell_named(&self, name: &ast::ObjectName) -> Result<(Space, u16)> {
-        self.column_named(name).map(|(table, place)| (table.id, table.columns[place].cell))
+        let (table, place) = self.column_named(name)?;
+        self.require_owner(table.id, &table.name)?;
+        Ok((table.id, table.columns[place].cell))
     }
 
     /// As `setval`. Unless `is_called`, the next value is `value` itself.

@@ -26,7 +26,7 @@ mod update;
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, Table};
+use daybook_catalog::{Catalog, Privileges, RoleId, Table};
 use daybook_query::{Binder, Expr, Extensions, TableSlots, identifier};
 use daybook_value::{Result, SqlError};
 use sqlparser::ast::{self, Statement};
@@ -126,9 +126,12 @@ impl Dml {
         self.is_direct
     }
 
-    pub fn execute(&self, catalog: &Catalog, run: &mut Execution<'_>) -> Result<Outcome> {
+    pub fn check(&self, catalog: &Catalog, role: RoleId) -> Result<()> {
         let table = &self.rules.table;
-        catalog.check(run.role, table.id, &table.name, self.privileges)?;
+        catalog.check(role, table.id, &table.name, self.privileges)
+    }
+
+    pub fn execute(&self, catalog: &Catalog, run: &mut Execution<'_>) -> Result<Outcome> {
         let mut staging = Staging::new(catalog, &self.rules, Some(&self.returning));
         let command = match &self.verb {
             Verb::Insert(insert) => insert.stage(run, &mut staging).map(|()| "INSERT 0"),
