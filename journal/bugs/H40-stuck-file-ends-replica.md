@@ -12,4 +12,4 @@
 
 **Cost.** Two new kinds of name in a folder that has met the fault. Opening a folder lists it once more.
 
-**What is left.** An open segment that cannot be opened still stops the start, since its absence would pass for the end of the log. The fault was made by a preloaded library, and not on a really corrupt file system. The simulator's disk does not have it.
+**What is left.** An open segment that cannot be opened still stops the start, since its absence would pass for the end of the log. So does such a `vote`. `recovery/unopenable_vote_ends_replica` shows both. The fault was made by a preloaded library, and not on a really corrupt file system. The simulator's disk does not have it.
