@@ -1,6 +1,6 @@
 # H34: one role's running statements can fill `query_memory_mib`
 
-**Found by** the `limits1` tester, a model.
+**Found by** a model, while H8 was being fixed. No record says which.
 
 **How it showed.** Beside many long sorts of one role, another role's sort gets `54000`.
 
