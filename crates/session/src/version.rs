@@ -15,6 +15,8 @@ use crate::Engine;
 use crate::engine::Shared;
 
 const UPGRADE_GAP: Duration = Duration::from_millis(20);
+/// The most that one part of the log may take to arrive.
+const LONGEST_ANSWER: Duration = Duration::from_secs(3600);
 
 /// The version in force at a reader's position.
 pub(crate) fn version_at(reader: &dyn Reader) -> Result<ClusterVersion> {
@@ -72,12 +74,14 @@ impl Engine {
         if last > Position::ORIGIN {
             tracing::info!(%last, "upgrading: reading the log for the authors of views");
         }
-        let mut reached = None;
+        let (mut reached, mut limit) = (None, OWN_WAIT_LIMIT);
         while replay.through() < last && self.cluster_version()? < ClusterVersion::CORRECTED {
             let after = replay.through();
             let Ok(Answer::Entries(Stretch { before, entries, after: end })) =
-                projection.ask_log(Query::Entries { after, last }, OWN_WAIT_LIMIT).await
+                projection.ask_log(Query::Entries { after, last }, limit).await
             else {
+                // A large entry on a slow link would otherwise start again for ever.
+                limit = LONGEST_ANSWER.min(limit * 2);
                 tokio::time::sleep(UPGRADE_GAP).await;
                 continue;
             };

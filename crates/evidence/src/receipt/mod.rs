@@ -48,7 +48,8 @@ pub enum ReceiptError {
 
     #[error(
         "its `horizon` is {claimed}, and this copy of the log has moved the horizon only to \
-         {reached}; the receipt is false unless a later copy bears it out"
+         {reached}; the receipt is false unless a later copy, or one from before a restore, \
+         bears it out"
     )]
     UnprovenHorizon { claimed: Position, reached: Position },
 

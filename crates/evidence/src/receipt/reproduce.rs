@@ -11,7 +11,7 @@ use daybook_store::{Reader, Snapshot, View};
 use daybook_value::SqlError;
 
 use super::ReceiptError::{Refuted, Statement};
-use super::{Receipt, ReceiptError, require};
+use super::{Column, Receipt, ReceiptError, require};
 use crate::{LogCopy, Replay, ReplayError};
 
 impl Receipt {
@@ -28,8 +28,15 @@ impl Receipt {
         require(self.is_position_asked(log, &view)?, Refuted("position"))?;
 
         let snapshot = view.with_horizon(self.horizon).map_err(|_| Refuted("horizon"))?.latest();
-        self.check_horizon(log, &view)?;
+        let proved = self.proved_horizon(log, &view)?;
         let catalog = CatalogCache::default().of(&snapshot)?;
+        // A horizon that cannot be proved does no harm if the answer does not depend on it.
+        if proved != self.horizon {
+            let earlier = view.with_horizon(proved).map_err(|_| Refuted("horizon"))?.latest();
+            if self.answer_again(log, &earlier, &catalog).is_err() {
+                return Err(self.unproven(proved));
+            }
+        }
         match self.answer_again(log, &snapshot, &catalog) {
             Err(cause @ (Refuted("answer") | Statement(_))) if !is_corrected(&snapshot) => {
                 Err(ReceiptError::MaybeCorrected(Box::new(cause)))
@@ -50,18 +57,27 @@ impl Receipt {
             entry_at(log, position).map_err(|cause| SqlError::internal(cause.to_string()))
         };
         let answer = prepared.answer_from(&entry, &Context::new(&prepared.settings))?;
-        require(answer == self.answer, Refuted("answer"))
+        let is_same = |(given, found): (&Column, &Column)| {
+            given == found || !is_corrected(snapshot) && has_lost_length(given, found)
+        };
+        let has_same_columns = answer.columns.len() == self.answer.columns.len()
+            && self.answer.columns.iter().zip(&answer.columns).all(is_same);
+        require(has_same_columns && answer.rows == self.answer.rows, Refuted("answer"))
     }
 
-    /// The horizon must be one that the log had, at the receipt's position or since.
-    fn check_horizon(&self, log: &dyn LogCopy, view: &View) -> Result<(), ReceiptError> {
-        let (claimed, mut reached) = (self.horizon, view.horizon());
+    /// The receipt's horizon, which the log must have had at the receipt's position or since. If a
+    /// restore may have cut that move off, it is the horizon at the restore.
+    fn proved_horizon(&self, log: &dyn LogCopy, view: &View) -> Result<Position, ReceiptError> {
+        let (claimed, mut reached, mut at_restore) = (self.horizon, view.horizon(), None);
         let mut walk = Walk::new(log, view.tip());
         while reached < claimed {
             let stretch = walk.next(log.committed()).map_err(ReplayError::from)?;
-            let stretch = stretch.ok_or(ReceiptError::UnprovenHorizon { claimed, reached })?;
+            let Some(stretch) = stretch else { return at_restore.ok_or(self.unproven(reached)) };
             for entry in stretch.entries.entries() {
                 let Entry { header, body } = entry.and_then(Entry::decode).map_err(unreadable)?;
+                if matches!(header.kind, Kind::Genesis { .. }) && reached < claimed {
+                    at_restore = Some(reached);
+                }
                 let write = body.writes().find(|write| write.key == key::HORIZON);
                 if let Some(horizon) = write.and_then(|write| key::horizon_from(write.value))
                     && reached < claimed
@@ -70,7 +86,11 @@ impl Receipt {
                 }
             }
         }
-        require(reached == claimed, Refuted("horizon"))
+        if reached == claimed { Ok(claimed) } else { at_restore.ok_or(Refuted("horizon")) }
+    }
+
+    fn unproven(&self, reached: Position) -> ReceiptError {
+        ReceiptError::UnprovenHorizon { claimed: self.horizon, reached }
     }
 
     /// Whether the statement's own `AS OF` or `AT LEAST` means the receipt's position.
@@ -88,6 +108,15 @@ impl Receipt {
 fn is_corrected(snapshot: &Snapshot) -> bool {
     let stored = snapshot.get(key::VERSION).ok().flatten();
     stored.and_then(|it| ClusterVersion::decode(&it.value).ok()) >= Some(ClusterVersion::CORRECTED)
+}
+
+/// Earlier releases gave a column of `history()` or `diff()` the length that it had just then.
+fn has_lost_length(given: &Column, found: &Column) -> bool {
+    let without_length = given.ty.split_once('(').and_then(|(name, rest)| {
+        let (_, suffix) = rest.split_once(')').filter(|_| name == "character varying")?;
+        Some(format!("{name}{suffix}"))
+    });
+    given.name == found.name && without_length.is_some_and(|ty| ty == found.ty)
 }
 
 fn unreadable(cause: DecodeError) -> ReplayError {

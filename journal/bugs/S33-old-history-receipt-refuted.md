@@ -1,0 +1,13 @@
+# S33: a true receipt of an earlier release failed its replay
+
+**Found by** the `operator5` tester, a model.
+
+**How it showed.** A receipt of 0.3.0 over `history()` or `diff()` got "the log does not bear out its `answer`" if it had a `VARCHAR(n)` column. No row differed.
+
+**Cause.** Those functions now give such a column no length, since older versions may be longer. The replay compares the names of types too.
+
+**Fix.** At a position from before the upgrade, a receipt may have a length where the replay has none. Names and rows must still be equal.
+
+**Cost.** That length is not checked in such a receipt.
+
+**Tests.** `upgrades/old_history_receipt_refuted`.
