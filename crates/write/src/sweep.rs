@@ -11,7 +11,7 @@ use daybook_catalog::{Catalog, spaces};
 use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{KeyRange, Label, Position, Space};
 use daybook_store::Reader;
-use daybook_value::Result;
+use daybook_value::{Result, SqlError};
 
 use crate::errors::write_error;
 use crate::{Writer, keys};
@@ -43,7 +43,9 @@ impl Writer {
         if latest.horizon() == Position::ORIGIN {
             return Ok(None);
         }
-        progress.follow(&*self.catalogs.of(&latest)?);
+        if !progress.follow(&*self.catalogs.of(&latest)?) {
+            return Ok(None);
+        }
         let keys = progress.next_keys(&latest)?;
         Ok((!keys.is_empty()).then(|| Leftovers { seen_at: latest.position(), keys }))
     }
@@ -56,6 +58,10 @@ impl Writer {
             if txn.get(&mark)?.is_some_and(|last| last.position > seen_at) {
                 return Ok(());
             }
+            let unused = self.catalogs.of(txn.snapshot())?.unused_spaces();
+            if !keys.iter().all(|key| is_in(&unused, key)) {
+                return Err(SqlError::internal("the sweep found a key of a table that is in use"));
+            }
             keys::set(txn, mark.clone(), Some(seen_at.get().to_be_bytes().to_vec()))?;
             // No history will show these deletes, so they need not carry the rows into the log again.
             keys.iter().try_for_each(|key| txn.delete(key.clone(), Vec::new()).map_err(write_error))
@@ -64,12 +70,21 @@ impl Writer {
     }
 }
 
+/// Whether the key's space is in one of these runs, which are in order.
+fn is_in(runs: &[Range<u32>], key: &[u8]) -> bool {
+    let place = runs.partition_point(|run| Space(run.end).prefix()[..] <= *key);
+    runs.get(place).is_some_and(|run| Space(run.start).prefix()[..] <= *key)
+}
+
 impl Progress {
-    /// Adds the spaces that have fallen out of use.
-    fn follow(&mut self, catalog: &Catalog) {
-        if self.version.replace(catalog.version()) == Some(catalog.version()) {
-            return;
+    /// Adds the spaces that have fallen out of use. False for a catalog older than the last, as a
+    /// store has while it is rebuilt.
+    fn follow(&mut self, catalog: &Catalog) -> bool {
+        let version = Some(catalog.version());
+        if version <= self.version {
+            return version == self.version;
         }
+        self.version = version;
         let known = std::mem::replace(&mut self.unused, catalog.unused_spaces());
         let mut known = known.into_iter().peekable();
         let mut add = |start, end| {
@@ -85,6 +100,7 @@ impl Progress {
             }
             add(start, run.end);
         }
+        true
     }
 
     /// It moves on only to the first key that it finds, since the batch may not commit.
@@ -109,5 +125,26 @@ impl Progress {
             }
         }
         Ok(keys)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_keys_of_unused_spaces_pass() {
+        let key = |space| [&Space(space).prefix()[..], b"k"].concat();
+        let passing = (0..12).filter(|&space| is_in(&[2..4, 7..8], &key(space)));
+        assert_eq!(Vec::from_iter(passing), [2, 3, 7]);
+    }
+
+    #[test]
+    fn an_older_catalog_adds_nothing() {
+        let mut older = Catalog::default();
+        older.new_space();
+        let mut progress = Progress { version: Some(older.version().next()), ..<_>::default() };
+        assert!(!progress.follow(&older));
+        assert!(progress.left.is_empty());
     }
 }
