@@ -26,11 +26,15 @@ const BUSY: f64 = 0.5;
 /// One is given up once the others could do all the work in this share, for several reviews.
 const EASY: f64 = 0.35;
 const EASY_REVIEWS: u32 = 10;
+/// Above what the limits on long statements and on transactions' memory let wait at once, so that
+/// no work queues for a thread where no wait limit applies.
+const MAX_WAITING_THREADS: usize = 4096;
 
 /// A runtime of one thread. A spare takes its place while it waits for a disk.
 pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
     Builder::new_multi_thread()
         .worker_threads(1)
+        .max_blocking_threads(MAX_WAITING_THREADS)
         .thread_name(name)
         .thread_stack_size(8 << 20)
         .enable_all()
