@@ -26,6 +26,9 @@ impl Session {
                 self.or_in_transaction(invited, invite, (call.memory_bytes(), true)).await?
             }
         };
+        if let Some(described) = self.described.take() {
+            invited.check_types(&described, &catalog)?;
+        }
         Ok(Reply::CopyIn(Box::new(CopyIn::new(invited, job))))
     }
 }

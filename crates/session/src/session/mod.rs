@@ -39,6 +39,7 @@ pub use self::browse::Moment;
 use self::cursors::Cursor;
 pub use self::prepare::Freshness;
 use crate::caller::{Caller, Seat};
+use crate::copy::Described;
 use crate::engine::Shared;
 use crate::fate::{Replaces, Untold};
 use crate::job::Job;
@@ -120,6 +121,8 @@ pub struct Session {
     opening: odbc::Opening,
     retry: retry::Retry,
     batches: batches::Batches,
+    /// The query that was last prepared, if nothing has run since.
+    described: Option<Described>,
 }
 
 impl Session {
@@ -158,6 +161,7 @@ impl Session {
             opening: Default::default(),
             retry: Default::default(),
             batches: Default::default(),
+            described: None,
         }
     }
 
@@ -255,6 +259,7 @@ impl Session {
         }
         self.batches.note(&call);
         self.note_opening(&call);
+        self.described.take_if(|_| !matches!(call.action(), Action::Command(Command::CopyFrom(_))));
         if self.may_be_retry(&call) {
             self.refuse_retry(&call)?;
         }

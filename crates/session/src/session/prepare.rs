@@ -7,6 +7,7 @@ use daybook_query::{ReadClause, ReadPoint};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
 use super::{Session, TransactionStatus};
+use crate::copy::Described;
 use crate::engine::Shared;
 use crate::errors::is_transient;
 use crate::holdings::ASSURED_BYTES;
@@ -135,6 +136,7 @@ impl Session {
         };
         match planned {
             Ok(planned) => {
+                self.described = Described::of(&planned);
                 let description = Ok(columns.or_else(|| planned.columns.clone()));
                 Ok(Prepared {
                     freshness,
