@@ -285,9 +285,41 @@ impl<'a> Record<'a> {
             ),
             None => (format!("{name} WHERE {}", self.has_key(table)), self.key.clone()),
         };
-        let sql = format!("SELECT {columns} FROM {source}");
-        let values = self.ask(sql, parameters, at).await?.rows.pop();
-        Ok(values.map(|values| RowState { table: table.clone(), values }))
+        let sql = format!("SELECT _position, {columns} FROM {source}");
+        let Some(mut values) = self.ask(sql, parameters, at).await?.rows.pop() else {
+            return Ok(None);
+        };
+        let written = position_in(&values)?;
+        values.remove(0);
+        let mut state = RowState { table: table.clone(), values };
+        if row.is_some() {
+            self.fill_added(&mut state, written, at).await?;
+        }
+        Ok(Some(state))
+    }
+
+    /// `history()` shows NULL for a column that came after a version, where the table shows its
+    /// default. The rows of one entry all have the column, or all lack it.
+    async fn fill_added(
+        &self,
+        state: &mut RowState,
+        written: Position,
+        at: Position,
+    ) -> Result<()> {
+        for (column, value) in state.table.columns.iter().zip(&mut state.values) {
+            let added_by = self.lineage.first(|table| table.place_of_cell(column.cell).is_some());
+            if value.is_none() && column.missing.is_some() && written < added_by {
+                let [column, table] =
+                    [&column.name, &state.table.name].map(|it| quote_identifier(it));
+                let sql = format!(
+                    "SELECT {column} FROM {table} WHERE _position = {written} \
+                     ORDER BY {column} IS NOT NULL LIMIT 1"
+                );
+                let row = self.ask(sql, Vec::new(), at).await?.rows.pop();
+                *value = row.and_then(|mut row| row.remove(0));
+            }
+        }
+        Ok(())
     }
 
     async fn schema_changes(
