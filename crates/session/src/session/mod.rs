@@ -15,6 +15,7 @@ mod early;
 mod label;
 mod named;
 mod odbc;
+mod pooled;
 mod prepare;
 mod read;
 mod requests;

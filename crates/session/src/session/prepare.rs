@@ -16,7 +16,7 @@ use crate::plans::{LONG_SQL_BYTES, Plan, Planned, Source};
 use crate::pool::Share;
 use crate::statement::{Action, Prepared};
 use crate::syntax::{self, Command, Operand, SettingUse};
-use crate::transaction::Question;
+use crate::transaction::{Question, Work};
 use crate::witness::Refused;
 use crate::{Call, Column, Expected, Statement};
 
@@ -138,9 +138,13 @@ impl Session {
             Ok(planned) => {
                 self.described = Described::of(&planned);
                 let description = Ok(columns.or_else(|| planned.columns.clone()));
+                // A transaction's own catalog rests on its snapshot, as `older` does.
+                let beneath = self.work.as_ref().and_then(Work::committed_catalog);
+                let seen = beneath.map_or(planned.made_at, |it| it.version().min(planned.made_at));
+                let may_be_old = is_local || older.is_some() || beneath.is_some();
                 Ok(Prepared {
                     freshness,
-                    unconfirmed: is_local.then_some(planned.made_at),
+                    unconfirmed: may_be_old.then_some(seen),
                     ..Prepared::new(
                         Action::Planned(source),
                         planned.parameters.clone(),
@@ -233,7 +237,7 @@ impl Session {
         self.plan(source, self.catalog(is_local).await?).await
     }
 
-    async fn plan_at(
+    pub(super) async fn plan_at(
         &self,
         source: &Arc<Source>,
         point: Option<ReadPoint>,

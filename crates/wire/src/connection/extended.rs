@@ -14,6 +14,9 @@ use crate::backend::Signal;
 use crate::frontend::{Fields, Format, Formats, Target, tag, violation};
 use crate::input::Input;
 
+/// How PgBouncer names the statements that it prepares for all of its clients.
+const POOLED: &str = "PGBOUNCER_";
+
 /// Whether the client has already asked to end its request.
 pub fn is_sync_next(input: &Input) -> bool {
     let mut ahead = input.ahead().map(|frame| frame.tag);
@@ -70,15 +73,17 @@ impl Connection {
 
     pub(super) async fn bind(&mut self, mut fields: Fields<'_>) -> Result<()> {
         let name: Text = fields.text()?.into();
-        let statement = self.session.statement(fields.text()?)?;
-        let bound = self.open_portal(name, statement.clone(), fields).await;
+        let prepared = fields.text()?;
+        let (statement, is_pooled) =
+            (self.session.statement(prepared)?, prepared.starts_with(POOLED));
+        let bound = self.open_portal(name, (statement.clone(), is_pooled), fields).await;
         bound.inspect_err(|_| self.session.note_failure_of(&statement))
     }
 
     async fn open_portal(
         &mut self,
         name: Text,
-        statement: Statement,
+        (statement, is_pooled): (Statement, bool),
         mut fields: Fields<'_>,
     ) -> Result<()> {
         let arguments = read_arguments(&mut fields, statement.parameters().len())?;
@@ -97,6 +102,7 @@ impl Connection {
             statement,
             formats,
             told: None,
+            is_pooled,
             is_description_due: false,
             state: State::Bound(call),
         })?;
@@ -229,6 +235,10 @@ impl Connection {
         let (statement, is_described) =
             (portal.statement.clone(), mem::take(&mut portal.is_description_due));
         let (formats, told) = (portal.formats.clone(), portal.told.clone());
+        let pooled = match &portal.state {
+            State::Bound(call) if portal.is_pooled => Some(call.clone()),
+            _ => None,
+        };
         let expected = match told {
             _ if is_described => {
                 statement.promise_description();
@@ -241,7 +251,12 @@ impl Connection {
                     Box::pin(self.session.release()).await?;
                     self.place_released();
                 }
-                statement.expected()
+                match pooled {
+                    Some(call) if Box::pin(self.session.has_varying_columns(&call)).await? => {
+                        Expected::Unsure
+                    }
+                    _ => statement.expected(),
+                }
             }
         };
         let statement = is_described.then_some(statement);

@@ -15,6 +15,8 @@ pub struct Portal {
     pub formats: Formats,
     /// What the client has been told of this portal. Otherwise it goes by the statement.
     pub told: Option<Expected>,
+    /// Its statement is one that a pooler shares among its clients.
+    pub is_pooled: bool,
     /// A Describe waits for the Execute that follows it.
     pub is_description_due: bool,
     pub state: State,

@@ -1,0 +1,72 @@
+//! Statements that a pooler shares, whose client may have had its description on any connection.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use daybook_catalog::bearers;
+use daybook_format::Position;
+use daybook_query::ReadPoint;
+use daybook_store::Reader;
+use daybook_value::Result;
+
+use super::Session;
+use crate::Call;
+use crate::description::Expected;
+use crate::errors::is_transient;
+use crate::plans::Plan;
+use crate::statement::Action;
+
+/// With more definitions than this to compare, the columns are taken to differ.
+const MAX_DEFINITIONS: usize = 200;
+
+impl Session {
+    /// Whether a query that can read any position has other columns at some retained one.
+    pub async fn has_varying_columns(&mut self, call: &Call) -> Result<bool> {
+        let Action::Planned(source) = call.action() else { return Ok(false) };
+        let is_argument =
+            source.at.as_ref().is_some_and(|clause| clause.resolve(&[], &self.context()).is_err());
+        let point = self.read_point(call)?;
+        let is_past = matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_)));
+        if !is_past || !is_argument && self.settings_of(call).as_of.is_none() {
+            return Ok(false);
+        }
+        // The query's own run gives any other error.
+        let Some(planned) = unless_final(self.plan_at(source, point).await)? else {
+            return Ok(false);
+        };
+        let Plan::Read(plan) = &planned.plan else { return Ok(false) };
+        let names = BTreeSet::from_iter(plan.bound.relations.iter().map(|it| it.name.clone()));
+        let latest = self.shared().projection.view().latest();
+        let changes = self.caller().on_thread(move || definitions_of(&latest, &names)).await??;
+        if changes.len() > MAX_DEFINITIONS {
+            return Ok(true);
+        }
+        let expected = Expected::of(planned.columns.clone());
+        for position in changes {
+            let then = self.plan_at(source, Some(ReadPoint::AsOf(position))).await;
+            let columns =
+                unless_final(then)?.and_then(|then| then.columns.as_ref().map(Arc::clone));
+            if columns.is_some_and(|columns| !expected.allows(&columns)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// The first retained position of each definition that has had one of these names.
+fn definitions_of(reader: &dyn Reader, names: &BTreeSet<String>) -> Result<BTreeSet<Position>> {
+    let mut positions = BTreeSet::new();
+    for name in names {
+        let spans = bearers(reader, name)?;
+        positions.extend(spans.iter().map(|(_, span)| span.start.max(reader.horizon())));
+    }
+    Ok(positions)
+}
+
+fn unless_final<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if is_transient(&error) => Err(error),
+        result => Ok(result.ok()),
+    }
+}

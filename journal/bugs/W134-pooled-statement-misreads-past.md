@@ -1,0 +1,15 @@
+# W134: through PgBouncer 1.21 or later, JDBC misread `AS OF POSITION ?`
+
+**Found by** the `clients5` tester, a model.
+
+**How it showed.** With JDBC 42.5.5 and PgBouncer 1.25.2, a quantity of 60 was read as 0, and one column as another.
+
+**Cause.** JDBC keeps the description of the position that it first read. PgBouncer runs the statement on any connection, where the client was taken to expect today's columns.
+
+**Fix.** A statement that PgBouncer has named, and whose position is an argument or a setting, runs without its own description only if its columns are the same under every retained definition. Otherwise it gets `0A000`. Refusing only where the connection had sent no description would miss one that it had sent to another client.
+
+**Cost.** Each such run reads the catalog's history. asyncpg never asks again, so behind such a pooler it must write the position in the text, or cast the columns.
+
+**Tests.** `statements/pooled_statement_misreads_past`, which sends PgBouncer's messages itself.
+
+**What is left.** Other poolers are not recognised, nor is a description that was had under `daybook.as_of_position` and is used without it. The manual says to turn prepared statements off for both.
