@@ -10,7 +10,7 @@
 
 **Not taken.** A lock, with which a stalled run would hold up every later one. `If-Match`, which a folder lacks.
 
-**What is left.** If the stalled run is also killed between its two writes, `head` is behind until the next run.
+**What is left.** A run could still be killed between its two writes. [That has its own fix](W104-killed-run-leaves-head-behind.md).
 
 **Cost.** Two more small requests for each run that adds something.
 

@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import http.client
 import json
 import os
 import random
@@ -214,3 +215,33 @@ def test_writes_suit_object_lock(server: Server, tmp_path: Path) -> None:
             server.succeed(*backup)
     assert checksums and all(sent == due for sent, due in checksums), checksums
     server.succeed("verify", "--data", old / "log1", "--log", url)
+
+
+def test_a_stalled_write_of_head_does_not_move_it_back(server: Server, tmp_path: Path) -> None:
+    old, url = tmp_path / "old", "s3://records/stalled"
+    backup = ("backup", "--config", old, "--to", url)
+    overtaken: list[str] = []
+
+    def stall_then_cut_off(request: BaseHTTPRequestHandler) -> None:
+        if overtaken:
+            return answer(request, 403)
+        body = request.rfile.read(int(request.headers.get("Content-Length", 0)))
+        is_put_of_head = request.command == "PUT" and request.path.endswith("/head")
+        if is_put_of_head and "If-None-Match" not in request.headers:
+            add_rows(db, 1, 100)
+            overtaken.append(server.succeed(*backup))
+        bucket = http.client.HTTPConnection("127.0.0.1", server.base + 6)
+        bucket.request(request.command, request.path, body, dict(request.headers))
+        reply = bucket.getresponse()
+        kept = {name: it for name in ("ETag", "Last-Modified") if (it := reply.getheader(name))}
+        answer(request, reply.status, reply.read(), **kept)
+        bucket.close()
+
+    with running(old) as db, mock(stall_then_cut_off) as endpoint:
+        db.execute("CREATE TABLE scans (image BYTEA)")
+        server.refuse("403", *backup, AWS_ENDPOINT_URL=endpoint)
+    assert overtaken
+    folder = "/buckets/records/stalled"
+    last = max(name for name in server.shell(f"fs.ls {folder}").split() if name.startswith("part-"))
+    server.shell(f"fs.rm {folder}/{last}")
+    server.refuse(f"{last} is missing", "verify", "--data", url)

@@ -9,6 +9,7 @@
 
 mod audit;
 mod copy;
+mod draft;
 mod error;
 mod file;
 mod live;

@@ -85,12 +85,14 @@ pub fn back_up(
     Ok(added(&end))
 }
 
-/// A run that stalls here may replace a later run's head. That run's parts were there first, so
-/// this one goes on until no part follows the head that it wrote.
+/// Never moves it back, unless a server ignores the condition. Against that, a run goes on until no
+/// part follows the head that it wrote.
 fn advance_head(place: &Place, source: &dyn Source, mut end: Audit) -> Result<(), BackupError> {
     while read_head(place)?.is_none_or(|head| head.reached.position < end.tip.position) {
         let head = Head { cluster: source.cluster(), reached: end.tip };
-        place.replace(HEAD, file::encode(&head, &[]).into())?;
+        place.replace_unless(HEAD, file::encode(&head, &[]).into(), |found| {
+            Ok(file::decode::<Head>(HEAD, found)?.0.reached.position >= head.reached.position)
+        })?;
         while let Some(stored) = place.get(&part_name(end.tip.position))? {
             pass(source, &mut end, &stored)?;
         }
