@@ -12,4 +12,4 @@
 
 **Cost.** A revocation by a command that failed now spreads from any node that took it, as it would have with no rival. If the two lists each replaced another log replica, writes may stop until `member join`.
 
-**What is left.** A replica that has just restarted trusts its own list until its first connection to a holder of the other. Two joins that each kept a different key for one log replica revoke both, and cannot be joined again.
+**What is left.** A restart forgot the rival, [which has its own fix](S30-restart-forgets-revocation.md). Two joins that each kept a different key for one log replica revoke both, and cannot be joined again.

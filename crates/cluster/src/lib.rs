@@ -15,6 +15,7 @@ mod home;
 mod membership;
 mod network;
 mod peer;
+mod revoked;
 mod roster;
 mod secret;
 mod tls;

@@ -7,6 +7,7 @@ use daybook_lock::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
 
+use crate::revoked::Revoked;
 use crate::{ClusterError, Config, Credentials, Home, KeyFile, Peer, Roster, tls};
 
 pub struct Membership {
@@ -15,20 +16,29 @@ pub struct Membership {
     /// As it was at the start. Its roster may since have been replaced.
     config: Config,
     roster: watch::Sender<Arc<Roster>>,
-    /// Signed lists that cannot be adopted, and revoke keys that `roster` does not. Peers send them
-    /// again after a restart. A change wakes whoever watches `roster`.
+    /// Signed lists that cannot be adopted, and revoke keys that `roster` does not. A change wakes
+    /// whoever watches `roster`.
     rivals: Mutex<Vec<Roster>>,
+    revoked: Revoked,
     credentials: watch::Sender<Arc<Credentials>>,
     /// The newest that this node knows the log to have switched on.
     version: watch::Sender<ClusterVersion>,
     /// Held while a file and its copy in memory change together.
-    changing: Mutex<()>,
+    changing: Mutex<Folder>,
+}
+
+#[derive(Default)]
+struct Folder {
+    /// It lacks a list that is in force.
+    is_behind: bool,
 }
 
 impl Membership {
     pub fn load(home: &Home, me: Peer) -> Result<Arc<Self>, ClusterError> {
         let config = home.config()?;
+        let mut revoked = Revoked::default();
         if me != Peer::Operator {
+            revoked = Revoked::find(home)?;
             home.adopt_new_keys(config.member(me)?)?;
             home.sync_files_of(me);
         }
@@ -38,11 +48,18 @@ impl Membership {
             me,
             roster: watch::Sender::new(Arc::new(config.roster.clone())),
             rivals: Mutex::default(),
+            revoked,
             config,
             credentials: watch::Sender::new(Arc::new(credentials)),
             version: watch::Sender::new(ClusterVersion::OLDEST),
-            changing: Mutex::new(()),
+            changing: Mutex::default(),
         };
+        for list in membership.revoked.lists(home) {
+            if membership.is_news(&list) {
+                // A rival is an error here, and its revocations count all the same.
+                _ = membership.hear(list);
+            }
+        }
         membership.vouch(me, &membership.credentials().certificate)?;
         Ok(Arc::new(membership))
     }
@@ -87,12 +104,15 @@ impl Membership {
     /// Takes a roster that is in force on a peer. If it is a rival, only its revocations count.
     pub fn hear(&self, roster: Roster) -> Result<(), ClusterError> {
         let outcome = self.adopt(roster.clone());
-        let _changing = self.changing.lock();
+        let mut folder = self.changing.lock();
         if matches!(self.check_roster(&roster), Err(ClusterError::OtherRoster(_)))
             && !self.roster().revokes_all_of(&roster)
             && self.is_news(&roster)
         {
             self.rivals.lock().push(roster);
+            if let Err(error) = self.save(&mut folder, &self.roster()) {
+                tracing::warn!(%error, "cannot save the lists of members yet");
+            }
             self.roster.send_modify(|_| {});
         }
         outcome
@@ -125,7 +145,8 @@ impl Membership {
     pub fn vouch(&self, peer: Peer, certificate: &CertificateDer<'_>) -> Result<(), ClusterError> {
         let key = tls::key_of(certificate, self.cluster(), peer);
         let key = key.ok_or(ClusterError::WrongName(peer))?;
-        let is_revoked = self.rivals.lock().iter().any(|rival| rival.revokes(&key));
+        let is_revoked =
+            self.revoked.has(&key) || self.rivals.lock().iter().any(|rival| rival.revokes(&key));
         match self.roster.borrow().member(peer) {
             _ if peer == Peer::Operator => Ok(()),
             None => Err(ClusterError::NotMember(peer)),
@@ -157,22 +178,37 @@ impl Membership {
 
     /// Takes up a roster from the network if it is newer. Success means that it, or one made from
     /// it, is in force and saved. It takes effect even if saving fails, because a full disk must
-    /// not keep a revoked key alive.
+    /// not keep a revoked key alive. [`Self::reload`] then tries again.
     pub fn adopt(&self, roster: Roster) -> Result<(), ClusterError> {
-        let _changing = self.changing.lock();
+        let mut folder = self.changing.lock();
         self.check_roster(&roster)?;
         let today = self.roster();
         let is_newer = roster.generation > today.generation;
         let newest = if is_newer { &roster } else { &*today };
         // Saved first: a node that the roster dismisses exits as soon as it is published.
+        let saving = self.save(&mut folder, newest);
+        if is_newer {
+            self.publish(roster);
+        }
+        saving
+    }
+
+    /// Saves `newest`, and every revocation that `cluster.toml` then lacks. Success means only the first.
+    fn save(&self, folder: &mut Folder, newest: &Roster) -> Result<(), ClusterError> {
         let saving = self.home.config().and_then(|saved| match saved.roster.generation {
             _ if saved.roster.follows(newest) => Ok(()),
             other if other >= newest.generation => Err(ClusterError::OtherRoster(other)),
             _ => self.home.save_config(&Config { roster: newest.clone(), ..saved }),
         });
-        if is_newer {
-            self.publish(roster);
+        let saved = if saving.is_ok() { newest } else { &self.config.roster };
+        let rivals = self.rivals();
+        let lists: Vec<_> = rivals.iter().chain([newest]).collect();
+        let keeping = Revoked::save(&self.home, &lists, saved);
+        if let Some(error) = keeping.as_ref().err().filter(|_| !folder.is_behind) {
+            tracing::warn!(%error, "cannot save a revocation yet");
         }
+        folder.is_behind =
+            keeping.is_err() || !matches!(saving, Ok(()) | Err(ClusterError::OtherRoster(_)));
         saving
     }
 
@@ -185,18 +221,23 @@ impl Membership {
         Ok(())
     }
 
-    /// Takes up a newer roster or another certificate that someone has put in the folder.
+    /// Takes up a newer roster or another certificate that someone has put in the folder, and saves
+    /// what could not be saved before.
     pub fn reload(&self) -> Result<(), ClusterError> {
-        let _changing = self.changing.lock();
+        let mut folder = self.changing.lock();
         let saved = self.home.config()?;
         if saved.cluster == self.cluster() && saved.roster.generation > self.roster().generation {
             self.publish(saved.roster);
         }
+        let saving = match folder.is_behind && saved.cluster == self.cluster() {
+            true => self.save(&mut folder, &self.roster()),
+            false => Ok(()),
+        };
         let pem = self.home.key_text(self.me, KeyFile::Certificate)?;
         if pem != self.credentials().pem {
             self.credentials.send_replace(self.check_certificate(pem)?);
         }
-        Ok(())
+        saving
     }
 
     fn check_certificate(&self, pem: String) -> Result<Arc<Credentials>, ClusterError> {

@@ -1,0 +1,58 @@
+//! Revocations that a node has heard of, and that its `cluster.toml` lacks.
+//!
+//! Each is a file beside that one, named for the key. The name alone refuses the key, so neither a
+//! disk with no free block nor damage to the contents brings it back. The contents are a signed list
+//! that revokes it, to be passed on. Nodes that share a folder share the files, and none is removed.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+
+use ring::digest::{SHA256, digest};
+
+use crate::{ClusterError, Home, Roster};
+
+const PREFIX: &str = "revoked-";
+
+/// The files that were there at the start.
+#[derive(Default)]
+pub struct Revoked(BTreeSet<String>);
+
+fn name_of(tls_key: &[u8]) -> String {
+    format!("{PREFIX}{}", hex::encode(digest(&SHA256, tls_key)))
+}
+
+impl Revoked {
+    pub fn find(home: &Home) -> Result<Self, ClusterError> {
+        let list = || fs::read_dir(home.folder())?.map(|file| Ok(file?.file_name())).collect();
+        let names: std::io::Result<Vec<_>> = list();
+        let names = names.map_err(ClusterError::file("list", home.folder()))?.into_iter();
+        let names = names.filter_map(|name| name.into_string().ok());
+        Ok(Self(names.filter(|name| name.starts_with(PREFIX)).collect()))
+    }
+
+    pub fn has(&self, tls_key: &[u8]) -> bool {
+        self.0.contains(&name_of(tls_key))
+    }
+
+    /// Those that can be read. Their signatures are not checked.
+    pub fn lists(&self, home: &Home) -> impl Iterator<Item = Roster> {
+        let texts = self.0.iter().filter_map(|name| Home::read(&home.folder().join(name)).ok());
+        texts.filter_map(|text| toml::from_str(&text).ok())
+    }
+
+    /// Keeps each revocation that `lists` have and `saved` lacks.
+    pub fn save(home: &Home, lists: &[&Roster], saved: &Roster) -> Result<(), ClusterError> {
+        let mut files = Vec::new();
+        for list in lists {
+            for member in list.retired.iter().filter(|it| !saved.revokes(&it.tls_key)) {
+                let path = home.folder().join(name_of(&member.tls_key));
+                let created = File::options().create(true).append(true).open(&path);
+                created
+                    .and_then(|_| File::open(home.folder())?.sync_all())
+                    .map_err(ClusterError::file("write", &path))?;
+                files.push((path, toml::to_string(list).expect("a roster encodes")));
+            }
+        }
+        files.iter().try_for_each(|(path, text)| Home::write(path, text.as_bytes()))
+    }
+}
