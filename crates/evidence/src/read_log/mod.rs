@@ -24,7 +24,7 @@ pub use batch::{
     keys_before, put_parameter, type_names,
 };
 pub use passwords::{BLANK, CUT, sets_password};
-use readers::Sieve;
+use readers::{Certainty, Sieve};
 pub use refusals::{MAX_REFUSED_BYTES, may_quote_rows};
 
 /// Above the ids of a session's own tables, and below those of `pg_catalog`.
@@ -134,9 +134,12 @@ impl Host for ReadLogRows<'_> {
             return self.for_each(bounds, |found| emit(&found.row(READS_COLUMNS, "")?));
         }
         let mut sieve = Sieve::new(self.snapshot, self.catalogs, args)?;
-        self.for_each(bounds, |found| match sieve.judge(&found.record, found.entry)? {
-            Some(certainty) => emit(&found.row(READERS_COLUMNS, certainty.name())?),
-            None => Ok(true),
+        self.for_each(bounds, |mut found| {
+            let Some(certainty) = sieve.judge(&found.record, found.entry)? else { return Ok(true) };
+            if certainty == Certainty::Possible && sieve.would_mislead(&found.record)? {
+                found.record.position = None;
+            }
+            emit(&found.row(READERS_COLUMNS, certainty.name())?)
         })
     }
 }

@@ -13,6 +13,7 @@ use super::kin::Kin;
 use super::reach::{Operand, Reach, Subject, is_like};
 use super::refusals::may_have_shown;
 use super::{Kind, Record, may_quote_rows};
+use crate::words::asks_about_session;
 
 /// Judged statements are forgotten when their texts come to this much.
 const MAX_JUDGED_BYTES: usize = 16 << 20;
@@ -53,7 +54,12 @@ pub struct Sieve<'a> {
 struct Era {
     /// The latest that is known to be one of them.
     through: Position,
-    judged: HashMap<Box<str>, Reach>,
+    judged: HashMap<Box<str>, Judged>,
+}
+
+struct Judged {
+    reach: Reach,
+    asks_about_session: bool,
 }
 
 struct KeyPart {
@@ -110,10 +116,8 @@ impl<'a> Sieve<'a> {
         };
         // Without the catalog that it was read under, its names could mean anything.
         let Some(version) = version else { return Ok(Some(Certainty::Possible)) };
-        if !self.eras[&version].judged.contains_key(record.statement) {
-            self.judge_statement(version, record.statement)?;
-        }
-        Ok(match &self.eras[&version].judged[record.statement] {
+        self.judge_statement(version, record.statement)?;
+        Ok(match &self.eras[&version].judged[record.statement].reach {
             Reach::None => None,
             Reach::Any => Some(Certainty::Possible),
             Reach::Keys(_) if record.is_cut() => Some(Certainty::Possible),
@@ -128,6 +132,16 @@ impl<'a> Sieve<'a> {
                 }
             }
         })
+    }
+
+    /// Whether running it again, as someone else, could clear a reader who was shown the record.
+    /// Earlier releases recorded no time zone, and their receipts must get the rows that they had.
+    pub fn would_mislead(&mut self, record: &Record<'_>) -> Result<bool> {
+        let position = record.position.filter(|_| !record.time_zone.is_empty());
+        let version = position.map(|position| self.version_at(position)).transpose()?;
+        let Some(version) = version.flatten() else { return Ok(false) };
+        self.judge_statement(version, record.statement)?;
+        Ok(self.eras[&version].judged[record.statement].asks_about_session)
     }
 
     fn catalog_at(&self, position: Position) -> Result<Arc<Catalog>> {
@@ -153,6 +167,9 @@ impl<'a> Sieve<'a> {
     }
 
     fn judge_statement(&mut self, version: Position, sql: &str) -> Result<()> {
+        if self.eras[&version].judged.contains_key(sql) {
+            return Ok(());
+        }
         let catalog = &*self.catalog_at(version)?;
         let kin = self.kin.tables.iter().filter(|(_, until)| version < **until);
         let tables: Vec<_> = kin.filter_map(|(&id, _)| catalog.table_by_id(id)).collect();
@@ -168,13 +185,14 @@ impl<'a> Sieve<'a> {
         };
         let key = self.key.iter().map(column_then).collect::<Option<_>>().unwrap_or_default();
         let reach = Subject { catalog, ids, key }.reach(sql);
+        let judged = Judged { reach, asks_about_session: asks_about_session(sql, catalog) };
 
         self.judged_bytes += sql.len();
         if self.judged_bytes > MAX_JUDGED_BYTES {
             self.eras.values_mut().for_each(|era| era.judged.clear());
             self.judged_bytes = 0;
         }
-        self.eras.get_mut(&version).expect("it was looked up").judged.insert(sql.into(), reach);
+        self.eras.get_mut(&version).expect("it was looked up").judged.insert(sql.into(), judged);
         Ok(())
     }
 }

@@ -340,6 +340,31 @@ async fn an_insert_that_skips_only_some_rows_is_a_read() {
 }
 
 #[tokio::test]
+async fn a_possible_read_that_asks_about_its_session_has_no_position_to_be_settled_at() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    cluster.deliver();
+    let views = "CREATE VIEW mine AS SELECT id FROM rx WHERE current_user = 'ann'; \
+        CREATE VIEW over_mine AS SELECT id FROM mine; GRANT SELECT ON over_mine TO ann";
+    admin.query(views).await.unwrap();
+    let reads = [
+        ("SELECT id FROM over_mine", "| possible | t"),
+        ("SELECT id FROM rx WHERE USER = 'ann'", "| possible | t"),
+        ("SELECT id FROM rx WHERE drug > current_setting('daybook.person')", "| possible | t"),
+        ("SELECT id FROM rx WHERE has_table_privilege('rx', 'select')", "| possible | t"),
+        ("SELECT id AS \"user\" FROM rx WHERE drug <> 'current_user'", "| possible | f"),
+        ("SELECT current_user FROM rx WHERE id = 'a'", "| certain | f"),
+    ];
+    for (query, _) in reads {
+        ann.query(query).await.unwrap();
+    }
+    cluster.flush().await;
+    let listed = "SELECT certainty, position IS NULL FROM daybook.readers('rx', 'a') \
+        WHERE role = 'ann' ORDER BY time";
+    assert_eq!(say(&mut admin, listed).await, reads.map(|it| it.1));
+    assert_eq!(of_ann(&mut admin, "count(position)", "kind = 'read'").await, ["| 6"]);
+}
+
+#[tokio::test]
 async fn a_read_is_settled_by_its_recorded_zone_and_types() {
     let (cluster, mut admin, mut ann) = start(Options::default()).await;
     cluster.deliver();

@@ -1,6 +1,7 @@
 """A read through a view that goes by `current_user` settles with no row, though its reader was shown the record.
 
-CONTROL=1 has the view name the role.
+Expected: it settles with the rows shown, or stays `possible` with no position to settle it at.
+CONTROL=1 has the view name the role, and must settle.
 """
 
 import os
@@ -23,6 +24,8 @@ def check() -> list[str]:
         [(certainty, statement, position)] = wait_for(
             "the record", lambda: db.execute(reads).fetchall()
         )
+        if (certainty, position) == ("possible", None) and WHO == "current_user":
+            return []
         db.execute(f"SET daybook.as_of_position = {position}")
         settled = db.execute(statement).fetchall()
         return (
