@@ -1,13 +1,19 @@
-# S23: a projection whose syncs have failed loses the records of its refusals
+# S23: a projection whose syncs had failed lost the records of its refusals
 
-**Found by** the `promises` tester, a model. **It is open.**
+**Found by** the `promises` tester, a model.
 
-**How it shows.** Every sync gave `EIO`, and the projection stopped. A client then got five errors. After a restart on a sound disk, the read log had three, and no gap.
-A lone `57P03` is recorded, since its record is written without a sync.
+**How it showed.** Every sync gave `EIO`, and the projection stopped. A client then got five errors. After a restart on a sound disk, the read log had three, and no gap.
 
-**Cause.** By reading: once the sync of a file of records has failed, nothing more is written to it, and records wait for the log. A projection that has failed commits nothing.
+**Cause.** Once a file of records has failed, nothing more is written to it, and records wait for the log. A projection that has failed commits nothing. A full disk and a kill lost them likewise.
 
-**Why it is not fixed.** No fix was tried. The process cannot rely on its disk, even for a mark that would make the next one commit a gap. It would have to send records to the log without a store, which is a new path for commits.
-No row leaves without a record: an error that may quote one waits for its record, and becomes `YD003`.
+**Fix.** While the disk has failed to keep a record that has not committed, the folder has the empty file `read-log-unkept`. That needs no sync and no free block. A process that finds it commits a gap in logins and refusals.
+A reboot without a clean stop, which may lose that file, now always gives such a gap. Before, it gave one only if a role was `batched`.
 
-**Test.** The regression `failed_projection_records_no_refusal` shows it.
+**Not taken.** A gap after every kill: on a sound disk a kill loses nothing, and the gaps would mean nothing. Sending records to the log without a store, which is a new path for commits.
+
+**What is left.** A disk that takes not even an empty file, or that hangs, and works again after a kill with no reboot. Nothing in the folder then differs from a plain kill.
+Only errors that say nothing of the data are lost so: any other waits for its record.
+
+**Cost.** Two rows of `daybook.reads` after each power cut. `readers()` does not show them. Older releases pass over the file.
+
+**Tests.** `a_refusal_that_no_disk_kept_leaves_a_gap_unless_it_committed` and `a_power_cut_makes_a_gap_in_refusals_whatever_the_modes` in `crates/session/tests/session/gaps.rs`, and `read_log/failed_projection_records_no_refusal`.

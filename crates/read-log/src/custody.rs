@@ -51,6 +51,7 @@ enum Loss {
     Damage,
     Power,
     Removal,
+    Unkept,
 }
 
 /// A projection that loses its place `now` may be cut off, and answer until it is no longer fresh.
@@ -122,6 +123,8 @@ impl ReadLog {
                     self.add_gap(txn, &self.name, Loss::Damage, (since, now))?;
                 } else if claim.is_some() && age == 0 {
                     self.add_gap(txn, &self.name, Loss::Folder, (since, last_answer(now)))?;
+                } else if self.has_found_unkept {
+                    self.add_gap(txn, &self.name, Loss::Unkept, (since, now))?;
                 }
                 return own.write(txn, &self.name);
             };
@@ -138,6 +141,8 @@ impl ReadLog {
                 self.add_gap(txn, &self.name, Loss::Damage, (claim.since, now))
             } else if boot != 0 && boot != self.boot {
                 self.add_gap(txn, &self.name, Loss::Power, (claim.since, now))
+            } else if self.has_found_unkept {
+                self.add_gap(txn, &self.name, Loss::Unkept, (claim.since, now))
             } else {
                 Ok(())
             }
@@ -242,13 +247,15 @@ impl ReadLog {
             Loss::Damage => (WEAKER, "a file of records was damaged or missing"),
             Loss::Removal => (WEAKER, "it was removed before it had committed its records"),
             Loss::Power => (&[ReadLogMode::Batched], "its machine lost power"),
+            // No read is answered until its record is safe.
+            Loss::Unkept => (&[], "its disk failed to keep them"),
         };
         // Before there were claims, `synced` was the default.
-        let has_reads = from == Claim::EARLIER.since || had_role(txn.snapshot(), at_risk, from)?;
-        let (kind, what) = match (has_reads, loss) {
-            (true, _) => (Kind::Gap, "reads"),
-            (false, Loss::Power) => return Ok(()),
-            (false, _) => (Kind::GapInLogins, "logins and refusals"),
+        let has_reads = !at_risk.is_empty()
+            && (from == Claim::EARLIER.since || had_role(txn.snapshot(), at_risk, from)?);
+        let (kind, what) = match has_reads {
+            true => (Kind::Gap, "reads"),
+            false => (Kind::GapInLogins, "logins and refusals"),
         };
         let statement = &format!("records of {what} may be missing: {cause}");
         tracing::warn!(projection, "{statement}");

@@ -43,7 +43,7 @@ pub use self::provisional::Provisional;
 use self::safe::Safe;
 pub use self::safe::Ticket;
 use self::sheet::Inherited;
-use self::spool::Spool;
+use self::spool::{Spool, UNKEPT};
 
 /// How long a record waits for company. Every projection applies every batch, so few is cheap.
 const LINGER: Duration = Duration::from_millis(200);
@@ -89,6 +89,8 @@ pub struct ReadLog {
     spool: Option<Arc<Spool>>,
     keepsake: Option<Arc<KeepsakeFile>>,
     boot: u64,
+    /// An earlier process ended with records that its disk had failed to keep.
+    has_found_unkept: bool,
     custody: watch::Sender<Custody>,
     /// Of the batches in `queue` and the one being committed.
     waiting_bytes: AtomicUsize,
@@ -146,6 +148,7 @@ impl ReadLog {
             waiting_bytes: AtomicUsize::new(inherited.iter().map(|file| file.batch.len()).sum()),
             queue: Mutex::new(Queue { inherited, ..Queue::default() }),
             boot: folder.as_ref().map_or(0, |folder| folder.boot),
+            has_found_unkept: disk.as_ref().is_some_and(|disk| disk.open(UNKEPT).is_ok()),
             custody: watch::Sender::new(if disk.is_some() {
                 Custody::Untaken
             } else {

@@ -26,6 +26,9 @@ const SPARES: usize = 4;
 /// A reader whose record is not synced in this time asks for its commit as well. Each such commit
 /// ends a batch and starts another file, so it must be rare on a disk that is merely busy.
 const PATIENCE: Duration = Duration::from_millis(10);
+/// An empty file, there while the disk has failed to keep records that the log lacks too. Most
+/// errors leave without waiting for theirs, so a process that finds it must commit a gap.
+pub const UNKEPT: &str = "read-log-unkept";
 
 pub struct Spool {
     shared: Arc<Shared>,
@@ -68,6 +71,8 @@ struct Sheets {
     spent: Vec<u64>,
     /// The last batch that the disk failed to keep. No sync makes anything safe until it commits.
     failed: u64,
+    /// Whether [`UNKEPT`] is this process's to remove.
+    is_marked: bool,
 }
 
 impl Spool {
@@ -153,7 +158,10 @@ impl Spool {
 
     /// Removes files of earlier processes. It may wait for the disk.
     pub fn discard(&self, files: impl Iterator<Item = u64>) {
-        self.shared.sheets.lock().spent.extend(files);
+        let mut sheets = self.shared.sheets.lock();
+        sheets.spent.extend(files);
+        sheets.is_marked |= self.shared.disk.open(UNKEPT).is_ok();
+        self.shared.mark(&mut sheets);
         _ = self.syncer.try_send(());
     }
 
@@ -197,6 +205,7 @@ impl Shared {
                 sheets.fail(batch, &error);
             }
         }
+        self.mark(sheets);
         if self.is_sound(sheets) {
             self.written.raise(last);
         }
@@ -205,6 +214,15 @@ impl Shared {
 
     fn is_sound(&self, sheets: &Sheets) -> bool {
         sheets.failed <= self.committed.load(SeqCst)
+    }
+
+    /// Makes or removes [`UNKEPT`]. That needs no free block, and outlives a kill without a sync.
+    fn mark(&self, sheets: &mut Sheets) {
+        match (self.is_sound(sheets), sheets.is_marked) {
+            (false, false) => sheets.is_marked = self.disk.create(UNKEPT).is_ok(),
+            (true, true) => sheets.is_marked = self.disk.remove(UNKEPT).is_err(),
+            _ => {}
+        }
     }
 
     fn sync(&self) {
@@ -226,6 +244,7 @@ impl Shared {
             sheets.fail(newest.unwrap_or(self.committed.load(SeqCst)), &error);
             let Sheets { spares, spent, .. } = &mut *sheets;
             spent.extend(spares.drain(..).map(|spare| spare.id));
+            self.mark(&mut sheets);
         } else if self.is_sound(&sheets) {
             drop(sheets);
             self.is_slow.store(started.elapsed() >= PATIENCE, Relaxed);
@@ -264,6 +283,7 @@ impl Shared {
                 is_sync_due = true;
             }
         }
+        self.mark(&mut sheets);
         is_sync_due
     }
 }

@@ -216,6 +216,57 @@ async fn a_power_cut_makes_a_gap_for_a_batched_role_and_a_reboot_after_a_stop_do
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_that_no_disk_kept_leaves_a_gap_unless_it_committed() {
+    const GAPS: &str = "SELECT DISTINCT statement FROM daybook.reads WHERE kind = 'gap'";
+    let is_marked = |disk: &SimDisk| disk.open("read-log-unkept").is_ok();
+    let await_mark = async |disk: &SimDisk, wanted| {
+        let reached = async {
+            while is_marked(disk) != wanted {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), reached).await.unwrap();
+    };
+    for has_committed in [false, true] {
+        let (mut scene, disk) = (Scene::new("synced").await, SimDisk::new(0));
+        let engine = scene.process(&disk, 1);
+        engine.read_log().take_custody(&scene.cluster.running.projection(1)).await;
+        disk.set_capacity(Some(disk.used_bytes()));
+        assert_eq!(say(&mut ann(&engine, "50ms").await, LOOKUP).await, ["error YD003"]);
+        await_mark(&disk, true).await;
+        disk.set_capacity(None);
+        if has_committed {
+            let housekeeping = tokio::spawn(engine.clone().housekeep());
+            engine.flush_read_log().await;
+            await_mark(&disk, false).await;
+            housekeeping.abort();
+        }
+        let left = disk.copy(0);
+        scene.restart(&left, 1).await;
+        await_mark(&left, false).await;
+        let gap = "| records of logins and refusals may be missing: its disk failed to keep them";
+        let expected = if has_committed { &[][..] } else { &[gap] };
+        assert_eq!(say(&mut scene.admin, GAPS).await, expected);
+        assert!(!scene.readers().await.contains(&GAP.into()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_power_cut_makes_a_gap_in_refusals_whatever_the_modes() {
+    let (mut scene, disk) = (Scene::new("synced").await, SimDisk::new(0));
+    let housekeeping = tokio::spawn(scene.read_on(&disk).await.housekeep());
+    while disk.read("read-log-custody").unwrap().unwrap()[16..24] == [0; 8] {
+        tokio::task::yield_now().await;
+    }
+    housekeeping.abort();
+    scene.restart(&disk.copy(0), 2).await;
+    let gaps = "SELECT DISTINCT statement FROM daybook.reads WHERE kind = 'gap'";
+    let gap = "| records of logins and refusals may be missing: its machine lost power";
+    assert_eq!(say(&mut scene.admin, gaps).await, [gap]);
+    assert!(!scene.readers().await.contains(&GAP.into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_removed_projection_leaves_a_gap_unless_it_gave_up_its_folder() {
     for (has_left, expected) in [(true, READ), (false, GAP)] {
         let (mut scene, disk) = (Scene::new("synced").await, SimDisk::new(0));
