@@ -44,13 +44,8 @@ impl LocalArgs {
         let mut base = self.base_port.unwrap_or(FIRST_BASE_PORT);
         loop {
             let layout = Layout::loopback(logs, projections, base)?;
-            let is_taken = |port: &u16| TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_err();
-            let Some(taken) = layout.addresses().map(Address::port).find(is_taken) else {
-                return Ok(layout);
-            };
-            base = others.next().filter(|_| self.base_port.is_none()).with_context(|| {
-                format!("cannot listen on port {taken}; choose other ports with --base-port")
-            })?;
+            let Err(taken) = check_free(&layout) else { return Ok(layout) };
+            base = others.next().filter(|_| self.base_port.is_none()).ok_or(taken)?;
         }
     }
 
@@ -92,6 +87,15 @@ impl LocalArgs {
     }
 }
 
+fn check_free(layout: &Layout) -> anyhow::Result<()> {
+    layout.addresses().map(Address::port).try_for_each(|port| {
+        let bound = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok().map(drop);
+        bound.with_context(|| {
+            format!("cannot listen on port {port}; choose other ports with --base-port")
+        })
+    })
+}
+
 /// Moves every node to the ports from `base`, unless they are all there already.
 fn move_ports(
     home: &Home,
@@ -103,6 +107,7 @@ fn move_ports(
     let new = Layout::loopback(old.logs.len(), old.projections.len(), base)?;
     let ports = base..=base + (PORTS_PER_CLUSTER as u16 - 1);
     if !old.addresses().all(|address| ports.contains(&address.port())) {
+        check_free(&new)?;
         for (member, address) in config.roster.node.iter_mut().zip(new.addresses()) {
             member.address = address.clone();
         }
