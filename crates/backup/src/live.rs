@@ -32,6 +32,8 @@ pub struct LiveLog {
 struct Replica {
     name: Peer,
     control: Option<Control>,
+    /// Why the last try to connect failed.
+    refusal: Option<String>,
 }
 
 impl Replica {
@@ -46,7 +48,11 @@ impl Replica {
     ) -> Result<T, ControlError> {
         let mut control = match self.control.take() {
             Some(control) => control,
-            None => Control::connect(operator, self.name).await?,
+            None => {
+                let connected = Control::connect(operator, self.name).await;
+                self.refusal = connected.as_ref().err().map(ToString::to_string);
+                connected?
+            }
         };
         let answer = work(&mut control).await?;
         self.control = Some(control);
@@ -84,7 +90,7 @@ impl LiveLog {
     /// Needs the operator's TLS key in `home`.
     pub fn open(home: &Home) -> Result<Self, BackupError> {
         let operator = Membership::load(home, Peer::Operator)?;
-        let replica = |id| Replica { name: Peer::Log(id), control: None };
+        let replica = |id| Replica { name: Peer::Log(id), control: None, refusal: None };
         Ok(Self {
             keys: checkpoint_keys(operator.first_config()),
             replicas: Mutex::new(operator.roster().logs().map(replica).collect()),
@@ -195,8 +201,13 @@ impl Source for LiveLog {
                 return Ok(commit);
             }
             if is_last_try {
-                let states =
-                    survey.nodes.iter().map(|it| format!("{} is {}", it.name, it.state.as_str()));
+                let states = survey.nodes.iter().map(|node| {
+                    let replica = replicas.iter().find(|it| it.name == node.name);
+                    match replica.and_then(|it| it.refusal.as_ref()) {
+                        Some(refusal) => format!("{}: {refusal}", node.name),
+                        None => format!("{} is {}", node.name, node.state.as_str()),
+                    }
+                });
                 let reasons = states.collect::<Vec<_>>().join("; ");
                 return Err(BackupError::Unanswered { wanted: "a commit point".into(), reasons });
             }
