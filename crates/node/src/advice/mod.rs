@@ -429,7 +429,8 @@ fn upkeep(survey: &Survey, generation: u64) -> Vec<Advice> {
         (
             having(&|p| p.generation > generation),
             "This cluster.toml is older than the one on",
-            "Use the operator's copy.",
+            "Copy that node's cluster.toml here. The operator's own is older too, if a \
+             `daybook member` command was interrupted.",
         ),
         (
             names(survey, |node| is_running(node) && node.log().is_some_and(|l| !l.keeps_marker)),

@@ -280,6 +280,13 @@ fn rival_lists_of_members_are_named() {
 }
 
 #[test]
+fn a_newer_list_of_members_is_to_be_copied_from_the_node_that_has_it() {
+    let mut survey = healthy();
+    survey.nodes[2].process.as_mut().unwrap().generation = 2;
+    assert!(advise(&survey, 1)[0].remedy.starts_with("Copy that node's cluster.toml"));
+}
+
+#[test]
 fn a_stuck_file_is_named() {
     let mut survey = healthy();
     survey.nodes[1].process.as_mut().unwrap().stuck_files = vec!["spare".into()];
