@@ -10,7 +10,7 @@ use daybook_disk::{Disk, RealDisk};
 use daybook_evidence::verify::{Against, StoredRows, check_log};
 use daybook_evidence::{LogCopy, LogFolder};
 use daybook_format::Position;
-use daybook_proof::{Checkpoint, PublicKeys};
+use daybook_proof::{Checkpoint, PublicKeys, TreeFiles};
 
 use crate::common::say;
 use crate::receipt::read_keys;
@@ -79,8 +79,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 None => say!("not checked: the backup's signature; give --keys"),
             }
         }
-        Folder::Log(log) => {
+        Folder::Log(log, disk) => {
             report_log(&*log, Against { checkpoints, other: given }).with_context(failed)?;
+            if disk.read(TreeFiles::HEAD)?.is_none() {
+                say!("not checked: its stored tree, since there is no {}", TreeFiles::HEAD);
+            }
+            if log.has_half_a_vote()? {
+                say!("note: one of the two copies in its vote is damaged; the other is enough");
+            }
+            report_label(&*disk)?;
         }
         Folder::Projection(disk) => {
             ensure!(
@@ -91,7 +98,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 report_log(log, Against { checkpoints, other: None })
                     .context("the --log FAILED")?;
             }
-            report_rows(disk, given, &args.scratch).with_context(failed)?;
+            report_rows(disk.clone(), given, &args.scratch).with_context(failed)?;
+            report_label(&*disk)?;
         }
     }
     say!("ok");
@@ -100,7 +108,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 enum Folder {
     Backup(Box<Backup>),
-    Log(Box<dyn LogCopy>),
+    Log(Box<LogFolder>, Arc<dyn Disk>),
     Projection(Arc<dyn Disk>),
 }
 
@@ -120,7 +128,7 @@ fn open(path: &Path, keys: Option<&PublicKeys>) -> anyhow::Result<Folder> {
     }
     let disk: Arc<dyn Disk> = Arc::new(disk);
     if let Some(log) = LogFolder::open(disk.clone()).with_context(|| format!("{shown} FAILED"))? {
-        return Ok(Folder::Log(Box::new(log)));
+        return Ok(Folder::Log(Box::new(log), disk));
     }
     let label = disk.read("label")?.unwrap_or_default();
     ensure!(
@@ -133,7 +141,7 @@ fn open(path: &Path, keys: Option<&PublicKeys>) -> anyhow::Result<Folder> {
 pub fn open_log(path: &Path) -> anyhow::Result<Box<dyn LogCopy>> {
     match open(path, None)? {
         Folder::Backup(backup) => Ok(backup),
-        Folder::Log(log) => Ok(log),
+        Folder::Log(log, _) => Ok(log),
         Folder::Projection(_) => bail!("{} is a projection's folder, not a log", path.display()),
     }
 }
@@ -149,6 +157,13 @@ fn read_checkpoint(path: &Path, keys: Option<&PublicKeys>) -> anyhow::Result<Che
             )?)
         };
     read().with_context(|| format!("the checkpoint in {} cannot be used", path.display()))
+}
+
+fn report_label(disk: &dyn Disk) -> anyhow::Result<()> {
+    if daybook_node::read_label(disk)?.is_none() {
+        say!("note: its label is missing or damaged; the node writes another when it starts");
+    }
+    Ok(())
 }
 
 fn report_log(log: &dyn LogCopy, against: Against<'_>) -> anyhow::Result<()> {

@@ -45,6 +45,11 @@ impl LogFolder {
         }
         Ok(Some(Self { reader: LogReader::open(disk.clone()).map_err(unreadable)?, disk }))
     }
+
+    /// Whether only one of the two copies in its `vote` can be read.
+    pub fn has_half_a_vote(&self) -> Result<bool, EntriesError> {
+        LogReader::has_half_a_vote(&*self.disk).map_err(unreadable)
+    }
 }
 
 impl Entries for LogFolder {

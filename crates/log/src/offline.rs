@@ -197,6 +197,11 @@ impl LogReader {
         Ok(any_log_file(disk)?.is_some())
     }
 
+    /// Whether only one of the two copies in a folder's `vote` can be read.
+    pub fn has_half_a_vote(disk: &dyn Disk) -> Result<bool, LogError> {
+        Ok(vote::intact_copies(disk)?.len() == 1)
+    }
+
     pub fn cluster(&self) -> Option<ClusterId> {
         self.scan.cluster
     }

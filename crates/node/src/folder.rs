@@ -31,17 +31,9 @@ pub fn open(
     disk.lock().map_err(failed)?;
     let disk = Arc::new(disk);
 
-    let text = match disk.read(LABEL) {
-        // A bad sector is damage, as wrong bytes are.
-        Err(error) if daybook_disk::is_damage(&error) => Vec::new(),
-        text => text.map_err(failed)?.unwrap_or_default(),
-    };
-    let text = String::from_utf8_lossy(&text);
     let (wanted, mut found_version) = (owner_of(cluster, node), None);
-    if let [line, again] = text.lines().collect::<Vec<_>>()[..]
-        && line == again
-    {
-        let (found, layout) = line.rsplit_once(LAYOUT).unwrap_or((line, ""));
+    if let Some(line) = read_label(&*disk).map_err(failed)? {
+        let (found, layout) = line.rsplit_once(LAYOUT).unwrap_or((&line, ""));
         if found != wanted {
             return Err(NodeError::OtherData { path: path.into(), found: found.into(), wanted });
         }
@@ -58,6 +50,19 @@ pub fn open(
         label(&*disk, (cluster, node), version).map_err(failed)?;
     }
     Ok((disk, version))
+}
+
+/// `None` if it is missing or damaged.
+pub fn read_label(disk: &dyn Disk) -> io::Result<Option<String>> {
+    let text = match disk.read(LABEL) {
+        // A bad sector is damage, as wrong bytes are.
+        Err(error) if daybook_disk::is_damage(&error) => Vec::new(),
+        text => text?.unwrap_or_default(),
+    };
+    Ok(match String::from_utf8_lossy(&text).lines().collect::<Vec<_>>()[..] {
+        [line, again] if line == again => Some(line.into()),
+        _ => None,
+    })
 }
 
 pub fn label(

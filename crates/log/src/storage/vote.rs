@@ -34,7 +34,11 @@ pub struct Ballot {
 
 /// The newer intact copy, if there is one.
 pub fn load(disk: &dyn Disk) -> Result<Option<Ballot>, LogError> {
-    let Some(file) = open_if_present(disk, FILE)? else { return Ok(None) };
+    Ok(intact_copies(disk)?.into_iter().max_by_key(|it| (it.vote, it.is_founder)))
+}
+
+pub fn intact_copies(disk: &dyn Disk) -> Result<Vec<Ballot>, LogError> {
+    let Some(file) = open_if_present(disk, FILE)? else { return Ok(Vec::new()) };
     let mut copies = Vec::new();
     for slot in read_span(&*file, FILE, 0..2 * SLOT_BYTES as u64)?.chunks(SLOT_BYTES) {
         // Before cluster version 4, the record ended with the vote.
@@ -47,7 +51,7 @@ pub fn load(disk: &dyn Disk) -> Result<Option<Ballot>, LogError> {
         });
         copies.extend(record::decode(slot, FILE)?.or(short));
     }
-    Ok(copies.into_iter().max_by_key(|it| (it.vote, it.is_founder)))
+    Ok(copies)
 }
 
 pub fn save(disk: &dyn Disk, ballot: Ballot) -> Result<(), LogError> {
