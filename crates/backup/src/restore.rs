@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use daybook_catalog::{ClusterKey, is_key_of_genesis};
+use daybook_catalog::{ClusterKey, is_key_of_genesis, is_password_of_genesis};
 use daybook_cluster::{Config, Home, KeyFile, Layout, Peer, Settings};
 use daybook_disk::{Disk, RealDisk};
 use daybook_format::protocol::Stretch;
@@ -29,6 +29,7 @@ pub struct Restore {
     old: Config,
     keys: PublicKeys,
     position: Position,
+    has_first_password: bool,
 }
 
 #[derive(Debug)]
@@ -72,8 +73,8 @@ impl Restore {
         };
         let first = parts.load(Position::ORIGIN)?;
         first.header.check_signature(&keys)?;
-        check_cluster_key(&first, &old_home)?;
-        Ok(Self { parts, old_home, old, keys, position })
+        let has_first_password = check_secrets(&first, &old_home)?;
+        Ok(Self { parts, old_home, old, keys, position, has_first_password })
     }
 
     /// Refuses another cluster's `cluster.toml`, such as that of the one from which the backup's
@@ -81,6 +82,11 @@ impl Restore {
     pub fn check_config(&self) -> Result<(), BackupError> {
         let (backup, config) = (self.parts.head.cluster, self.old.cluster);
         (backup == config).then_some(()).ok_or(BackupError::OtherConfig { backup, config })
+    }
+
+    /// Whether `admin.password` is the one that the log began with. Another may be one set since.
+    pub fn has_first_password(&self) -> bool {
+        self.has_first_password
     }
 
     pub fn position(&self) -> Position {
@@ -176,12 +182,15 @@ impl Restore {
     }
 }
 
-fn check_cluster_key(first: &Part, home: &Home) -> Result<(), BackupError> {
+/// Refuses another `cluster.key`. Returns whether `admin.password` is the first entry's.
+fn check_secrets(first: &Part, home: &Home) -> Result<bool, BackupError> {
     let key = ClusterKey::new(home.secret(Peer::Operator, KeyFile::Cluster)?.expose());
     let stretch = first.read(Position::ORIGIN, Position::ORIGIN.next());
     let genesis = stretch.entries.entries().next().and_then(|it| it.and_then(Entry::decode).ok());
-    match is_key_of_genesis(&key, &genesis.expect("a part's entries have been decoded").body) {
-        true => Ok(()),
+    let body = genesis.expect("a part's entries have been decoded").body;
+    let password = home.key_text(Peer::Operator, KeyFile::AdminPassword)?;
+    match is_key_of_genesis(&key, &body) {
+        true => Ok(is_password_of_genesis(password.trim_end(), &key, &body)),
         false => Err(BackupError::OtherClusterKey(home.key_path(Peer::Operator, KeyFile::Cluster))),
     }
 }

@@ -35,6 +35,12 @@ pub fn is_key_of_genesis(key: &ClusterKey, first: &Body<'_>) -> bool {
     roles.all(|role| role.verifier(key).is_some())
 }
 
+/// Whether `password` is the one that a cluster's first entry gave its administrator.
+pub fn is_password_of_genesis(password: &str, key: &ClusterKey, first: &Body<'_>) -> bool {
+    let mut roles = first.writes().filter_map(|write| crate::record::role_in(&write));
+    roles.all(|role| role.verifier(key).is_some_and(|it| it.fits(password)))
+}
+
 /// The body for a cluster whose earlier entries, up to `last`, come from a backup. Its one key
 /// pauses retention: the restore may have undone a hold, or be for the very history that is due.
 pub fn genesis_after(last: Position, reason: &str) -> Vec<u8> {

@@ -7,6 +7,7 @@ use daybook_backup::{Added, LiveLog, PART_BYTES, Place, back_up};
 use daybook_node::advice::RENEW_WITHIN_SECONDS;
 
 use crate::common::{ConfigArg, say};
+use crate::output::remark;
 
 pub const S3_HELP: &str = "\
 An S3 URL takes AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY from the environment, and if they are \
@@ -33,7 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     let log = LiveLog::open(&args.config.home()?)?;
     if log.expires() < SystemTime::now() + Duration::from_secs(RENEW_WITHIN_SECONDS) {
-        eprintln!(
+        remark!(
             "warning: keys/operator/tls.crt expires within {} days, and backups then stop; run \
              `daybook renew`, and copy that file here",
             RENEW_WITHIN_SECONDS / 86_400

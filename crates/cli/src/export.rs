@@ -10,6 +10,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::common::{UrlArg, block_on};
 use crate::output;
+use crate::output::remark;
 
 /// Write a query's rows as CSV, JSON Lines or Parquet
 ///
@@ -61,7 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match exported {
         Ok(Exported { rows, position }) => {
             let at = position.map_or(String::new(), |position| format!(", position {position}"));
-            eprintln!("exported {rows} rows{at}");
+            remark!("exported {rows} rows{at}");
             Ok(())
         }
         Err(error) => match error.downcast_ref() {

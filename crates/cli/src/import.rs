@@ -10,6 +10,7 @@ use daybook_files::import::{Event, Loaded, Options, Stage, import};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::common::{UrlArg, block_on, say};
+use crate::output::remark;
 
 /// Load a CSV file into a table, or a plain dump of pg_dump
 ///
@@ -81,7 +82,7 @@ fn open(path: &Path) -> io::Result<File> {
 
 fn show(bar: &ProgressBar, event: Event) {
     match event {
-        Event::Note(note) => bar.suspend(|| eprintln!("note: {note}")),
+        Event::Note(note) => bar.suspend(|| remark!("note: {note}")),
         Event::Progress { stage, bytes } => {
             bar.set_message(match stage {
                 Stage::Surveying => "reading",

@@ -4,6 +4,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+use crate::output::remark;
+
 mod allocator;
 mod backup;
 mod common;
@@ -62,7 +64,25 @@ enum Command {
 
 fn main() -> ExitCode {
     allocator::keep_freed_memory();
-    let outcome = match Cli::parse().command {
+    let outcome = match Cli::try_parse() {
+        Ok(cli) => run(cli.command),
+        Err(misuse) if misuse.use_stderr() => misuse.exit(),
+        Err(help) => {
+            output::note(help.print());
+            Ok(())
+        }
+    };
+    match outcome.and_then(|()| output::check_said()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            remark!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
         Command::Demo(args) => demo::run(args),
         Command::Up(args) => up::run(args),
         Command::Init(args) => init::run(args),
@@ -84,12 +104,5 @@ fn main() -> ExitCode {
         Command::Sim(args) => sim::run(args),
         Command::Renew(args) => renew::run(args),
         Command::Completions(args) => completions::run(args),
-    };
-    match outcome.and_then(|()| output::check_said()) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
     }
 }

@@ -21,7 +21,15 @@ macro_rules! say {
     };
 }
 
-pub(crate) use say;
+/// Like `eprintln!`, but a remark that cannot be written changes neither the work nor the exit code.
+macro_rules! remark {
+    ($($argument:tt)*) => {{
+        use std::io::Write;
+        _ = writeln!(std::io::stderr(), $($argument)*);
+    }};
+}
+
+pub(crate) use {remark, say};
 
 pub fn say_line(line: fmt::Arguments<'_>) {
     note(writeln!(io::stdout(), "{line}"));
@@ -32,7 +40,7 @@ pub fn say_bytes(bytes: &[u8]) {
 }
 
 /// A reader that has gone away wants no more.
-fn note(written: io::Result<()>) {
+pub fn note(written: io::Result<()>) {
     if let Some(error) = written.err().filter(|it| it.kind() != io::ErrorKind::BrokenPipe) {
         _ = LOST.set(error);
     }

@@ -12,6 +12,7 @@ use daybook_proof::{Name, PublicKeys};
 use futures_util::future::try_join_all;
 
 use crate::common::{ConfigArg, UrlArg, block_on, say};
+use crate::output::remark;
 use crate::verify::{Scratch, open_log};
 
 const DEFAULT_SIGNERS: usize = 3;
@@ -139,7 +140,7 @@ fn make(args: Make) -> anyhow::Result<()> {
         None => crate::output::say_bytes(json.as_bytes()),
     }
     let (rows, position) = (receipt.answer.rows.len(), receipt.position);
-    eprintln!(
+    remark!(
         "({rows} row{}, position {position}, signed by {wanted})",
         if rows == 1 { "" } else { "s" }
     );

@@ -11,6 +11,7 @@ use crate::backup::S3_HELP;
 use crate::common::say;
 use crate::init::hand_out;
 use crate::local::{LocalArgs, shared_settings};
+use crate::output::remark;
 
 /// Create a new cluster from a backup
 ///
@@ -48,11 +49,22 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !(args.local.dir.is_dir() && Place::recognises(&args.local.dir)),
+        "--dir {} holds a backup; it must name a new folder for the cluster",
+        args.local.dir.display()
+    );
     let held = HeldHome::take(&Home::in_folder(&args.local.dir)?, Founder::Restore)?;
     let (place, old) = (Place::open(&args.from)?, Home::of_config(&args.keys)?);
     let restore = Restore::prepare(place, old, args.position.map(Position::new))?;
     if !args.accept_other_config {
         restore.check_config()?;
+    }
+    if !restore.has_first_password() {
+        remark!(
+            "warning: keys/operator/admin.password in --keys is not this backup's first password, \
+             so the new admin.url logs in only if admin was given that one later"
+        );
     }
     let (goal, is_local) = (restore.position(), args.log.is_empty());
     let (layout, settings) = if is_local {

@@ -7,6 +7,8 @@ use anyhow::ensure;
 use clap::builder::PossibleValuesParser;
 use daybook_sim::{SCENARIOS, Tally};
 
+use crate::output::remark;
+
 /// Runs the cluster in the simulator, under faults drawn from a seed, and checks every promise.
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,12 +40,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         std::panic::set_hook(Box::new(|_| {}));
     }
     let (tally, violations) = run_seeds(&args, first..end);
-    eprintln!("simulated {:.2} hours", tally.simulated.as_secs_f64() / 3600.0);
+    remark!("simulated {:.2} hours", tally.simulated.as_secs_f64() / 3600.0);
     print_counts("work", &tally.work);
     print_counts("faults", &tally.faults);
     print_counts("rare paths", &tally.rare_paths);
     let never = tally.never_reached();
-    eprintln!("never reached: {}", if never.is_empty() { "none".into() } else { never.join(", ") });
+    remark!("never reached: {}", if never.is_empty() { "none".into() } else { never.join(", ") });
     ensure!(violations == 0, "{violations} of {} seeds broke a promise", args.seeds);
     Ok(())
 }
@@ -59,8 +61,8 @@ fn run_seeds(args: &Args, seeds: Range<u64>) -> (Tally, u64) {
     daybook_sim::campaign(seeds, one, |seed, report| {
         println!("seed {seed} trace {:016x}", report.trace);
         if let Some(violation) = report.violation {
-            eprintln!("violation: {violation:.400}");
-            eprintln!("replay: daybook sim{flag} --seed {seed} --verbose");
+            remark!("violation: {violation:.400}");
+            remark!("replay: daybook sim{flag} --seed {seed} --verbose");
             violations += 1;
         }
         tally.add(&report.tally);
@@ -70,6 +72,6 @@ fn run_seeds(args: &Args, seeds: Range<u64>) -> (Tally, u64) {
 }
 
 fn print_counts(title: &str, counts: &BTreeMap<&str, u64>) {
-    eprintln!("{title}:{}", if counts.is_empty() { " none" } else { "" });
-    counts.iter().for_each(|(name, count)| eprintln!("{count:>14} {name}"));
+    remark!("{title}:{}", if counts.is_empty() { " none" } else { "" });
+    counts.iter().for_each(|(name, count)| remark!("{count:>14} {name}"));
 }

@@ -7,6 +7,7 @@ use daybook_client::Rows;
 use daybook_files::export::csv_line;
 
 use crate::common::{UrlArg, block_on};
+use crate::output::remark;
 
 /// Run SQL without psql
 ///
@@ -56,7 +57,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let count = results.last().map_or(0, |result| result.count);
     let position = position.map_or(String::new(), |position| format!(", position {position}"));
-    eprintln!("({count} row{}{position})", if count == 1 { "" } else { "s" });
+    remark!("({count} row{}{position})", if count == 1 { "" } else { "s" });
     Ok(())
 }
 

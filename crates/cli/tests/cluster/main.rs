@@ -19,5 +19,6 @@ mod output;
 mod questions;
 mod read_log;
 mod revocations;
+mod slips;
 mod stored;
 mod times;

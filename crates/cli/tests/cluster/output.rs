@@ -44,6 +44,23 @@ async fn output_that_is_lost_fails_the_command() {
 }
 
 #[tokio::test]
+async fn a_full_standard_error_changes_no_exit_code_and_lost_help_is_a_failure() {
+    let cluster = Cluster::up(1, 1).await;
+    let full = || File::options().write(true).open("/dev/full").unwrap();
+    for (words, code) in [
+        ("sql VALUES(1)", 0),
+        ("export --output rows.csv VALUES(1)", 0),
+        ("receipt --signers 1 --out receipt VALUES(1)", 0),
+        ("sql VALUES(1/0)", 1),
+        ("sql --unknown", 2),
+    ] {
+        let status = cluster.command(words).stderr(full()).status().await.unwrap();
+        assert_eq!(status.code(), Some(code), "{words}");
+    }
+    assert_eq!(cluster.command("--help").stdout(full()).status().await.unwrap().code(), Some(1));
+}
+
+#[tokio::test]
 async fn a_link_is_kept_and_its_file_is_replaced_only_when_whole() {
     let cluster = Cluster::up(1, 1).await;
     let (file, link) = (cluster.scratch().join("monday"), cluster.scratch().join("latest"));
