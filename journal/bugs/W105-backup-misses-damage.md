@@ -12,6 +12,23 @@ The turn goes backward, since a backup that grows by a sample each run would nev
 **What is left.** Damage that leaves the time of modification alone, as a failing disk's does, is found only in its turn: within one run for each 32 MiB or 100 parts.
 Only reading the whole backup finds it at once, which `verify` does. The script `backup_misses_silent_damage` shows this, and is open.
 
+**The attempt.** With the sample's two limits lifted, each run tests every part, and that script passes. These are seconds for a run with nothing to add: a debug build,
+a local folder dropped from the page cache, 32 shared cores at a load of about 45, three runs each.
+
+| Backup | With the sample | Reading all |
+|---|---|---|
+| 256 MiB | 0.09 to 0.12 | 0.23 to 0.31 |
+| 1,024 MiB | 0.11 to 0.14 | 0.80 to 0.91 |
+
+That is about 1.3 GB a second. Seven years are sized at 6 billion entries and about 870 GB: 11 minutes a run on this disk, and 2 hours from S3 at 1 Gbit/s.
+At an unbroken 25,000 writes a second they are 5.5 trillion entries and 800 TB: a week a run. A backup could then not run every minute, and a disaster would lose
+the writes of a whole run's time. That is worse than the bug, so it was undone. A larger sample would pass the script, and only move the bug to larger backups.
+
+**Why no cheaper fix exists.** Take a run that exits with 0, and a byte of a part that it did not read. Flip that byte, and leave the size and the time alone.
+The run sees exactly what it saw before, so it exits with 0 again, and the restore fails. So a run that never does so reads every byte. Storage's own checksums do not help:
+a folder has none to ask for, and S3's are those of the upload. Redundancy only raises the number of unread bytes that must be flipped, unless the bytes that a run reads
+are enough for a restore, which is again the whole log. And even a run that read everything could not vouch for a byte a moment later.
+
 **Cost.** A large backup has one more small file, replaced at each run. Older releases pass over it. After a copy that loses the times, runs read more until one adds a part.
 
 **Tests.** `damage_past_the_sample_is_found_at_once_if_written_and_in_its_turn_if_silent` in `crates/backup/tests/backup/damage.rs`, and the script `backup_misses_damage`.
