@@ -2,14 +2,14 @@
 
 **Found by** the `clients5` tester, a model.
 
-**How it showed.** asyncpg's `copy_records_to_table` saved 60 as 0, in a transaction that had read before the column became `NUMERIC`. 0.3.0 did not.
+**How it showed.** asyncpg's `copy_records_to_table` saved 60 as 0, in a transaction that had read before the column became `NUMERIC`. 0.3.0 did not. So did a new client behind PgBouncer 1.25, on 0.3.0 too.
 
-**Cause.** The driver learns the types from a query that it only prepares. That is described by the transaction's snapshot, and `COPY` takes today's schema. Binary data has no types.
+**Cause.** The driver learns the types from a query that it only prepares, and keeps. That is described by the transaction's snapshot, or as it was first prepared, and `COPY` takes today's schema. Binary data has no types.
 
-**Fix.** The session keeps the last description until something runs. A binary `COPY` into that table gets `40001` if a column's type differs. That also covers a change between the two messages outside `BEGIN`, which inviting the data by the snapshot would not.
+**Fix.** A binary `COPY` gets `0A000` while its session holds a query of that table which was described with other columns than today's, and has never run.
 
-**Cost.** None known.
+**Cost.** Such a connection must drop its statements, or reconnect. That also holds after an `ALTER` between two loads, where PostgreSQL saves the wrong values.
 
-**Tests.** `schema/copy_described_by_old_snapshot`.
+**Tests.** `schema/copy_described_by_old_snapshot` and `statements/second_describe_is_stale`.
 
-**What is left.** A driver that keeps a table's types from an earlier call is not noticed. PostgreSQL does not notice that either.
+**What failed.** A first fix compared only the description just before the `COPY`, and gave `40001`. The driver's retry used its cached description, and saved 0.

@@ -204,7 +204,8 @@ impl<'a> Record<'a> {
     }
 
     fn history(&self, table: &Table) -> String {
-        let (mut tests, since) = (self.has_key(table), self.key_since);
+        let mut tests = if self.can_name(table) { self.has_key(table) } else { "false".into() };
+        let since = self.key_since;
         for row in &self.stored_rows {
             tests += &format!(" OR _stored_row = {} AND _position <= {since}", quote_literal(row));
         }
@@ -226,7 +227,8 @@ impl<'a> Record<'a> {
             self.history(table),
             PAGE_VERSIONS + 1
         );
-        let page = self.ask(sql, self.key.clone(), at).await?;
+        let key = if self.can_name(table) { self.key.clone() } else { Vec::new() };
+        let page = self.ask(sql, key, at).await?;
         let is_cut = page.has_more || page.rows.len() > PAGE_VERSIONS;
         let version = |mut stamp: Row| {
             let state = RowState { table: table.clone(), values: stamp.split_off(STAMP.len() + 2) };
@@ -235,7 +237,7 @@ impl<'a> Record<'a> {
         Ok((page.rows.into_iter().map(version).collect::<Result<_>>()?, is_cut))
     }
 
-    /// Under a definition that lacks today's key the record cannot be named, and keeps today's form.
+    /// Under a definition that lacks today's key, only its stored rows can name the record.
     fn can_name(&self, table: &Table) -> bool {
         let types = |table| key_columns(table, &self.today).into_iter().map(|it| it.ty.category());
         types(table).eq(types(&self.today))
@@ -245,7 +247,8 @@ impl<'a> Record<'a> {
         for place in 0..versions.len() {
             let Version { position, state, .. } = &versions[place];
             let (position, table) = (*position, self.table_at(*position));
-            if Arc::ptr_eq(table, &state.table) || !self.can_name(table) {
+            let is_lost = !self.can_name(table) && self.stored_rows.is_empty();
+            if Arc::ptr_eq(table, &state.table) || is_lost {
                 continue;
             }
             let at = position.max(self.now.horizon);
@@ -272,8 +275,11 @@ impl<'a> Record<'a> {
         }
         let row = version.stored_row().filter(|_| version.position <= self.key_since);
         let earlier = earlier.filter(|it| row.is_none() || it.stored_row() == row);
-        if let Some(Version { state, .. }) = earlier
-            && (Arc::ptr_eq(&state.table, table) || !self.can_name(table))
+        // One from before the horizon may lack a column, whatever definition it is read under.
+        let is_as_it_stood =
+            |it: &Version| Arc::ptr_eq(&it.state.table, table) && it.position > self.now.horizon;
+        if let Some(earlier @ Version { state, .. }) = earlier
+            && (is_as_it_stood(earlier) || row.is_none() && !self.can_name(table))
         {
             return Ok(Some(state.clone()));
         }

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use daybook_catalog::Catalog;
 use daybook_copy::{CopyEncoder, CopyOptions, Decoder, Format, unpack};
-use daybook_format::Position;
 use daybook_memory::Held;
 use daybook_query::ast::{Ident, ObjectName};
 use daybook_value::interrupt::Interrupt;
@@ -20,7 +19,7 @@ use crate::caller::Caller;
 use crate::errors::is_transient;
 use crate::host::HostNames;
 use crate::job::Job;
-use crate::plans::{Plan, Planned, to_columns};
+use crate::plans::to_columns;
 use crate::pool::Share;
 use crate::statement::Action;
 use crate::transaction::Binding;
@@ -52,22 +51,6 @@ pub(crate) struct Invited {
     width: usize,
 }
 
-/// A query of one table. Binary data has no types, so drivers learn them from its description.
-pub(crate) struct Described {
-    table: String,
-    schema: Position,
-    columns: Arc<[Column]>,
-}
-
-impl Described {
-    pub fn of(planned: &Planned) -> Option<Self> {
-        let Plan::Read(plan) = &planned.plan else { return None };
-        let [table] = &plan.bound.relations[..] else { return None };
-        let columns = planned.columns.clone()?;
-        Some(Self { table: table.name.clone(), schema: planned.made_at, columns })
-    }
-}
-
 impl Deref for Invited {
     type Target = CopyFrom;
 
@@ -85,31 +68,13 @@ impl Invited {
             Err(error) if crate::errors::is_transient(&error) => return Err(error),
             loader => loader.ok(),
         };
-        loader.filter(is_kept).ok_or_else(|| self.altered())
-    }
-
-    /// Refuses binary data for a table that has changed since the client was told its columns.
-    pub fn check_types(&self, told: &Described, catalog: &Arc<Catalog>) -> Result<()> {
-        let is_about_it = self.table.last() == Some(&told.table);
-        if self.options.format != Format::Binary || !is_about_it || told.schema == catalog.version()
-        {
-            return Ok(());
-        }
-        // Without a table, only the record of an earlier try can answer.
-        let Ok(loader) = self.statement.loader(catalog) else { return Ok(()) };
-        let columns = to_columns(loader.columns());
-        let is_changed = |column: &Column| {
-            let old = told.columns.iter().find(|old| old.name == column.name);
-            old.is_some_and(|old| old.ty.base() != column.ty.base())
-        };
-        if columns.iter().any(is_changed) { Err(self.altered()) } else { Ok(()) }
-    }
-
-    fn altered(&self) -> SqlError {
-        let table = self.table.join(".");
-        let message = format!("could not serialize access: \"{table}\" was altered during COPY");
-        SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
-            .with_hint("Nothing was written. Run the transaction again.")
+        loader.filter(is_kept).ok_or_else(|| {
+            let table = self.statement.table.join(".");
+            let message =
+                format!("could not serialize access: \"{table}\" was altered during COPY");
+            SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Nothing was written. Run the transaction again.")
+        })
     }
 }
 

@@ -20,3 +20,13 @@ pub fn is_transient(error: &SqlError) -> bool {
 pub fn ends_transaction(error: &SqlError) -> bool {
     error.code.as_str().starts_with("40")
 }
+
+/// `None` for an error that another try would give too.
+pub(crate) fn unless_final<T>(
+    result: daybook_value::Result<T>,
+) -> daybook_value::Result<Option<T>> {
+    match result {
+        Err(error) if is_transient(&error) => Err(error),
+        result => Ok(result.ok()),
+    }
+}

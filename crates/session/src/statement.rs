@@ -39,6 +39,7 @@ pub(crate) struct Told {
     sent: Option<Expected>,
     /// Another is to come with a result.
     is_promised: bool,
+    was_bound: bool,
 }
 
 impl Prepared {
@@ -130,6 +131,16 @@ impl Statement {
 
     pub fn is_description_promised(&self) -> bool {
         self.0.told.lock().is_promised
+    }
+
+    pub(crate) fn note_bound(&self) {
+        self.0.told.lock().was_bound = true;
+    }
+
+    /// The description, if that is all that the client has wanted of it.
+    pub(crate) fn only_described(&self) -> Option<Expected> {
+        let told = self.0.told.lock();
+        told.sent.clone().filter(|_| !told.was_bound)
     }
 
     /// What a result without a description of its own must have. A client that was sent none may

@@ -21,6 +21,7 @@ use crate::{Call, RowStream, Statement};
 impl Session {
     /// There must be one argument for each of [`Statement::parameters`].
     pub async fn bind(&mut self, statement: Statement, arguments: &[Argument<'_>]) -> Result<Call> {
+        statement.note_bound();
         let typed = self.typed_for(&statement, arguments).await?;
         let context = self.context();
         let bytes = arguments.iter().map(|argument| argument.bytes().len()).sum();

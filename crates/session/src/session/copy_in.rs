@@ -3,10 +3,15 @@
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
+use daybook_copy::Format;
 use daybook_value::Result;
 
 use super::Session;
 use crate::copy::CopyFrom;
+use crate::description::stale;
+use crate::errors::unless_final;
+use crate::plans::Plan;
+use crate::statement::Action;
 use crate::transaction::Work;
 use crate::{Call, CopyIn, Reply};
 
@@ -26,9 +31,39 @@ impl Session {
                 self.or_in_transaction(invited, invite, (call.memory_bytes(), true)).await?
             }
         };
-        if let Some(described) = self.described.take() {
-            invited.check_types(&described, &catalog)?;
+        if copy.options.format == Format::Binary && self.repeated_request()?.is_none() {
+            self.check_described_types(copy, &catalog).await?;
         }
         Ok(Reply::CopyIn(Box::new(CopyIn::new(invited, job))))
+    }
+
+    /// Binary data has no types. Drivers learn them from a query of the table that they never run,
+    /// and keep for later loads.
+    async fn check_described_types(&self, copy: &CopyFrom, catalog: &Arc<Catalog>) -> Result<()> {
+        for statement in self.statements.all() {
+            let (Action::Planned(source), Some(told)) =
+                (&statement.0.action, statement.only_described())
+            else {
+                continue;
+            };
+            if source.is_write || source.at.is_some() {
+                continue;
+            }
+            let Some(planned) = unless_final(self.plan(source, Arc::clone(catalog)).await)? else {
+                continue;
+            };
+            if let Plan::Read(plan) = &planned.plan
+                && let [table] = &plan.bound.relations[..]
+                && copy.table.last() == Some(&table.name)
+                && !told.allows(planned.columns.as_deref().unwrap_or_default())
+            {
+                let detail =
+                    format!("A prepared query was told of other columns of {}.", table.name);
+                return Err(stale(detail).with_hint(
+                    "Close that statement, or reconnect. In asyncpg, call reload_schema_state().",
+                ));
+            }
+        }
+        Ok(())
     }
 }

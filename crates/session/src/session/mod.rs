@@ -40,7 +40,6 @@ pub use self::browse::Moment;
 use self::cursors::Cursor;
 pub use self::prepare::Freshness;
 use crate::caller::{Caller, Seat};
-use crate::copy::Described;
 use crate::engine::Shared;
 use crate::fate::{Replaces, Untold};
 use crate::job::Job;
@@ -122,8 +121,6 @@ pub struct Session {
     opening: odbc::Opening,
     retry: retry::Retry,
     batches: batches::Batches,
-    /// The query that was last prepared, if nothing has run since.
-    described: Option<Described>,
 }
 
 impl Session {
@@ -162,7 +159,6 @@ impl Session {
             opening: Default::default(),
             retry: Default::default(),
             batches: Default::default(),
-            described: None,
         }
     }
 
@@ -260,7 +256,6 @@ impl Session {
         }
         self.batches.note(&call);
         self.note_opening(&call);
-        self.described.take_if(|_| !matches!(call.action(), Action::Command(Command::CopyFrom(_))));
         if self.may_be_retry(&call) {
             self.refuse_retry(&call)?;
         }

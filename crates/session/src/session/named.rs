@@ -36,6 +36,10 @@ impl Named {
     pub fn get(&self, name: &str) -> Option<&Statement> {
         self.by_name.get(name).map(|kept| &kept.statement)
     }
+
+    pub fn all(&self) -> impl Iterator<Item = &Statement> {
+        self.by_name.values().map(|kept| &kept.statement)
+    }
 }
 
 impl Kept {

@@ -12,7 +12,7 @@ use daybook_value::Result;
 use super::Session;
 use crate::Call;
 use crate::description::Expected;
-use crate::errors::is_transient;
+use crate::errors::unless_final;
 use crate::plans::Plan;
 use crate::statement::Action;
 
@@ -62,11 +62,4 @@ fn definitions_of(reader: &dyn Reader, names: &BTreeSet<String>) -> Result<BTree
         positions.extend(spans.iter().map(|(_, span)| span.start.max(reader.horizon())));
     }
     Ok(positions)
-}
-
-fn unless_final<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(error) if is_transient(&error) => Err(error),
-        result => Ok(result.ok()),
-    }
 }

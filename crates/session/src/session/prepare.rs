@@ -7,7 +7,6 @@ use daybook_query::{ReadClause, ReadPoint};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
 use super::{Session, TransactionStatus};
-use crate::copy::Described;
 use crate::engine::Shared;
 use crate::errors::is_transient;
 use crate::holdings::ASSURED_BYTES;
@@ -136,7 +135,6 @@ impl Session {
         };
         match planned {
             Ok(planned) => {
-                self.described = Described::of(&planned);
                 let description = Ok(columns.or_else(|| planned.columns.clone()));
                 // A transaction's own catalog rests on its snapshot, as `older` does.
                 let beneath = self.work.as_ref().and_then(Work::committed_catalog);
@@ -251,7 +249,11 @@ impl Session {
         }
     }
 
-    async fn plan(&self, source: &Arc<Source>, catalog: Arc<Catalog>) -> Result<Arc<Planned>> {
+    pub(super) async fn plan(
+        &self,
+        source: &Arc<Source>,
+        catalog: Arc<Catalog>,
+    ) -> Result<Arc<Planned>> {
         if let Some(planned) = source.plan_briefly(&catalog)? {
             return Ok(planned);
         }

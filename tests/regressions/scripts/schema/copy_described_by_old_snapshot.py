@@ -1,5 +1,5 @@
 """A transaction reads any table. Another session then widens a column, and the transaction loads it
-with asyncpg's `copy_records_to_table`. The values must be saved as sent, or the load refused.
+with asyncpg's `copy_records_to_table`. The values must be saved as sent, or the load and its retry refused until the driver reloads.
 `CONTROL=1` leaves out the first read.
 """
 
@@ -31,11 +31,15 @@ async def load(c: Cluster, old: str, new: str, value: int) -> list[str]:
             admin.execute(f"ALTER TABLE {table} ALTER dose TYPE {new}")
             await db.copy_records_to_table(table, records=[(1, value)], columns=["id", "dose"])
     except (asyncpg.PostgresError, TypeError):
-        value = None
+        try:
+            await db.copy_records_to_table(table, records=[(1, value)], columns=["id", "dose"])
+        except (asyncpg.PostgresError, TypeError):
+            await db.reload_schema_state()
+            await db.copy_records_to_table(table, records=[(1, str(value))], columns=["id", "dose"])
     finally:
         await db.close()
     saved = [dose for (dose,) in admin.execute(f"SELECT dose::text FROM {table}")]
-    if saved == ([] if value is None else [str(value)]):
+    if saved == [str(value)]:
         return []
     return [f"{old} to {new}: sent {value}, the commit succeeded, and the table has {saved}"]
 
