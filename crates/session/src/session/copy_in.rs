@@ -1,5 +1,6 @@
 //! The start of a `COPY ... FROM`, which invites the data.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
@@ -40,6 +41,8 @@ impl Session {
     /// Binary data has no types. Drivers learn them from a query of the table that they never run,
     /// and keep for later loads.
     async fn check_described_types(&self, copy: &CopyFrom, catalog: &Arc<Catalog>) -> Result<()> {
+        // A driver that has prepared a text again may not have closed the first yet.
+        let mut is_current = BTreeMap::<&str, bool>::new();
         for statement in self.statements.all() {
             let (Action::Planned(source), Some(told)) =
                 (&statement.0.action, statement.only_described())
@@ -55,15 +58,16 @@ impl Session {
             if let Plan::Read(plan) = &planned.plan
                 && let [table] = &plan.bound.relations[..]
                 && copy.table.last() == Some(&table.name)
-                && !told.allows(planned.columns.as_deref().unwrap_or_default())
             {
-                let detail =
-                    format!("A prepared query was told of other columns of {}.", table.name);
-                return Err(stale(detail).with_hint(
-                    "Close that statement, or reconnect. In asyncpg, call reload_schema_state().",
-                ));
+                let is_true = told.allows(planned.columns.as_deref().unwrap_or_default());
+                *is_current.entry(&*source.sql).or_default() |= is_true;
             }
         }
-        Ok(())
+        if is_current.values().all(|&it| it) {
+            return Ok(());
+        }
+        Err(stale("A prepared query was told of other columns of this table.").with_hint(
+            "Close that statement, or reconnect. In asyncpg, call reload_schema_state().",
+        ))
     }
 }
