@@ -64,9 +64,12 @@ impl Layout {
             return Err(ImportError::NotCsv(format));
         }
         let mut records = Records::new(file, options, b',');
-        let first = records.skip_line()?.ok_or(ImportError::Empty)?.trim_matches('"');
+        let line = records.skip_line()?.ok_or(ImportError::Empty)?;
+        let first = line.trim_matches('"');
         // Excel's way to name the separator.
         let named = match first.as_bytes() {
+            // As `export` writes a lone column of that name.
+            _ if line != first && matches!(table, [only] if only.name == first) => None,
             &[b's', b'e', b'p', b'=', separator] => Some(separator),
             _ => None,
         };

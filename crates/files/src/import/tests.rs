@@ -427,3 +427,9 @@ fn a_skipped_line_whose_quotes_pair_up_is_not_closed_by_a_distant_inch_mark() {
     let one_column = format!("a\n\"The 5\" house\n{}London\"\n", "x\n".repeat(100));
     refused(one_column, "a text", "--skip-lines 2", &["lines 2 to 103"]);
 }
+
+#[test]
+fn a_lone_column_named_like_the_line_for_the_separator_is_a_column() {
+    assert_eq!(read("\"sep=;\"\na\nb\n", "sep=; text", ""), "sep=; text\na\nb");
+    assert_eq!(read("\"sep=;\"\na\nb\n", "a text", ""), "a text\nb");
+}
