@@ -380,6 +380,8 @@ async fn a_dump_that_0_3_0_began_is_refused_if_a_later_part_may_be_loaded() {
     }
     save_rows(&cluster, "4\t1\n5\t2\n6\t1\n");
     cluster.expect_refusal("import d.sql", "could be those from line 5 on").await;
+    cluster.sql("proj1", "ALTER TABLE t ADD PRIMARY KEY (n, p)").await;
+    cluster.expect_refusal("import d.sql", "could be those from line 5 on").await;
     save_rows(&cluster, "4\t1\n5\t1\n6\t1\n");
     cluster.run("import d.sql").await;
     assert_eq!(column(&cluster, "SELECT n FROM t").await, ["4", "5", "6"]);

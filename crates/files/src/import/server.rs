@@ -120,6 +120,19 @@ impl Server {
         }
     }
 
+    /// Whether any import sent a part after a position, other than the tries at `series`.
+    /// True, too, for a role that may not read the log.
+    pub async fn has_parts_after(&mut self, after: u64, series: &str) -> Result<bool, ClientError> {
+        let sql = format!(
+            "SELECT 1 FROM daybook.log WHERE position > {after} AND request_id LIKE 'import/%' \
+             AND request_id NOT LIKE '%/notes/%' AND request_id NOT LIKE 'import/1/{series}/%' LIMIT 1"
+        );
+        match self.ask(&sql).await {
+            Err(error) if is(&error, SqlState::INSUFFICIENT_PRIVILEGE) => Ok(true),
+            found => Ok(found?.is_some()),
+        }
+    }
+
     /// The names of its columns.
     pub async fn primary_key(&mut self, table: &str) -> Result<Vec<String>, ClientError> {
         let sql = format!(

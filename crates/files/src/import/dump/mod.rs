@@ -164,13 +164,18 @@ impl Loader<'_> {
     }
 
     /// Without the chain, a loaded part whose first line has changed looks like one never sent.
-    /// It is not that if no row has been written since the part before it.
+    /// It is not that if no row has been written since the part before it, or none by an import.
+    /// A key must then guard against the dump's own rows, added by other means.
     async fn check_rest_is_new(&mut self) -> Result<(), ImportError> {
         let (next, line) = (self.queue[0].table(), self.queue[0].line);
-        let position = self.loaded.position.unwrap_or_default();
+        let (position, series) = (self.loaded.position.unwrap_or_default(), self.digest(1));
         for table in &self.outline.filled {
             let is_to_come = next.as_ref() == Some(table) || !self.checked.contains(table);
-            if is_to_come && self.server.has_rows_after(table, position).await? {
+            if is_to_come
+                && self.server.has_rows_after(table, position).await?
+                && (self.server.primary_key(table).await?.is_empty()
+                    || self.server.has_parts_after(position, &series).await?)
+            {
                 return Err(ImportError::MayBeLoaded { table: table.clone(), position, line });
             }
         }
