@@ -15,7 +15,7 @@ The pairs of W58 stay: 0.4.0 stored them, and they catch a file that overlaps th
 **Not taken.** Notes under the least hashes, to be looked up. That takes eight entries a load to miss seldom, and still misses a file that has grown tenfold.
 A first version judged a small file by the one or two of its rows within a large file's sample, which would refuse at random. It now takes 16.
 
-**What is left.** A copy with half or more of its rows edited, and neither pair left, cannot be told from a new file.
+**What is left.** See [W111](W111-much-edited-file-loads-twice.md), which lowered the half to a third.
 
 **Cost.** One more entry with no rows for each load, and up to 100 notes read. A new file that is mostly an old one's rows needs `--again`, and one near half may.
 

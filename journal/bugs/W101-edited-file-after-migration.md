@@ -1,4 +1,4 @@
-# W101: an import loads rows twice after an edit and a migration (open)
+# W101: an import loads rows twice after an edit and a migration
 
 **Found by** the `third3` tester, a model.
 
@@ -6,6 +6,9 @@
 
 **Cause.** `import/overlap.rs` needs identical bytes, and the samples change with the type.
 
-**Left.** No fix was tried. The tester proposes to refuse whenever an unfinished load went into an earlier table of that name.
+**Fix.** The tester's proposal, made wider: a stopped load holds back every file that does not continue it ([W111](W111-much-edited-file-loads-twice.md)), in its own table
+or in one that took the name. The sample of [W109](W109-dump-rows-load-twice.md) also outlasts most changes of type, such as `date` to `timestamp`.
 
-**Tests.** The script `edited_file_after_migration` shows it.
+**Cost.** See W111.
+
+**Tests.** The script `edited_file_after_migration`.

@@ -6,8 +6,13 @@
 
 **Cause.** A dump has one sample for all its tables. It hashes statements and not rows, and is listed under the table's id.
 
-**Fix.** None has been tried yet. **It is open,** and [open.md](open.md) has a fix to try.
+**Fix.** A dump notes a sample for each table, in the list that files use (`import/loads.rs`). It hashes each row's values as texts, by their place in the table's
+order, so `COPY`, `INSERT` and CSV give the same hashes. A dump is checked as a file is, for each table that it fills and does not make. The samples that 0.4.0 noted are still compared.
 
-**Cost.** None.
+**Not taken.** A hash that ignores the columns' order. It takes a file of reversals, with `from` and `to` swapped, for a copy.
 
-**Tests.** `files/dump_rows_load_twice`, which is expected to fail.
+**What is left.** A dump's rows are not sought in the table itself, so another role's load of them is not seen. Nor are rows known that have a column more or less, or instants in another zone.
+
+**Cost.** A dump's rows are split into values while it is checked, and up to 16,384 hashes are held for each table. Each table gets two more entries with no rows, and the dump one fewer.
+
+**Tests.** `rows_are_known_from_a_file_to_a_dump_and_after_again` in `crates/cli/tests/cluster/import_copies.rs`, and the script `dump_rows_load_twice`.

@@ -6,8 +6,15 @@
 
 **Cause.** Such a role cannot search the table. Its list of loads is under the table's name alone, and a sample of 64 rows misses a short excerpt.
 
-**Fix.** None has been tried yet. **It is open,** and [open.md](open.md) has a fix to try.
+**Fix.** The names under which a table took loads are noted under its id, and the list of each is read. A load's note has a second sample, of about 500 rows, whose hashes
+leave out the columns' names. A load with `--again` was noted under its label alone, so that a later run with no label missed it. It is now in both lists.
 
-**Cost.** None.
+**What failed.** A sample of 4,096 rows. A note travels in a setting, which may have 8,192 bytes, so every larger file was refused.
 
-**Tests.** `files/loader_copies_load_twice`, which is expected to fail.
+**What is left.** An excerpt of less than about a twentieth of a file of over 500 rows has too few rows in the sample. To know any excerpt takes a hash of every row in the log, or
+a search of the table, which would show such a role what it may not read. A table that is renamed and then replaced by a copy, with no load between, loses its list.
+
+**Cost.** A note has up to 8,000 bytes, and each import reads up to 100 for each name. One more entry for a table's first load under a name, and one for a load with `--again`.
+The note has three more words, which 0.4.0 passes over.
+
+**Tests.** `an_excerpt_or_a_half_edited_copy_is_refused_under_any_names` in `crates/cli/tests/cluster/import_copies.rs`, and the script `loader_copies_load_twice`.

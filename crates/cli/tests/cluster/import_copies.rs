@@ -1,6 +1,7 @@
 //! Files that share rows with what a table has: copies are refused, and new files are not.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use crate::harness::Cluster;
 use crate::imports::{column, dump, save};
@@ -191,4 +192,95 @@ async fn a_dump_of_data_is_refused_while_most_of_its_rows_are_there_from_another
     cluster.sql("proj1", "DELETE FROM t WHERE n < 10").await;
     cluster.run(load("9 2 3 4 8")).await;
     assert_eq!(count(&cluster).await, 7);
+}
+
+#[tokio::test]
+async fn an_excerpt_or_a_half_edited_copy_is_refused_under_any_names() {
+    let (cluster, load) = with_loader().await;
+    save_rows(&cluster, 0..1000);
+    cluster.run(&load).await;
+    let halved = Vec::from_iter((1..999).map(|n| n + n % 2 * 50_000));
+    for copy in [Vec::from_iter(200..300), halved] {
+        save_rows(&cluster, copy);
+        cluster.expect_refusal(&load, "edited copy").await;
+    }
+    let rename = "ALTER TABLE t RENAME drug TO medicine; ALTER TABLE t RENAME TO u;
+        CREATE TABLE t (n INT, drug TEXT); GRANT INSERT ON t TO loader";
+    cluster.sql("proj1", rename).await;
+    let renamed = load.replace("--table t", "--table u --rename drug=medicine");
+    cluster.expect_refusal(&renamed, "edited copy").await;
+    // What goes into the table that took the name says nothing of this one.
+    save_rows(&cluster, 7000..7010);
+    cluster.run(&load).await;
+    cluster.run(&renamed).await;
+    assert_eq!(column(&cluster, "SELECT count(*) FROM u").await, ["1010"]);
+}
+
+#[tokio::test]
+async fn rows_are_known_from_a_file_to_a_dump_and_after_again() {
+    let (cluster, as_loader) = with_loader().await;
+    let load_dump = as_loader.replace("--table t t.csv", "d.sql");
+    let save_dump = |rows: Range<u32>| {
+        let inserts = rows.map(|n| format!("INSERT INTO public.t VALUES ({n}, 'drug {n}');\n"));
+        save(&cluster, "d.sql", &dump(&inserts.collect::<String>()));
+    };
+    save_rows(&cluster, 0..10);
+    cluster.run(&format!("{as_loader} --again 1")).await;
+    cluster.expect_refusal(&as_loader, "edited copy").await;
+    save_dump(2..8);
+    cluster.expect_refusal(&load_dump, "edited copy").await;
+    save_dump(10..20);
+    cluster.run(&load_dump).await;
+    save_rows(&cluster, 12..18);
+    cluster.expect_refusal(&as_loader, "edited copy").await;
+    assert_eq!(count(&cluster).await, 20);
+}
+
+#[tokio::test]
+async fn a_stopped_load_holds_back_any_other_until_it_is_settled() {
+    let (cluster, load) = with_loader().await;
+    cluster.sql("proj1", "ALTER TABLE t ADD CHECK (n % 100 <> 4); INSERT INTO t VALUES (0)").await;
+    let load = format!("{load} --part-rows 2");
+    let stop = async |start| {
+        save_rows(&cluster, start..start + 6);
+        cluster.expect_refusal(&load, "The first 4 rows").await;
+    };
+    let load_two = async |start, flags: &str| {
+        save_rows(&cluster, start..start + 2);
+        cluster.run(&format!("{load}{flags}")).await;
+    };
+    stop(100).await;
+    cluster.sql("proj1", "DELETE FROM t WHERE n IN (100, 101)").await;
+    save_rows(&cluster, 110..116);
+    cluster.expect_refusal(&load, "has not finished").await;
+    cluster.sql("proj1", "DELETE FROM t WHERE n > 0").await;
+    load_two(10, "").await;
+    stop(200).await;
+    load_two(20, " --again 1").await;
+    load_two(30, "").await;
+    stop(300).await;
+    save_rows(&cluster, 300..304);
+    assert!(cluster.run(&load).await.contains("already loaded"));
+    load_two(40, "").await;
+    stop(400).await;
+    save_rows(&cluster, (400..404).chain([405]));
+    cluster.run(&load).await;
+    load_two(50, "").await;
+    assert_eq!(count(&cluster).await, 24);
+}
+
+#[tokio::test]
+async fn a_file_loads_beside_one_that_is_being_loaded() {
+    let (cluster, load) = with_loader().await;
+    save_rows(&cluster, 0..2000);
+    save(&cluster, "other.csv", "n,drug\n-1,other\n");
+    let mut long = cluster.command(&format!("{load} --part-rows 1"));
+    let beside = async {
+        let begun = async { while count(&cluster).await == 0 {} };
+        tokio::time::timeout(Duration::from_secs(60), begun).await.unwrap();
+        cluster.run(&load.replace("t.csv", "other.csv")).await;
+    };
+    let (long, ()) = tokio::join!(long.output(), beside);
+    assert!(long.unwrap().status.success());
+    assert_eq!(count(&cluster).await, 2001);
 }

@@ -57,7 +57,7 @@ pub enum ImportError {
     Undone(u64),
     #[error(
         "this file and one that was loaded at position {0} share the first two rows, the last two, \
-         or most of either's, so it may be an edited copy. Delete that file's rows, or leave them \
+         or many of either's, so it may be an edited copy. Delete that file's rows, or leave them \
          out of this one. To load all of this one beside them, add --again with a new label"
     )]
     Edited(u64),
@@ -90,6 +90,12 @@ pub enum ImportError {
          --again with a new label", shown(.0)
     )]
     Unfinished(String),
+    #[error(
+        "an earlier load into table {} has not finished, and this may be a corrected copy of its \
+         file. Finish that load first, with its loaded lines as they were, or delete its rows. To \
+         load all of this file beside them, add --again with a new label", shown(.0)
+    )]
+    AfterStopped(String),
     #[error("another import of this file has just begun, with other options")]
     Rival,
     #[error("the table was replaced, or one of its columns was changed, while the import ran")]

@@ -12,8 +12,10 @@ mod error;
 mod exact;
 mod former;
 mod layout;
+mod loads;
 mod mapping;
 mod numbers;
+mod objections;
 mod options;
 mod overlap;
 mod parts;
@@ -146,7 +148,8 @@ impl Loader<'_> {
             return Err(ImportError::TableExists(table.clone()));
         }
         if !series.is_known
-            && let Some(objection) = overlap.objection(&mut self.server).await?
+            && let Some(objection) =
+                overlap.objection(&mut self.server, self.reason, &self.watcher).await?
         {
             // The rows may be those of another run of this file, which has just begun.
             series = names.find(&mut self.server).await?;
@@ -193,7 +196,7 @@ impl Loader<'_> {
         }
         match self.server.receipt(&series.name, count).await? {
             Some(_) => Err(ImportError::Shorter),
-            None => Ok(()),
+            None => overlap.finish(&mut self.server, &series.name, self.reason).await,
         }
     }
 

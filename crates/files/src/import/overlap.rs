@@ -1,84 +1,39 @@
 //! Whether a file that has none of an earlier one's names would load its rows again.
 //!
-//! Each load adds a sample of its rows to a list under the table's *name*, which a migration by
-//! copying keeps. A new file is compared with those. Rows that the list cannot know of, such as
-//! another role's or an earlier release's, are sought in the table itself.
+//! It is compared with the role's latest loads. Rows that those cannot know of, such as another
+//! role's or an earlier release's, are sought in the table itself.
 
 use daybook_value::{Context, SqlState, Type, Value, quote_identifier, quote_literal, text};
 
 use super::error::ImportError;
-use super::parts::{Checked, digest};
+use super::loads::{Load, Loads};
+use super::parts::{Checked, Stamp};
 use super::sample::Sample;
 use super::series::is_finished;
-use super::server::{RowsFate, Server, is};
+use super::server::{Server, is};
 use super::shape::Shape;
+use super::{Watcher, objections};
 use crate::Column;
 
-const COMPARED_LOADS: usize = 100;
 const SEARCHED_ROWS: u64 = 1_000_000;
 const SOUGHT_BYTES: usize = 16 << 10;
-
-/// What the list says of a load.
-#[derive(PartialEq)]
-struct Load {
-    series: String,
-    table_id: String,
-    /// It found the table empty, so no rows had been copied from those that had the name before.
-    is_fresh: bool,
-    whole: Sample,
-    first_part: Sample,
-    /// A digest of the file. Unlike the samples, it outlasts a change of a column's name or type.
-    bytes: String,
-}
-
-impl Load {
-    fn read(text: &str) -> Self {
-        let mut words = text.split(' ');
-        let mut word = || words.next().unwrap_or_default();
-        Self {
-            series: word().into(),
-            table_id: word().into(),
-            is_fresh: word() == "true",
-            whole: Sample::read(word()),
-            first_part: Sample::read(word()),
-            bytes: word().into(),
-        }
-    }
-}
 
 /// The latest loads into a table, beside the file at hand.
 pub struct Overlap<'a> {
     shape: &'a Shape,
     file: &'a Checked,
-    has_label: bool,
-    list: String,
-    /// The list's length.
-    end: usize,
-    /// Those whose rows the table may have.
-    loads: Vec<Load>,
-    is_fresh: bool,
+    loads: Loads<'a>,
 }
 
 impl<'a> Overlap<'a> {
     pub async fn read(
         server: &mut Server,
         shape: &'a Shape,
-        label: &str,
+        label: &'a str,
         file: &'a Checked,
     ) -> Result<Self, ImportError> {
-        let list = digest([&shape.table, label, "loads"].map(str::as_bytes));
-        let (end, notes) = server.last_notes(&list, COMPARED_LOADS).await?;
-        let mut loads: Vec<Load> = Vec::new();
-        for load in notes.iter().map(|note| Load::read(&note.digest)) {
-            if load.is_fresh {
-                loads.retain(|it| it.table_id == shape.id);
-            }
-            loads.push(load);
-        }
-        let is_fresh = loads.iter().any(|it| it.table_id != shape.id)
-            && server.fate(&notes[notes.len() - 1], &shape.table).await? == RowsFate::Empty;
-        loads.retain(|it| !is_fresh || it.table_id == shape.id);
-        Ok(Self { shape, file, has_label: !label.is_empty(), list, end, loads, is_fresh })
+        let loads = Loads::read(server, (&shape.table, &shape.id), label).await?;
+        Ok(Self { shape, file, loads })
     }
 
     /// It comes before a run's first part.
@@ -88,35 +43,59 @@ impl<'a> Overlap<'a> {
         series: &str,
         reason: &str,
     ) -> Result<(), ImportError> {
-        let (Self { shape, file, is_fresh, .. }, whole) = (self, self.file.sample.text());
-        let first_part =
-            if file.stamps.len() > 1 { file.first_sample.text() } else { String::new() };
-        let text = format!("{series} {} {is_fresh} {whole} {first_part} {}", shape.id, file.bytes);
-        if !self.loads.contains(&Load::read(&text)) {
-            server.note_from(self.end, (&self.list, &text), &shape.table, reason).await?;
+        let Checked { stamps, sample, first_sample, ordered_sample, bytes, .. } = self.file;
+        let load = Load {
+            series: series.into(),
+            whole: sample.clone(),
+            first_part: if stamps.len() > 1 { first_sample.clone() } else { Sample::default() },
+            bytes: bytes.clone(),
+            rows: ordered_sample.clone(),
+            ..Load::default()
+        };
+        self.loads.add(server, load, reason).await
+    }
+
+    /// For a file that is wholly loaded. It may be a stopped one that has lost the lines left.
+    pub async fn finish(
+        &self,
+        server: &mut Server,
+        series: &str,
+        reason: &str,
+    ) -> Result<(), ImportError> {
+        if let Some(last) = self.file.stamps.len().checked_sub(1)
+            && self.loads.latest_first().any(|it| it.series == series)
+            && let Some(last) = server.receipt(series, last).await?
+            && !Stamp::read(&last.digest).is_last
+        {
+            self.loads.close(server, &last, reason).await?;
         }
         Ok(())
     }
 
     /// Why the file must not be loaded as a new one, if so.
-    pub async fn objection(&self, server: &mut Server) -> Result<Option<ImportError>, ImportError> {
-        let (table, sample) = (&self.shape.table, &self.file.sample);
-        for load in self.loads.iter().rev() {
-            let is_like = load.table_id != self.shape.id && load.bytes == self.file.bytes
+    pub async fn objection(
+        &self,
+        server: &mut Server,
+        reason: &str,
+        watcher: &Watcher,
+    ) -> Result<Option<ImportError>, ImportError> {
+        let (Self { shape, file, loads }, sample) = (self, &self.file.sample);
+        for load in loads.latest_first() {
+            let is_like = load.table_id != shape.id && load.bytes == file.bytes
                 || sample.is_like(&load.whole)
+                || file.ordered_sample.shares_much_with(&load.rows)
                 || sample.is_like(&load.first_part) && !is_finished(server, &load.series).await?;
-            if is_like && let Some(first) = server.receipt(&load.series, 0).await? {
-                if load.table_id != self.shape.id {
-                    return Ok(Some(ImportError::Replaced(table.clone())));
-                }
-                if server.fate(&first, table).await?.may_be_there() {
-                    return Ok(Some(ImportError::Edited(first.position)));
-                }
+            if is_like && let Some(it) = objections::to_copy_of(server, loads, load).await? {
+                return Ok(Some(it));
             }
         }
-        let is_there =
-            !self.has_label && !self.fills_key(server).await? && self.is_in_table(server).await?;
-        Ok(is_there.then(|| ImportError::Present(table.clone())))
+        if loads.label.is_empty()
+            && !self.fills_key(server).await?
+            && self.is_in_table(server).await?
+        {
+            return Ok(Some(ImportError::Present(shape.table.clone())));
+        }
+        objections::to_stopped_load(server, loads, Some(reason), watcher).await
     }
 
     /// Then the table itself refuses a row that it has.

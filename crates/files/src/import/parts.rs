@@ -14,7 +14,7 @@ use super::cells::Reading;
 use super::error::{ImportError, LineProblem, ValueProblem};
 use super::records::Record;
 use super::rows::{Row, Source};
-use super::sample::Sample;
+use super::sample::{self, Sample};
 use super::{Stage, former};
 
 /// A part ends with the row that takes it past this.
@@ -86,6 +86,8 @@ pub struct Checked {
     /// Of the first two rows and the last two, if it has two, and of all in any order, as written.
     pub marks: Vec<String>,
     pub sample: Sample,
+    /// Of the values in the table's order, whatever the columns are named.
+    pub ordered_sample: Sample,
     /// Of the first part alone.
     pub first_sample: Sample,
     /// Of the first row as written, which names a file of several parts through later corrections.
@@ -101,6 +103,8 @@ pub struct Converter {
     pub readings: Vec<Reading>,
     /// The places in `readings` of a new table's key.
     pub key: Vec<usize>,
+    /// The places in `readings`, in the table's order.
+    pub order: Vec<usize>,
 }
 
 impl Converter {
@@ -110,9 +114,11 @@ impl Converter {
         let (mut first, mut last) = (None, Record::default());
         let (mut first_pair, mut previous) = (None, Record::default());
         let mut unordered = 0_u128;
-        let sample = RefCell::new(Sample::default());
+        let (sample, mut ordered) = (RefCell::new(Sample::default()), Sample::default());
         let inspect = |row: &Row<'_>, values: &[Value]| {
-            sample.borrow_mut().add(&self.readings, values);
+            let texts = sample::texts(&self.readings, values);
+            sample.borrow_mut().add(&self.readings, values, &texts);
+            ordered.add_ordered(self.order.iter().map(|&place| &*texts[place]));
             unordered = unordered.wrapping_add(self.hash_of(row));
             if first.is_some() {
                 first_pair.get_or_insert_with(|| pair(&last, row.record));
@@ -142,7 +148,7 @@ impl Converter {
             }
             Ok::<_, ImportError>(())
         })?;
-        checked.sample = sample.into_inner();
+        (checked.sample, checked.ordered_sample) = (sample.into_inner(), ordered);
         checked.marks = first_pair.map_or(Vec::new(), |it| vec![it, pair(&previous, &last)]);
         checked.marks.push(format!("{unordered:x}"));
         if checked.stamps.len() == 1 {

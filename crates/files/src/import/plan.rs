@@ -46,7 +46,11 @@ impl Plan {
             !table.is_empty() && !mapped.iter().any(|column| required.contains(&column.name));
         let source = Source { file, options, layout, watcher, takes_null_rows };
         let readings = survey::survey(&source, &mapped, &types)?;
-        let converter = Converter { source, readings, key };
+        let mut order = Vec::from_iter(0..readings.len());
+        order.sort_by_cached_key(|&it| {
+            table.iter().position(|c| c.name == readings[it].column.name)
+        });
+        let converter = Converter { source, readings, key, order };
         let plan = Self { checked: converter.check()?, converter };
         plan.explain(table);
         Ok(plan)
@@ -57,7 +61,7 @@ impl Plan {
     }
 
     pub fn create_statement(&self) -> String {
-        let Converter { source, readings, key } = &self.converter;
+        let Converter { source, readings, key, .. } = &self.converter;
         let name = |index: usize| quote_identifier(&readings[index].column.name);
         // In a definition, `character` means `character(1)`.
         let spelt = |ty: Type| match ty {

@@ -1,6 +1,7 @@
 //! A sample of a file's rows that no sorting, spelling or order of columns changes: those with the
 //! least hashes. Two files that share rows have the same ones in their samples.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use daybook_value::{Context, Value, text};
@@ -14,6 +15,10 @@ const NOTED_ROWS: usize = 64;
 const SOUGHT_ROWS: usize = 31;
 /// Fewer say too little of a file that has more.
 const LEAST_ROWS: usize = 16;
+/// Fewer cannot tell a third from a fifth.
+const LEAST_ROWS_FOR_A_THIRD: usize = 128;
+/// Two small files may have fewer in common by chance.
+const LEAST_SHARED_FOR_A_THIRD: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Sample {
@@ -26,9 +31,11 @@ pub struct Sample {
 }
 
 impl Sample {
-    pub fn add(&mut self, readings: &[Reading], values: &[Value]) {
-        let fields = readings.iter().zip(values).filter(|(_, value)| !value.is_null());
-        let sum = fields.map(|(reading, value)| hash(reading, value)).fold(0, u64::wrapping_add);
+    /// A row, as its values under their columns' names.
+    pub fn add(&mut self, readings: &[Reading], values: &[Value], texts: &[Cow<'_, str>]) {
+        let fields = readings.iter().zip(values).zip(texts).filter(|((_, it), _)| !it.is_null());
+        let hashes = fields.map(|((reading, value), text)| hash(reading, value, text));
+        let sum = hashes.fold(0, u64::wrapping_add);
         let row = xxh3_64(&sum.to_le_bytes());
         self.count(row);
         let is_least = self.values.last_key_value().is_some_and(|(last, _)| row < *last);
@@ -40,7 +47,16 @@ impl Sample {
         }
     }
 
-    /// A dump's row, which has one spelling.
+    /// A row, as the texts of its values in the table's order. That outlasts a change of a column's
+    /// name and most changes of its type, and is the same in a file and in any form of dump.
+    pub fn add_ordered<'a>(&mut self, texts: impl Iterator<Item = &'a str>) {
+        let fields = texts.map(plain).zip(0..).filter(|(text, _)| !text.is_empty());
+        let hashes = fields.map(|(text, place)| xxh3_64_with_seed(text.as_bytes(), place));
+        // A note has many, so they are kept short.
+        self.count(xxh3_64(&hashes.fold(0, u64::wrapping_add).to_le_bytes()) >> 24);
+    }
+
+    /// A dump's row or statement, as 0.4.0 noted it.
     pub fn add_text(&mut self, table: &str, text: &str) {
         self.count(xxh3_64_with_seed(text.as_bytes(), xxh3_64(table.as_bytes())));
     }
@@ -49,10 +65,18 @@ impl Sample {
         if row <= self.reach() {
             *self.counts.entry(row).or_default() += 1;
         }
-        if self.counts.len() > HELD_ROWS {
+        self.keep(HELD_ROWS);
+    }
+
+    pub fn keep(&mut self, most: usize) {
+        while self.counts.len() > most {
             self.counts.pop_last();
             self.is_cut = true;
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.counts.is_empty()
     }
 
     /// The greatest hash that it can speak of.
@@ -63,14 +87,31 @@ impl Sample {
     /// Whether over half of either's rows are in the other, as often. Files whose rows come from a
     /// short list share them all by chance, but not how often each occurs.
     pub fn is_like(&self, noted: &Self) -> bool {
+        self.shares_over(noted, 2, (LEAST_ROWS, 1))
+    }
+
+    /// The same, or over a third where there are enough rows to show it.
+    pub fn shares_much_with(&self, noted: &Self) -> bool {
+        self.is_like(noted)
+            || self.shares_over(noted, 3, (LEAST_ROWS_FOR_A_THIRD, LEAST_SHARED_FOR_A_THIRD))
+    }
+
+    /// Whether over one in `every` of either's rows is in the other, as often.
+    fn shares_over(
+        &self,
+        noted: &Self,
+        every: usize,
+        (least, least_shared): (usize, usize),
+    ) -> bool {
         let within = ..=self.reach().min(noted.reach());
         let shared = noted.counts.iter().filter(|(row, count)| self.counts.get(row) == Some(count));
         let shared = shared.count();
-        [self, noted].into_iter().any(|it| {
-            let rows = it.counts.range(within).count();
-            let is_whole = !it.is_cut && rows == it.counts.len();
-            (is_whole || rows >= LEAST_ROWS) && shared * 2 > rows
-        })
+        shared >= least_shared
+            && [self, noted].into_iter().any(|it| {
+                let rows = it.counts.range(within).count();
+                let is_whole = !it.is_cut && rows == it.counts.len();
+                (is_whole || rows >= least) && shared * every > rows
+            })
     }
 
     /// Some rows, and how often the file has each.
@@ -86,9 +127,22 @@ impl Sample {
         rows.chain([if is_cut { "more" } else { "all" }.into()]).collect()
     }
 
+    /// One word, with as many rows as fit in `bytes`. A count of one is left out.
+    pub fn text_within(&self, bytes: usize) -> String {
+        let mut word = String::new();
+        for (row, count) in &self.counts {
+            let row = if *count == 1 { format!("{row:x},") } else { format!("{row:x}:{count},") };
+            if word.len() + row.len() + "more".len() > bytes {
+                return word + "more";
+            }
+            word += &row;
+        }
+        word + if self.is_cut { "more" } else { "all" }
+    }
+
     pub fn read(word: &str) -> Self {
         let row = |it: &str| {
-            let (row, count) = it.split_once(':')?;
+            let (row, count) = it.split_once(':').unwrap_or((it, "1"));
             u64::from_str_radix(row, 16).ok().zip(count.parse().ok())
         };
         let counts = word.split(',').filter_map(row).collect();
@@ -96,18 +150,41 @@ impl Sample {
     }
 }
 
+/// Each value as SQL writes it. NULL is empty.
+pub fn texts<'a>(readings: &[Reading], values: &'a [Value]) -> Vec<Cow<'a, str>> {
+    let text = |(reading, value): (&Reading, &'a Value)| match value.as_str() {
+        Some(text) => text.into(),
+        None if value.is_null() => "".into(),
+        None => text::to_string(reading.column.ty, value, &Context::default()).into(),
+    };
+    readings.iter().zip(values).map(text).collect()
+}
+
 /// The same after the column is widened.
-fn hash(reading: &Reading, value: &Value) -> u64 {
-    let of =
-        |text: &str| xxh3_64_with_seed(text.as_bytes(), xxh3_64(reading.column.name.as_bytes()));
-    if let Some(text) = value.as_str() {
-        return of(text.trim_end());
-    }
-    let text = text::to_string(reading.column.ty, value, &Context::default());
-    match value {
-        Value::Numeric(_) if text.contains('.') => {
-            of(text.trim_end_matches('0').trim_end_matches('.'))
+fn hash(reading: &Reading, value: &Value, text: &str) -> u64 {
+    let text = match value {
+        _ if value.as_str().is_some() => text.trim_end(),
+        Value::Numeric(_) => without_zeros(text),
+        _ => text,
+    };
+    xxh3_64_with_seed(text.as_bytes(), xxh3_64(reading.column.name.as_bytes()))
+}
+
+fn without_zeros(number: &str) -> &str {
+    if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { number }
+}
+
+/// Without what one type, or one form of dump, writes and another does not.
+fn plain(text: &str) -> &str {
+    match text.trim_end() {
+        "true" => "t",
+        "false" => "f",
+        text if text.bytes().all(|it| it.is_ascii_digit() || b"-.".contains(&it)) => {
+            without_zeros(text)
         }
-        _ => of(&text),
+        text => {
+            let text = text.strip_suffix("+00").unwrap_or(text);
+            text.strip_suffix(" 00:00:00").unwrap_or(text)
+        }
     }
 }

@@ -224,18 +224,27 @@ impl Server {
         name: &str,
         most: usize,
     ) -> Result<(usize, Vec<Receipt>), ClientError> {
-        let (series, mut start, mut step) = (format!("{name}/notes"), 0, most);
+        self.last_parts(&format!("{name}/notes"), most).await
+    }
+
+    /// How many parts a series has, and the last `most` of them.
+    pub async fn last_parts(
+        &mut self,
+        series: &str,
+        most: usize,
+    ) -> Result<(usize, Vec<Receipt>), ClientError> {
+        let (mut start, mut step) = (0, most);
         while step > 0 {
-            match self.receipt(&series, start + step + most - 1).await? {
+            match self.receipt(series, start + step + most - 1).await? {
                 Some(_) => (start, step) = (start + step, step * 2),
                 None => step /= 2,
             }
         }
-        let mut notes = Vec::new();
-        while let Some(receipt) = self.receipt(&series, start + notes.len()).await? {
-            notes.push(receipt);
+        let mut parts = Vec::new();
+        while let Some(receipt) = self.receipt(series, start + parts.len()).await? {
+            parts.push(receipt);
         }
-        Ok((start + notes.len(), notes))
+        Ok((start + parts.len(), parts))
     }
 
     /// Adds a text to a name's notes, unless it is there, and gives its place among them.

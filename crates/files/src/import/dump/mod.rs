@@ -6,6 +6,7 @@
 //! in that place. The first part is named by its first item too, as all are in a load that a
 //! release before 0.4.0 began. Such a release can go on with those loads, and refuses any other.
 
+mod fields;
 mod outline;
 mod reader;
 mod rivals;
@@ -19,6 +20,7 @@ use daybook_value::SqlState;
 use self::outline::Outline;
 use self::reader::{Item, Kind, Reader};
 use self::rivals::Rivals;
+pub(super) use self::rivals::{is_finished, parts};
 use super::error::ImportError;
 use super::parts::{PART_BYTES, digest};
 use super::server::{Piece, Receipt, RowsFate, Server, Shipment, Slot};
@@ -81,9 +83,8 @@ pub(super) async fn import(
     if loader.item(0)?.is_none() {
         return Ok(());
     }
-    let (tables, series) = (outline.filled.iter().map(String::as_str).collect(), loader.digest(1));
-    let sample = &outline.sample;
-    let rivals = Rivals { tables, series, sample, label, reason, is_dry_run: options.dry_run };
+    let (series, is_dry_run) = (loader.digest(1), options.dry_run);
+    let rivals = Rivals { outline: &outline, series, label, reason, is_dry_run };
     let (mut has_sent, mut has_begun) = (false, false);
     while loader.item(0)?.is_some() {
         match loader.slot().await? {
@@ -94,6 +95,13 @@ pub(super) async fn import(
                         rivals.check(&mut loader.server).await?;
                     }
                     loader.rehearse().await?;
+                    if let Err(objection) = rivals.check_loads(&mut loader.server, watcher).await {
+                        // The rows may be those of another run of this dump, which has just begun.
+                        match loader.slot().await? {
+                            Slot::Taken(_) => continue,
+                            Slot::Free(_) => return Err(objection),
+                        }
+                    }
                 } else if !loader.is_chained && !has_sent {
                     loader.check_rest_is_new().await?;
                 }
@@ -169,7 +177,7 @@ impl Loader<'_> {
     async fn check_rest_is_new(&mut self) -> Result<(), ImportError> {
         let (next, line) = (self.queue[0].table(), self.queue[0].line);
         let (position, series) = (self.loaded.position.unwrap_or_default(), self.digest(1));
-        for table in &self.outline.filled {
+        for table in self.outline.filled.keys() {
             let is_to_come = next.as_ref() == Some(table) || !self.checked.contains(table);
             if is_to_come
                 && self.server.has_rows_after(table, position).await?

@@ -2,20 +2,21 @@
 //! data alone is loaded, so each table has a note of them.
 
 use super::Mark;
+use super::outline::Outline;
 use crate::import::error::{DumpProblem, ImportError};
+use crate::import::loads::{Load, Loads};
 use crate::import::parts::digest;
 use crate::import::sample::Sample;
 use crate::import::server::{Receipt, RowsFate, Server};
+use crate::import::{Watcher, objections};
 
 const FINISHED: &str = "finished";
 const GONE: &str = "gone";
 
 /// One dump, among the others for its tables.
 pub struct Rivals<'a> {
-    /// Those that it has rows for.
-    pub tables: Vec<&'a str>,
+    pub outline: &'a Outline,
     pub series: String,
-    pub sample: &'a Sample,
     /// Of `--again`. If there is one, only a dump with the same can hold this one back.
     pub label: &'a str,
     pub reason: &'a str,
@@ -23,28 +24,19 @@ pub struct Rivals<'a> {
 }
 
 impl Rivals<'_> {
-    /// `None` if there is no such table.
-    async fn name_of(
-        &self,
-        server: &mut Server,
-        table: &str,
-    ) -> Result<Option<String>, ImportError> {
-        Ok(server.identity(table).await?.map(|id| digest([&id, "dumps"].map(str::as_bytes))))
-    }
-
     /// Refuses if one of the tables may have rows of another dump's unfinished load, or of one much
-    /// like this.
+    /// like this that 0.4.0 loaded.
     pub async fn check(&self, server: &mut Server) -> Result<(), ImportError> {
-        for &table in &self.tables {
-            let name = self.name_of(server, table).await?;
-            let name = name.ok_or_else(|| DumpProblem::NoTable(table.into()))?;
+        for table in self.outline.filled.keys() {
+            let id = server.identity(table).await?;
+            let name = dumps_of(&id.ok_or_else(|| DumpProblem::NoTable(table.into()))?);
             for note in server.notes(&name).await? {
                 let (other, label) = note.split_once(' ').unwrap_or_default();
                 if other == self.series {
                     continue;
                 }
                 let is_rival = label == self.label || self.label.is_empty();
-                if !server.notes(other).await?.is_empty() {
+                if is_finished(server, other).await? {
                     if is_rival {
                         self.refuse_edited_copy(server, other, table).await?;
                     }
@@ -74,6 +66,27 @@ impl Rivals<'_> {
         Ok(())
     }
 
+    /// Refuses if a table that the dump does not make may have its rows, from a file or a dump.
+    pub async fn check_loads(
+        &self,
+        server: &mut Server,
+        watcher: &Watcher,
+    ) -> Result<(), ImportError> {
+        let created = Vec::from_iter(self.outline.created());
+        for (table, rows) in self.outline.filled.iter().filter(|it| !created.contains(it.0)) {
+            let Some(id) = server.identity(table).await? else { continue };
+            let loads = Loads::read(server, (table, &id), self.label).await?;
+            for load in loads.latest_first().filter(|it| rows.shares_much_with(&it.rows)) {
+                objections::to_copy_of(server, &loads, load).await?.map_or(Ok(()), Err)?;
+            }
+            let reason = Some(self.reason).filter(|_| !self.is_dry_run);
+            objections::to_stopped_load(server, &loads, reason, watcher)
+                .await?
+                .map_or(Ok(()), Err)?;
+        }
+        Ok(())
+    }
+
     async fn refuse_edited_copy(
         &self,
         server: &mut Server,
@@ -81,7 +94,7 @@ impl Rivals<'_> {
         table: &str,
     ) -> Result<(), ImportError> {
         let samples = server.notes(&samples_of(other)).await?;
-        if !samples.iter().any(|it| self.sample.is_like(&Sample::read(it))) {
+        if !samples.iter().any(|it| self.outline.former_sample.is_like(&Sample::read(it))) {
             return Ok(());
         }
         for part in parts(server, other).await? {
@@ -96,21 +109,21 @@ impl Rivals<'_> {
 
     /// It comes before a run's first part after the schema.
     pub async fn begin(&self, server: &mut Server) -> Result<(), ImportError> {
-        let mut sample = Some(self.sample.text());
-        for &table in &self.tables {
-            let Some(name) = self.name_of(server, table).await? else { continue };
+        for (table, rows) in &self.outline.filled {
+            let Some(id) = server.identity(table).await? else { continue };
             let note = format!("{} {}", self.series, self.label);
-            server.note((&name, &note), table, self.reason).await?;
-            if let Some(sample) = sample.take() {
-                server.note((&samples_of(&self.series), &sample), table, self.reason).await?;
-            }
+            server.note((&dumps_of(&id), &note), table, self.reason).await?;
+            let (series, rows) = (self.series.clone(), rows.clone());
+            let load = Load { series, rows, is_dump: true, ..Load::default() };
+            let loads = Loads::read(server, (table, &id), self.label).await?;
+            loads.add(server, load, self.reason).await?;
         }
         Ok(())
     }
 
     pub async fn finish(&self, server: &mut Server) -> Result<(), ImportError> {
-        for &table in &self.tables {
-            if self.name_of(server, table).await?.is_some() {
+        for table in self.outline.filled.keys() {
+            if server.identity(table).await?.is_some() {
                 server.note((&self.series, FINISHED), table, self.reason).await?;
                 break;
             }
@@ -119,12 +132,20 @@ impl Rivals<'_> {
     }
 }
 
+fn dumps_of(table_id: &str) -> String {
+    digest([table_id, "dumps"].map(str::as_bytes))
+}
+
+pub async fn is_finished(server: &mut Server, series: &str) -> Result<bool, ImportError> {
+    Ok(!server.notes(series).await?.is_empty())
+}
+
 fn samples_of(series: &str) -> String {
     digest([series, "samples"].map(str::as_bytes))
 }
 
 /// Only the first, if they are not chained.
-async fn parts(server: &mut Server, series: &str) -> Result<Vec<Receipt>, ImportError> {
+pub async fn parts(server: &mut Server, series: &str) -> Result<Vec<Receipt>, ImportError> {
     let (mut parts, mut next) = (Vec::new(), server.receipt(series, 0).await?);
     while let Some(part) = next {
         next = server.receipt(Mark::read(&part.digest).digest, 1).await?;
