@@ -16,5 +16,6 @@ a search of the table, which would show such a role what it may not read. A tabl
 
 **Cost.** A note has up to 8,000 bytes, and each import reads up to 100 for each name. One more entry for a table's first load under a name, and one for a load with `--again`.
 The note has three more words, which 0.4.0 passes over.
+Each row of a file is hashed a second time. A dry run of 600,000 rows of four columns took 2.4 and 4.1 s, against 1.3 and 1.9 s before, in a debug build on a busy machine.
 
 **Tests.** `an_excerpt_or_a_half_edited_copy_is_refused_under_any_names` in `crates/cli/tests/cluster/import_copies.rs`, and the script `loader_copies_load_twice`.
