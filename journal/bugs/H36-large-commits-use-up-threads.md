@@ -10,4 +10,4 @@
 
 **Cost.** Up to about 2,000 waiting threads, where there were 512.
 
-**Tests.** `limits/large_commits_use_up_threads`.
+**Tests.** `limits/large_commits_use_up_threads`, and `long_statements_stop_strict_reads`, in which the 512 long statements that are allowed took every thread.

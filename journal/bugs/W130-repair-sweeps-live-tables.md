@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Tests.** `recovery/repair_sweeps_live_tables`, and the two tests in `write/src/sweep.rs`.
+**Tests.** `recovery/repair_sweeps_live_tables` and `busy_repair_sweeps_live_tables`, and the two tests in `write/src/sweep.rs`. The fix of H36 alone would pass the scripts, so the first was also run with 512 threads, and passed.
