@@ -10,4 +10,4 @@
 
 **Tests.** The script `probe_tells_hidden_row`.
 
-**Left.** As before the probe, a view's join to a record that has wholly expired gives no rows. The script `expired_record_in_view` shows it.
+**Replaced.** A view's join to a record that had wholly expired then gave no rows, as `expired_record_in_view` showed. So [the whole view is refused](S8-lookup-tells-hidden-patient.md) after all.

@@ -6,8 +6,6 @@
 
 **Cause.** By reading: the outer condition can fail, so it is held above the inner view, whose check then meets hidden rows.
 
-**Fix.** None has been tried yet. **It is open.** To try: let the lookup mark its row, and raise the error above the view's outermost fence.
+**Fix.** [A view is checked by itself](S8-lookup-tells-hidden-patient.md), as one query with its owner's views beneath it, so the outer condition comes first.
 
-**Cost.** None.
-
-**Tests.** `history/hidden_row_refuses_view`, which is expected to fail.
+**Tests.** `session/tests/stories/expired_views.txt`, and the script `hidden_row_refuses_view`.

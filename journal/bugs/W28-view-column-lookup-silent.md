@@ -6,8 +6,6 @@
 
 **Cause.** A subquery that cannot be lifted out of the view loses its check, even for a row that is shown.
 
-**Fix.** None has been tried yet. **It is open.** To try: let the lookup mark its row, and raise the error above the view's outermost fence.
+**Fix.** [A view is checked by itself](S8-lookup-tells-hidden-patient.md), with every check in place.
 
-**Cost.** None.
-
-**Tests.** `history/view_column_lookup_silent`, which is expected to fail.
+**Tests.** `session/tests/stories/expired_views.txt`, and the script `view_column_lookup_silent`.

@@ -10,4 +10,4 @@
 
 **Tests.** The scripts `view_lookup_silent` and `lookup_tells_hidden_row`.
 
-**Left.** Those two cases still give no row, where `41c00ba` refused: see `view_lookup_silent_when_picked`. A probe there would tell of hidden rows. Holding the reader's conditions back would refuse the whole view for one old row.
+**Replaced.** Those two cases gave no row, as `view_lookup_silent_when_picked` showed. [A view is now checked by itself](S8-lookup-tells-hidden-patient.md), with all of its probes.

@@ -9,7 +9,7 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value, interrupt};
 
 use crate::exec::{PastCache, StampCache, SubqueryCache};
-use crate::{Host, Limits, NoExtensions};
+use crate::{Host, Limits, NoExtensions, Slots};
 
 /// What a session gives each of its statements.
 #[derive(Clone, Copy)]
@@ -38,6 +38,8 @@ pub struct Env<'a> {
     pub(crate) stamps: StampCache,
     pub(crate) pasts: PastCache,
     pub(crate) passed_probes: Mutex<BTreeSet<u64>>,
+    /// The ids of the covers that have been checked, each with the columns that were.
+    pub(crate) passed_views: Mutex<BTreeSet<(u64, Slots)>>,
     checks: AtomicUsize,
 }
 
@@ -69,6 +71,7 @@ impl<'a> Env<'a> {
             stamps: StampCache::default(),
             pasts: PastCache::default(),
             passed_probes: Mutex::default(),
+            passed_views: Mutex::default(),
             checks: AtomicUsize::new(0),
         }
     }

@@ -3,7 +3,7 @@
 
 use std::ops::RangeInclusive;
 
-use daybook_format::Position;
+use daybook_format::{Position, Space};
 use daybook_value::{Result, SqlError, Type, Value};
 
 /// A table, or a function that gives rows.
@@ -78,6 +78,11 @@ pub trait Host: Sync {
     /// The bytes of a committed entry. It may wait for the log.
     fn entry(&self, _position: Position) -> Result<Vec<u8>> {
         Err(SqlError::unsupported("reading the log here"))
+    }
+
+    /// Whether the caller could read the table itself, so that no view hides its rows.
+    fn may_read(&self, _table: Space) -> bool {
+        false
     }
 }
 

@@ -120,7 +120,7 @@ impl Trace {
                 self.read(node.exprs());
             }
             Node::Number { slot, .. } => _ = self.fills(*slot),
-            Node::Join(_) | Node::Sort { .. } | Node::Limit { .. } | Node::Fence(_) => {
+            Node::Join(_) | Node::Sort { .. } | Node::Limit { .. } | Node::Fence(..) => {
                 self.read(node.exprs())
             }
         }

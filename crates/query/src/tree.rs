@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::Table;
+use daybook_catalog::{RoleId, Table};
 use daybook_value::{Aggregate, Function, SetFunction, Text};
 
 use crate::expr::slots_of;
@@ -34,8 +34,8 @@ pub(crate) enum Node {
     /// Numbers the rows from 1, keeping their order.
     Number { input: Box<Node>, slot: Slot },
     /// The same rows. No error from below quotes a value. Around a join, no condition from above
-    /// that can fail is tried below it.
-    Fence(Box<Node>),
+    /// that can fail is tried below it. It has a [`Cover`] if `history()` is read below it.
+    Fence(Box<Node>, Option<Cover>),
     /// One branch after another.
     Append { slots: Vec<Slot>, branches: Vec<Branch> },
     /// The seed's rows, then each round's. A round finds the last one's rows in `work`.
@@ -46,6 +46,17 @@ pub(crate) enum Node {
         work: Slot,
         distinct: bool,
     },
+}
+
+/// What it takes to check a view's rows against the horizon apart from its reader's statement.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cover {
+    /// Unique in the process.
+    pub id: u64,
+    /// The role that the view reads as.
+    pub owner: RoleId,
+    /// A row of this many slots holds all that is filled below the fence.
+    pub width: usize,
 }
 
 /// A query and the values that it gives.
@@ -347,7 +358,7 @@ impl Node {
             | Self::Sort { input, .. }
             | Self::Limit { input, .. }
             | Self::Number { input, .. }
-            | Self::Fence(input) => vec![input],
+            | Self::Fence(input, _) => vec![input],
             Self::Append { branches, .. } => branches.iter().map(|branch| &branch.node).collect(),
             Self::Recursive { seed, round, .. } => vec![&seed.node, &round.node],
         }
@@ -363,7 +374,7 @@ impl Node {
             | Self::Sort { input, .. }
             | Self::Limit { input, .. }
             | Self::Number { input, .. }
-            | Self::Fence(input) => vec![input],
+            | Self::Fence(input, _) => vec![input],
             Self::Append { branches, .. } => branches.iter_mut().map(|it| &mut it.node).collect(),
             Self::Recursive { seed, round, .. } => vec![&mut seed.node, &mut round.node],
         }
@@ -373,7 +384,7 @@ impl Node {
     pub fn exprs(&self) -> Vec<&Expr> {
         match self {
             Self::Scan(Scan { versions: Versions::Diff(ends), .. }) => ends.iter().collect(),
-            Self::Scan(_) | Self::Number { .. } | Self::Fence(_) => Vec::new(),
+            Self::Scan(_) | Self::Number { .. } | Self::Fence(..) => Vec::new(),
             Self::Generate(generator) => generator.args.iter().collect(),
             Self::Join(join) => {
                 join.members.iter().flat_map(|m| &m.on).chain(&join.filter).collect()
@@ -390,6 +401,42 @@ impl Node {
             }
             Self::Recursive { seed, round, .. } => {
                 seed.outputs.iter().chain(&round.outputs).collect()
+            }
+        }
+    }
+
+    /// The same, but for a frame's distances.
+    pub fn exprs_mut<'n>(&'n mut self) -> Vec<&'n mut Expr> {
+        let sorted = |keys: &'n mut Vec<SortKey>| keys.iter_mut().map(|key| &mut key.expr);
+        match self {
+            Self::Scan(Scan { versions: Versions::Diff(ends), .. }) => ends.iter_mut().collect(),
+            Self::Scan(_) | Self::Number { .. } | Self::Fence(..) => Vec::new(),
+            Self::Generate(generator) => generator.args.iter_mut().collect(),
+            Self::Join(Join { members, filter }) => {
+                members.iter_mut().flat_map(|it| &mut it.on).chain(filter).collect()
+            }
+            Self::Compute { assignments, .. } => {
+                assignments.iter_mut().map(|it| &mut it.1).collect()
+            }
+            Self::Group { grouping, .. } => (grouping.calls.iter_mut())
+                .flat_map(|(_, it)| {
+                    it.args.iter_mut().chain(&mut it.filter).chain(sorted(&mut it.order))
+                })
+                .collect(),
+            Self::Window { window: Window { partition, order, calls }, .. } => (calls.iter_mut())
+                .flat_map(|(_, it)| it.args.iter_mut().chain(&mut it.filter))
+                .chain(partition)
+                .chain(sorted(order))
+                .collect(),
+            Self::Sort { keys, .. } => sorted(keys).collect(),
+            Self::Limit { offset, count, ties, .. } => {
+                [offset, count].into_iter().chain(sorted(ties)).collect()
+            }
+            Self::Append { branches, .. } => {
+                branches.iter_mut().flat_map(|it| &mut it.outputs).collect()
+            }
+            Self::Recursive { seed, round, .. } => {
+                seed.outputs.iter_mut().chain(&mut round.outputs).collect()
             }
         }
     }
@@ -420,7 +467,7 @@ impl Node {
                 Self::Window { window, .. } => filled.extend(window.calls.iter().map(|c| c.0)),
                 Self::Number { slot, .. } => filled.extend([slot]),
                 Self::Recursive { slots, work, .. } => filled.extend(slots.iter().chain([work])),
-                Self::Sort { .. } | Self::Limit { .. } | Self::Fence(_) => {}
+                Self::Sort { .. } | Self::Limit { .. } | Self::Fence(..) => {}
             }
         }
         filled

@@ -4,14 +4,16 @@
 //! view leaves out, an error could quote that row, or just by happening tell that it exists.
 //! The view's own columns are therefore computed only for the rows that it keeps.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use daybook_catalog::RoleId;
 use daybook_value::Result;
 
-use super::Binder;
 use super::group::compute;
+use super::{Binder, Query};
 use crate::expr::slots_of;
-use crate::tree::{Join, JoinKind, Member, Node};
+use crate::horizon::Contents;
+use crate::tree::{Cover, Join, JoinKind, Member, Node};
 use crate::{Expr, Slot, Slots};
 
 /// Columns that were taken out of a node, in the order in which they must be computed.
@@ -27,11 +29,32 @@ struct Uses {
 }
 
 impl Binder<'_> {
+    /// For the query of a view that reads as `owner`.
+    pub(super) fn fence_view(&mut self, mut query: Query, owner: RoleId) -> Result<Query> {
+        self.put_up_fences(&mut query.node, owner, false)?;
+        self.hides_rows |= query.columns.iter().any(|it| it.value.expr.has_subquery());
+        if self.reads_history && has_column_over_hidden_rows(&query) {
+            query = self.materialize(query)?;
+            query.node = self.fenced(take(&mut query.node), owner);
+        }
+        Ok(query)
+    }
+
+    fn fenced(&self, node: Node, owner: RoleId) -> Node {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let cover = (self.reads_history && Contents::of(&node).reads_history()).then(|| Cover {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            owner,
+            width: self.width(),
+        });
+        Node::Fence(Box::new(node), cover)
+    }
+
     /// Fences each join in a view's query that may leave rows out. A join within a join needs no
     /// fence of its own. A step that merges or picks rows gets one too, for its errors.
-    pub(super) fn put_up_fences(&mut self, node: &mut Node, is_in_join: bool) -> Result<()> {
+    fn put_up_fences(&mut self, node: &mut Node, owner: RoleId, is_in_join: bool) -> Result<()> {
         self.hides_rows |= match &*node {
-            Node::Fence(_) => return Ok(()),
+            Node::Fence(..) => return Ok(()),
             Node::Join(join) if hides_rows(join) => true,
             other if merges_or_picks(other) => true,
             other => other.exprs().into_iter().any(Expr::has_subquery),
@@ -41,14 +64,15 @@ impl Binder<'_> {
             _ => (false, false),
         };
         for input in node.inputs_mut() {
-            crate::with_stack(|| self.put_up_fences(input, is_join && (is_in_join || hides_rows)))?;
+            crate::with_stack(|| {
+                self.put_up_fences(input, owner, is_join && (is_in_join || hides_rows))
+            })?;
         }
         if hides_rows && !is_in_join {
             let lifted = self.lift(node, Uses::default())?;
-            mark_subqueries(node);
-            *node = lifted.into_iter().fold(Node::Fence(Box::new(take(node))), compute);
+            *node = lifted.into_iter().fold(self.fenced(take(node), owner), compute);
         } else if merges_or_picks(node) {
-            *node = Node::Fence(Box::new(take(node)));
+            *node = self.fenced(take(node), owner);
         }
         Ok(())
     }
@@ -57,7 +81,7 @@ impl Binder<'_> {
     fn lift(&mut self, node: &mut Node, mut uses: Uses) -> Result<Lifted> {
         crate::with_stack(|| match node {
             Node::Join(join) => self.lift_from_join(join, uses),
-            Node::Fence(input) if merges_or_picks(input) => self.lift(input, uses),
+            Node::Fence(input, _) if merges_or_picks(input) => self.lift(input, uses),
             Node::Sort { input, keys, .. } => {
                 uses.pinned.extend(slots_of(keys.iter().map(|key| &key.expr)));
                 self.lift(input, uses)
@@ -113,6 +137,23 @@ impl Binder<'_> {
     }
 }
 
+/// Whether a subquery above the fences checks values of its own rows against the horizon. Those
+/// may be rows that it leaves out, and the reader would pick them by picking the outer row.
+fn has_column_over_hidden_rows(query: &Query) -> bool {
+    let mut exprs = Vec::from_iter(query.columns.iter().map(|it| &it.value.expr));
+    let mut pending = vec![&query.node];
+    while let Some(node) = pending.pop() {
+        if !matches!(node, Node::Fence(..)) {
+            exprs.extend(node.exprs());
+            pending.extend(node.inputs());
+        }
+    }
+    exprs.into_iter().flat_map(Expr::terms).any(|term| {
+        matches!(term, Expr::Subquery { query, .. } if !query.free.is_empty()
+            && Contents::of(&query.node).checks().any(|it| !it.slots().is_subset(&query.free)))
+    })
+}
+
 fn take(node: &mut Node) -> Node {
     std::mem::replace(node, Node::Join(Join::default()))
 }
@@ -130,44 +171,4 @@ fn merges_or_picks(node: &Node) -> bool {
 fn hides_rows(join: &Join) -> bool {
     let is_bare = |member: &Member| member.kind == JoinKind::Inner && member.on.is_empty();
     !join.filter.is_empty() || join.members.len() > 1 || !join.members.iter().all(is_bare)
-}
-
-/// Notes that the subqueries within `node` run before a view has chosen its rows.
-fn mark_subqueries(node: &mut Node) {
-    let exprs: Vec<&mut Expr> = match node {
-        Node::Generate(generator) => generator.args.iter_mut().collect(),
-        Node::Join(Join { members, filter }) => {
-            members.iter_mut().flat_map(|it| &mut it.on).chain(filter).collect()
-        }
-        Node::Compute { assignments, .. } => assignments.iter_mut().map(|it| &mut it.1).collect(),
-        Node::Group { grouping, .. } => {
-            let calls = grouping.calls.iter_mut();
-            calls.flat_map(|(_, it)| it.args.iter_mut().chain(&mut it.filter)).collect()
-        }
-        Node::Window { window, .. } => {
-            let calls = window.calls.iter_mut();
-            calls.flat_map(|(_, it)| it.args.iter_mut().chain(&mut it.filter)).collect()
-        }
-        Node::Sort { keys, .. } => keys.iter_mut().map(|key| &mut key.expr).collect(),
-        Node::Append { branches, .. } => {
-            branches.iter_mut().flat_map(|it| &mut it.outputs).collect()
-        }
-        _ => Vec::new(),
-    };
-    exprs.into_iter().for_each(mark_within);
-    node.inputs_mut().into_iter().for_each(|input| crate::with_stack(|| mark_subqueries(input)));
-}
-
-fn mark_within(expr: &mut Expr) {
-    crate::with_stack(|| {
-        if let Expr::Subquery { query, .. } = expr
-            && !query.meets_hidden
-        {
-            let query = Arc::make_mut(query);
-            query.meets_hidden = true;
-            mark_subqueries(&mut query.node);
-            query.outputs.iter_mut().for_each(mark_within);
-        }
-        expr.children_mut().for_each(mark_within);
-    });
 }

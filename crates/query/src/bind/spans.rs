@@ -118,7 +118,7 @@ pub(super) fn passed(node: &Node) -> Vec<Expr> {
                 found.extend(inner.clone().flat_map(|it| &it.on).chain(&join.filter).cloned());
                 pending.extend(inner.map(|member| &member.node));
             }
-            Node::Compute { .. } | Node::Fence(_) | Node::Sort { .. } | Node::Limit { .. } => {
+            Node::Compute { .. } | Node::Fence(..) | Node::Sort { .. } | Node::Limit { .. } => {
                 pending.extend(node.inputs())
             }
             _ => {}
@@ -219,7 +219,7 @@ fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>, shares: usize) {
                 pass_down(&mut branch.node, inlined(asked.clone(), assignments), shares);
             }
         }
-        Node::Fence(input) | Node::Sort { input, distinct_on: None, .. } => {
+        Node::Fence(input, _) | Node::Sort { input, distinct_on: None, .. } => {
             pass_down(input, asked, shares)
         }
         other => {

@@ -84,7 +84,6 @@ impl Binder<'_> {
             has_stamps,
             draws,
             is_of_view,
-            meets_hidden: false,
         });
         Ok(Expr::Subquery { query, operands })
     }

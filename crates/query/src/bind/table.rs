@@ -98,9 +98,8 @@ impl Binder<'_> {
                 let zone = TimeZone::parse(view.zone_name())?;
                 let catalog = Some(self.catalog().seen_by(&view));
                 let open = OpenView { id: Some(view.id), catalog, zone: Some(zone) };
-                let mut query = self.view(open, &view.sql)?;
-                self.put_up_fences(&mut query.node, false)?;
-                self.hides_rows |= query.columns.iter().any(|it| it.value.expr.has_subquery());
+                let query = self.view(open, &view.sql)?;
+                let mut query = self.fence_view(query, self.catalog.reader(view.id))?;
                 // Its query may have gained columns since the view that reads it was written.
                 query.columns.truncate(view.columns.len());
                 for (column, declared) in query.columns.iter_mut().zip(&view.columns) {

@@ -85,7 +85,6 @@ impl Subquery {
     fn planned<'e>(&self, env: &'e Env) -> Result<&'e Planned> {
         let plan = || {
             Planner::new(env)
-                .in_view(self.is_of_view, self.meets_hidden)
                 .branch(Branch { node: self.node.clone(), outputs: self.outputs.clone() })
                 .map_err(|error| self.discreet(error))
         };

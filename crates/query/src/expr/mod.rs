@@ -140,8 +140,6 @@ pub struct Subquery {
     pub(crate) draws: bool,
     /// Whether a stored view's text has it. Its errors must then quote no value.
     pub(crate) is_of_view: bool,
-    /// Whether it may run for a row that a view then leaves out.
-    pub(crate) meets_hidden: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,6 +4,7 @@
 //! before that entry, or if it has a start, and that start is not after it. Any other comparison of
 //! a stamp with constants counts as cut, unless a bound beside it keeps it after the horizon.
 
+mod contents;
 mod floor;
 mod term;
 
@@ -13,6 +14,7 @@ use std::collections::BTreeSet;
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Value};
 
+pub(crate) use self::contents::Contents;
 pub use self::floor::Floor;
 pub(crate) use self::term::{Term, is_from_stamps, stamp_slots};
 use self::term::{Trend, gives_stamps, trend};

@@ -8,7 +8,7 @@ use daybook_value::Result;
 
 use super::defer::deferred;
 use super::join_order::{Access, Choice, Edge, Graph, Relation, is_key_of};
-use super::probe::spare_dropped_rows;
+use super::probe::{look_up_last, spare_dropped_rows};
 use super::scan::scan_step;
 use super::{JoinStep, Method, Op, Planner, Step, Wanted, cost};
 use crate::exec::Decoder;
@@ -135,6 +135,9 @@ impl Planner<'_> {
                 driven,
                 versions,
             });
+        }
+        if let Some(env) = self.with_horizon() {
+            look_up_last(&mut relations, &edges, env);
         }
         if let Some(env) = self
             .env

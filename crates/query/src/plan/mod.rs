@@ -4,6 +4,7 @@
 
 mod defer;
 mod explain;
+mod fence;
 mod join;
 mod join_order;
 mod path;
@@ -23,7 +24,6 @@ pub(crate) use step::{JoinStep, Method, Op, Planned, Probe, Step, cost};
 pub(crate) use top::{MOST_TOP_ROWS, Shortcut, Ties, Walk};
 
 use self::top::Top;
-use crate::exec::without_values;
 use crate::expr::slots_of;
 use crate::tree::{AggregateCall, Branch, Generator, Grouping, Node, SortKey, Source, Window};
 use crate::{Env, Expr, Slot, Slots, with_stack};
@@ -35,10 +35,6 @@ pub(crate) struct Planner<'a> {
     /// Set while planning a second way to run a join's member, whose own members then get none.
     /// Otherwise nested subqueries would take exponential time to plan.
     is_second_try: bool,
-    /// Set within a view's query, whose reader may not know of the rows that it leaves out.
-    is_in_view: bool,
-    /// Set where the outer row may be one that a view hides, and that its reader has picked.
-    may_meet_hidden: bool,
 }
 
 /// What a node's consumer needs of it.
@@ -76,15 +72,11 @@ impl Wanted {
 
 impl<'a> Planner<'a> {
     pub fn new(env: &'a Env<'a>) -> Self {
-        Self { env: Some(env), is_second_try: false, is_in_view: false, may_meet_hidden: false }
+        Self { env: Some(env), is_second_try: false }
     }
 
     pub fn blind() -> Self {
-        Self { env: None, is_second_try: false, is_in_view: false, may_meet_hidden: false }
-    }
-
-    pub fn in_view(self, is_in_view: bool, may_meet_hidden: bool) -> Self {
-        Self { is_in_view, may_meet_hidden: self.may_meet_hidden || may_meet_hidden, ..self }
+        Self { env: None, is_second_try: false }
     }
 
     pub fn branch(self, branch: Branch) -> Result<Planned> {
@@ -120,26 +112,7 @@ impl<'a> Planner<'a> {
                 self.limit(*input, [offset, count], ties, wanted)
             }
             Node::Append { slots, branches } => self.append(slots, branches, wanted),
-            Node::Fence(input) => {
-                self.fold(&mut wanted.filter);
-                // Below, a condition on a computed column would take in that column's expression.
-                let risky = input.fallible_slots();
-                // Any other step passes on only conditions on what it shows of every row.
-                let held = match *input {
-                    Node::Join(_) => {
-                        wanted.hold_back(|it| it.never_fails() && !it.reads_any(&risky))
-                    }
-                    _ => Vec::new(),
-                };
-                let varying = input.filled();
-                let is_fenced = (input.nodes().flat_map(Node::exprs))
-                    .any(|it| it.can_fail(&varying) || it.has_subquery());
-                let is_picked = matches!(*input, Node::Join(_)) && !wanted.filter.is_empty();
-                let mut step =
-                    self.in_view(true, is_picked).plan(*input, wanted).map_err(without_values)?;
-                step.is_fenced |= is_fenced;
-                Ok(step.filtered(held))
-            }
+            Node::Fence(input, cover) => self.fence(*input, cover, wanted),
             Node::Number { input, slot } => {
                 let held = wanted.hold_back(|_| false);
                 let carried = carried(&input, &wanted.slots);

@@ -2,17 +2,16 @@
 //!
 //! [`Expr::Unexpired`] fails on a finished row, and a record that has wholly expired gives none. So
 //! a probe first looks for such a value in the rest of the join, without the history.
-//!
-//! A probe would tell of rows that a view does not show. So a view gets only those that test an outer
-//! row, and only where no reader's condition can pick a hidden one.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use daybook_value::Result;
 
+use super::join_order::{Edge, Relation};
 use super::{Op, Planner, Probe, Step, Wanted};
+use crate::horizon::Contents;
 use crate::tree::{Grouping, Join, JoinKind, Member, Node};
-use crate::{Comparison, Expr, Slot, Slots};
+use crate::{Comparison, Env, Expr, Slot, Slots};
 
 impl Planner<'_> {
     /// For a flat join. With no horizon, folding has left no value to check.
@@ -43,9 +42,6 @@ impl Planner<'_> {
     fn probes<'e>(self, join: &Join, asked: impl Iterator<Item = &'e Expr>) -> Result<Vec<Probe>> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let mut probes = Vec::new();
-        if self.may_meet_hidden {
-            return Ok(probes);
-        }
         // Each comes with the conditions that stand beside it, in its arm of an OR.
         let mut pending =
             Vec::from_iter(asked.filter(|it| has_check(it)).map(|it| (it, Vec::new())));
@@ -65,7 +61,6 @@ impl Planner<'_> {
                     && let Some(history) =
                         join.members.iter().position(|it| stamp.reads_any(&it.node.filled()))
                     && let Some(mut rest) = without(join, &beside, history, value)
-                    && (!self.is_in_view || rest.members.is_empty())
                 {
                     let own: Slots = rest.members.iter().flat_map(|it| it.node.filled()).collect();
                     let only_if = rest.filter.extract_if(.., |it| !it.reads_any(&own)).collect();
@@ -105,6 +100,32 @@ pub(super) fn spare_dropped_rows(filter: &mut Vec<Expr>) {
     filter.splice(first..first, early);
 }
 
+/// The same for members. One that checks the outer row comes after all that can drop that row.
+pub(super) fn look_up_last(relations: &mut [Relation], edges: &[Edge], env: &Env) {
+    let looks_up = |it: &Relation| {
+        !it.after.is_empty()
+            && (it.last.iter().any(has_check)
+                || it.is_lateral && Contents::of(&it.node).may_refuse(env))
+    };
+    let lookups = Vec::from_iter((0..relations.len()).filter(|&it| looks_up(&relations[it])));
+    for &lookup in &lookups {
+        let mut before = relations[lookup].after.clone();
+        while let Some(next) = (0..relations.len()).find(|member| {
+            let is_tie = |edge: &Edge| {
+                edge.members.contains(member)
+                    && edge.members.iter().all(|it| it == member || before.contains(it))
+            };
+            let Relation { kind, after, .. } = &relations[*member];
+            !(before.contains(member) || lookups.contains(member))
+                && after.iter().all(|it| before.contains(it))
+                && (*kind != JoinKind::Inner || edges.iter().any(is_tie))
+        }) {
+            before.push(next);
+        }
+        relations[lookup].after = before;
+    }
+}
+
 /// The conditions within `node` that each of its rows has passed, and that run no query.
 fn passed_within(mut node: &Node) -> Vec<Expr> {
     let mut found = Vec::new();
@@ -120,13 +141,13 @@ fn passed_within(mut node: &Node) -> Vec<Expr> {
             Node::Compute { input, .. }
             | Node::Window { input, .. }
             | Node::Sort { input, .. }
-            | Node::Fence(input) => input,
+            | Node::Fence(input, _) => input,
             _ => return found,
         };
     }
 }
 
-fn has_check(condition: &Expr) -> bool {
+pub(super) fn has_check(condition: &Expr) -> bool {
     condition.any(|term| matches!(term, Expr::Unexpired { .. }))
 }
 

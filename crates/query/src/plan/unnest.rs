@@ -3,6 +3,7 @@
 use daybook_value::Result;
 
 use super::Planner;
+use super::fence::opened;
 use crate::expr::SubqueryKind;
 use crate::tree::{Join, JoinKind, Member, Node};
 use crate::{Comparison, Expr, Slot, Subquery};
@@ -27,6 +28,11 @@ impl Planner<'_> {
     }
 
     fn add_member(self, mut member: Member, flat: &mut Join) -> Result<()> {
+        if let Node::Fence(input, Some(cover)) = &member.node
+            && self.is_open(input, &[])
+        {
+            member.node = opened((**input).clone(), cover.owner);
+        }
         if member.kind == JoinKind::Inner {
             let on = std::mem::take(&mut member.on);
             match member.node {

@@ -63,6 +63,7 @@ stories!(
     changes,
     conflicts,
     expired_spans,
+    expired_views,
     lost,
     past,
     past_after_changes,
