@@ -17,7 +17,7 @@ a marked row that survives is a leak, and one that does not is a silent gap. Ref
 **Tests.** `session/tests/stories/expired_views.txt`, and the script `lookup_tells_hidden_patient`.
 
 **Cost.** With a horizon, each statement of a role that may not read the tables reads such a view whole once more, and one old row refuses it all, until the view leaves that row out.
-Such a view is no longer run as a prepared lookup.
+A condition that reaches the lookup only through a join with a group, a `DISTINCT ON` or a shared query does not narrow the check. Such a view is no longer run as a prepared lookup.
 
 **Left.** The refusal tells that some row of the view's tables asks for an expired version. No answer that is never silently short can hide that.
 A reader's own comparison of a view's stamp with another of its columns is checked only on the rows that the view gives.

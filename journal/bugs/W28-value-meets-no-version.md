@@ -15,5 +15,7 @@ Each use of a shared query checks its own conditions against that query's scans.
 
 **Cost.** Once there is a horizon, such a join reads its other side once more, and is no longer run as a prepared lookup even without one.
 
-**Left.** Another table's value is not checked against a second use of a shared query, as the script `expired_value_unchecked` shows. Both uses have the same slots, so a check of one would take the other's exemptions.
-Binding each use anew would mend it, but takes exponential time, which sharing is there to prevent. Constant conditions are followed through four shared queries.
+**A second use of a shared query** was not checked against another table's value, as `expired_value_unchecked` showed. A stamp is now followed into the shared query when a comparison needs it,
+and only that use's conditions exempt it. Binding each use anew would take exponential time, which sharing is there to prevent.
+
+**Left.** Constant conditions are followed through four shared queries.

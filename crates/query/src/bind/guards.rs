@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use super::latest::picks_latest;
 use super::spans::inline_within_bounds;
+use super::summaries::extremes;
 use crate::expr::SubqueryKind;
 use crate::horizon::{Floor, Term};
-use crate::tree::{Join, JoinKind, Node, Scan, Versions};
+use crate::tree::{Generator, Join, JoinKind, Node, Scan, Source, Versions};
 use crate::{Comparison, Expr, Slot, Slots};
 
 /// `plain` are the slots whose values come from no version's stamp.
@@ -17,7 +18,16 @@ pub(super) fn put_in(node: &mut Node, plain: &Slots) {
     let joins = node.nodes().filter(|node| matches!(node, Node::Join(_)));
     let tests = joins.flat_map(Node::exprs).filter(|it| it.slots().len() == 1);
     let tests = Vec::from_iter(tests.cloned());
-    put_below(node, &Guards { plain, tests: &tests, scans: Vec::new(), computed: Vec::new() });
+    put_below(
+        node,
+        &Guards {
+            plain,
+            tests: &tests,
+            scans: Vec::new(),
+            computed: Vec::new(),
+            shared: Vec::new(),
+        },
+    );
 }
 
 /// `none` has gathered nothing.
@@ -28,16 +38,33 @@ fn put_below(node: &mut Node, none: &Guards) {
     let mut all = none.clone();
     let (input, filters): (_, Vec<_>) = match node {
         Node::Join(join) => return put_in_join(join, none),
-        Node::Group { input, grouping } => {
-            (input, grouping.calls.iter_mut().flat_map(|it| &mut it.1.filter).collect())
-        }
-        Node::Window { input, window } => {
-            (input, window.calls.iter_mut().flat_map(|it| &mut it.1.filter).collect())
-        }
+        Node::Group { input, grouping } => (
+            input,
+            grouping
+                .calls
+                .iter_mut()
+                .flat_map(|(_, it)| tests_of(&mut it.args, &mut it.filter))
+                .collect(),
+        ),
+        Node::Window { input, window } => (
+            input,
+            window
+                .calls
+                .iter_mut()
+                .flat_map(|(_, it)| tests_of(&mut it.args, &mut it.filter))
+                .collect(),
+        ),
         _ => return,
     };
     all.gather(input);
     filters.into_iter().for_each(|filter| all.guard_all(vec![filter]));
+}
+
+fn tests_of<'e>(
+    args: &'e mut [Expr],
+    filter: &'e mut Option<Expr>,
+) -> impl Iterator<Item = &'e mut Expr> {
+    args.iter_mut().flat_map(Expr::tests_mut).chain(filter)
 }
 
 fn put_in_join(join: &mut Join, none: &Guards) {
@@ -50,6 +77,7 @@ fn put_in_join(join: &mut Join, none: &Guards) {
         }
         all.scans.extend(own.scans);
         all.computed.extend(own.computed);
+        all.shared.extend(own.shared);
     }
     let inner = join.members.iter_mut().filter(|member| member.kind == JoinKind::Inner);
     all.guard_all(inner.flat_map(|member| &mut member.on).chain(&mut join.filter).collect());
@@ -63,9 +91,19 @@ struct Guards<'a> {
     scans: Vec<Scan>,
     /// Outermost first.
     computed: Vec<Vec<(Slot, Expr)>>,
+    /// The uses of shared queries that give stamps.
+    shared: Vec<Generator>,
 }
 
 impl Guards<'_> {
+    /// For another query.
+    fn within(&self, node: &Node) -> Self {
+        let mut within =
+            Self { scans: Vec::new(), computed: Vec::new(), shared: Vec::new(), ..*self };
+        within.gather(node);
+        within
+    }
+
     fn gather(&mut self, node: &Node) {
         let mut pending = vec![(node, None::<Expr>)];
         while let Some((node, is_latest)) = pending.pop() {
@@ -80,6 +118,10 @@ impl Guards<'_> {
                 Node::Compute { assignments, .. } => self
                     .computed
                     .push(assignments.iter().filter(|it| it.1.is_cheap()).cloned().collect()),
+                Node::Group { input, grouping } => self.computed.push(extremes(input, grouping)),
+                Node::Generate(it @ Generator { source: Source::Work(_), args, .. }) if matches!(&args[..], [Expr::Subquery { query, .. }] if query.has_stamps) => {
+                    self.shared.push(it.clone())
+                }
                 _ => {}
             }
             let is_latest = picks_latest(node, self.tests.iter()).or(is_latest);
@@ -90,7 +132,7 @@ impl Guards<'_> {
     /// Conditions that must all hold.
     fn guard_all(&self, mut conditions: Vec<&mut Expr>) {
         conditions.iter_mut().for_each(|condition| self.guard_operands(condition));
-        if self.scans.is_empty() {
+        if self.scans.is_empty() && self.shared.is_empty() {
             return;
         }
         for condition in &mut conditions {
@@ -114,10 +156,15 @@ impl Guards<'_> {
 
     /// For `value IN (SELECT _position FROM history(...))`.
     fn guard_operands(&self, condition: &mut Expr) {
-        let Expr::Subquery { query, operands } = condition else { return };
+        let (query, operands) = match condition {
+            Expr::Subquery { query, operands } => (query, operands),
+            Expr::Not(_) | Expr::And(_) | Expr::Or(_) => {
+                return condition.children_mut().for_each(|part| self.guard_operands(part));
+            }
+            _ => return,
+        };
         if query.kind == SubqueryKind::Any(Comparison::Eq) && query.has_stamps {
-            let mut within = Self { scans: Vec::new(), computed: Vec::new(), ..*self };
-            within.gather(&query.node);
+            let within = self.within(&query.node);
             for (value, stamp) in operands.iter_mut().zip(&query.outputs) {
                 if let Some(floor) = within.floor(stamp, Comparison::Eq, value) {
                     floor.put_under(value);
@@ -195,19 +242,49 @@ impl Guards<'_> {
         {
             return None;
         }
-        let mut stamp = stamp.clone();
-        self.computed.iter().for_each(|assignments| inline_within_bounds(&mut stamp, assignments));
-        let (term, scan) =
-            self.scans.iter().find_map(|scan| Some((Term::rising(&stamp, scan.slots)?, scan)))?;
-        let mut value = value.clone();
-        self.computed.iter().for_each(|assignments| inline_within_bounds(&mut value, assignments));
-        let is_own = value.reads_any(&scan.slots.all().collect());
+        let (term, scan, own) = self.rising(stamp)?;
+        let value = self.inlined(value);
+        let is_own = value.reads_any(&own);
         let is_guarded = match &value {
             // Any other subquery may be a join's key, which is tried on rows that are later dropped.
             Expr::Subquery { query, .. } => is_own && op == Comparison::Eq && !query.has_stamps,
             _ => !is_own && !value.has_subquery(),
         };
-        is_guarded.then(|| Floor::new(term, op, scan))
+        is_guarded.then(|| Floor::new(term, op, &scan))
+    }
+
+    fn inlined(&self, expr: &Expr) -> Expr {
+        let mut expr = expr.clone();
+        self.computed.iter().for_each(|assignments| inline_within_bounds(&mut expr, assignments));
+        expr
+    }
+
+    /// The history that `stamp` rises with, and the slots that its versions are in here.
+    fn rising(&self, stamp: &Expr) -> Option<(Term, Scan, Slots)> {
+        let mut stamp = self.inlined(stamp);
+        for scan in &self.scans {
+            if let Some(term) = Term::rising(&stamp, scan.slots) {
+                return Some((term, scan.clone(), scan.slots.all().collect()));
+            }
+        }
+        let read = Vec::from_iter(stamp.slots());
+        let [read] = &read[..] else { return None };
+        let Generator { source: Source::Work(asked), args, slots } =
+            self.shared.iter().find(|it| it.slots.contains(read))?
+        else {
+            return None;
+        };
+        let [Expr::Subquery { query, .. }] = &args[..] else { return None };
+        let outputs = Vec::from_iter(slots.iter().copied().zip(query.outputs.clone()));
+        inline_within_bounds(&mut stamp, &outputs);
+        // The first use has the same slots, and its conditions must exempt nothing here.
+        let within = Self { tests: &[], ..self.clone() }.within(&query.node);
+        let (term, mut scan, _) = crate::with_stack(|| within.rising(&stamp))?;
+        if within.shared.is_empty() {
+            let own = asked.iter().filter(|it| it.slots == term.slots);
+            scan.asked.extend(own.flat_map(|it| it.asked.clone()));
+        }
+        Some((term, scan, slots.iter().copied().collect()))
     }
 }
 

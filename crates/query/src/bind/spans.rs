@@ -97,7 +97,7 @@ fn logs(node: &Node) -> impl Iterator<Item = Log> {
 /// Whether some condition lists the values that it wants in `slot`.
 fn asks_for_one(node: &Node, slot: Slot) -> bool {
     let joins = node.nodes().filter(|node| matches!(node, Node::Join(_)));
-    joins.flat_map(Node::exprs).any(|condition| {
+    joins.flat_map(Node::exprs).flat_map(Expr::terms).any(|condition| {
         let is_listing = matches!(
             condition,
             Expr::Compare { op: Comparison::Eq, .. }
@@ -237,26 +237,38 @@ fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>, shares: usize) {
 fn pass_into_subqueries(node: &mut Node) {
     if let Node::Join(join) = node {
         let on = join.members.iter_mut().flat_map(|member| &mut member.on);
-        for condition in on.chain(&mut join.filter) {
-            let Expr::Compare { op, left, right } = condition else { continue };
-            let (op, query, value) = match (&mut **left, &mut **right) {
-                (Expr::Subquery { query, .. }, value) => (*op, query, value),
-                (value, Expr::Subquery { query, .. }) => (op.flipped(), query, value),
-                _ => continue,
-            };
-            let is_total =
-                |it: &Node| matches!(it, Node::Group { grouping, .. } if grouping.keys.is_empty());
-            if query.kind == SubqueryKind::Scalar
-                && query.has_stamps
-                && value.slots().is_empty()
-                && query.node.nodes().any(is_total)
-            {
-                let asked = also(Expr::compare(op, query.outputs[0].clone(), value.clone()));
-                pass_down(&mut Arc::make_mut(query).node, vec![vec![asked]], SHARED_DEPTH);
-            }
-        }
+        on.chain(&mut join.filter).for_each(|condition| pass_into_total(condition, false));
     }
     node.inputs_mut().into_iter().for_each(|it| crate::with_stack(|| pass_into_subqueries(it)));
+}
+
+fn pass_into_total(condition: &mut Expr, negated: bool) {
+    match condition {
+        Expr::And(parts) | Expr::Or(parts) => {
+            return parts.iter_mut().for_each(|part| pass_into_total(part, negated));
+        }
+        Expr::Not(inner) => return pass_into_total(inner, !negated),
+        Expr::Compare { .. } | Expr::Same(..) | Expr::In { .. } | Expr::Quantified { .. } => {}
+        _ => return,
+    }
+    let is_total =
+        |it: &Node| matches!(it, Node::Group { grouping, .. } if grouping.keys.is_empty());
+    let mut asked = condition.clone();
+    let Some(Expr::Subquery { query, .. }) =
+        condition.children_mut().find(|it| matches!(it, Expr::Subquery { .. }))
+    else {
+        return;
+    };
+    let is_own = |it: &Expr| matches!(it, Expr::Subquery { query: other, .. } if other == query);
+    if query.kind == SubqueryKind::Scalar
+        && query.has_stamps
+        && asked.children().all(|it| is_own(it) || it.slots().is_empty())
+        && query.node.nodes().any(is_total)
+    {
+        asked.replace(&mut |it| is_own(it).then(|| query.outputs[0].clone()));
+        let asked = vec![vec![also(asked.negated_if(negated))]];
+        pass_down(&mut Arc::make_mut(query).node, asked, SHARED_DEPTH);
+    }
 }
 
 fn scans_in(node: &Node) -> &[Scan] {

@@ -2,10 +2,10 @@
 //!
 //! But for a `FILTER`, such a condition drops no row there, so it can only add a refusal.
 
-use super::latest::is_by_record;
-use super::spans::{inline_within_bounds, passed};
+use super::latest::{has_only_last, is_by_record};
+use super::spans::inline_within_bounds;
 use crate::horizon::Term;
-use crate::tree::{Grouping, Node, TableSlots, Window, WindowFunction};
+use crate::tree::{Edge, Frame, Grouping, Node, TableSlots, Window, WindowFunction};
 use crate::{Expr, Slot};
 
 /// `above` are the conditions on the node's own rows.
@@ -59,28 +59,17 @@ fn any_of<'e>(filters: impl Iterator<Item = &'e Option<Expr>>, shows_all: bool) 
     Expr::Or(all.map(|it| it.clone().unwrap_or(Expr::constant(true))).collect())
 }
 
-/// The outermost conditions in a call's arguments, as in `sum(CASE WHEN ... THEN 1 END)`.
 fn tests_in(args: &[Expr], filter: &Option<Expr>) -> Vec<Expr> {
-    use Expr::{And, Compare, In, Not, Or, Quantified, Same};
-    let (mut pending, mut found) = (Vec::from_iter(args), Vec::new());
-    while let Some(term) = pending.pop() {
-        match term {
-            And(_) | Or(_) | Not(_) | Compare { .. } | Same(..) | In { .. } | Quantified { .. } => {
-                found.push(also(And(filter.iter().chain([term]).cloned().collect())))
-            }
-            other => pending.extend(other.children()),
-        }
-    }
-    found
+    let tests = args.iter().flat_map(Expr::tests);
+    tests.map(|test| also(Expr::And(filter.iter().chain([test]).cloned().collect()))).collect()
 }
 
 /// The results that are one row's value, other than that of a record's last version.
-fn extremes(input: &Node, grouping: &Grouping) -> Vec<(Slot, Expr)> {
+pub(super) fn extremes(input: &Node, grouping: &Grouping) -> Vec<(Slot, Expr)> {
     let keys = Vec::from_iter(grouping.keys.iter().copied().map(Expr::Slot));
     let each = grouping.calls.iter().filter_map(|(slot, call)| {
-        let value = call.args.first().filter(|it| it.is_cheap())?;
-        let is_latest =
-            || call.filter.is_none() && is_by_record(input, keys.iter(), stamp_in(input, value));
+        let (value, is_of_all) = taken(&call.args, &call.filter)?;
+        let is_latest = || is_of_all && is_by_record(input, keys.iter(), stamp_in(input, value));
         let counts = call.function.name == "min" || call.function.name == "max" && !is_latest();
         (counts && !is_of_last_versions(input, value)).then(|| (*slot, value.clone()))
     });
@@ -91,10 +80,17 @@ fn extremes(input: &Node, grouping: &Grouping) -> Vec<(Slot, Expr)> {
 fn borrowed(input: &Node, window: &Window) -> Vec<(Slot, Expr)> {
     let is_latest_first = window.order.first().is_some_and(|key| key.descending);
     let each = window.calls.iter().filter_map(|(slot, call)| {
-        let value = call.args.first().filter(|it| it.is_cheap())?;
-        let is_by_record = is_by_record(input, window.partition.iter(), stamp_in(input, value));
+        let (value, is_of_all) = taken(&call.args, &call.filter)?;
+        let is_by_record =
+            is_of_all && is_by_record(input, window.partition.iter(), stamp_in(input, value));
         let counts = match &call.function {
-            WindowFunction::Aggregate(it) => it.name == "min" || it.name == "max" && !is_by_record,
+            WindowFunction::Aggregate(it) => {
+                let Frame { start, end } = &call.frame;
+                let has_peers_only = window.order.is_empty() && !matches!(end, Edge::Rows { .. });
+                let has_latest = *start == Edge::Unbounded
+                    && (*end == Edge::Unbounded || has_peers_only || is_latest_first);
+                it.name == "min" || it.name == "max" && !(is_by_record && has_latest)
+            }
             WindowFunction::Lag | WindowFunction::FirstValue => !(is_latest_first && is_by_record),
             WindowFunction::Lead | WindowFunction::LastValue => is_latest_first || !is_by_record,
             other => *other == WindowFunction::NthValue,
@@ -102,6 +98,18 @@ fn borrowed(input: &Node, window: &Window) -> Vec<(Slot, Expr)> {
         counts.then(|| (*slot, value.clone()))
     });
     each.collect()
+}
+
+/// The value that a call takes, as in `min(CASE WHEN ... THEN value END)`, and whether of every row.
+fn taken<'e>(args: &'e [Expr], filter: &Option<Expr>) -> Option<(&'e Expr, bool)> {
+    let (value, is_of_all) = match args.first()? {
+        Expr::Case(parts) => {
+            let mut results = parts.chunks(2).filter_map(<[Expr]>::last);
+            (results.find(|it| !it.slots().is_empty())?, false)
+        }
+        value => (value, filter.is_none()),
+    };
+    value.is_cheap().then_some((value, is_of_all))
 }
 
 fn tables(input: &Node) -> impl Iterator<Item = TableSlots> {
@@ -112,10 +120,8 @@ fn tables(input: &Node) -> impl Iterator<Item = TableSlots> {
 
 /// Whether `value` comes from a history of which only versions with no end are left in `input`.
 fn is_of_last_versions(input: &Node, value: &Expr) -> bool {
-    tables(input).any(|slots| {
-        value.slots().is_subset(&slots.all().collect())
-            && passed(input).contains(&Expr::IsNull(Box::new(Expr::Slot(slots.until()))))
-    })
+    tables(input)
+        .any(|slots| value.slots().is_subset(&slots.all().collect()) && has_only_last(input, slots))
 }
 
 /// The stamp that `value` rises with, if there is one.

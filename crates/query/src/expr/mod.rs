@@ -300,6 +300,27 @@ impl Expr {
         })
     }
 
+    fn is_test(&self) -> bool {
+        use Expr::{And, Compare, In, Not, Or, Quantified, Same};
+        matches!(
+            self,
+            And(_) | Or(_) | Not(_) | Compare { .. } | Same(..) | In { .. } | Quantified { .. }
+        )
+    }
+
+    /// The outermost conditions in it, as in `CASE WHEN ... THEN 1 END`.
+    pub(crate) fn tests(&self) -> Vec<&Self> {
+        if self.is_test() { vec![self] } else { self.children().flat_map(Self::tests).collect() }
+    }
+
+    pub(crate) fn tests_mut(&mut self) -> Vec<&mut Self> {
+        if self.is_test() {
+            vec![self]
+        } else {
+            self.children_mut().flat_map(Self::tests_mut).collect()
+        }
+    }
+
     /// The conditions that must all hold for this one to.
     pub fn conjuncts(self) -> Vec<Self> {
         match self {

@@ -218,7 +218,7 @@ impl<'a> Planner<'a> {
         let mut slots = slots_of(grouping.calls.iter().flat_map(|(_, call)| call.exprs()));
         slots.extend(&grouping.keys);
         let carried = carried(&input, &slots);
-        let probes = self.group_probes(&input, &wanted.filter, &grouping)?;
+        let probes = self.group_probes(&input, [&wanted.filter, &held], &grouping)?;
         let sees_order = |call: &AggregateCall| !call.merges() && call.function.name != "count";
         let ordered =
             grouping.has_spellings || grouping.calls.iter().any(|(_, call)| sees_order(call));

@@ -19,14 +19,21 @@ impl Planner<'_> {
         self.probes(join, join.members.iter().flat_map(|member| &member.on).chain(&join.filter))
     }
 
-    /// For the `FILTER`s of a group, whose rows are those of `input` that pass `filter`.
+    /// For a group's `FILTER`s, arguments and `having`. Its rows are those of `input` that pass `filter`.
     pub(super) fn group_probes(
         self,
         mut input: &Node,
-        filter: &[Expr],
+        [filter, having]: [&[Expr]; 2],
         grouping: &Grouping,
     ) -> Result<Vec<Probe>> {
-        let asked = grouping.calls.iter().flat_map(|(_, call)| &call.filter);
+        let calls = grouping.calls.iter();
+        let mut having = Vec::from_iter(having.iter().filter(|it| has_check(it)).cloned());
+        for (slot, call) in calls.clone().filter(|it| ["min", "max"].contains(&it.1.function.name))
+        {
+            having.iter_mut().for_each(|it| it.inline(&[(*slot, call.args[0].clone())]));
+        }
+        let asked = calls.flat_map(|(_, call)| call.args.iter().chain(&call.filter));
+        let asked = asked.flat_map(Expr::tests).chain(&having);
         while let Node::Compute { input: below, .. } = input {
             input = below;
         }

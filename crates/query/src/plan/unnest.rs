@@ -4,6 +4,7 @@ use daybook_value::Result;
 
 use super::Planner;
 use super::fence::opened;
+use super::probe::has_check;
 use crate::expr::SubqueryKind;
 use crate::tree::{Join, JoinKind, Member, Node};
 use crate::{Comparison, Expr, Slot, Subquery};
@@ -87,7 +88,10 @@ impl Planner<'_> {
                 if let Some(env) = self.env.filter(|_| query.free.is_empty())
                     && (query.draws || query.estimated_rows(env)? <= LISTED_ROWS)
                 {
+                    // Another field's list would drop the row of a record that has wholly expired.
+                    let is_checked = operands.iter().any(has_check);
                     let lists = operands.iter().zip(query.columns(env)?);
+                    let lists = lists.filter(|(operand, _)| !is_checked || has_check(operand));
                     flat.filter.extend(
                         lists.map(|(operand, set)| Expr::In {
                             input: Box::new(operand.clone()),
