@@ -16,4 +16,4 @@ A counter of replacements would have closed the past of a view whose migration w
 
 **Cost.** Two optional fields in a stored view. Writing a `SELECT DISTINCT *` again after its table gains a column closes its past. So may writing any view again under a release that binds it to another tree.
 
-**Left.** Two definitions that 0.4.0 or an earlier release both stored are still compared by names.
+Two definitions that earlier releases both stored are [compared by their text](W120-old-view-narrowed-before-upgrade.md).

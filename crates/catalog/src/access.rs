@@ -236,7 +236,10 @@ impl Catalog {
         match self.relation_by_id(view.id).and_then(Relation::as_view) {
             Some(today) => {
                 let is_in_other_zone = uses_zone && today.zone_name() != view.zone_name();
-                today.was_replaced && (is_in_other_zone || !today.has_query_of(view))
+                today.was_replaced
+                    && (is_in_other_zone
+                        || !today.has_query_of(view)
+                        || today.may_have_rebound(view))
             }
             None => self.access(view.id).is_some_and(|access| access.was_replaced),
         }

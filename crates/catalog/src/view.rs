@@ -79,6 +79,30 @@ impl View {
         own.iter().all(|(name, own)| theirs.get(name).is_none_or(|theirs| own == theirs))
     }
 
+    /// Whether the same text may have taken up a column that `past`, which has no lineage, did not
+    /// know. It could do so by its name, by `NATURAL`, or by a `*` that is more than passed along.
+    pub(crate) fn may_have_rebound(&self, past: &Self) -> bool {
+        if !past.lineage.is_empty() {
+            return false;
+        }
+        let (mut gained, mut has_gained_unnamed) = (Vec::new(), false);
+        for source in &self.sources {
+            for then in past.sources.iter().filter(|it| it.id == source.id) {
+                let new = source.columns.iter().filter(|it| !then.columns.contains(it));
+                gained.extend(new.map(|(_, name)| name.to_lowercase()));
+                has_gained_unnamed |= then.width.is_some() && then.width != source.width;
+            }
+        }
+        let sql = self.sql.to_lowercase().replace("count(*)", "");
+        let has = |word: &str| has_word(&sql, word);
+        let first_from = sql.find(" from ").filter(|_| sql.starts_with("select ")).unwrap_or(0);
+        let is_compared = ["distinct", "union", "intersect", "except"].into_iter().any(has);
+        let has_star =
+            sql[if is_compared { 0 } else { first_from }..].contains('*') || has("table");
+        has_gained_unnamed
+            || !gained.is_empty() && (has_star || has("natural") || gained.iter().any(|it| has(it)))
+    }
+
     /// What each column's name stood for. A source that `other` lacks is only named to a system function.
     fn meanings(&self, other: &Self) -> BTreeMap<&str, BTreeSet<(Space, u16)>> {
         let mut meanings = BTreeMap::<_, BTreeSet<_>>::new();
@@ -94,6 +118,14 @@ impl View {
     pub fn is_early(&self) -> bool {
         self.zone.is_empty()
     }
+}
+
+fn has_word(sql: &str, word: &str) -> bool {
+    let is_letter = |it: char| it.is_alphanumeric() || it == '_';
+    let word = word.replace('"', "\"\"");
+    sql.match_indices(&word).any(|(at, _)| {
+        !(sql[..at].ends_with(is_letter) || sql[at + word.len()..].starts_with(is_letter))
+    })
 }
 
 impl ViewColumn {
