@@ -10,4 +10,4 @@
 
 **Tests.** The scripts `feed_misses_delete` and `feed_by_view_gap`. `feed_numeric_bound_gap` again reaches a second part, both one that is answered and ones that are refused.
 
-**Left.** As before, these two cases go unnoticed if the parts are on different connections, or have another query of the feed between them. The manual says so again.
+**Left.** The memory does not help if the parts are on different connections, or have another query of the feed between them. See [W121](W121-feed-parts-on-several-connections.md).

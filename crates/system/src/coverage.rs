@@ -7,8 +7,8 @@
 //! - It passes no grant of a table that had rows at its start, which earlier answers may have left out.
 //!
 //! Neither rule needs to know where a part will end, or what an earlier part gave. But a backlog's
-//! parts are answered with later grants than any they pass, so those of a session's last part must
-//! agree with today's too.
+//! parts are answered with later grants than any they pass. So no table of its start may have been
+//! lost since, and the grants of a session's last part must agree with today's too.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -54,6 +54,7 @@ impl<'a> Coverage<'a> {
         // Most refusals can come before the first row.
         let at_end = system.catalogs.of(&view.at(last)?)?;
         coverage.check_none_lost(&at_end, last)?;
+        coverage.check_none_lost_later()?;
         if coverage.then.role(system.role).is_some() {
             coverage.gained(&at_end)?.first().map_or(Ok(()), |it| Err(coverage.refusal(it)))?;
         }
@@ -81,6 +82,23 @@ impl<'a> Coverage<'a> {
             self.unasked_until = Some(time);
         }
         self.whole.extend(held(system, &catalog).map(|table| table.id));
+        Ok(())
+    }
+
+    /// An earlier part may have been answered under any later grants, on another connection.
+    fn check_none_lost_later(&self) -> Result<()> {
+        let System { snapshot, catalogs, check, .. } = *self.system;
+        let hidden = self.then.tables().filter(|table| !self.is_shown(table));
+        let hidden = BTreeSet::from_iter(hidden.map(|table| table.id));
+        let mut at = snapshot.view().schema_changed();
+        while at > self.last && !hidden.is_empty() {
+            check()?;
+            let catalog = catalogs.of(&snapshot.view().at(at)?)?;
+            if let Some(table) = held(self.system, &catalog).find(|it| hidden.contains(&it.id)) {
+                return Err(self.loss(table, at));
+            }
+            at = catalog.version().min(at).previous();
+        }
         Ok(())
     }
 

@@ -1,0 +1,41 @@
+"""A backlog in parts, each on a new connection, gets a DELETE and never its INSERT, with no error. CONTROL=1 grants before the first part."""
+
+import os
+
+import psycopg
+from rig import Cluster, run
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def position(db: psycopg.Connection) -> int:
+    return int(db.info.parameter_status("daybook.position"))
+
+
+def check() -> list[str]:
+    with Cluster() as c, c.connect() as db:
+
+        def part(rest: str) -> list[object]:
+            with c.connect(user="r", password="pw") as r:
+                return r.execute(f"SELECT op FROM daybook.changes{rest}").fetchall()
+
+        db.execute("CREATE ROLE r LOGIN PASSWORD 'pw'; CREATE TABLE q (k int PRIMARY KEY)")
+        start = position(db)
+        db.execute("INSERT INTO q VALUES (1)")
+        first = position(db)
+        db.execute("DELETE FROM q")
+        second = position(db)
+        try:
+            if CONTROL:
+                db.execute("GRANT SELECT ON q TO r")
+            got = part(f"({start}) WHERE position <= {first}")
+            db.execute("GRANT SELECT ON q TO r")
+            got += part(f"({first}) WHERE position <= {second}")
+            got += part(f"({second})")
+        except psycopg.Error as error:
+            assert not CONTROL and error.sqlstate in ("42501", "55000"), error
+            return []
+        return [f"the parts gave {got}"] * (got != [("insert",), ("delete",)])
+
+
+run(check)
