@@ -11,10 +11,12 @@ In the first run the fences of the same owner's views come down, and a lookup fo
 Another owner's fence stays, or a reader would put its condition in a view of its own. A role that may read all the tables gets the view as a plain subquery.
 The rules that dropped probes within views are gone.
 
+A receipt is always checked on the whole view, so that its replay needs no role. That alone failed a true receipt of an earlier release, so a refused replay is tried again for just the rows picked.
+
 **Weighed.** Marking a row, and raising the error above the outermost fence, fails where the expired version itself decides whether the row is shown, as in `lookup_tells_hidden_row`:
 a marked row that survives is a leak, and one that does not is a silent gap. Refusing every such view once there is a horizon tells nothing at all, but no condition could mend the view.
 
-**Tests.** `session/tests/stories/expired_views.txt`, and the script `lookup_tells_hidden_patient`.
+**Tests.** `session/tests/stories/expired_views.txt`, and the scripts `lookup_tells_hidden_patient` and `old_receipt_of_view_row`.
 
 **Cost.** With a horizon, each statement of a role that may not read the tables reads such a view whole once more, and one old row refuses it all, until the view leaves that row out.
 A condition that reaches the lookup only through a join with a group, a `DISTINCT ON` or a shared query does not narrow the check. Such a view is no longer run as a prepared lookup.
