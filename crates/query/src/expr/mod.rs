@@ -140,8 +140,6 @@ pub struct Subquery {
     pub(crate) draws: bool,
     /// Whether a stored view's text has it. Its errors must then quote no value.
     pub(crate) is_of_view: bool,
-    /// Whether it may run for a row that a view then leaves out.
-    pub(crate) meets_hidden: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -300,6 +298,27 @@ impl Expr {
             Self::Subquery { query, .. } => !query.free.is_disjoint(slots),
             _ => false,
         })
+    }
+
+    fn is_test(&self) -> bool {
+        use Expr::{And, Compare, In, Not, Or, Quantified, Same};
+        matches!(
+            self,
+            And(_) | Or(_) | Not(_) | Compare { .. } | Same(..) | In { .. } | Quantified { .. }
+        )
+    }
+
+    /// The outermost conditions in it, as in `CASE WHEN ... THEN 1 END`.
+    pub(crate) fn tests(&self) -> Vec<&Self> {
+        if self.is_test() { vec![self] } else { self.children().flat_map(Self::tests).collect() }
+    }
+
+    pub(crate) fn tests_mut(&mut self) -> Vec<&mut Self> {
+        if self.is_test() {
+            vec![self]
+        } else {
+            self.children_mut().flat_map(Self::tests_mut).collect()
+        }
     }
 
     /// The conditions that must all hold for this one to.
