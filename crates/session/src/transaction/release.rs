@@ -1,0 +1,95 @@
+//! Giving a transaction's results to its client, each with the position that it is true at.
+
+use daybook_format::Position;
+use daybook_projection::Script;
+use daybook_value::Result;
+
+use super::{Step, Work, run};
+use crate::fate::Fate;
+use crate::position::Basis;
+use crate::request::Repeat;
+use crate::{Outcome, TrueAt};
+
+impl Work {
+    /// Confirms the results, for a client that is about to be given them.
+    pub async fn release(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
+        self.confirm().await?;
+        let is_stamped = |step: &Step| step.result.as_ref().is_ok_and(|e| !e.stamps.is_empty());
+        if let Some(early) = self.steps[self.seen..].iter().position(is_stamped) {
+            self.failure = Some(self.seen + early);
+            self.steps[self.seen + early].result = Err(run::stamp_too_early());
+            return Err(run::stamp_too_early());
+        }
+        self.record_results(false).await?;
+        self.hand_over(released, self.steps.len(), false);
+        Ok(())
+    }
+
+    /// Call before [`Work::hand_over`]. It cannot fail once the transaction has written.
+    pub(super) async fn record_results(&mut self, has_committed: bool) -> Result<()> {
+        let is_kept = has_committed && self.steps.iter().all(|step| step.order.scopes.is_none());
+        let mut has_results = false;
+        for step in &self.steps[self.seen..] {
+            let Ok(effect) = &step.result else { break };
+            has_results |= !step.order.changes_savepoints();
+            if let Some(matched) = effect.matched.filter(|it| it.rows == 0 || !is_kept) {
+                step.order.job.witness_count(matched, self.read_position());
+            }
+        }
+        match self.fate {
+            // A cancel would say that the request's id is as it was.
+            Fate::Unwritten if has_results && self.logged.is_some() => {
+                self.caller.wait_to_release_uncanceled().await?;
+            }
+            Fate::Unwritten if has_results => self.caller.wait_to_release().await?,
+            Fate::Unwritten => {}
+            _ => self.caller.unsent.release_unsaved(),
+        }
+        Ok(())
+    }
+
+    /// Gives the results that have not been seen, up to `end` or the first error. They must be final.
+    pub(super) fn hand_over(
+        &mut self,
+        released: &mut Vec<Outcome>,
+        end: usize,
+        has_committed: bool,
+    ) {
+        if end > self.seen || end == self.steps.len() {
+            self.attempts.rely_on_locks();
+        }
+        let position = self.shown_position().filter(|_| !has_committed);
+        for step in &self.steps[self.seen..end] {
+            let at = position.and_then(|position| step.true_at(position));
+            // A driver's own query does not hide the position of the result before it.
+            if let Some(at) = at.filter(|at| at.basis != Basis::Catalog || self.last_read.is_none())
+            {
+                self.last_read = Some((at, step.order.job.number));
+                self.has_given_position |= at.basis != Basis::Catalog && step.result.is_ok();
+            }
+            if step.order.fingerprint.is_some() && self.fence.is_none() {
+                self.fence = self.run.as_ref().map(|run| run.refusals.next);
+            }
+            let Ok(effect) = &step.result else { break };
+            let outcome = || Outcome { at, ..effect.outcome.clone() };
+            released.extend(effect.streamed.is_none().then(outcome));
+            self.seen += 1;
+        }
+    }
+
+    /// The position that goes with the results of a transaction that is still open.
+    fn shown_position(&self) -> Option<Position> {
+        let run = self.run.as_ref().or(self.lent.as_deref())?;
+        let repeat = run.repeat().filter(|repeat| !repeat.has_strayed);
+        Some(repeat.map_or(run.position(), Repeat::true_at))
+    }
+}
+
+impl Step {
+    /// `None` for a command, which reads nothing.
+    fn true_at(&self, position: Position) -> Option<TrueAt> {
+        let is_drivers = self.result.as_ref().is_ok_and(|effect| effect.is_drivers);
+        let basis = if is_drivers { Basis::Catalog } else { Basis::Present };
+        self.order.scopes.is_none().then_some(TrueAt { position, basis })
+    }
+}
