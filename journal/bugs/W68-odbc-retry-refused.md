@@ -8,4 +8,6 @@
 
 **Test.** The regression `odbc_retry_refused`.
 
-**Open.** The finder's mend: skip the foreseen commit while a refusal lies ahead. The driver may ignore the real commit's answer.
+**Fix.** Once a try has had another answer, no commit is foreseen at a place that an earlier try went on from to an error, whatever the values.
+
+**Cost.** That write no longer gets the error that a commit would. The earlier try did not commit there, and a write whose commit the driver may ignore is refused beforehand (`W74-odbc-autocommit-write-lost.md`).

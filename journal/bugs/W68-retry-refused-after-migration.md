@@ -8,4 +8,6 @@
 
 **Test.** The regression `retry_refused_after_migration`.
 
-**Open.** The finder's mend: give `40001` there. That frees a refusal that the try has not met.
+**Open.** The finder's mend: give `40001` there. That frees a refusal that the try has not met, and a client that gave up at that error sends the same messages as one that handled it.
+Since `W70-serial-and-lock-save-failed.md`, a try that skips its only standing error in this way is refused too. It used to commit, even if the request had failed.
+Only the first try's answers would lead it to the error, and a refusal has just their hashes.

@@ -8,4 +8,6 @@
 
 **Test.** The regression `retry_refused_for_busy_lock`.
 
-**Open.** The finder's mend: give `40001`, and take nothing back, if the try has gone on from a transient error.
+**Fix.** As the finder proposed: a try that has gone on from more timeouts and refused locks than the one whose error it has missed gets `40001`, and takes nothing back.
+
+**Cost.** Its tries get `40001` for as long as the lock is busy.

@@ -17,5 +17,5 @@ that had failed (`W70-failed-request-commits-after-lookup.md`). Without taking i
 **Cost.** Such a try reads a state that is older than itself, though not older than its request, also under `FOR UPDATE`. Each run of it may take two passes.
 
 **What is left.** The snapshot is not used once the schema has changed, since a write there would be bound and allowed by the old catalog. Nor is it past the horizon or the try's token, or for a refusal that an earlier release stored.
-The try then gets the error alone, as before, and cannot commit on it. If an earlier answer leads its program to statements of another shape, those may commit. `try_after_migration_sees_no_one_state` shows the first, and is open.
+The try then gets the error alone, as before, and cannot commit on it. If an earlier answer leads its program to statements of another shape, its commit gets `22023`. `try_after_migration_sees_no_one_state` shows the first, and is open.
 Storing whole answers would mend what comes before the error, but not the queries after it.

@@ -12,6 +12,7 @@
 
 **Cost.** 12 bytes for each recorded statement that gave no rows.
 
-**What is left.** An added write still passes if the record has a timeout or a refused lock, which may have kept the first try from it.
+**A refused lock.** The `last4` tester, a model, showed that one in the record skipped the whole check, even for the writes before it (`added_write_after_busy_lock`).
+Now only the writes after such a statement are exempt, and only in a try that has had its result.
 
-**Still open.** The `last4` tester, a model, showed that a refused lock in the record skips the whole check, even for the writes before it: `transactions/added_write_after_busy_lock`. `41c00ba` gave `22023`.
+**What is left.** A write that is added there still passes. It cannot be told from one that the lock had kept the first try from.

@@ -84,6 +84,21 @@ pub fn reused(id: &str, position: Position) -> SqlError {
     )
 }
 
+/// For a try that would commit without having met a [`Refusal`].
+pub fn passed_by(id: &str, position: Position) -> SqlError {
+    SqlError::invalid_parameter(format!(
+        "request id \"{id}\" was used for different statements, whose error at position {position} \
+         this try has not met"
+    ))
+    .with_detail(
+        "The request may have failed with that error, so only a try that meets it commits.",
+    )
+    .with_hint(
+        "This try added nothing. Use a new id only once no other try is still open, and \
+         daybook.request_succeeded is not true of this one.",
+    )
+}
+
 /// For a try that a [`Record::is_ambiguous`] record can neither vouch for nor rule out.
 pub fn ambiguous(id: &str, position: Position) -> SqlError {
     SqlError::invalid_parameter(format!(

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::effect::{StoredEffect, Wording};
 use super::{Answer, Fingerprint, Refusal};
+use crate::errors::is_transient;
 use crate::job::Job;
 use crate::transaction::Effect;
 
@@ -154,6 +155,11 @@ impl Recorded {
         Self { shape: Some(text), ..Self::bare(text, Part::Aside, Err(error), VERSION) }
     }
 
+    /// Whether its try went on without its result, which another may get.
+    pub fn was_skipped(&self) -> bool {
+        self.result.as_ref().is_err_and(is_transient)
+    }
+
     pub fn is_unprepared(&self, text: Fingerprint) -> bool {
         self.result.is_err() && self.shape == Some(text)
     }
@@ -240,8 +246,15 @@ impl Record {
 
 impl Stored {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(&(self, self.additions()), vec![VERSION])
-            .expect("a record always encodes")
+        let bytes = postcard::to_extend(&(self, self.additions()), vec![VERSION]);
+        match self {
+            // 0.4.0 ignores bytes past the end.
+            Self::Refusal(Refusal { skips, .. }) if !skips.is_empty() => {
+                bytes.and_then(|bytes| postcard::to_extend(skips, bytes))
+            }
+            _ => bytes,
+        }
+        .expect("a record always encodes")
     }
 
     fn additions(&self) -> Additions {
@@ -277,11 +290,17 @@ impl Stored {
         self
     }
 
+    fn from_version_4(bytes: &[u8]) -> postcard::Result<Self> {
+        let ((mut stored, more), rest) = postcard::take_from_bytes::<(Self, _)>(bytes)?;
+        if let (Self::Refusal(refusal), [_, ..]) = (&mut stored, rest) {
+            refusal.skips = postcard::from_bytes(rest)?;
+        }
+        Ok(stored.with(more))
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let decoded = match bytes.split_first().ok_or(DecodeError::Truncated)? {
-            (&VERSION, rest) => {
-                postcard::from_bytes(rest).map(|(stored, more)| Self::with(stored, more))
-            }
+            (&VERSION, rest) => Self::from_version_4(rest),
             (3, rest) => postcard::from_bytes(rest),
             (&version @ (1 | 2), rest) => postcard::from_bytes(rest)
                 .map(|earlier| Self::Record(Record::from_earlier(earlier, version))),

@@ -29,6 +29,10 @@ pub struct Refusal {
     /// Those results, since its try's refusal before it. Invariant: their places rise.
     #[serde(skip)]
     pub answers: Vec<Answer>,
+    /// The place of each statement before it that timed out or was refused a lock, and was not sent
+    /// again at once. Those take up no place. 0.4.0 did not store them.
+    #[serde(skip)]
+    pub skips: Vec<usize>,
 }
 
 /// A result that a try was given on its way to a [`Refusal`].
@@ -69,9 +73,9 @@ impl Refusals {
         Some((request, u32::from_be_bytes(*number)))
     }
 
-    /// The latest answer to the statement that has so many before it.
-    pub fn answer_at(&self, place: usize) -> Option<&Answer> {
-        self.standing.iter().rev().find_map(|Refusal { answers, .. }| {
+    /// The answers to the statement that has so many before it, the latest first.
+    pub fn answers_at(&self, place: usize) -> impl Iterator<Item = &Answer> {
+        self.standing.iter().rev().filter_map(move |Refusal { answers, .. }| {
             answers.binary_search_by_key(&place, |it| it.place).ok().map(|found| &answers[found])
         })
     }

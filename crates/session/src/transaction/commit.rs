@@ -127,7 +127,7 @@ impl Work {
             self.may_commit_unheard = false;
             return Ok(());
         }
-        self.is_committing = true;
+        self.note_committing();
         self.try_today().await?;
         let Self { caller, attempts, run, .. } = self;
         let txn = &run.as_ref().expect("a run has begun").txn;
@@ -159,7 +159,8 @@ impl Work {
         released: &mut Vec<Outcome>,
     ) -> Result<()> {
         self.attempts.set_wait_limit(settings.wait_limit);
-        (self.settings, self.is_ending, self.is_committing) = (Arc::clone(settings), true, true);
+        (self.settings, self.is_ending) = (Arc::clone(settings), true);
+        self.note_committing();
         if self.is_following {
             Box::pin(self.try_today()).await?;
         }

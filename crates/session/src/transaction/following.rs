@@ -14,11 +14,10 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState};
 use daybook_write::commit_error;
 
-use super::recording::kept;
 use super::run::Attempt;
 use super::{Effect, Order, Step, Work};
 use crate::errors::is_transient;
-use crate::request::{self, Answer, Fingerprint, Identity, Part, Record, Recorded, Refusal};
+use crate::request::{Answer, Fingerprint, Identity, Refusal};
 
 /// What a run's results are true of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -145,11 +144,13 @@ impl Work {
         {
             return true;
         }
-        let Some(refusal) = self.refusal_of(order, place) else {
-            // Once its client has asked to commit, no answer can change what it sends.
-            let is_free = footing != Footing::Today || self.is_committing;
-            return is_free || !self.was_answered_otherwise(order, place, result);
-        };
+        // Once its client has asked to commit, no answer can change what it sends.
+        let is_free = footing != Footing::Today || self.is_committing;
+        let (from_latest, from_any) =
+            if is_free { (false, false) } else { self.differs_from_earlier(order, place, result) };
+        // Tries have had different answers if the schema changed between them.
+        self.has_followed |= from_any;
+        let Some(refusal) = self.refusal_of(order, place) else { return !from_latest };
         let error = &refusal.error;
         // The error may quote a row that the role can no longer read.
         if result
@@ -171,16 +172,26 @@ impl Work {
         true
     }
 
-    fn was_answered_otherwise(&self, order: &Order, place: usize, result: &Result<Effect>) -> bool {
+    /// Whether the latest try that sent this step got another result, and whether any did.
+    fn differs_from_earlier(
+        &self,
+        order: &Order,
+        place: usize,
+        result: &Result<Effect>,
+    ) -> (bool, bool) {
         let is_drivers = result.as_ref().map_or_else(crate::is_stale, |it| it.is_drivers);
-        let Some((run, fingerprint)) = self.run.as_ref().zip(order.fingerprint) else {
-            return false;
+        let is_own = !is_drivers && !order.changes_savepoints();
+        let Some((run, fingerprint)) = self.run.as_ref().zip(order.fingerprint).filter(|_| is_own)
+        else {
+            return (false, false);
         };
-        let first = run.refusals.answer_at(self.ordinal(place));
         let digest = || result.as_ref().ok().map(|it| Fingerprint::of_result(&order.job, it));
-        first.filter(|_| !is_drivers && !order.changes_savepoints()).is_some_and(|first| {
-            first.statement.fits(&order.job, fingerprint) && digest() != Some(first.result)
-        })
+        let answers = run.refusals.answers_at(self.ordinal(place));
+        let mut differ = answers
+            .filter(|first| first.statement.fits(&order.job, fingerprint))
+            .map(|first| digest() != Some(first.result));
+        let from_latest = differ.next() == Some(true);
+        (from_latest, from_latest || differ.any(|it| it))
     }
 
     /// The results that lead up to a step's error, since the last that has been recorded.
@@ -214,81 +225,34 @@ impl Work {
                 && !self.steps[..place].iter().any(is_before)
                 && !standing.iter().flat_map(|it| &it.answers).any(|it| is_same(&it.statement))
         };
-        let in_place = standing.iter().find(|it| it.place == ordinal && self.is_of(it, order));
+        let is_here = |it: &&Refusal| {
+            it.place == ordinal && (is_same(&it.statement) || self.has_shape_of(it, order, place))
+        };
+        let in_place = standing.iter().find(is_here);
         in_place.or_else(|| standing.iter().find(has_moved))
     }
 
-    fn is_of(&self, refusal: &Refusal, order: &Order) -> bool {
-        order.fingerprint.is_some_and(|it| refusal.statement.fits(&order.job, it))
-            || self.may_stand_for(refusal.shape, order)
+    /// A shape says which statement it is only in a try that has come the same way.
+    pub(super) fn has_shape_of(&self, refusal: &Refusal, order: &Order, place: usize) -> bool {
+        self.may_stand_for(refusal.shape, order) && refusal.skips == self.skips(place, Some(order))
     }
 
     /// A statement's values may come from an answer that no later try can have, such as a serial.
-    fn may_stand_for(&self, shape: Option<Fingerprint>, order: &Order) -> bool {
+    pub(super) fn may_stand_for(&self, shape: Option<Fingerprint>, order: &Order) -> bool {
         self.has_followed && shape.is_some() && shape == Fingerprint::shape_of(&order.job)
     }
 
-    /// Refuses to commit other statements than those of the tries that have failed: on their answers,
-    /// or after one of them has rolled back.
-    pub(super) fn check_is_same_request(&self) -> Result<()> {
-        let Some(Attempt { refusals, .. }) = &self.run else { return Ok(()) };
-        if let Some((record, position)) = &refusals.resumed
-            && self.tried_to_write
-            && !self.begins_as(record)
-        {
-            return Err(request::reused(&self.request_id, *position));
-        }
-        if !self.has_untrue_answer() {
-            return Ok(());
-        }
-        let failed: Vec<_> = self.steps.iter().filter(|step| step.result.is_err()).collect();
-        let is_met = |it: &Refusal| failed.iter().any(|step| self.is_of(it, &step.order));
-        match refusals.standing.iter().filter(|it| !is_met(it)).find_map(|it| it.read_at) {
-            Some(position) => Err(request::reused(&self.request_id, position)),
-            None => Ok(()),
-        }
-    }
-
-    /// Whether it has sent all that a try kept before it left off, and no other write on the way.
-    fn begins_as(&self, record: &Record) -> bool {
-        let mut sent = self.steps.iter();
-        let mut wanted = record.steps.iter().filter(|it| it.part == Part::Kept);
-        if !wanted.all(|first| sent.any(|step| self.repeats(first, step))) {
-            return false;
-        }
-        // A timeout or a refused lock may have kept that try from some of its writes.
-        if record.steps.iter().any(|it| it.result.as_ref().is_err_and(is_transient)) {
-            return true;
-        }
-        let (steps, mut recorded) =
-            (&self.steps[..self.steps.len() - sent.len()], record.steps.iter());
-        let mut writes = steps.iter().zip(kept(steps)).filter(|(step, is_kept)| {
-            *is_kept && step.is_own() && step.result.is_ok() && step.order.job.call.is_write()
-        });
-        writes.all(|(step, _)| recorded.any(|first| self.repeats(first, step)))
-    }
-
-    fn repeats(&self, first: &Recorded, Step { order, result }: &Step) -> bool {
-        let is_same = order.fingerprint.is_some_and(|it| first.fits(&order.job, it));
-        match &first.result {
-            // `COPY` and `LOCK` have no shape.
-            Ok(_) if first.shape.is_none() => {
-                is_same || self.has_followed && Fingerprint::shape_of(&order.job).is_none()
-            }
-            Ok(_) => is_same || self.may_stand_for(first.shape, order),
-            Err(error) => result.as_ref().is_err_and(|it| is_same || it == error),
-        }
-    }
-
-    /// Whether an earlier try sent the last statement too, and went on from it to an error.
+    /// Whether an earlier try sent the last statement too, and went on from it to an error. Its
+    /// values may be others, once an answer has been.
     pub(super) fn is_on_way_to_refusal(&self) -> bool {
         let Some((run, Step { order, .. })) = self.run.as_ref().zip(self.steps.last()) else {
             return false;
         };
         let mut answers = run.refusals.standing.iter().flat_map(|it| &it.answers);
-        order
-            .fingerprint
-            .is_some_and(|given| answers.any(|it| it.statement.fits(&order.job, given)))
+        let place = self.has_followed.then(|| self.ordinal(self.steps.len() - 1));
+        order.fingerprint.is_some_and(|given| {
+            answers.any(|it| Some(it.place) == place || it.statement.fits(&order.job, given))
+        })
     }
 
     /// How many of the request's statements come before a step, without those of its driver.
@@ -298,7 +262,7 @@ impl Work {
 }
 
 impl Step {
-    fn is_own(&self) -> bool {
+    pub(super) fn is_own(&self) -> bool {
         let is_drivers = self.result.as_ref().map_or_else(crate::is_stale, |it| it.is_drivers);
         self.order.fingerprint.is_some() && !self.order.changes_savepoints() && !is_drivers
     }

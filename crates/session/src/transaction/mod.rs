@@ -11,6 +11,7 @@ mod recording;
 mod refusal;
 mod release;
 mod run;
+mod sameness;
 mod schema_errors;
 mod script;
 mod streaming;
@@ -102,10 +103,12 @@ pub struct Work {
     logged: Option<Logged>,
     /// Its client may have been given an earlier try's answers, which today's state does not give.
     is_following: bool,
-    /// That has been so at some time.
+    /// That has been so at some time, or some try has had other answers than this one.
     has_followed: bool,
     /// Its commit has been asked for, or is being foreseen.
     is_committing: bool,
+    /// By then it was not the same request as the tries that have failed.
+    has_strayed: bool,
     /// Since the last error of a step, its client has been given an answer that is no step.
     has_gone_on: bool,
     /// Once a result of its request has left: a refusal with this number or a later one overtakes it.
@@ -172,6 +175,7 @@ impl Work {
             is_following: false,
             has_followed: false,
             is_committing: false,
+            has_strayed: false,
             has_gone_on: false,
             fence: None,
             may_commit_unheard: false,

@@ -3,7 +3,7 @@
 use daybook_value::{Result, SqlError};
 
 use super::run::Earlier;
-use super::{Effect, Step, Work};
+use super::{Effect, Order, Step, Work};
 use crate::job::Job;
 use crate::request::{Fingerprint, Part, Record, Recorded, Repeat};
 use crate::statement::Action;
@@ -63,6 +63,23 @@ impl Work {
             read_at: None,
             is_ambiguous: false,
         }
+    }
+
+    /// See [`Refusal::skips`](crate::request::Refusal::skips). `next` follows the first `steps`.
+    pub(super) fn skips(&self, steps: usize, next: Option<&Order>) -> Vec<usize> {
+        let mut skipped = self.asides.told.iter().filter(|(_, it)| it.was_skipped()).peekable();
+        let own = self.steps[..steps].iter().enumerate().filter(|(_, step)| step.is_own());
+        let own = own.map(|(place, step)| (place, Some(&step.order))).chain([(steps, next)]);
+        let mut skips = Vec::new();
+        for (ordinal, (place, order)) in own.enumerate() {
+            while let Some((_, aside)) = skipped.next_if(|(before, _)| *before <= place) {
+                let is_sent_again = order.is_some_and(|order| {
+                    order.fingerprint.is_some_and(|given| aside.fits(&order.job, given))
+                });
+                skips.extend((!is_sent_again).then_some(ordinal));
+            }
+        }
+        skips
     }
 
     pub fn note_aside(&mut self, aside: Recorded) {

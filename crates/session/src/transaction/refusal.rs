@@ -76,6 +76,7 @@ impl Work {
             shape: Fingerprint::shape_of(&order.job),
             read_at: Some(read_at),
             answers: self.answers_before(place),
+            skips: self.skips(place, Some(order)),
         };
         let is_put = self.put_next(Stored::Refusal(refusal)).await?;
         if is_put {
@@ -112,11 +113,11 @@ impl Work {
     }
 
     /// Call when a commit gets `40001`. Frees the request of the refusals that this try has known of
-    /// from its start, or made, if it has been given one. Failing to costs another `40001`.
+    /// from its start, or made, if it has been given them. Failing to costs another `40001`.
     pub(super) async fn take_refusals_back(&mut self) {
         let has_failed_step = self.steps[..self.seen].iter().any(|step| step.result.is_err());
         let has_met_one = self.refused.is_some() || self.is_following && has_failed_step;
-        if let Some(next) = self.fence.filter(|_| has_met_one) {
+        if let Some(next) = self.fence.filter(|_| has_met_one && !self.has_strayed) {
             _ = self.put_unless_overtaken(next, Stored::Withdrawal).await;
         }
     }

@@ -9,6 +9,10 @@
 //! 4. A try's answers are all true of one state, up to any that would be a new error there. Those of
 //!    the one that commits are true then.
 //! 5. Once nothing changes, the program ends with a commit or an error of its own.
+//!
+//! Some programs branch on a lock that they may be refused. If that has sent tries different ways,
+//! and one has had an error, the program may also end with `22023`, and a try that cannot commit
+//! may be given the errors of two states.
 
 use daybook_session::{Session, Then};
 use rand::{Rng, SeedableRng};
@@ -20,7 +24,9 @@ const SLOTS: usize = 3;
 const TABLES: &str = "CREATE TABLE slot (k INT PRIMARY KEY, taken INT);
     INSERT INTO slot VALUES (0, 0), (1, 0), (2, 0);
     CREATE TABLE clock (k INT PRIMARY KEY, n INT); INSERT INTO clock VALUES (1, 0);
-    CREATE TABLE saved (id SERIAL PRIMARY KEY, request TEXT, step INT)";
+    CREATE TABLE saved (id SERIAL PRIMARY KEY, request TEXT, step INT);
+    CREATE TABLE extra (k INT PRIMARY KEY); INSERT INTO extra VALUES (1)";
+const LOCK_EXTRA: &str = "SELECT k FROM extra FOR UPDATE NOWAIT";
 
 #[derive(Clone, Copy, Debug, Default)]
 struct State {
@@ -39,6 +45,12 @@ enum Op {
         follows_clock: bool,
         kind: Claim,
         on_error: OnError,
+    },
+    /// Asks for a lock, and goes on without it if it is busy.
+    TryLock,
+    /// Leaves out the next step, if it has that lock or if it has not.
+    SkipIf {
+        has_lock: bool,
     },
 }
 
@@ -77,6 +89,8 @@ impl Seen {
 enum End {
     Committed,
     Failed,
+    /// By `22023`.
+    Refused,
     /// By `40001`, or by a mishap.
     Cut,
 }
@@ -92,6 +106,11 @@ struct Try {
 struct Request<'a> {
     cluster: &'a Cluster,
     other: &'a mut Session,
+    /// Holds the lock of [`Op::TryLock`] now and then, if the program asks for it.
+    rival: Option<Session>,
+    /// Whether any try has been refused that lock, and whether any has got it.
+    lock_answers: [bool; 2],
+    has_had_error: bool,
     rng: ChaCha8Rng,
     id: String,
     program: Vec<Op>,
@@ -129,10 +148,24 @@ fn program(rng: &mut ChaCha8Rng) -> Vec<Op> {
     (0..rng.random_range(1..6)).map(|_| op(rng)).collect()
 }
 
+fn add_branches(program: &mut Vec<Op>, rng: &mut ChaCha8Rng) {
+    let start = rng.random_range(0..program.len());
+    for place in (start..program.len()).rev() {
+        if rng.random_bool(0.25) {
+            program.insert(place, Op::SkipIf { has_lock: rng.random() });
+        }
+    }
+    program.insert(start, Op::TryLock);
+}
+
 impl Request<'_> {
     #[track_caller]
     fn check(&self, holds: bool, invariant: &str) {
         assert!(holds, "{}: {invariant}\n{:?}\n{}", self.id, self.program, self.story.join("\n"));
+    }
+
+    fn has_forked(&self) -> bool {
+        self.has_had_error && self.lock_answers == [true; 2]
     }
 
     fn happens(&mut self, chance: f64) -> bool {
@@ -168,7 +201,12 @@ impl Request<'_> {
         }
         let answer = say(&mut it.session, sql).await.pop().unwrap();
         self.story.push(format!("{}> {sql}: {answer}", it.session.cancel_key().session % 1000));
-        let is_known = !answer.starts_with("error") || ["22012", "40001"].contains(&&answer[6..]);
+        if answer == "error 22023" && self.has_forked() {
+            return Err(End::Refused);
+        }
+        let is_known = !answer.starts_with("error")
+            || ["22012", "40001"].contains(&&answer[6..])
+            || sql == LOCK_EXTRA && answer == "error 55P03";
         self.check(is_known, "an error that is not the program's");
         if answer == "error 40001" { Err(End::Cut) } else { Ok(answer) }
     }
@@ -179,6 +217,26 @@ impl Request<'_> {
         it.has_lock |= locks;
         it.seen.push(Seen::Clock(clock));
         Ok(clock)
+    }
+
+    async fn try_lock(&mut self, it: &mut Try) -> Result<bool, End> {
+        let is_busy = self.happens(0.5);
+        if let Some(rival) = self.rival.as_mut().filter(|_| is_busy) {
+            // A try that has just lost its connection may hold it still.
+            say(rival, &format!("BEGIN; {LOCK_EXTRA}")).await;
+        }
+        let answer = match self.send(it, "SAVEPOINT s").await {
+            Ok(_) => self.send(it, LOCK_EXTRA).await,
+            cut => cut,
+        };
+        if let Some(rival) = self.rival.as_mut().filter(|_| is_busy) {
+            say(rival, "ROLLBACK").await;
+        }
+        let has_lock = answer? != "error 55P03";
+        self.lock_answers[usize::from(has_lock)] = true;
+        it.has_lock |= has_lock;
+        self.send(it, if has_lock { "RELEASE s" } else { "ROLLBACK TO s; RELEASE s" }).await?;
+        Ok(has_lock)
     }
 
     async fn mishap(&mut self, it: &mut Try) -> Result<(), End> {
@@ -196,9 +254,15 @@ impl Request<'_> {
     async fn run(&mut self, it: &mut Try) -> Result<(), End> {
         let (id, mut clock, mut serial) = (self.id.clone(), 0, "0".to_owned());
         self.send(it, &format!("BEGIN; SET LOCAL daybook.request_id = '{id}'")).await?;
-        for (step, op) in self.program.clone().into_iter().enumerate() {
+        let (mut steps, mut has_extra) = (self.program.clone().into_iter().enumerate(), false);
+        while let Some((step, op)) = steps.next() {
             let Op::Claim { slot, follows_clock, kind, on_error } = op else {
-                clock = self.read_clock(it, matches!(op, Op::Clock { locks: true })).await?;
+                match op {
+                    Op::Clock { locks } => clock = self.read_clock(it, locks).await?,
+                    Op::TryLock => has_extra = self.try_lock(it).await?,
+                    Op::SkipIf { has_lock } if has_lock == has_extra => _ = steps.next(),
+                    _ => {}
+                }
                 continue;
             };
             let slot = (slot + clock * usize::from(follows_clock)) % SLOTS;
@@ -221,6 +285,7 @@ impl Request<'_> {
                 serial = answer[2..].into();
             }
             it.seen.push(Seen::Slot(slot, is_taken));
+            self.has_had_error |= is_taken;
             self.has_failed |= is_taken && on_error != OnError::GoOn;
             if !is_taken {
                 it.written.extend((kind != Claim::Query).then(|| format!("| {step}")));
@@ -240,13 +305,15 @@ impl Request<'_> {
             }
             self.mishap(it).await?;
         }
-        self.send(it, &format!("INSERT INTO saved (request, step) VALUES ('{id}', 9)")).await?;
-        it.written.push("| 9".into());
+        let last = self.program.len().max(9);
+        self.send(it, &format!("INSERT INTO saved (request, step) VALUES ('{id}', {last})"))
+            .await?;
+        it.written.push(format!("| {last}"));
         self.mishap(it).await
     }
 
     async fn commit(&mut self, mut it: Try) -> End {
-        let end = self.send(&mut it, "COMMIT").await.map_or(End::Cut, |_| End::Committed);
+        let end = self.send(&mut it, "COMMIT").await.err().unwrap_or(End::Committed);
         if end == End::Committed && self.committed.is_none() {
             let state = self.states.last().unwrap();
             self.check(
@@ -277,7 +344,8 @@ impl Request<'_> {
                     && it.seen[..first].iter().any(|seen| matches!(seen, Seen::Slot(_, true)))
             }
         };
-        self.check(self.changes_schema || self.states.iter().any(fits), "4: no state gives these");
+        let may_mix = self.changes_schema || self.has_forked();
+        self.check(may_mix || self.states.iter().any(fits), "4: no state gives these");
         self.has_ended_at_error |= ran.is_err()
             && it.tried_to_write
             && matches!(it.seen.last(), Some(Seen::Slot(_, true)));
@@ -352,9 +420,18 @@ impl Request<'_> {
     }
 }
 
-/// `TRIES_SEEDS` asks for more.
 #[tokio::test]
 async fn a_request_id_keeps_its_invariants() {
+    try_programs(false).await;
+}
+
+#[tokio::test]
+async fn a_request_id_keeps_them_when_a_busy_lock_sends_tries_different_ways() {
+    try_programs(true).await;
+}
+
+/// `TRIES_SEEDS` asks for more.
+async fn try_programs(has_branches: bool) {
     let seeds = std::env::var("TRIES_SEEDS").map_or(300, |it| it.parse().unwrap());
     let cluster = &Cluster::start();
     let other = &mut cluster.session(0, "admin").await;
@@ -366,10 +443,18 @@ async fn a_request_id_keeps_its_invariants() {
             .await
             .unwrap();
         let (mut rng, changes_schema) = (ChaCha8Rng::seed_from_u64(seed), seed % 4 == 3);
+        let (mut program, mut rival) = (program(&mut rng), None);
+        if has_branches {
+            add_branches(&mut program, &mut rng);
+            rival = Some(cluster.session(0, "admin").await);
+        }
         let mut request = Request {
             cluster,
             other,
-            program: program(&mut rng),
+            rival,
+            lock_answers: [false; 2],
+            has_had_error: false,
+            program,
             rng,
             id: format!("seed {seed}"),
             changes_schema,
