@@ -19,6 +19,6 @@ So a write is now refused with `0A000` if its block began with one of the driver
 **Its cost.** A trace of both modes against PostgreSQL showed the same messages up to the write. So a program with autocommit off is refused too, until it starts its transaction with another statement.
 In autocommit, the driver answers any error by rolling back, and then ends the open result at the rows that it has fetched. A program that goes on after the refusal meets that.
 
-**What is left.** The driver's cursors are known by their names. One that the application has named gets only the first fix.
+**Which cursors.** The driver's cursors are known by their names. One that the application has named is known by its spelling (`W74-odbc-named-cursor-write-lost.md`).
 
 **Its scripts.** The `answers2` tester, a model, saw that the refusal satisfied four of them before their triggers mattered. Each now also writes in a block that `SET LOCAL` begins, and checks the error there.

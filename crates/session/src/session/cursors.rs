@@ -12,7 +12,7 @@ use super::{Session, Then, TransactionStatus};
 use crate::errors::{is_transient, needs_block};
 use crate::position::Basis;
 use crate::statement::Action;
-use crate::syntax::Command;
+use crate::syntax::{Command, Hold};
 use crate::transaction::Work;
 use crate::{Call, Claim, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statement, Tag, TrueAt};
 
@@ -27,6 +27,8 @@ pub(super) struct Cursor {
     _claim: Option<Claim>,
     /// It may show writes that have no position yet.
     awaits_position: bool,
+    /// psqlODBC has declared it for a query.
+    pub is_drivers: bool,
     /// It gives no more rows, and is kept only because psqlODBC takes it for open.
     has_failed: bool,
 }
@@ -129,9 +131,10 @@ impl Session {
         &mut self,
         name: &str,
         sql: &str,
-        with_hold: bool,
+        hold: Hold,
         call: &Call,
     ) -> Result<Outcome> {
+        let (with_hold, is_drivers) = (hold != Hold::No, is_drivers_cursor(name, hold));
         let is_outside = self.status == TransactionStatus::Idle && !self.is_in_script;
         if is_outside && !with_hold {
             return Err(needs_block("DECLARE CURSOR"));
@@ -154,7 +157,8 @@ impl Session {
         let _claim = self.claim_portal(name, call)?;
         let awaits_position = rows.at.is_none_or(|at| at.basis != Basis::Past)
             && self.work.as_ref().zip(rows.needs()).is_some_and(|(work, it)| work.shows_own(it));
-        let cursor = Cursor { rows, number, life, _claim, awaits_position, has_failed: false };
+        let cursor =
+            Cursor { rows, number, life, _claim, awaits_position, is_drivers, has_failed: false };
         self.cursors.insert(name.into(), cursor);
         Ok(Outcome::of("DECLARE CURSOR"))
     }
@@ -171,7 +175,7 @@ impl Session {
     }
 
     fn fail_cursor(&mut self, name: &str) {
-        let Some(cursor) = self.cursors.get_mut(name).filter(|_| is_drivers_cursor(name)) else {
+        let Some(cursor) = self.cursors.get_mut(name).filter(|it| it.is_drivers) else {
             return self.close_cursor(name);
         };
         let (tag, layout) = (cursor.rows.tag(0), cursor.rows.layout().clone());

@@ -9,10 +9,11 @@ use daybook_value::{Result, SqlError};
 use super::{Session, TransactionStatus};
 use crate::Call;
 use crate::statement::Action;
-use crate::syntax::Command;
+use crate::syntax::{Command, Hold};
 
-pub(super) fn is_drivers_cursor(name: &str) -> bool {
-    name.starts_with("SQL_CUR")
+/// The application may have given it another name, with `SQLSetCursorName`.
+pub(super) fn is_drivers_cursor(name: &str, hold: Hold) -> bool {
+    name.starts_with("SQL_CUR") || hold == Hold::AsPsqlodbc
 }
 
 /// A block's first statement, not counting savepoints.
@@ -32,8 +33,8 @@ impl Session {
         }
         self.opening = match call.action() {
             Action::Command(Command::Savepoint(_)) => Opening::NoneYet,
-            Action::Command(Command::Declare { name, with_hold: true, .. })
-                if is_drivers_cursor(name) =>
+            Action::Command(Command::Declare { name, with_hold, .. })
+                if *with_hold != Hold::No && is_drivers_cursor(name, *with_hold) =>
             {
                 Opening::DriversCursor
             }
@@ -43,8 +44,7 @@ impl Session {
 
     /// In autocommit, the driver ends the block when its last result is closed.
     pub(super) fn check_commit_will_be_heard(&self) -> Result<()> {
-        if self.opening != Opening::DriversCursor
-            || !self.cursors.keys().any(|name| is_drivers_cursor(name))
+        if self.opening != Opening::DriversCursor || !self.cursors.values().any(|it| it.is_drivers)
         {
             return Ok(());
         }

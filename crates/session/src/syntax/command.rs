@@ -59,7 +59,7 @@ pub enum Command {
     Declare {
         name: String,
         sql: String,
-        with_hold: bool,
+        with_hold: Hold,
     },
     Fetch {
         name: String,
@@ -89,6 +89,15 @@ pub struct SettingCall {
 pub enum SettingUse {
     Get,
     Set { value: Operand, is_local: Operand },
+}
+
+/// Whether a cursor outlives its transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    No,
+    Yes,
+    /// Yes, and it is spelt exactly as psqlODBC spells it.
+    AsPsqlodbc,
 }
 
 #[derive(Debug)]
@@ -143,7 +152,7 @@ impl Command {
                 Self::Deallocate(name_or_all(words)?)
             }
             b"discard" => discard(words)?,
-            b"declare" => declare(words)?,
+            b"declare" => declare(words, sql)?,
             b"fetch" => fetch(words, false)?,
             b"move" => fetch(words, true)?,
             b"close" => Self::Close(name_or_all(words)?),
@@ -387,14 +396,19 @@ fn discard(words: &mut Words<'_>) -> Result<Command> {
     }
 }
 
-fn declare(words: &mut Words<'_>) -> Result<Command> {
+fn declare(words: &mut Words<'_>, sql: &str) -> Result<Command> {
     let name = words.name()?;
     while words.eat_any(&["no scroll", "insensitive", "asensitive"]) {}
     if words.eat_any(&["binary", "scroll"]) {
         return Err(SqlError::unsupported("a cursor that is BINARY or SCROLL"));
     }
     words.expect("cursor")?;
-    let with_hold = !words.eat("without hold") && words.eat("with hold");
+    let odbc_spelling = format!("declare \"{name}\" cursor with hold for ");
+    let with_hold = match !words.eat("without hold") && words.eat("with hold") {
+        true if sql.trim_start().starts_with(&odbc_spelling) => Hold::AsPsqlodbc,
+        true => Hold::Yes,
+        false => Hold::No,
+    };
     words.expect("for")?;
     Ok(Command::Declare { name, sql: query_text(words)?, with_hold })
 }

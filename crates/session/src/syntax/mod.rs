@@ -12,7 +12,7 @@ use std::borrow::Cow;
 use daybook_evidence::read_log::{BLANK, CUT, sets_password};
 use daybook_value::SqlError;
 
-pub use command::{Command, Operand, SettingCall, SettingUse};
+pub use command::{Command, Hold, Operand, SettingCall, SettingUse};
 pub use lexer::split;
 pub use lift::{Lifted, has_parameter_as_key, lift};
 pub use outline::Outline;
