@@ -10,4 +10,4 @@
 
 **Test.** `commands_and_earlier_transactions_count_toward_the_length_of_a_batch`, and the regression `odbc_array_twice`.
 
-**Cost.** After the repeat of such a script, writes with no id get `55000` until the id is set or reset. A loop of lone statements with literals, or a smaller `BatchSize`, still saves its rest again. The manual says so.
+**Cost.** After the repeat of such a script, writes with no id get `55000` until the id is set or reset. `R24-odbc-rows-twice.md` is about lone statements, and a smaller `BatchSize`.

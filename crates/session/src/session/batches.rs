@@ -12,16 +12,21 @@ use super::{Session, TransactionStatus};
 use crate::Call;
 use crate::plans::Source;
 use crate::statement::Action;
+use crate::syntax;
 
 /// In statements and their columns. JDBC cuts at 64,000 bytes, and reckons 250 for a statement and
 /// at most 64 for a column. psqlODBC sends scripts of 100 statements.
 const LONG: usize = 100;
+/// How a query starts that psqlODBC sends when it connects.
+const ODBC_GREETING: &str = "select oid, typbasetype from pg_type where typname =";
 
 #[derive(Default)]
 pub(super) struct Batches {
     /// Since the last Sync, with commands. A driver counts across `COMMIT`.
     length: usize,
     repeated: Option<Repeated>,
+    /// Its client is psqlODBC, which can send the rows of a batch as statements with literals.
+    is_odbc: bool,
 }
 
 /// What may have been the first part of a batch, and has been answered as a repeat.
@@ -33,6 +38,8 @@ struct Repeated {
 enum Kind {
     /// One prepared statement.
     Lone(Arc<Source>),
+    /// Statements with literals, of which this is the first write.
+    Spelt(Arc<Source>),
     Several,
 }
 
@@ -41,6 +48,7 @@ impl Batches {
     pub fn note(&mut self, call: &Call) {
         let columns = call.statement.0.description.iter().flatten().map(|columns| columns.len());
         self.length += 1 + columns.sum::<usize>();
+        self.is_odbc |= source_of(call).is_some_and(|it| it.sql.starts_with(ODBC_GREETING));
     }
 
     /// Call at a Sync, or an error.
@@ -59,15 +67,19 @@ impl Session {
     pub(super) fn notice_repeated_batch(&mut self) {
         let Some(work) = self.work.as_ref().filter(|work| work.tried_to_write()) else { return };
         let Some(repeat) = work.repeat() else { return };
+        // From any other client, statements with literals may as well be a loop of ordinary writes.
+        let first = work.calls().filter(|it| it.is_write()).find_map(source_of);
+        let spelt = first.filter(|_| self.batches.is_odbc).cloned().map(Kind::Spelt);
         let kind = match work.calls().collect::<Vec<_>>()[..] {
-            _ if self.batches.length >= LONG => Kind::Several,
-            _ if self.is_in_script => return,
-            [only] => match source_of(only).filter(|_| !only.arguments.are_literals()) {
-                Some(source) => Kind::Lone(Arc::clone(source)),
-                None => return,
-            },
-            _ => Kind::Several,
+            _ if self.batches.length >= LONG => Some(Kind::Several),
+            _ if self.is_in_script => spelt,
+            [only] if only.arguments.are_literals() => spelt,
+            // A row of NULLs leaves no literal.
+            [only] if spelt.is_some() && only.statement.parameters().is_empty() => spelt,
+            [only] => source_of(only).cloned().map(Kind::Lone),
+            _ => Some(Kind::Several),
         };
+        let Some(kind) = kind else { return };
         let mut after = self.scopes.clone();
         after.commit();
         if !after.current.request_id.is_empty() {
@@ -95,10 +107,14 @@ impl Session {
     }
 
     fn may_be_rest(&self, kind: &Kind, write: &Call) -> bool {
-        let Kind::Lone(source) = kind else { return true };
+        let text = source_of(write).map(|it| &it.sql);
+        let is_alike = match kind {
+            Kind::Several => return true,
+            Kind::Lone(source) => text == Some(&source.sql),
+            Kind::Spelt(source) => text.is_some_and(|it| syntax::start_alike(it, &source.sql)),
+        };
         // A driver that commits each row by itself sends no `BEGIN`.
-        self.status == TransactionStatus::Idle
-            && source_of(write).is_some_and(|it| it.sql == source.sql)
+        is_alike && self.status == TransactionStatus::Idle
     }
 }
 

@@ -24,6 +24,13 @@ pub fn is_shareable(sql: &str) -> bool {
     lexer::Lexer::new(sql).next().is_some_and(|first| verbs.iter().any(|verb| first.is(verb)))
 }
 
+/// Whether two writes start with the same verb and table. Unlike the rest of their text, that
+/// cannot depend on how their values are spelt.
+pub fn start_alike(one: &str, other: &str) -> bool {
+    let start = |sql| lexer::Lexer::new(sql).take(3).map(|token| token.text);
+    start(one).eq(start(other))
+}
+
 /// Anything but one query or change of rows may hold one, however it is misspelt. A stray quote can
 /// make a script look like one statement.
 pub fn may_hold_password(sql: &str) -> bool {
