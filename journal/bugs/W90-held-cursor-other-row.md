@@ -10,4 +10,8 @@
 
 **Tests.** The script `held_cursor_other_row`.
 
-**Left.** If such a cursor does show an earlier write, the snapshot's position is not true of it either. That holds also where the later write is of another table, and the commit's would have been true.
+**A later write of another table.** A cursor that showed an earlier write then reported a position before both, though the commit's was true (`held_cursor_between_writes`, and the end of `positions.txt`).
+Now only a later write that may reach what the cursor reads keeps the snapshot's: one to its tables, any if they have a foreign key that cascades, and any change of schema.
+
+**Open.** If such a cursor does show an earlier write, the snapshot's position is not true of it either (`held_cursor_between_writes_of_its_table`). Where the later write changes its rows, no position is.
+The commit's would make a follower skip that write, and a refusal would stop a transaction that is right in all else.

@@ -25,8 +25,8 @@ pub(super) struct Cursor {
     number: u64,
     life: Life,
     _claim: Option<Claim>,
-    /// It may show writes that have no position yet.
-    awaits_position: bool,
+    /// If it may show writes that have no position yet, the number of the last job before it opened.
+    awaits_position: Option<u64>,
     /// psqlODBC has declared it for a query.
     pub is_drivers: bool,
     /// It gives no more rows, and is kept only because psqlODBC takes it for open.
@@ -107,11 +107,6 @@ impl Session {
         self.closed_from = Some(self.closed_from.map_or(first, |earlier| earlier.min(first)));
     }
 
-    /// Call before a write. The commit will then hold more than the open cursors show.
-    pub(super) fn keep_cursor_positions(&mut self) {
-        self.cursors.values_mut().for_each(|cursor| cursor.awaits_position = false);
-    }
-
     /// Call when the transaction has committed.
     pub(super) fn keep_held_cursors(&mut self) {
         let landed = self.work.as_ref().and_then(Work::landed);
@@ -121,7 +116,10 @@ impl Session {
         for cursor in held {
             cursor.life = Life::Session;
             cursor.rows.note_commit(position);
-            if std::mem::take(&mut cursor.awaits_position) {
+            if let Some(job) = cursor.awaits_position.take()
+                && let Some((work, needs)) = self.work.as_ref().zip(cursor.rows.needs())
+                && !work.may_have_changed(needs, job)
+            {
                 cursor.rows.at = landed.map(TrueAt::present).or(cursor.rows.at);
             }
         }
@@ -155,8 +153,9 @@ impl Session {
         let life = if with_hold { Life::SessionIfCommitted } else { Life::Transaction };
         self.set_aside(&mut rows)?;
         let _claim = self.claim_portal(name, call)?;
-        let awaits_position = rows.at.is_none_or(|at| at.basis != Basis::Past)
+        let shows_own = rows.at.is_none_or(|at| at.basis != Basis::Past)
             && self.work.as_ref().zip(rows.needs()).is_some_and(|(work, it)| work.shows_own(it));
+        let awaits_position = shows_own.then_some(self.jobs);
         let cursor =
             Cursor { rows, number, life, _claim, awaits_position, is_drivers, has_failed: false };
         self.cursors.insert(name.into(), cursor);

@@ -26,7 +26,6 @@ impl Session {
     pub(super) fn note_try_of(&mut self, call: &Call) {
         if self.names_write(&call.statement) {
             self.has_tried_to_write = true;
-            self.keep_cursor_positions();
             self.skipped.ahead = self.skipped.ahead.saturating_sub(1);
         }
     }

@@ -77,6 +77,11 @@ impl Binding {
         }
     }
 
+    /// The table whose rows it writes, if that had committed.
+    pub(super) fn target(&self) -> Option<Space> {
+        self.target.as_ref().map(Relation::id)
+    }
+
     /// Whether a later run's binding does the same work.
     pub fn is_kept_by(&self, later: &Self) -> bool {
         let is_target_kept = match (&self.target, &later.target) {

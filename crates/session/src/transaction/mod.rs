@@ -6,6 +6,7 @@ mod commit;
 mod deferred;
 mod following;
 mod idle;
+mod own_writes;
 mod recheck;
 mod recording;
 mod refusal;
@@ -37,7 +38,6 @@ use crate::caller::Caller;
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
 use crate::job::{Job, Pace};
-use crate::permit::Needs;
 use crate::pins::Pin;
 use crate::pool::Share;
 use crate::request::Fingerprint;
@@ -210,18 +210,6 @@ impl Work {
     /// Where it has committed, until [`Work::take_position`].
     pub fn landed(&self) -> Option<Position> {
         self.position
-    }
-
-    /// Whether a query that runs now may show the transaction's changes, and nothing that its
-    /// commit will add to.
-    pub fn shows_own(&self, needs: &Needs) -> bool {
-        let Some(run) = self.run.as_ref().or(self.lent.as_deref()) else { return false };
-        let is_changed = |id| {
-            run.catalog.relation_by_id(id) != run.committed.relation_by_id(id)
-                || run.catalog.table_by_id(id).is_some_and(|it| run.txn.writes_in(it.space()))
-        };
-        let shows_schema = self.own_catalog.is_some() && needs.reads_system_tables();
-        !needs.reads_committed_past() && (shows_schema || needs.relations().any(is_changed))
     }
 
     /// What a transaction that has committed leaves for its client's next.

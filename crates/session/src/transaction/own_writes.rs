@@ -1,0 +1,42 @@
+//! Which of a transaction's writes a query shows, for the position of a cursor that outlives it.
+
+use daybook_catalog::{Action, ForeignKey, Relation};
+
+use super::Work;
+use crate::permit::Needs;
+
+impl Work {
+    /// Whether a query that runs now may show the transaction's changes, and nothing that its
+    /// commit will add to.
+    pub fn shows_own(&self, needs: &Needs) -> bool {
+        let Some(run) = self.run.as_ref().or(self.lent.as_deref()) else { return false };
+        let is_changed = |id| {
+            run.catalog.relation_by_id(id) != run.committed.relation_by_id(id)
+                || run.catalog.table_by_id(id).is_some_and(|it| run.txn.writes_in(it.space()))
+        };
+        let shows_schema = self.own_catalog.is_some() && needs.reads_system_tables();
+        !needs.reads_committed_past() && (shows_schema || needs.relations().any(is_changed))
+    }
+
+    /// Whether a write after the job of this number may have changed what a query read.
+    pub fn may_have_changed(&self, needs: &Needs, job: u64) -> bool {
+        let Some(run) = &self.run else { return true };
+        let cascades = |key: &ForeignKey| {
+            [key.on_delete, key.on_update]
+                .iter()
+                .any(|it| matches!(it, Action::Cascade | Action::SetNull))
+        };
+        let may_reach = |target, id| match run.catalog.relation_by_id(id) {
+            Some(Relation::Table(table)) => id == target || table.foreign_keys.iter().any(cascades),
+            Some(Relation::View(_)) => false,
+            _ => true,
+        };
+        let later = self.steps.iter().rev().take_while(|step| step.order.job.number > job);
+        let writes = later.filter(|step| step.order.job.call.is_write());
+        writes.flat_map(|step| &step.result).any(|effect| {
+            let target = effect.binding.as_ref().and_then(|it| it.target());
+            needs.reads_system_tables()
+                || target.is_none_or(|target| needs.relations().any(|id| may_reach(target, id)))
+        })
+    }
+}
