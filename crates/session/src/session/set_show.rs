@@ -28,7 +28,7 @@ impl Session {
             None => settings.reset(name, &self.baseline),
         })?;
         if name.eq_ignore_ascii_case(REQUEST_ID) {
-            self.batches.forget();
+            self.note_id_set();
         }
         Ok(Outcome::of(tag))
     }
@@ -74,12 +74,18 @@ impl Session {
         outcome
     }
 
+    /// Call when the request id is set or reset.
+    fn note_id_set(&mut self) {
+        self.batches.forget();
+        *self.caller().failed_id.lock() = Default::default();
+    }
+
     pub(super) fn reset_all(&mut self, tag: &'static str) -> Result<Outcome> {
         self.scopes.change(false, |settings| {
             settings.clone_from(&self.baseline);
             Ok(())
         })?;
-        self.batches.forget();
+        self.note_id_set();
         Ok(Outcome::of(tag))
     }
 

@@ -150,6 +150,11 @@ impl Work {
             if is_free { (false, false) } else { self.differs_from_earlier(order, place, result) };
         // Tries have had different answers if the schema changed between them.
         self.has_followed |= from_any;
+        // Should it write after all, its commit is refused for the errors that it has not met.
+        self.is_other_work |= from_latest && self.is_id_left_over && !self.tried_to_write;
+        if self.is_other_work {
+            return true;
+        }
         let Some(refusal) = self.refusal_of(order, place) else { return !from_latest };
         let error = &refusal.error;
         // The error may quote a row that the role can no longer read.

@@ -93,6 +93,10 @@ pub struct Work {
     own_catalog: Option<(Arc<Catalog>, Arc<Catalog>)>,
     drawn: Arc<Drawn>,
     request_id: Text,
+    /// The id is still set from a transaction that failed before it wrote. A retry sets it again.
+    is_id_left_over: bool,
+    /// Under such an id, a query has had today's answer and not that try's. It follows no try then.
+    is_other_work: bool,
     tried_to_write: bool,
     asides: Asides,
     schema_errors: SchemaErrors,
@@ -166,6 +170,8 @@ impl Work {
             own_catalog: None,
             drawn: Arc::default(),
             request_id: Text::default(),
+            is_id_left_over: false,
+            is_other_work: false,
             tried_to_write: false,
             asides: Asides::default(),
             schema_errors: SchemaErrors::default(),
@@ -410,6 +416,7 @@ impl Work {
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.request_id = settings.request_id.clone();
+        self.is_id_left_over = *self.caller.failed_id.lock() == self.request_id;
         Ok(())
     }
 

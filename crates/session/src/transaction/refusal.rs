@@ -55,7 +55,7 @@ impl Work {
         let (is_known, footing) = (refusal.is_some_and(|it| it.error == *error), self.footing());
         let read_at = self.run.as_ref().expect("a run has failed").position();
         if is_known {
-            self.refused = Some(Refused { step: place, read_at, next: self.next_refusal() });
+            self.note_refused(place, read_at);
             return Ok(true);
         }
         // A new error should be today's, if the earlier results allow.
@@ -80,10 +80,15 @@ impl Work {
         };
         let is_put = self.put_next(Stored::Refusal(refusal)).await?;
         if is_put {
-            self.refused = Some(Refused { step: place, read_at, next: self.next_refusal() });
+            self.note_refused(place, read_at);
             self.logged = Some(Logged::AsRefusal);
         }
         Ok(is_put)
+    }
+
+    fn note_refused(&mut self, step: usize, read_at: Position) {
+        self.refused = Some(Refused { step, read_at, next: self.next_refusal() });
+        self.caller.failed_id.lock().clone_from(&self.request_id);
     }
 
     /// Commits a value under the next number. Returns false if another try has come first.
