@@ -12,7 +12,7 @@ use super::{Session, Then, TransactionStatus};
 use crate::errors::{is_transient, needs_block};
 use crate::position::Basis;
 use crate::statement::Action;
-use crate::syntax::Command;
+use crate::syntax::{Command, Hold};
 use crate::transaction::Work;
 use crate::{Call, Claim, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statement, Tag, TrueAt};
 
@@ -25,8 +25,10 @@ pub(super) struct Cursor {
     number: u64,
     life: Life,
     _claim: Option<Claim>,
-    /// It may show writes that have no position yet.
-    awaits_position: bool,
+    /// If it may show writes that have no position yet, the number of the last job before it opened.
+    awaits_position: Option<u64>,
+    /// psqlODBC has declared it for a query.
+    pub is_drivers: bool,
     /// It gives no more rows, and is kept only because psqlODBC takes it for open.
     has_failed: bool,
 }
@@ -105,11 +107,6 @@ impl Session {
         self.closed_from = Some(self.closed_from.map_or(first, |earlier| earlier.min(first)));
     }
 
-    /// Call before a write. The commit will then hold more than the open cursors show.
-    pub(super) fn keep_cursor_positions(&mut self) {
-        self.cursors.values_mut().for_each(|cursor| cursor.awaits_position = false);
-    }
-
     /// Call when the transaction has committed.
     pub(super) fn keep_held_cursors(&mut self) {
         let landed = self.work.as_ref().and_then(Work::landed);
@@ -119,7 +116,10 @@ impl Session {
         for cursor in held {
             cursor.life = Life::Session;
             cursor.rows.note_commit(position);
-            if std::mem::take(&mut cursor.awaits_position) {
+            if let Some(job) = cursor.awaits_position.take()
+                && let Some((work, needs)) = self.work.as_ref().zip(cursor.rows.needs())
+                && !work.may_have_changed(needs, job)
+            {
                 cursor.rows.at = landed.map(TrueAt::present).or(cursor.rows.at);
             }
         }
@@ -129,9 +129,10 @@ impl Session {
         &mut self,
         name: &str,
         sql: &str,
-        with_hold: bool,
+        hold: Hold,
         call: &Call,
     ) -> Result<Outcome> {
+        let (with_hold, is_drivers) = (hold != Hold::No, is_drivers_cursor(name, hold));
         let is_outside = self.status == TransactionStatus::Idle && !self.is_in_script;
         if is_outside && !with_hold {
             return Err(needs_block("DECLARE CURSOR"));
@@ -152,9 +153,11 @@ impl Session {
         let life = if with_hold { Life::SessionIfCommitted } else { Life::Transaction };
         self.set_aside(&mut rows)?;
         let _claim = self.claim_portal(name, call)?;
-        let awaits_position = rows.at.is_none_or(|at| at.basis != Basis::Past)
+        let shows_own = rows.at.is_none_or(|at| at.basis != Basis::Past)
             && self.work.as_ref().zip(rows.needs()).is_some_and(|(work, it)| work.shows_own(it));
-        let cursor = Cursor { rows, number, life, _claim, awaits_position, has_failed: false };
+        let awaits_position = shows_own.then_some(self.jobs);
+        let cursor =
+            Cursor { rows, number, life, _claim, awaits_position, is_drivers, has_failed: false };
         self.cursors.insert(name.into(), cursor);
         Ok(Outcome::of("DECLARE CURSOR"))
     }
@@ -171,7 +174,7 @@ impl Session {
     }
 
     fn fail_cursor(&mut self, name: &str) {
-        let Some(cursor) = self.cursors.get_mut(name).filter(|_| is_drivers_cursor(name)) else {
+        let Some(cursor) = self.cursors.get_mut(name).filter(|it| it.is_drivers) else {
             return self.close_cursor(name);
         };
         let (tag, layout) = (cursor.rows.tag(0), cursor.rows.layout().clone());

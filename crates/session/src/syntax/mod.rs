@@ -12,7 +12,7 @@ use std::borrow::Cow;
 use daybook_evidence::read_log::{BLANK, CUT, sets_password};
 use daybook_value::SqlError;
 
-pub use command::{Command, Operand, SettingCall, SettingUse};
+pub use command::{Command, Hold, Operand, SettingCall, SettingUse};
 pub use lexer::split;
 pub use lift::{Lifted, has_parameter_as_key, lift};
 pub use outline::Outline;
@@ -22,6 +22,13 @@ pub use outline::Outline;
 pub fn is_shareable(sql: &str) -> bool {
     let verbs = ["select", "insert", "update", "delete", "with", "values", "table", "("];
     lexer::Lexer::new(sql).next().is_some_and(|first| verbs.iter().any(|verb| first.is(verb)))
+}
+
+/// Whether two writes start with the same verb and table. Unlike the rest of their text, that
+/// cannot depend on how their values are spelt.
+pub fn start_alike(one: &str, other: &str) -> bool {
+    let start = |sql| lexer::Lexer::new(sql).take(3).map(|token| token.text);
+    start(one).eq(start(other))
 }
 
 /// Anything but one query or change of rows may hold one, however it is misspelt. A stray quote can

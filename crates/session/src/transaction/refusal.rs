@@ -55,7 +55,7 @@ impl Work {
         let (is_known, footing) = (refusal.is_some_and(|it| it.error == *error), self.footing());
         let read_at = self.run.as_ref().expect("a run has failed").position();
         if is_known {
-            self.refused = Some(Refused { step: place, read_at, next: self.next_refusal() });
+            self.note_refused(place, read_at);
             return Ok(true);
         }
         // A new error should be today's, if the earlier results allow.
@@ -76,13 +76,19 @@ impl Work {
             shape: Fingerprint::shape_of(&order.job),
             read_at: Some(read_at),
             answers: self.answers_before(place),
+            skips: self.skips(place, Some(order)),
         };
         let is_put = self.put_next(Stored::Refusal(refusal)).await?;
         if is_put {
-            self.refused = Some(Refused { step: place, read_at, next: self.next_refusal() });
+            self.note_refused(place, read_at);
             self.logged = Some(Logged::AsRefusal);
         }
         Ok(is_put)
+    }
+
+    fn note_refused(&mut self, step: usize, read_at: Position) {
+        self.refused = Some(Refused { step, read_at, next: self.next_refusal() });
+        self.caller.failed_id.lock().clone_from(&self.request_id);
     }
 
     /// Commits a value under the next number. Returns false if another try has come first.
@@ -112,11 +118,11 @@ impl Work {
     }
 
     /// Call when a commit gets `40001`. Frees the request of the refusals that this try has known of
-    /// from its start, or made, if it has been given one. Failing to costs another `40001`.
+    /// from its start, or made, if it has been given them. Failing to costs another `40001`.
     pub(super) async fn take_refusals_back(&mut self) {
         let has_failed_step = self.steps[..self.seen].iter().any(|step| step.result.is_err());
         let has_met_one = self.refused.is_some() || self.is_following && has_failed_step;
-        if let Some(next) = self.fence.filter(|_| has_met_one) {
+        if let Some(next) = self.fence.filter(|_| has_met_one && !self.has_strayed) {
             _ = self.put_unless_overtaken(next, Stored::Withdrawal).await;
         }
     }
