@@ -83,7 +83,7 @@ impl Session {
             }
             Command::DiscardAll => self.discard_all()?,
             Command::Declare { name, sql, with_hold } => {
-                self.declare(name, sql, *with_hold, call).await?
+                self.declare(name, sql, *with_hold, call, then).await?
             }
             Command::Fetch { name, count, is_move } => {
                 self.columns_of(command)?.iter().try_for_each(|it| call.expected.check(it))?;

@@ -131,6 +131,7 @@ impl Session {
         sql: &str,
         hold: Hold,
         call: &Call,
+        then: Then,
     ) -> Result<Outcome> {
         let (with_hold, is_drivers) = (hold != Hold::No, is_drivers_cursor(name, hold));
         let is_outside = self.status == TransactionStatus::Idle && !self.is_in_script;
@@ -143,7 +144,7 @@ impl Session {
         }
         // Alone, the query reads a snapshot that it can keep. Rows that are read in a transaction
         // are part of what its commit vouches for, so all must be read before it.
-        let is_alone = is_outside && self.work.is_none();
+        let is_alone = is_outside && self.work.is_none() && then == Then::Sync;
         let then = if is_alone { Then::Sync } else { Then::More };
         let mut rows = self.open_query(sql, call, None, then).await?;
         if with_hold && !is_alone {
