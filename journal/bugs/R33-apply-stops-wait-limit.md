@@ -6,8 +6,9 @@
 
 **Cause.** Only a tick ends waits, and ticks queue behind the apply.
 
-**Fix.** None has been tried yet. **It is open,** and [open.md](open.md) has a fix to try.
+**Fix.** When a tick has to queue, the driver ends the waits that are over by itself, and flushes. So places in the leader's queue are renewed meanwhile too.
+Ticks may take only half of the applier's queue, since a full one would stop the driver after 40 s. The script's longest wait is now 0.08 s, on a busy machine.
 
-**Cost.** None.
+**Cost.** A wait that used to outlast its limit and succeed now fails at that limit. A commit that waits to be applied then gets `40003`.
 
-**Tests.** `limits/apply_stops_wait_limit`, which is expected to fail.
+**Tests.** `waits_end_at_their_limit_while_a_stretch_is_being_applied` in `crates/projection/src/driver.rs`, `ticks_behind_a_stretch_never_fill_the_queue`, and `limits/apply_stops_wait_limit`.

@@ -192,6 +192,13 @@ impl Projection {
         self.0.desk.lock().flush(self.0.host.now(), effects);
     }
 
+    /// The part of a tick that needs no turn at applying: it ends the waits that are over, then
+    /// flushes. Call it for each tick that has to wait behind a stretch.
+    pub fn keep_time(&self, effects: &mut Vec<Effect>) {
+        self.0.desk.lock().expire(self.0.host.now());
+        self.flush(effects);
+    }
+
     fn tick(&self, now: Time, effects: &mut Vec<Effect>) {
         let shared = &*self.0;
         shared.desk.lock().expire(now);
@@ -312,5 +319,36 @@ impl Projection {
             conflicts: desk.conflicts,
             rebuild,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use daybook_disk::SimDisk;
+    use daybook_format::ProjectionId;
+    use daybook_store::Options;
+
+    use super::*;
+
+    struct StoppedAt(Time);
+
+    impl Host for StoppedAt {
+        fn now(&self) -> Time {
+            self.0
+        }
+
+        fn wake(&self) {}
+    }
+
+    #[test]
+    fn waits_end_at_their_limit_while_a_stretch_is_being_applied() {
+        let store = Store::open(Arc::new(SimDisk::new(0)), Options::tiny()).unwrap();
+        let config = Config::new(ProjectionId(0), 1, Vec::new(), 1);
+        let projection = Projection::new(config, store, Arc::new(StoppedAt(Time(10))));
+        let wait = |until| projection.0.desk.lock().await_position(Position::new(5), Time(until));
+        let mut replies = [10, 11].map(wait);
+        let _applying = projection.0.feed.lock();
+        projection.keep_time(&mut Vec::new());
+        assert_eq!(replies.each_mut().map(|reply| reply.try_recv().is_err()), [true, false]);
     }
 }

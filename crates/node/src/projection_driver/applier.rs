@@ -75,6 +75,20 @@ impl Applier {
         None
     }
 
+    /// Takes a tick that would have to wait for a stretch, and returns whether it did. Ticks must not
+    /// fill the queue, or the driver would stop too, so it drops those that find it half full.
+    pub fn offer_tick(&self) -> bool {
+        let is_taken = self.unfinished.load(SeqCst) > 0;
+        if is_taken
+            && self.inputs.capacity() > QUEUED_INPUTS / 2
+            && let Ok(room) = self.inputs.try_reserve()
+        {
+            self.unfinished.fetch_add(1, SeqCst);
+            room.send(Work::Decoded(Input::Tick));
+        }
+        is_taken
+    }
+
     /// Takes a long message from the log before it is decoded, which includes decompressing it.
     pub async fn offer_packed(&self, event: Event) -> Option<Event> {
         match event {
@@ -125,4 +139,20 @@ fn start_unpacking(
         }
     });
     pieces
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ticks_behind_a_stretch_never_fill_the_queue() {
+        let (inputs, queue) = mpsc::channel(QUEUED_INPUTS);
+        let applier = Applier { pieces: channel().0, inputs, unfinished: Arc::default() };
+        assert!(!applier.offer_tick());
+        applier.unfinished.store(1, SeqCst);
+        assert!((0..2 * QUEUED_INPUTS).all(|_| applier.offer_tick()));
+        assert_eq!(queue.len(), QUEUED_INPUTS / 2);
+        assert_eq!(applier.unfinished.load(SeqCst), 1 + queue.len());
+    }
 }

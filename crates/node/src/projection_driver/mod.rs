@@ -317,7 +317,11 @@ impl ProjectionDriver {
                     self.projection.flush(&mut effects);
                 }
                 _ = ticks.tick() => {
-                    self.step(Input::Tick, &mut effects).await;
+                    if self.applier.offer_tick() {
+                        self.projection.keep_time(&mut effects);
+                    } else {
+                        self.projection.step(Input::Tick, &mut effects);
+                    }
                     self.review(&mut told);
                 }
             }
