@@ -137,6 +137,53 @@ async fn a_peer_that_falls_silent_is_dropped() {
 }
 
 #[tokio::test]
+async fn a_log_replica_that_stops_renewing_its_notice_is_dropped_before_its_work_is_due() {
+    let pair = Pair::new().await;
+    let (log, projection) = (pair.load(LOG), pair.load(PROJECTION));
+    let (_network, mut events) = Network::start(projection);
+    let mut lanes = [pair.accept(&log).await.unwrap(), pair.accept(&log).await.unwrap()];
+    let main = lanes.iter_mut().find(|it| it.lane == Lane::Main).unwrap();
+    frame::send(&mut main.stream, &(3_u8, Duration::from_secs(600))).await.unwrap();
+    assert_eq!(next(&mut events).await, Event::Connected(LOG));
+    assert_eq!(next(&mut events).await, Event::Busy(LOG, Duration::from_millis(500)));
+    // The projection beats until it gives up, so this counts its time and not the machine's.
+    let mut beats = Vec::new();
+    _ = tokio::io::AsyncReadExt::read_to_end(&mut main.stream, &mut beats).await;
+    assert!(beats.len() / size_of::<u32>() < 15, "{beats:?}");
+    assert_eq!(next(&mut events).await, Event::Disconnected(LOG));
+}
+
+/// A message that is copied into its queue only once the test lets it.
+struct SlowToCopy(std::sync::mpsc::Receiver<()>);
+
+impl serde::Serialize for SlowToCopy {
+    fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        _ = self.0.recv();
+        out.serialize_u8(7)
+    }
+}
+
+#[tokio::test]
+async fn notices_are_renewed_while_a_message_is_being_copied_into_the_queue() {
+    let pair = Pair::new().await;
+    let (_projection, mut replies) = Network::start(pair.load(PROJECTION));
+    let (log, mut events) = pair.serve(&pair.load(LOG)).await;
+    assert_eq!(next(&mut replies).await, Event::Connected(LOG));
+    assert_eq!(next(&mut events).await, Event::Connected(PROJECTION));
+    let busy = Event::Busy(LOG, Duration::from_millis(500));
+    log.announce_silence(Duration::from_secs(600));
+    assert_eq!(next(&mut replies).await, busy);
+    let (copying, held) = std::sync::mpsc::channel();
+    std::thread::spawn(move || log.send(PROJECTION, Lane::Main, &SlowToCopy(held)));
+    for _ in 0..10 {
+        assert_eq!(next(&mut replies).await, busy);
+    }
+    drop(copying);
+    let message = Event::Message { from: LOG, message: vec![7].into() };
+    while next(&mut replies).await != message {}
+}
+
+#[tokio::test]
 async fn a_projection_that_has_stood_still_keeps_its_connection() {
     let pair = Pair::new().await;
     let (log, projection) = (pair.load(LOG), pair.load(PROJECTION));

@@ -56,6 +56,8 @@ pub(super) struct Outbox {
     /// Copying a large entry in holds this for long, so the sockets' thread does not wait for it.
     /// Whoever held it notifies `filled`.
     queue: Mutex<Vec<u8>>,
+    /// A sign of life that found `queue` held. It overtakes the entry that is being copied in.
+    sign: Mutex<Vec<u8>>,
     filled: Notify,
     closed: Notify,
     is_silent: AtomicBool,
@@ -123,7 +125,7 @@ impl Channel<'_> {
             self.outbox.filled.notified().await;
             match self.outbox.queue.try_lock() {
                 Some(mut filled) => std::mem::swap(&mut queue, &mut *filled),
-                None => continue,
+                None => queue.append(&mut self.outbox.sign.lock()),
             }
             self.send(&mut writer, &queue).await?;
             queue.clear();
@@ -174,7 +176,7 @@ impl Channel<'_> {
                     Ok(kind) if kind == Kind::Busy as u8 => {
                         let limit = LONGEST_WORK.min(frame::decode(&message)?);
                         self.shared.note_work(limit);
-                        self.grace.store(limit.div_duration_f64(BEAT).ceil() as u32, Relaxed);
+                        self.grace.store(self.grace_for(limit), Relaxed);
                         if self.lane == Lane::Main {
                             self.deliver(Event::Busy(self.peer, limit.min(NOTICE))).await?;
                         }
@@ -192,6 +194,15 @@ impl Channel<'_> {
                 reported = Some(Instant::now());
             }
         }
+    }
+
+    /// A projection complains of a leader only once it has lost its main lane, so there a notice
+    /// counts only until it is due to be renewed. A log replica's long work is on other threads.
+    fn grace_for(&self, work: Duration) -> u32 {
+        let is_renewed =
+            self.lane == Lane::Main && self.peer.is_log() && !self.shared.membership.me().is_log();
+        let silence = if is_renewed { work.min(NOTICE) } else { work };
+        silence.div_duration_f64(BEAT).ceil() as u32
     }
 
     async fn deliver(&self, event: Event) -> io::Result<()> {
@@ -268,9 +279,10 @@ impl Channel<'_> {
     fn show_life(&self) {
         let until = *self.shared.working_until.lock();
         let work_left = until.and_then(|until| until.checked_duration_since(Instant::now()));
-        if (!self.wrote.swap(false, Relaxed) || work_left.is_some())
-            && let Some(mut queue) = self.outbox.queue.try_lock()
-        {
+        if !self.wrote.swap(false, Relaxed) || work_left.is_some() {
+            let mut sign = self.outbox.sign.lock();
+            sign.clear();
+            let mut queue = self.outbox.queue.try_lock().unwrap_or(sign);
             match work_left {
                 Some(left) => frame::put(&mut queue, &(Kind::Busy as u8, left)),
                 None => queue.extend_from_slice(&frame::EMPTY),

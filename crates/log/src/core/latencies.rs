@@ -225,9 +225,17 @@ impl Latencies {
         let best = Self::ready(core)
             .filter(is_fit)
             .max_by_key(|it| (it.ping.stranded, it.ping.quorum_round_trip.map(Reverse)))?;
-        let is_better = Self::with_own(core, Self::ready(core).count()) < core.config.majority()
-            || best.ping.stranded > core.reach.served(now, core.term());
-        (is_better && !core.latencies.carries_large_entry(now)).then_some(best.member.id)
+        let is_short = Self::with_own(core, Self::ready(core).count()) < core.config.majority();
+        let is_cut_off = best.ping.stranded > core.reach.served(now, core.term());
+        // A large entry keeps disks busy long after it commits, but projections' asks no longer wait.
+        let is_committing = || {
+            core.storage.tail.bytes_after(core.storage.commit()) > core.config.sizes.message_bytes
+        };
+        let is_better = match core.latencies.carries_large_entry(now) {
+            true => is_cut_off && !is_committing(),
+            false => is_cut_off || is_short,
+        };
+        is_better.then_some(best.member.id)
     }
 
     /// Whether that replica, which may be this one, would help to commit an entry.

@@ -42,6 +42,21 @@ fn begin_large_work(cluster: &mut Cluster, busy: usize) {
 }
 
 #[test]
+fn a_leader_that_projections_have_lost_gives_way_while_a_large_entry_is_still_announced() {
+    let mut cluster = Cluster::quiet(5, 3, Sizes::default());
+    let [leader, follower, ..] = cluster.cast();
+    let (term, id) = (cluster.status(leader).term, cluster.machines[follower].id);
+    for _ in 0..30 {
+        if cluster.leader() == Some(leader) {
+            cluster.give(leader, Input::PeerBusy(id, Duration::from_millis(500)));
+        }
+        cluster.send(follower, ToLog::Stranded { term });
+        cluster.run(100);
+    }
+    assert_eq!(cluster.leader(), Some(follower));
+}
+
+#[test]
 fn announced_work_causes_no_election() {
     let mut cluster = Cluster::running(5, 3);
     let [leader, a, b, c, _] = cluster.cast();
