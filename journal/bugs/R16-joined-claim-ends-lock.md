@@ -12,6 +12,18 @@
 
 **Tests.** `a_bulk_write_that_joins_its_rows_spares_a_lock_between_them`, `a_claim_that_may_not_wait_is_told_what_others_hold_or_await`, and the scripts `bulk_write_ends_unrelated_lock` and `held_cursor_write_starves`.
 
-**What is left.** The `core5` tester, a model, showed both gaps: `bulk_write_ends_late_lock` and `held_cursor_write_ends_lock`. A client that holds a lock elsewhere passes a waiter, so the first gap lasts for the whole wait.
-After a cursor `WITH HOLD` both are new, since the exact pieces had neither. The fix was kept: they cost a locker one `40001`, and the pieces failed a large write for good, even with no other client.
-To try next: mark a claim as joined, and when a lease lapses against only such waiters, deny them with that range in place of ending the holder.
+## Late locks, and many
+
+**Found by** the `core5` tester, a model, who showed both of those gaps. A client that holds a lock elsewhere passes a waiter, so the first gap lasted for the whole wait.
+
+**Fix.** A range that is claimed only for writing, and is not a whole table, no longer ends a row lock. When that lock's lease passes, the leader tells the waiter to claim again.
+The writer also names one of its own keys in each taken range that has any, so a holder that is really in its way still ends. If a denial is full, it waits for the named holders of its own rows, or else asks about the keys beyond them.
+
+**Rejected.** A field that marks a claim as joined would change a message within one cluster version. Asking again before any late lease can pass needs no help from the leader, but gives up the writer's turn every 2 s.
+
+**Cost.** The write still waits up to 2 s for a late lock between its rows, and then loses its turn and is sent again. Beside more than 2,048 locks it holds new lockers off only a part of its rows, so among busy ones it may get `YD003`.
+A projection without this fix names no keys, so under a leader with it such a write can wait out its limit behind an idle holder.
+
+**Tests.** `a_joined_span_ends_no_row_lock_unless_its_claim_names_the_row`, `a_bulk_write_spares_more_locks_than_a_denial_names_and_waits_for_one_beyond_them`, and the scripts `bulk_write_ends_late_lock` and `held_cursor_write_ends_lock`.
+
+**What is left.** A transaction that has lost a conflict joins its reads too, and such a range still ends a lock inside it.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyRange, Position};
+use crate::{KeyRange, Position, Space};
 
 /// A place ends if its projection has not spoken of it for this long.
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(1);
@@ -19,6 +19,9 @@ pub const MAX_SPANS: usize = 4096;
 
 /// The most ranges that a denial names. A claim that leaves them all out still has room.
 pub const MAX_TAKEN: usize = MAX_SPANS / 2;
+
+/// The most that their keys may come to.
+pub const MAX_TAKEN_BYTES: usize = 256 << 10;
 
 /// The most that one transaction's locks may weigh. See [`Span::weight`].
 pub const MAX_LOCKED_WEIGHT: usize = 1 << 17;
@@ -49,6 +52,13 @@ pub struct Span {
 }
 
 impl Span {
+    /// Whether it stands for some keys that are to be written, and not for those between them.
+    pub fn is_joined(&self) -> bool {
+        self.access == Access::Write
+            && self.range.as_single().is_none()
+            && Space::of(&self.range.start).is_some_and(|space| self.range != space.range())
+    }
+
     /// The room that it takes in the queue: 1, unless its keys are long.
     pub fn weight(&self) -> usize {
         1 + (self.range.start.len() + self.range.end.len()) / 1024
@@ -60,7 +70,8 @@ pub struct Claim {
     /// Granted all at once.
     pub spans: Vec<Span>,
     /// Once it has been held this long, it ends as soon as another waits for it. So does its place,
-    /// unless that has locks and this is not one of them.
+    /// unless that has locks and this is not one of them. A row lock outlasts a waiter that meets it
+    /// only with a [joined](Span::is_joined) span, and that waiter is told to claim again.
     pub lease: Duration,
     /// The projection has applied this position, so the grant speaks only of later writes.
     pub applied: Position,
@@ -119,7 +130,7 @@ pub enum Denial {
     Taken(Vec<KeyRange>),
     /// It would wait for a place that waits for this one.
     Deadlock,
-    /// Its message was lost. Claim again.
+    /// Its message was lost, or it is unsure whether it needs an overdue lock. Claim again.
     Unheard,
     /// There is no such place, and never will be again. It is true of every step.
     Ended,

@@ -13,7 +13,8 @@ use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::FromLog;
 use daybook_format::protocol::LONGEST_WORK;
 use daybook_format::queue::{
-    Claim, Denial, LONGEST_SILENCE, MAX_LOCKED_WEIGHT, MAX_SPANS, MAX_TAKEN, News, Note,
+    Claim, Denial, LONGEST_SILENCE, MAX_LOCKED_WEIGHT, MAX_SPANS, MAX_TAKEN, MAX_TAKEN_BYTES, News,
+    Note, Span,
 };
 use daybook_format::{KeyRange, Position, Proposed, Refusal, Time};
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,6 @@ const MAX_QUEUED_WEIGHT: usize = 2 * MAX_LOCKED_WEIGHT;
 const SMALL_WEIGHT: usize = 64;
 /// The most that an heir is sent. It takes them in while every writer waits.
 const MAX_BEQUEATHED_WEIGHT: usize = 2 * MAX_SPANS;
-const MAX_TAKEN_BYTES: usize = 256 << 10;
 const ENDED: News = News { step: 0, answer: Err(Denial::Ended) };
 
 /// A link, and a place's number on it.
@@ -412,16 +412,37 @@ impl Queue {
         // For each place, whether it ends. If not, only its brief claims do.
         let silent = self.places.iter().filter(|(_, it)| now.since(it.heard) >= LONGEST_SILENCE);
         let mut lapsed: BTreeMap<_, _> = silent.map(|(&ticket, _)| (ticket, true)).collect();
+        // The waiters that meet a holder only with joined spans, and so may not need its rows.
+        let (mut unsure, mut exact) = (BTreeSet::new(), BTreeMap::new());
         while let Some(&(_, ticket, step)) = self.due.first().filter(|due| due.0 <= now) {
             self.due.pop_first();
             reached("log-lease-reviewed");
             let place = &self.places[&ticket];
             let claim = &place.held_by(step).expect("a claim that is due is held").claim;
-            let opposed = self.lines.opposed(&claim.spans);
-            if opposed.flat_map(|it| it.range(Mark::FIRST_WAITER..)).any(|it| it.ticket() != ticket)
-            {
+            let marks =
+                self.lines.opposed(&claim.spans).flat_map(|it| it.range(Mark::FIRST_WAITER..));
+            let mut met = BTreeSet::new();
+            let mut waiters =
+                marks.map(|it| it.ticket()).filter(|&it| it != ticket && met.insert(it));
+            let locks_rows =
+                claim.is_lock && claim.spans.iter().all(|span| span.range.as_single().is_some());
+            let is_sure = |waiter| {
+                let find = || self.places[&waiter].wanted.as_ref().and_then(exact_part);
+                !locks_rows
+                    || (exact.entry(waiter).or_insert_with(find).as_ref())
+                        .is_none_or(|lines| lines.opposed(&claim.spans).any(|it| !it.is_empty()))
+            };
+            if waiters.any(is_sure) {
                 *lapsed.entry(ticket).or_default() |= claim.is_lock || !place.has_lock();
+            } else if !met.is_empty() {
+                unsure.insert((ticket, met));
             }
+        }
+        // Another of a holder's locks may end it, and then they lose nothing by waiting.
+        unsure.retain(|(holder, _)| lapsed.get(holder) != Some(&true));
+        for waiter in unsure.into_iter().flat_map(|(_, waiters)| waiters) {
+            self.withdraw(waiter);
+            self.answered.insert(waiter);
         }
         for (ticket, ends) in lapsed {
             if ends || planted("brief-claim-ends-locks") {
@@ -445,6 +466,16 @@ impl Queue {
             self.release(&claim, Mark::Holds(ticket, step));
         }
     }
+}
+
+/// The spans of `claim` that are not joined, if any is.
+fn exact_part(claim: &Claim) -> Option<Lines> {
+    claim.spans.iter().any(Span::is_joined).then(|| {
+        let exact: Vec<_> = claim.spans.iter().filter(|span| !span.is_joined()).cloned().collect();
+        let mut lines = Lines::default();
+        lines.add(&exact, Mark::FIRST_WAITER);
+        lines
+    })
 }
 
 fn tell(core: &mut Core, client: Option<ClientId>, (link, place): PlaceName, news: News) {

@@ -298,3 +298,20 @@ fn a_claim_that_may_not_wait_is_told_what_others_hold_or_await() {
     let news = News { step: 0, answer: Err(Denial::Taken(taken.into())) };
     assert_eq!(cluster.heard, [FromLog::Place { link: script.link, place: 4, news }]);
 }
+
+#[test]
+fn a_joined_span_ends_no_row_lock_unless_its_claim_names_the_row() {
+    let cases = [
+        ("t/1", &["t/"][..], "2:unheard"),
+        ("t/1", &["t/", "t/2"], "2:unheard"),
+        ("t/1", &["t/", "t/1"], "1:ended 2"),
+        ("t/", &["t/"], "1:ended 2"),
+    ];
+    for (held, wanted, expected) in cases {
+        let (cluster, script) = &mut start(Sizes::default());
+        assert_eq!(say(cluster, script, [lock(1, 0, held), join(2, Access::Write, wanted)]), "1");
+        cluster.heard.clear();
+        cluster.run(700);
+        assert_eq!(heard(cluster), expected, "{held} {wanted:?}");
+    }
+}

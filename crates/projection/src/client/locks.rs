@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
-use daybook_format::queue::{Access, Claim, Denial, Grant, MAX_LOCKED_WEIGHT, MAX_SPANS, Span};
+use daybook_format::queue::{
+    Access, Claim, Denial, Grant, MAX_LOCKED_WEIGHT, MAX_SPANS, MAX_TAKEN, MAX_TAKEN_BYTES, Span,
+};
 use daybook_format::{KeyRange, Label, Position, Space};
 use daybook_store::Reader;
 
@@ -113,12 +115,35 @@ impl Attempts {
         work: Duration,
     ) -> Result<Grant, Denial> {
         let mut spans = run.write_spans();
-        if run.joins_writes() {
+        while run.joins_writes() {
             let all = [spans.clone(), more.clone()].concat();
-            let claim = Claim { may_wait: false, ..self.brief_claim(all, work) };
-            match self.claim(claim, self.waits.for_queue()).await {
-                Err(Denial::Taken(taken)) => spans = run.sparing(spans, taken),
+            let claim = Claim { may_wait: false, ..self.brief_claim(all.clone(), work) };
+            let taken = match self.claim(claim, self.waits.for_queue()).await {
+                Err(Denial::Taken(taken)) => taken,
                 answer => return answer,
+            };
+            let mut needed = run.written_among(&taken);
+            let Some(unnamed) = first_unnamed(&taken) else {
+                spans = [run.sparing(spans, taken), needed].concat();
+                break;
+            };
+            // No claim has room to spare so many, so it deals with those that were named first.
+            let is_met = |KeyRange { start, end }: &KeyRange| {
+                taken.iter().any(|it| it.start < *end && *start < it.end)
+            };
+            let is_wide = |span: &Span| !span.is_joined() && span.range.as_single().is_none();
+            needed.extend(all.into_iter().filter(|span| is_wide(span) && is_met(&span.range)));
+            if !needed.is_empty() {
+                self.claim_in_time(self.brief_claim(needed, work), self.waits.for_queue()).await?;
+                self.leave_unless_locked();
+                return Err(Denial::Unheard);
+            }
+            for Span { range, .. } in spans.iter_mut().filter(|span| !is_wide(span)) {
+                range.start = unnamed.max(&range.start).to_vec();
+            }
+            spans.retain(|span| !span.range.is_empty());
+            if self.waits.left.is_zero() {
+                return Err(Denial::Ended);
             }
         }
         spans.extend(more);
@@ -181,4 +206,11 @@ impl Attempts {
         }
         Ok(())
     }
+}
+
+/// Where a denial's list stops, if it may have run out of room.
+fn first_unnamed(taken: &[KeyRange]) -> Option<&[u8]> {
+    let bytes: usize = taken.iter().map(|range| range.start.len() + range.end.len()).sum();
+    let is_full = taken.len() >= MAX_TAKEN || bytes >= MAX_TAKEN_BYTES / 2;
+    taken.last().filter(|_| is_full).map(|range| range.end.as_slice())
 }

@@ -139,6 +139,22 @@ async fn a_bulk_write_that_joins_its_rows_spares_a_lock_between_them() {
 }
 
 #[tokio::test]
+async fn a_bulk_write_spares_more_locks_than_a_denial_names_and_waits_for_one_beyond_them() {
+    let (_cluster, [mut bystander, mut holder, mut bulk]) = start().await;
+    bulk.query("INSERT INTO t SELECT generate_series(2001, 16000)").await.unwrap();
+    let odd = "SELECT k FROM t WHERE k % 2 = 1 AND k";
+    let locks = format!("{odd} < 6000 FOR UPDATE; {odd} BETWEEN 6000 AND 12000 FOR UPDATE");
+    bystander.query(&format!("BEGIN; {locks}")).await.unwrap();
+    holder.query("BEGIN; SELECT k FROM t WHERE k = 9000 FOR UPDATE").await.unwrap();
+    let cursor = "DECLARE c CURSOR WITH HOLD FOR SELECT 1";
+    bulk.query(&format!("SET daybook.wait_limit = '60s'; BEGIN; {cursor}")).await.unwrap();
+    bulk.query("UPDATE t SET a = 'x' WHERE k % 2 = 0").await.unwrap();
+    assert_eq!(say(&mut holder, "COMMIT").await, ["error 40001"]);
+    assert_eq!(say(&mut bulk, "COMMIT").await, ["COMMIT"]);
+    assert_eq!(say(&mut bystander, "COMMIT").await, ["COMMIT"]);
+}
+
+#[tokio::test]
 async fn a_lock_in_one_piece_shows_no_earlier_result_before_the_commit() {
     for lock in ["LOCK TABLE u", "LOCK u IN ACCESS SHARE MODE", "SELECT FROM u FOR UPDATE NOWAIT"] {
         let (_cluster, [mut session, mut other, _]) = start().await;

@@ -51,6 +51,16 @@ impl Transaction {
         self.writes.by_key.len() + self.left_behind.len() > FEW_SPANS
     }
 
+    /// One key that it writes in each of the `taken` ranges that have any. Unlike a joined span,
+    /// that ends a lock whose lease has passed.
+    pub(in crate::client) fn written_among(&self, taken: &[KeyRange]) -> Vec<Span> {
+        let first = |KeyRange { start, end }: &KeyRange| {
+            let (key, _) = self.writes.by_key.range::<Vec<u8>, _>(start..end).next()?;
+            Some(Span { range: KeyRange::single(key), access: Access::Write })
+        };
+        taken.iter().filter_map(first).collect()
+    }
+
     /// `spans`, less each of the `taken` ranges in which it writes nothing.
     pub(in crate::client) fn sparing(&self, spans: Vec<Span>, taken: Vec<KeyRange>) -> Vec<Span> {
         let is_written = |KeyRange { start, end }: &KeyRange| {
