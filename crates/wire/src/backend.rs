@@ -6,9 +6,10 @@ use std::time::Duration;
 use daybook_session::{CancelKey, Column, Layout, Notice, Tag, TransactionStatus};
 use daybook_value::{SqlError, SqlState, Type, Value, binary, text};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::time::timeout;
 
 use crate::frontend::{Format, Formats};
+use crate::login::Stream;
+use crate::socket::unless_stalled;
 
 /// A buffer that grew past this is given back once a reply is complete.
 const KEPT_CAPACITY_BYTES: usize = 16 << 10;
@@ -79,18 +80,18 @@ impl Messages {
     /// [`Messages::send`], which gives up on a client that takes nothing for `stall_limit`.
     pub async fn send_within(
         &mut self,
-        stream: &mut (impl AsyncWrite + Unpin),
+        stream: &mut Stream,
         stall_limit: Duration,
     ) -> io::Result<()> {
         let mut rest = &self.0[..];
         while !rest.is_empty() {
-            match timeout(stall_limit, stream.write(rest)).await?? {
+            match unless_stalled(stream, stall_limit, |it, task| it.poll_write(task, rest)).await? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
                 written => rest = &rest[written..],
             }
         }
         self.0.clear();
-        timeout(stall_limit, stream.flush()).await?
+        unless_stalled(stream, stall_limit, AsyncWrite::poll_flush).await
     }
 
     pub fn shrink(&mut self) {

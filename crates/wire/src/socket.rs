@@ -3,13 +3,21 @@
 //! TLS always offers a list of records, and `writev` goes through the file system's layer on its
 //! way to the socket. A reply is nearly always one record, which `send` takes directly.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::login::Stream;
+
+/// How often in one stall limit a write that waits looks whether its client has taken anything.
+const LOOKS_PER_LIMIT: u32 = 10;
 
 pub struct Socket(pub TcpStream);
 
@@ -21,6 +29,33 @@ impl Socket {
             self.0 = socket;
         }
     }
+
+    /// What the kernel still holds for the client, if it will say.
+    fn untaken_bytes(&self) -> Option<libc::c_int> {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the socket is open, and this request writes one `int`.
+        let status = unsafe { libc::ioctl(self.0.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+        (status == 0).then_some(bytes)
+    }
+}
+
+/// Polls `write` until it is done, or the client has taken nothing for `limit`. A wait that long is
+/// no proof of that, since Linux wakes a writer only once a third of its buffer has drained.
+pub async fn unless_stalled<T>(
+    stream: &mut Stream,
+    limit: Duration,
+    mut write: impl FnMut(Pin<&mut Stream>, &mut Context<'_>) -> Poll<io::Result<T>>,
+) -> io::Result<T> {
+    let (mut untaken, mut idle_looks) = (None, 0);
+    while idle_looks < LOOKS_PER_LIMIT {
+        let written = poll_fn(|task| write(Pin::new(&mut *stream), task));
+        if let Ok(written) = timeout(limit / LOOKS_PER_LIMIT, written).await {
+            return written;
+        }
+        let before = std::mem::replace(&mut untaken, stream.get_ref().0.untaken_bytes());
+        idle_looks = if before == untaken { idle_looks + 1 } else { 0 };
+    }
+    Err(io::ErrorKind::TimedOut.into())
 }
 
 impl AsyncRead for Socket {

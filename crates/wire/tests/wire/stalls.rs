@@ -53,6 +53,21 @@ async fn a_client_that_reads_nothing_loses_its_connection() {
 }
 
 #[tokio::test]
+async fn a_client_that_reads_slowly_keeps_its_connection() {
+    let cluster = with_limit(Duration::from_secs(3)).await;
+    let mut a = cluster.client().await;
+    // Each is over before its output is, so that only the stall limit can end anything.
+    for _ in 0..200 {
+        a.script("SELECT repeat('x', 40000)");
+    }
+    // A third of the socket's buffer takes longer than the limit to drain.
+    for number in 0..200 {
+        assert!(a.answer().await.ends_with("SELECT 1, ready I"), "{number}");
+        sleep(Duration::from_millis(if number < 50 { 150 } else { 0 })).await;
+    }
+}
+
+#[tokio::test]
 async fn a_client_that_stalls_in_a_long_message_loses_its_connection() {
     let cluster = with_limit(Duration::from_millis(100)).await;
     let mut a = cluster.client().await;
