@@ -14,4 +14,12 @@
 
 **Tests.** `availability/blocked_stderr_freezes`.
 
-**What is left.** The `core5` tester, a model, found that a terminal that is not read still blocks: it reports room for less than a line. See `availability/stalled_terminal_freezes`.
+## Terminals
+
+**Found by** the `core5` tester, a model. A terminal that was not read still blocked, since it reports room for less than a line.
+
+**Fix.** For a terminal alone, a thread writes each line, and the caller waits up to 0.1 s for it. Later lines are dropped until that write ends. Making standard error non-blocking would change it for the shell too, and opening the terminal again needs a right that the node may lack.
+
+**Cost.** Each line to a terminal waits for that thread to be scheduled.
+
+**Tests.** `lines_are_dropped_whole_while_a_write_blocks_and_only_then` in `crates/cli/src/log_lines.rs`, and `availability/stalled_terminal_freezes`.
