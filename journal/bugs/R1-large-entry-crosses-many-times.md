@@ -8,6 +8,10 @@ This bug is still open. 0.4.0 has it too.
 
 **Cause,** by reading. A live feed queues the whole entry as one message. The projection leaves that source within a second, `Unfollow` cannot recall the message, and the next source sends it on the same link. The simulator's link carries one message after the other, so there the first copy is not slowed.
 
-**What is left.** No fix was tried. Large entries could be fetched, or fed in pieces that `Unfollow` stops. The manual no longer claims a bound for this case.
+**Tried.** The projection kept its source for as long as bytes still came from one that it had left. In one run of each, the row of 1 MB then took 50 s in place of 69 s, and the link carried 2.5 MB in place of 3.5 MB.
+The script allows 40 s. Bytes show only once a whole TLS record has come, which takes 0.3 s on that link, while a source gets 0.12 s. So five changes came before the rule took hold, and every replica had queued a copy.
+It was undone: it missed the bound, and a slow old source could have kept the projection with a dead one.
+
+**What is left.** Large entries could be fetched, or fed in pieces that `Unfollow` stops. The manual no longer claims a bound for this case.
 
 **Test.** `availability/large_entry_crosses_many_times`, which needs root and `tc`.
