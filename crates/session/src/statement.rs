@@ -176,6 +176,8 @@ pub struct Call {
     pub(crate) settings: Option<Arc<Settings>>,
     /// Set for the query inside a `COPY ... TO`, whose threads may then encode its rows.
     pub(crate) copy: Option<Arc<CopyOptions>>,
+    /// Set for a query that someone else may have written, which must act on nothing.
+    pub(crate) only_looks: bool,
 }
 
 impl Call {
@@ -188,7 +190,8 @@ impl Call {
 
     pub(crate) fn with(statement: Statement, arguments: impl Into<Arc<Arguments>>) -> Self {
         let arguments = arguments.into();
-        Self { statement, arguments, expected: Expected::Any, settings: None, copy: None }
+        let expected = Expected::Any;
+        Self { statement, arguments, expected, settings: None, copy: None, only_looks: false }
     }
 
     /// The call is refused, before it has any effect, if its result would have other columns.

@@ -68,6 +68,11 @@ fn governs(host: &SessionHost<'_>, other: &Caller) -> bool {
 }
 
 fn signal(host: &SessionHost<'_>, pid: &Value, send: fn(&Caller)) -> Result<Value> {
+    if host.job.call.only_looks {
+        let message = "a session cannot be stopped from here";
+        return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message)
+            .with_hint("Use a SQL client, such as `daybook sql`."));
+    }
     let Some(pid) = pid.as_int() else { return Ok(Value::Null) };
     let Some(caller) = host.job.shared().callers.get(pid as u32) else { return Ok(false.into()) };
     if !governs(host, &caller) {

@@ -9,8 +9,8 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Type};
 
 use super::{Session, Then};
-use crate::RowStream;
 use crate::witness::Refused;
+use crate::{Call, RowStream};
 
 /// A position, and the range that may be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,12 +53,15 @@ impl Session {
         let types =
             types.iter().take(arguments.len()).map(|name| Type::parse(name).map(Type::base));
         let call = self.bind_text(sql, &types.collect::<Result<Vec<_>>>()?, arguments).await?;
-        if !call.is_query() {
+        if !call.is_query() || call.locks_rows() {
             self.at_fault = Some(Refused::text(sql));
-            let message = "only a query can be run here";
+            let message = match call.is_query() {
+                true => "FOR UPDATE cannot be run here",
+                false => "only a query can be run here",
+            };
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }
-        let rows = self.start_rows(call, Then::Sync).await?;
+        let rows = self.start_rows(Call { only_looks: true, ..call }, Then::Sync).await?;
         self.wait_for_records().await?;
         Ok(rows)
     }
