@@ -44,11 +44,11 @@ fn unreadable(typed: &str) -> Unclear {
 pub fn read(typed: &str, now: Timestamp) -> Result<Span, Unclear> {
     let typed = typed.trim();
     let text = with_plain_offset(typed).split_whitespace().collect::<Vec<_>>().join(" ");
-    let is_posix_zone = |word: &str| {
-        word.starts_with(char::is_alphabetic) && word.contains(['+', '-']) && !word.contains('/')
-    };
     let clock = clock_in(&text);
-    if clock.clone().is_some_and(|clock| text[clock.start..].split(' ').any(is_posix_zone)) {
+    // SQL takes `14:05.30` for minutes and seconds.
+    let lacks_hour = |clock: &str| clock.contains('.') && clock.matches(':').count() == 1;
+    if text.split(' ').any(has_posix_zone) || clock.clone().is_some_and(|it| lacks_hour(&text[it]))
+    {
         return Err(unreadable(typed));
     }
     let choices = meanings(&text);
@@ -58,6 +58,16 @@ pub fn read(typed: &str, now: Timestamp) -> Result<Span, Unclear> {
     let whole = choices.first().ok_or_else(|| unreadable(typed))?;
     let today = || span_of(&format!("today {whole}"), now).filter(|_| clock.is_some());
     span_of(whole, now).or_else(today).ok_or_else(|| unreadable(typed))
+}
+
+/// As in `CET+1`, which SQL takes for an hour behind. `Jan-5-2027` and `2:05pm+1` have none.
+fn has_posix_zone(word: &str) -> bool {
+    let is_zone = |run: Range<usize>| {
+        let name = word[run.clone()].to_ascii_lowercase();
+        word[run.end..].starts_with(['+', '-']) && !is_month(&name) && name != "am" && name != "pm"
+    };
+    !(is_name(word) && word.contains('/'))
+        && runs(word, char::is_alphabetic).into_iter().any(is_zone)
 }
 
 fn span_of(text: &str, now: Timestamp) -> Option<Span> {
@@ -209,6 +219,9 @@ mod tests {
             ("1/25/2027, 2:05 PM", "2027-01-25 14:05:00"),
             ("5.5.2027 10:00", "2027-05-05 10:00:00"),
             ("25 01 2027 08:42", "2027-01-25 08:42:00"),
+            ("Jan-5-2027", "2027-01-05 00:00:00"),
+            ("05-Jan-2027 2:05pm+1", "2027-01-05 13:05:00"),
+            ("2027-01-05 America/Port-au-Prince", "2027-01-05 05:00:00"),
             ("20270105", "2027-01-05 00:00:00"),
             ("Tuesday 5 Jan 2027", "2027-01-05 00:00:00"),
             ("today 04:47:30 Asia/Tokyo", "2027-01-05 19:47:30"),
@@ -234,6 +247,10 @@ mod tests {
             assert_eq!(reading(typed), Err(unreadable(typed)));
         }
         for typed in ["05/01/27", "13/13/2027", "2027-01-05 08:42 CET+1", "", "soon", "7"] {
+            assert_eq!(reading(typed), Err(unreadable(typed)));
+        }
+        for rest in ["CET+1", "EST-5 08:42", "08:42CET+1", "14:05.30"] {
+            let typed = &format!("2027-01-05 {rest}");
             assert_eq!(reading(typed), Err(unreadable(typed)));
         }
     }
