@@ -8,6 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::Response;
+use daybook_files::export::is_name_of_oid;
 use daybook_format::Position;
 use daybook_session::{Engine, Layout, Pass, RowStream};
 use daybook_value::{Result, text};
@@ -127,12 +128,19 @@ pub async fn csv<S: Surroundings>(
 }
 
 async fn whole_csv(mut rows: RowStream) -> Result<Response> {
-    let columns = rows.layout().columns.iter();
+    let Layout { columns, context } = rows.layout().clone();
     let columns: Vec<_> =
-        columns.map(|c| daybook_files::Column { name: c.name.clone(), ty: c.ty }).collect();
+        columns.iter().map(|c| daybook_files::Column { name: c.name.clone(), ty: c.ty }).collect();
     let mut file = CsvFile::new(&columns);
     while let Some(row) = rows.next().await? {
-        file.push(row)?;
+        // Only the query's own context has the names.
+        let named = row.iter().zip(&columns).map(|(value, column)| {
+            match is_name_of_oid(column.ty) && !value.is_null() {
+                true => text::to_string(column.ty, value, &context).into(),
+                false => value.clone(),
+            }
+        });
+        file.push(&named.collect::<Vec<_>>())?;
     }
     Ok(file.finish())
 }

@@ -120,7 +120,7 @@ fn read(column: &Column, raw: Raw<'_>) -> Result<Value, SqlError> {
 }
 
 /// Such a value travels as its number, and only the catalog has its name.
-fn is_name_of_oid(ty: Type) -> bool {
+pub fn is_name_of_oid(ty: Type) -> bool {
     let ty = ty.element().unwrap_or(ty);
     matches!(ty, Type::RegClass | Type::RegNamespace | Type::RegProc)
 }
