@@ -138,13 +138,16 @@ impl Target {
         if self.config.get_load_balance_hosts() == LoadBalanceHosts::Random {
             hosts.shuffle(&mut rand::rng());
         }
-        let last = hosts.pop().expect("a split text has a part");
+        // A refused login says more than a later host's absence.
+        let is_refusal = |error: &ClientError| error.code().is_some_and(|it| it.starts_with("28"));
+        let mut failure = None;
         for host in hosts {
-            if let Ok(client) = host.log_in().await {
-                return Ok(client);
+            match host.log_in().await {
+                Ok(client) => return Ok(client),
+                Err(error) => failure = failure.filter(is_refusal).or(Some(error)),
             }
         }
-        last.log_in().await
+        Err(failure.expect("a split text has a part"))
     }
 
     /// `tokio-postgres` limits only the TCP connection, which a frozen process's kernel accepts.

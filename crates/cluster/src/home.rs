@@ -158,16 +158,34 @@ impl Home {
         Self::write(&self.key_path(owner, file), text.as_bytes())
     }
 
-    /// A libpq URL for the administrator, with the first password.
+    /// A libpq URL for the administrator. It has the role and password of `admin.url`, which the
+    /// operator may have changed, or else the first ones.
     pub fn admin_url(&self, hosts: &[Address]) -> Result<String, ClusterError> {
+        let saved = fs::read_to_string(self.admin_url_path()).unwrap_or_default();
+        let login = saved.split_once("://").and_then(|(_, rest)| rest.split_once('@'));
+        match login.filter(|(login, _)| login.contains(':')) {
+            Some((login, _)) => Ok(self.url_with(login, hosts)),
+            None => Ok(self.url_with(&self.first_login()?, hosts)),
+        }
+    }
+
+    fn first_login(&self) -> Result<String, ClusterError> {
         let password = self.key_text(Peer::Operator, KeyFile::AdminPassword)?;
         let password = percent_encode(password.trim_end().as_bytes(), NON_ALPHANUMERIC);
+        Ok(format!("{ADMIN_ROLE}:{password}"))
+    }
+
+    fn url_with(&self, login: &str, hosts: &[Address]) -> String {
         let hosts = hosts.iter().map(Address::to_string).collect::<Vec<_>>().join(",");
         let ca = self.ca_path();
         let ca = percent_encode(ca.as_os_str().as_encoded_bytes(), ESCAPED_IN_URL);
-        Ok(format!(
-            "postgresql://{ADMIN_ROLE}:{password}@{hosts}/daybook?sslmode=verify-full&sslrootcert={ca}"
-        ))
+        format!("postgresql://{login}@{hosts}/daybook?sslmode=verify-full&sslrootcert={ca}")
+    }
+
+    /// For a new cluster, whose folder may hold an earlier one's `admin.url`.
+    pub fn save_first_admin_url(&self, config: &Config) -> Result<(), ClusterError> {
+        let url = self.url_with(&self.first_login()?, &config.layout().projections);
+        Self::write(&self.admin_url_path(), format!("{url}\n").as_bytes())
     }
 
     pub fn save_admin_url(&self, config: &Config) -> Result<(), ClusterError> {

@@ -192,7 +192,7 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
     for member in config.roster.node.iter().filter(|_| held.has_bundles) {
         bundle::write_of(home, &config, member.name, true)?;
     }
-    home.save_admin_url(&config)?;
+    home.save_first_admin_url(&config)?;
     held.finish(&config)?;
     Ok(config)
 }
