@@ -10,11 +10,14 @@ use daybook_projection::{ReadAt, State};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 use daybook_write::{commit_error, read_error, write_error};
+use tokio::time::Instant;
 
 use crate::Engine;
 use crate::engine::Shared;
 
 const UPGRADE_GAP: Duration = Duration::from_millis(20);
+/// Between the log lines that say how far the upgrade has read.
+const PROGRESS_GAP: Duration = Duration::from_secs(10);
 /// The most that one part of the log may take to arrive.
 const LONGEST_ANSWER: Duration = Duration::from_secs(3600);
 
@@ -71,12 +74,13 @@ impl Engine {
         let latest = projection.read(ReadAt::Fresh, OWN_WAIT_LIMIT).await.map_err(read_error)?;
         let last = self.0.catalogs.of(&latest)?.replay_needed(&latest)?;
         drop(latest);
-        if last > Position::ORIGIN {
-            tracing::info!(%last, "upgrading: reading the log for the authors of views");
-        }
-        let (mut reached, mut limit) = (None, OWN_WAIT_LIMIT);
+        let (mut reached, mut limit, mut next_line) = (None, OWN_WAIT_LIMIT, Instant::now());
         while replay.through() < last && self.cluster_version()? < ClusterVersion::CORRECTED {
             let after = replay.through();
+            if Instant::now() >= next_line {
+                tracing::info!(%after, %last, "upgrading: reading the log for the authors of views");
+                next_line = Instant::now() + PROGRESS_GAP;
+            }
             let Ok(Answer::Entries(Stretch { before, entries, after: end })) =
                 projection.ask_log(Query::Entries { after, last }, limit).await
             else {

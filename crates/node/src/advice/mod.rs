@@ -288,6 +288,14 @@ fn condition(node: &Report, survey: &Survey) -> Option<Advice> {
             format!("{name} cannot answer in time, and sends its clients to other projections."),
             "Check its disk, its processor and its network. It takes clients again by itself.",
         )),
+        // Level with the log, and yet not serving: the cluster's version is still to be raised.
+        (_, Some(projection)) if recovering && projection.applied_position.is_some() => {
+            survey.leader().map(|_| advice(
+                format!("{name} is upgrading the cluster, and refuses clients until it is done."),
+                "Wait. It may have to read the log from the start, and its log lines say how far it \
+                 has got. A restart begins that again.",
+            ))
+        }
         (_, Some(projection)) if recovering && survey.leader().is_some() => {
             let progress = match &projection.rebuild {
                 Some(copy) => format!(

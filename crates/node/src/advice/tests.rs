@@ -157,6 +157,17 @@ fn a_rebuild_shows_its_progress() {
 }
 
 #[test]
+fn an_upgrade_promises_no_rising_figure() {
+    let mut survey = healthy();
+    let (applied_position, replayed_position) = (Some(900), Some(900));
+    let report = ProjectionReport { applied_position, replayed_position, ..Default::default() };
+    survey.nodes[5].state = NodeState::Recovering;
+    survey.nodes[5].role = RoleReport::Projection(report);
+    let Advice { wrong, remedy } = &advise(&survey, 1)[0];
+    assert!(wrong.starts_with("proj1 is upgrading") && remedy.contains("log lines"), "{wrong}");
+}
+
+#[test]
 fn trouble_that_is_still_to_come_is_named() {
     let mut survey = healthy();
     let mut processes = survey.nodes.iter_mut().flat_map(|node| &mut node.process);
