@@ -11,3 +11,5 @@
 **Cost.** The failed tries send up to twice the entry's bytes.
 
 **Tests.** `upgrades/upgrade_stuck_on_slow_link`.
+
+**What failed.** The longer limit also stretched the gaps between questions, so after an outage of a minute the upgrade slept for 13 s. The `lead6` tester, a model, showed it (`upgrades/upgrade_sleeps_after_outage`). Those gaps now stop at five seconds.

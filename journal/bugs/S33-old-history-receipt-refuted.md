@@ -11,3 +11,5 @@
 **Cost.** That length is not checked in such a receipt.
 
 **Tests.** `upgrades/old_history_receipt_refuted`.
+
+**What failed.** At first any text in the brackets passed, in any query, as the `lead6` tester, a model, showed (`evidence/false_receipt_fields_pass`). It must now be a number, in a query of versions.

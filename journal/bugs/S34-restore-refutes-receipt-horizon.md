@@ -11,3 +11,5 @@
 **Cost.** A receipt whose answer depends on a move that the restore cut off can be proved only from a copy of the old log.
 
 **Tests.** `evidence/restore_refutes_receipt_horizon`.
+
+**What failed.** A false horizon that changes no row then passed, and was printed as a fact (`evidence/false_receipt_fields_pass`, by the `lead6` tester, a model). It cannot be told from a true one that the restore cut off, so the command now says that it is not proved. The script was changed to accept that note.

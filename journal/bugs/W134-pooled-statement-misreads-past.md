@@ -6,10 +6,11 @@
 
 **Cause.** JDBC keeps the description of the position that it first read. PgBouncer runs the statement on any connection, where the client was taken to expect today's columns.
 
-**Fix.** A statement that PgBouncer has named, and whose position is an argument or a setting, runs without its own description only if its columns are the same under every retained definition. Otherwise it gets `0A000`. Refusing only where the connection had sent no description would miss one that it had sent to another client.
+**Fix.** A statement that PgBouncer has named, and whose position is a setting or an argument with declared types, runs without its own description only if its columns are the same under every retained definition. Otherwise it gets `0A000`. Refusing only where the connection had sent no description would miss one that it had sent to another client.
 
-**Cost.** Each such run reads the catalog's history. asyncpg never asks again, so behind such a pooler it must write the position in the text, or cast the columns.
+**Cost.** Each such run reads the catalog's history. At first it also refused asyncpg for good, as the `lead6` tester, a model, showed (`statements/pooled_past_query_refused`). asyncpg declares no types, and has only today's description.
 
 **Tests.** `statements/pooled_statement_misreads_past`, which sends PgBouncer's messages itself.
 
 **What is left.** Other poolers are not recognised, nor is a description that was had under `daybook.as_of_position` and is used without it. The manual says to turn prepared statements off for both.
+`statements/pooled_statement_misreads_present` shows the second, and is open. The same comparison for reads of the present would refuse every pooled `SELECT *` of a table that has ever been altered.

@@ -224,7 +224,14 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
     let receipt = Receipt::from_json(&json).with_context(failed)?;
     let verified = receipt.verify(&keys, args.signers).with_context(failed)?;
     if let Some(log) = args.log.as_deref().map(open_log).transpose()? {
-        args.scratch.with(|scratch| receipt.reproduce(&*log, scratch))?.with_context(failed)?;
+        let replayed = args.scratch.with(|scratch| receipt.reproduce(&*log, scratch))?;
+        let proved = replayed.with_context(failed)?;
+        if proved != receipt.horizon {
+            say!(
+                "note        its horizon is not proved, since a restore may have cut that off. \
+                 The answer is the same under {proved}, which is"
+            );
+        }
     }
 
     let Receipt { role, statement, parameters, position, time, horizon, answer, .. } = receipt;

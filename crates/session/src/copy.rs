@@ -16,6 +16,7 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{Execution, Loader};
 
 use crate::caller::Caller;
+use crate::description::stale;
 use crate::errors::is_transient;
 use crate::host::HostNames;
 use crate::job::Job;
@@ -49,6 +50,8 @@ pub(crate) struct Invited {
     /// The columns that the data is for.
     binding: Binding,
     width: usize,
+    /// Its client may encode it by types that the table no longer has.
+    has_stale_types: bool,
 }
 
 impl Deref for Invited {
@@ -60,8 +63,18 @@ impl Deref for Invited {
 }
 
 impl Invited {
+    pub fn with_stale_types(self, has_stale_types: bool) -> Self {
+        Self { has_stale_types, ..self }
+    }
+
     /// Refuses if the data would now go to other columns, or be read as other types.
     pub fn loader(&self, catalog: &Arc<Catalog>, committed: &Catalog) -> Result<Loader> {
+        if self.has_stale_types {
+            return Err(stale("A prepared query was told of other columns of this table.")
+                .with_hint(
+                    "Close that statement, or reconnect. In asyncpg, call reload_schema_state().",
+                ));
+        }
         let is_kept =
             |it: &Loader| self.binding.is_kept_by(&Binding::of_rows(it.target(), committed));
         let loader = match self.statement.loader(catalog) {
@@ -87,7 +100,12 @@ impl CopyFrom {
     ) -> Result<Invited> {
         let loader = self.loader(catalog)?;
         let binding = Binding::of_rows(loader.target(), committed);
-        Ok(Invited { statement: Arc::clone(self), binding, width: loader.columns().len() })
+        Ok(Invited {
+            statement: Arc::clone(self),
+            binding,
+            width: loader.columns().len(),
+            has_stale_types: false,
+        })
     }
 
     /// For data that will only be compared with the first try's.
@@ -96,6 +114,7 @@ impl CopyFrom {
             statement: Arc::clone(self),
             binding: Binding::default(),
             width: self.columns.len(),
+            has_stale_types: false,
         }
     }
 

@@ -36,6 +36,8 @@ pub struct Source {
     /// It sorts or groups by a bare parameter, where a number would have meant a column.
     pub has_parameter_as_key: bool,
     declared: Vec<Option<Type>>,
+    /// Whether its client gave any of those types.
+    pub has_given_types: bool,
     limits: Limits,
     derived: Arc<Derived>,
     keeper: Arc<Keeper>,
@@ -145,6 +147,7 @@ impl Source {
     fn parse(sql: &str, declared: &[Type], is_shared: bool, sources: &Sources) -> Result<Self> {
         let Sources(_, limits, keeper) = sources;
         let (Parsed { statement, at }, tree_bytes) = parse_one(sql, *limits)?;
+        let has_given_types = declared.iter().any(|&ty| ty != Type::Unknown);
         let mut declared = declared.iter().map(|&ty| (ty != Type::Unknown).then_some(ty)).collect();
         if let Some(clause) = &at {
             clause.declare(&mut declared);
@@ -159,6 +162,7 @@ impl Source {
             is_insert: daybook_write::is_insert(&statement),
             is_shared,
             declared,
+            has_given_types,
             limits: *limits,
             derived: Arc::default(),
             keeper: Arc::clone(keeper),

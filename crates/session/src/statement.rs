@@ -137,10 +137,16 @@ impl Statement {
         self.0.told.lock().was_bound = true;
     }
 
-    /// The description, if that is all that the client has wanted of it.
-    pub(crate) fn only_described(&self) -> Option<Expected> {
+    /// Its text and description, if a driver may have prepared it to learn a table's types. An
+    /// application that runs asyncpg's very text shares that statement.
+    pub(crate) fn as_probe(&self) -> Option<(&Arc<Source>, Expected)> {
+        let Action::Planned(source) = &self.0.action else { return None };
+        if source.is_write || source.at.is_some() || !self.0.parameters.is_empty() {
+            return None;
+        }
         let told = self.0.told.lock();
-        told.sent.clone().filter(|_| !told.was_bound)
+        let is_probe = !told.was_bound || source.sql.ends_with("\" LIMIT 1");
+        told.sent.as_ref().filter(|_| is_probe).map(|sent| (source, sent.clone()))
     }
 
     /// What a result without a description of its own must have. A client that was sent none may

@@ -11,13 +11,18 @@ use daybook_store::{Reader, Snapshot, View};
 use daybook_value::SqlError;
 
 use super::ReceiptError::{Refuted, Statement};
-use super::{Column, Receipt, ReceiptError, require};
+use super::{Column, Prepared, Receipt, ReceiptError, require};
 use crate::{LogCopy, Replay, ReplayError};
 
 impl Receipt {
     /// Replays `log` up to the receipt's position, and runs the statement there. The log is never
-    /// trimmed, so this works however far the horizon has moved since.
-    pub fn reproduce(&self, log: &dyn LogCopy, scratch: Arc<dyn Disk>) -> Result<(), ReceiptError> {
+    /// trimmed, so this works however far the horizon has moved since. It returns the horizon that
+    /// is proved, which after a restore may be below the receipt's, with the same answer.
+    pub fn reproduce(
+        &self,
+        log: &dyn LogCopy,
+        scratch: Arc<dyn Disk>,
+    ) -> Result<Position, ReceiptError> {
         let Replay { view, root } = Replay::run(log, self.position, scratch)?;
         if view.tip().hash.to_string() != self.chain_hash {
             ReplayError::require_committed(log, self.position)?;
@@ -30,6 +35,12 @@ impl Receipt {
         let snapshot = view.with_horizon(self.horizon).map_err(|_| Refuted("horizon"))?.latest();
         let proved = self.proved_horizon(log, &view)?;
         let catalog = CatalogCache::default().of(&snapshot)?;
+        match self.answer_again(log, &snapshot, &catalog) {
+            Err(cause @ (Refuted("answer") | Statement(_))) if !is_corrected(&snapshot) => {
+                Err(ReceiptError::MaybeCorrected(Box::new(cause)))
+            }
+            outcome => outcome,
+        }?;
         // A horizon that cannot be proved does no harm if the answer does not depend on it.
         if proved != self.horizon {
             let earlier = view.with_horizon(proved).map_err(|_| Refuted("horizon"))?.latest();
@@ -37,12 +48,7 @@ impl Receipt {
                 return Err(self.unproven(proved));
             }
         }
-        match self.answer_again(log, &snapshot, &catalog) {
-            Err(cause @ (Refuted("answer") | Statement(_))) if !is_corrected(&snapshot) => {
-                Err(ReceiptError::MaybeCorrected(Box::new(cause)))
-            }
-            outcome => outcome,
-        }
+        Ok(proved)
     }
 
     fn answer_again(
@@ -57,8 +63,9 @@ impl Receipt {
             entry_at(log, position).map_err(|cause| SqlError::internal(cause.to_string()))
         };
         let answer = prepared.answer_from(&entry, &Context::new(&prepared.settings))?;
+        let may_lack_length = !is_corrected(snapshot) && reads_versions(&prepared, &self.statement);
         let is_same = |(given, found): (&Column, &Column)| {
-            given == found || !is_corrected(snapshot) && has_lost_length(given, found)
+            given == found || may_lack_length && has_lost_length(given, found)
         };
         let has_same_columns = answer.columns.len() == self.answer.columns.len()
             && self.answer.columns.iter().zip(&answer.columns).all(is_same);
@@ -110,11 +117,17 @@ fn is_corrected(snapshot: &Snapshot) -> bool {
     stored.and_then(|it| ClusterVersion::decode(&it.value).ok()) >= Some(ClusterVersion::CORRECTED)
 }
 
+/// Whether it may call `history()` or `diff()`, itself or through a view.
+fn reads_versions(prepared: &Prepared<'_>, statement: &str) -> bool {
+    let mut texts = prepared.bound.views.iter().map(|view| &*view.sql).chain([statement]);
+    prepared.bound.reads_history || texts.any(|sql| sql.to_ascii_lowercase().contains("diff"))
+}
+
 /// Earlier releases gave a column of `history()` or `diff()` the length that it had just then.
 fn has_lost_length(given: &Column, found: &Column) -> bool {
     let without_length = given.ty.split_once('(').and_then(|(name, rest)| {
-        let (_, suffix) = rest.split_once(')').filter(|_| name == "character varying")?;
-        Some(format!("{name}{suffix}"))
+        let (length, suffix) = rest.split_once(')').filter(|_| name == "character varying")?;
+        length.parse::<u32>().ok().map(|_| format!("{name}{suffix}"))
     });
     given.name == found.name && without_length.is_some_and(|ty| ty == found.ty)
 }

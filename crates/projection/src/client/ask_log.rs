@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::task::Poll;
 use std::time::Duration;
 
-use daybook_format::protocol::{Answer, Query};
+use daybook_format::protocol::{Answer, OWN_WAIT_LIMIT, Query};
 use daybook_format::{LogId, Position};
 
 use super::waits::Waits;
@@ -28,7 +28,9 @@ impl Projection {
                 match next_answer(&mut waits, &mut open, patience).await {
                     Some(Answer::Unavailable) => {}
                     Some(answer) => return Ok(answer),
-                    None => patience = patience.saturating_mul(2).min(wait_limit),
+                    None => {
+                        patience = patience.saturating_mul(2).min(wait_limit.min(OWN_WAIT_LIMIT))
+                    }
                 }
                 waits.go_on(Awaited::LogAnswer)?;
             }

@@ -9,10 +9,8 @@ use daybook_value::Result;
 
 use super::Session;
 use crate::copy::CopyFrom;
-use crate::description::stale;
 use crate::errors::unless_final;
 use crate::plans::Plan;
-use crate::statement::Action;
 use crate::transaction::Work;
 use crate::{Call, CopyIn, Reply};
 
@@ -32,42 +30,34 @@ impl Session {
                 self.or_in_transaction(invited, invite, (call.memory_bytes(), true)).await?
             }
         };
-        if copy.options.format == Format::Binary && self.repeated_request()?.is_none() {
-            self.check_described_types(copy, &catalog).await?;
-        }
-        Ok(Reply::CopyIn(Box::new(CopyIn::new(invited, job))))
+        let is_binary = copy.options.format == Format::Binary;
+        let is_stale = is_binary && self.has_stale_types(copy, &catalog).await?;
+        Ok(Reply::CopyIn(Box::new(CopyIn::new(invited.with_stale_types(is_stale), job))))
     }
 
-    /// Binary data has no types. Drivers learn them from a query of the table that they never run,
-    /// and keep for later loads.
-    async fn check_described_types(&self, copy: &CopyFrom, catalog: &Arc<Catalog>) -> Result<()> {
+    /// Binary data has no types. Drivers learn them from a query of the same columns, which they
+    /// only prepare, and may keep for later loads.
+    async fn has_stale_types(&self, copy: &CopyFrom, catalog: &Arc<Catalog>) -> Result<bool> {
         // A driver that has prepared a text again may not have closed the first yet.
         let mut is_current = BTreeMap::<&str, bool>::new();
         for statement in self.statements.all() {
-            let (Action::Planned(source), Some(told)) =
-                (&statement.0.action, statement.only_described())
-            else {
-                continue;
-            };
-            if source.is_write || source.at.is_some() {
-                continue;
-            }
+            let Some((source, told)) = statement.as_probe() else { continue };
             let Some(planned) = unless_final(self.plan(source, Arc::clone(catalog)).await)? else {
                 continue;
+            };
+            let columns = planned.columns.as_deref().unwrap_or_default();
+            let has_same_columns = match source.sql.contains('*') {
+                true => copy.columns.is_empty(),
+                false => columns.iter().map(|it| &it.name).eq(&copy.columns),
             };
             if let Plan::Read(plan) = &planned.plan
                 && let [table] = &plan.bound.relations[..]
                 && copy.table.last() == Some(&table.name)
+                && has_same_columns
             {
-                let is_true = told.allows(planned.columns.as_deref().unwrap_or_default());
-                *is_current.entry(&*source.sql).or_default() |= is_true;
+                *is_current.entry(&*source.sql).or_default() |= told.allows(columns);
             }
         }
-        if is_current.values().all(|&it| it) {
-            return Ok(());
-        }
-        Err(stale("A prepared query was told of other columns of this table.").with_hint(
-            "Close that statement, or reconnect. In asyncpg, call reload_schema_state().",
-        ))
+        Ok(is_current.values().any(|is_current| !is_current))
     }
 }

@@ -20,6 +20,8 @@ pub(super) struct Named {
     by_name: HashMap<Text, Kept>,
     /// Invariant: the sum of the statements' own, counting text that other sessions share.
     bytes: usize,
+    /// The unnamed one that the latest query has dropped, if that may be a `COPY` by its types.
+    dropped: Option<Statement>,
     /// For the calls of the script under way.
     pub script: Share,
     settings: Share,
@@ -38,7 +40,7 @@ impl Named {
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Statement> {
-        self.by_name.values().map(|kept| &kept.statement)
+        self.by_name.values().map(|kept| &kept.statement).chain(&self.dropped)
     }
 }
 
@@ -97,7 +99,12 @@ impl Session {
         name: &str,
         statement: Option<Statement>,
     ) -> Option<Statement> {
-        let (Named { by_name, bytes, .. }, caller) = (&mut self.statements, &self.seat.0);
+        let (Named { by_name, bytes, dropped, .. }, caller) = (&mut self.statements, &self.seat.0);
+        if name.is_empty() {
+            let unnamed = by_name.get(name).filter(|kept| kept.bytes <= LONG_SQL_BYTES);
+            *dropped =
+                unnamed.map(|kept| &kept.statement).filter(|it| it.as_probe().is_some()).cloned();
+        }
         let before = match statement.map(|statement| Kept::new(name, statement, caller)) {
             Some(kept) => {
                 *bytes += kept.bytes;

@@ -23,8 +23,9 @@ impl Session {
     /// Whether a query that can read any position has other columns at some retained one.
     pub async fn has_varying_columns(&mut self, call: &Call) -> Result<bool> {
         let Action::Planned(source) = call.action() else { return Ok(false) };
-        let is_argument =
-            source.at.as_ref().is_some_and(|clause| clause.resolve(&[], &self.context()).is_err());
+        // A driver that declares no types has the statement described, which gives today's columns.
+        let is_argument = source.has_given_types
+            && source.at.as_ref().is_some_and(|it| it.resolve(&[], &self.context()).is_err());
         let point = self.read_point(call)?;
         let is_past = matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_)));
         if !is_past || !is_argument && self.settings_of(call).as_of.is_none() {
