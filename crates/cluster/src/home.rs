@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cluster.toml       the members and settings
-//! revoked-HASH       a revocation that cluster.toml lacks
+//! revoked-HASH       a revocation, which outlives any copy over cluster.toml
 //! admin.url          how the administrator connects
 //! keys/ca.crt        the certificate that nodes and SQL clients trust
 //! keys/console.crt   the same for a browser, limited to the projections' addresses

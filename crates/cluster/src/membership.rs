@@ -16,7 +16,7 @@ pub struct Membership {
     /// As it was at the start. Its roster may since have been replaced.
     config: Config,
     roster: watch::Sender<Arc<Roster>>,
-    /// Signed lists that cannot be adopted, and revoke keys that `roster` does not. A change wakes
+    /// Lists that were refused or replaced, and revoke keys that `roster` does not. A change wakes
     /// whoever watches `roster`.
     rivals: Mutex<Vec<Roster>>,
     revoked: Revoked,
@@ -61,6 +61,9 @@ impl Membership {
             }
         }
         membership.vouch(me, &membership.credentials().certificate)?;
+        if me != Peer::Operator {
+            membership.keep_revocations(&mut membership.changing.lock(), &membership.roster());
+        }
         Ok(Arc::new(membership))
     }
 
@@ -145,9 +148,11 @@ impl Membership {
     pub fn vouch(&self, peer: Peer, certificate: &CertificateDer<'_>) -> Result<(), ClusterError> {
         let key = tls::key_of(certificate, self.cluster(), peer);
         let key = key.ok_or(ClusterError::WrongName(peer))?;
+        // While this is held, no revocation moves between the roster and its rivals.
+        let roster = self.roster.borrow();
         let is_revoked =
             self.revoked.has(&key) || self.rivals.lock().iter().any(|rival| rival.revokes(&key));
-        match self.roster.borrow().member(peer) {
+        match roster.member(peer) {
             _ if peer == Peer::Operator => Ok(()),
             None => Err(ClusterError::NotMember(peer)),
             Some(member) if member.tls_key == key && !is_revoked => Ok(()),
@@ -193,23 +198,29 @@ impl Membership {
         saving
     }
 
-    /// Saves `newest`, and every revocation that `cluster.toml` then lacks. Success means only the first.
+    /// Saves `newest`, and every revocation. Success means only the first.
     fn save(&self, folder: &mut Folder, newest: &Roster) -> Result<(), ClusterError> {
         let saving = self.home.config().and_then(|saved| match saved.roster.generation {
             _ if saved.roster.follows(newest) => Ok(()),
             other if other >= newest.generation => Err(ClusterError::OtherRoster(other)),
             _ => self.home.save_config(&Config { roster: newest.clone(), ..saved }),
         });
-        let saved = if saving.is_ok() { newest } else { &self.config.roster };
-        let rivals = self.rivals();
-        let lists: Vec<_> = rivals.iter().chain([newest]).collect();
-        let keeping = Revoked::save(&self.home, &lists, saved);
+        let is_kept = self.keep_revocations(folder, newest);
+        folder.is_behind =
+            !is_kept || !matches!(saving, Ok(()) | Err(ClusterError::OtherRoster(_)));
+        saving
+    }
+
+    /// Saves those of `newest` and of the lists in force, and returns whether it could.
+    fn keep_revocations(&self, folder: &mut Folder, newest: &Roster) -> bool {
+        let (today, rivals) = (self.roster(), self.rivals());
+        let lists: Vec<_> = [newest, &today].into_iter().chain(&rivals).collect();
+        let keeping = Revoked::save(&self.home, &self.config, &lists);
         if let Some(error) = keeping.as_ref().err().filter(|_| !folder.is_behind) {
             tracing::warn!(%error, "cannot save a revocation yet");
         }
-        folder.is_behind =
-            keeping.is_err() || !matches!(saving, Ok(()) | Err(ClusterError::OtherRoster(_)));
-        saving
+        folder.is_behind |= keeping.is_err();
+        keeping.is_ok()
     }
 
     /// Checks a renewed certificate, saves it, and uses it for new connections.
@@ -227,6 +238,7 @@ impl Membership {
         let mut folder = self.changing.lock();
         let saved = self.home.config()?;
         if saved.cluster == self.cluster() && saved.roster.generation > self.roster().generation {
+            self.keep_revocations(&mut folder, &saved.roster);
             self.publish(saved.roster);
         }
         let saving = match folder.is_behind && saved.cluster == self.cluster() {
@@ -251,9 +263,13 @@ impl Membership {
         Ok(Arc::new(credentials))
     }
 
+    /// Whatever today's list revokes stays revoked, with no moment between.
     fn publish(&self, roster: Roster) {
         tracing::info!(generation = roster.generation, "the members have changed");
-        let roster = Arc::new(roster);
+        let (today, roster) = (self.roster(), Arc::new(roster));
+        if !roster.revokes_all_of(&today) {
+            self.rivals.lock().push(Roster::clone(&today));
+        }
         self.roster.send_replace(roster.clone());
         self.rivals.lock().retain(|rival| !roster.revokes_all_of(rival));
     }

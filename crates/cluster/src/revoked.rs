@@ -1,15 +1,16 @@
-//! Revocations that a node has heard of, and that its `cluster.toml` lacks.
+//! Every revocation that a node knows, since its `cluster.toml` may lack one, or be replaced.
 //!
 //! Each is a file beside that one, named for the key. The name alone refuses the key, so neither a
 //! disk with no free block nor damage to the contents brings it back. The contents are a signed list
 //! that revokes it, to be passed on. Nodes that share a folder share the files, and none is removed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::path::Path;
 
 use ring::digest::{SHA256, digest};
 
-use crate::{ClusterError, Home, Roster};
+use crate::{ClusterError, Config, Home, Roster};
 
 const PREFIX: &str = "revoked-";
 
@@ -36,23 +37,33 @@ impl Revoked {
 
     /// Those that can be read. Their signatures are not checked.
     pub fn lists(&self, home: &Home) -> impl Iterator<Item = Roster> {
-        let texts = self.0.iter().filter_map(|name| Home::read(&home.folder().join(name)).ok());
-        texts.filter_map(|text| toml::from_str(&text).ok())
+        self.0.iter().filter_map(|name| list_in(&home.folder().join(name)))
     }
 
-    /// Keeps each revocation that `lists` have and `saved` lacks.
-    pub fn save(home: &Home, lists: &[&Roster], saved: &Roster) -> Result<(), ClusterError> {
-        let mut files = Vec::new();
+    /// Keeps each revocation of `lists`, with the first that has it, unless its file is sound.
+    pub fn save(home: &Home, config: &Config, lists: &[&Roster]) -> Result<(), ClusterError> {
+        let mut files = BTreeMap::new();
         for list in lists {
-            for member in list.retired.iter().filter(|it| !saved.revokes(&it.tls_key)) {
+            for member in &list.retired {
                 let path = home.folder().join(name_of(&member.tls_key));
+                let is_sound = |kept: Roster| {
+                    kept.revokes(&member.tls_key)
+                        && kept.is_sealed_by(config.cluster, config.operator_key)
+                };
+                if files.contains_key(&path) || list_in(&path).is_some_and(is_sound) {
+                    continue;
+                }
                 let created = File::options().create(true).append(true).open(&path);
                 created
                     .and_then(|_| File::open(home.folder())?.sync_all())
                     .map_err(ClusterError::file("write", &path))?;
-                files.push((path, toml::to_string(list).expect("a roster encodes")));
+                files.insert(path, toml::to_string(list).expect("a roster encodes"));
             }
         }
         files.iter().try_for_each(|(path, text)| Home::write(path, text.as_bytes()))
     }
+}
+
+fn list_in(path: &Path) -> Option<Roster> {
+    toml::from_str(&Home::read(path).ok()?).ok()
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use daybook_cluster::{
-    Authority, ClusterError, Credentials, Home, Layout, Membership, Peer, Roster,
+    Authority, ClusterError, Config, Credentials, Home, Layout, Membership, Peer, Roster,
 };
 use daybook_format::{LogId, ProjectionId};
 use tempfile::TempDir;
@@ -53,6 +53,11 @@ impl Site {
         named.map(|it| it.path()).collect()
     }
 
+    fn copy_in(&self, roster: &Roster) {
+        let config = Config { roster: roster.clone(), ..self.home.config().unwrap() };
+        self.home.save_config(&config).unwrap();
+    }
+
     /// `cluster.toml` cannot be saved meanwhile.
     fn with_failing_disk(&self, work: impl FnOnce()) {
         let (path, aside) = (self.home.config_path(), self.home.folder().join("aside"));
@@ -67,14 +72,16 @@ fn a_rivals_revocation_outlives_a_restart_and_damage() {
     let site = Site::new();
     let log = site.start();
     log.adopt(site.without_first.clone()).unwrap();
-    assert!(site.revocations().is_empty() && !site.refuses_second(&site.start()));
+    let [of_first] = &site.revocations()[..] else { panic!("one key is revoked") };
+    assert!(!site.refuses_second(&site.start()));
     log.hear(site.without_second.clone()).unwrap_err();
     let log = site.start();
     assert!(site.refuses_second(&log));
     assert_eq!(log.rivals(), std::slice::from_ref(&site.without_second));
     assert!(matches!(Membership::load(&site.home, SECOND), Err(ClusterError::Revoked(_))));
 
-    let [file] = &site.revocations()[..] else { panic!("one key is revoked") };
+    let others: Vec<_> = site.revocations().into_iter().filter(|it| it != of_first).collect();
+    let [file] = &others[..] else { panic!("one more key is revoked") };
     let sound = fs::read_to_string(file).unwrap();
     for damaged in ["", "\0\0", &sound.replace("generation = 2", "generation = 3")] {
         fs::write(file, damaged).unwrap();
@@ -89,6 +96,35 @@ fn a_rivals_revocation_outlives_a_restart_and_damage() {
     Authority::open(&site.home, log.cluster()).unwrap().seal(&mut joined).unwrap();
     log.adopt(joined).unwrap();
     assert!(site.start().rivals().is_empty());
+}
+
+#[test]
+fn a_copied_list_brings_no_key_back_however_the_revocation_came() {
+    for way in ["sent", "copied", "there at the start"] {
+        for is_running in [true, false] {
+            let site = Site::new();
+            let mut log = site.start();
+            match way {
+                "sent" => log.adopt(site.without_second.clone()).unwrap(),
+                _ => site.copy_in(&site.without_second),
+            }
+            match way {
+                "there at the start" => log = site.start(),
+                _ => log.reload().unwrap(),
+            }
+            let mut later = site.without_first.clone();
+            Authority::open(&site.home, log.cluster()).unwrap().seal(&mut later).unwrap();
+            site.copy_in(&later);
+            if is_running {
+                log.reload().unwrap();
+                assert!(site.refuses_second(&log), "{way}");
+                assert_eq!(log.rivals(), std::slice::from_ref(&site.without_second));
+            }
+            let log = site.start();
+            assert!(site.refuses_second(&log), "{way}, {is_running}");
+            assert_eq!(log.rivals(), std::slice::from_ref(&site.without_second));
+        }
+    }
 }
 
 #[test]
