@@ -6,7 +6,7 @@
 
 **Cause.** Once a file of records has failed, nothing more is written to it, and records wait for the log. A projection that has failed commits nothing. A full disk and a kill lost them likewise.
 
-**Fix.** While the disk has failed to keep a record that has not committed, the folder has the empty file `read-log-unkept`. That needs no sync and no free block. A process that finds it commits a gap in logins and refusals.
+**Fix.** While the disk has failed to keep a record that has not committed, the folder has the empty file `read-log-unkept`. That needs no sync and no free block. A process that finds it commits a gap in logins and refusals, and [in `batched` reads](S37-failed-sync-hides-batched-read.md).
 A reboot without a clean stop, which may lose that file, now always gives such a gap. Before, it gave one only if a role was `batched`.
 
 **Not taken.** A gap after every kill: on a sound disk a kill loses nothing, and the gaps would mean nothing. Sending records to the log without a store, which is a new path for commits.

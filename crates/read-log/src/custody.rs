@@ -52,6 +52,8 @@ enum Loss {
     Power,
     Removal,
     Unkept,
+    /// The same, by a folder that no answer has relied on.
+    UnkeptBeforeClaim,
 }
 
 /// A projection that loses its place `now` may be cut off, and answer until it is no longer fresh.
@@ -124,7 +126,7 @@ impl ReadLog {
                 } else if claim.is_some() && age == 0 {
                     self.add_gap(txn, &self.name, Loss::Folder, (since, last_answer(now)))?;
                 } else if self.has_found_unkept {
-                    self.add_gap(txn, &self.name, Loss::Unkept, (since, now))?;
+                    self.add_gap(txn, &self.name, Loss::UnkeptBeforeClaim, (since, now))?;
                 }
                 return own.write(txn, &self.name);
             };
@@ -247,8 +249,9 @@ impl ReadLog {
             Loss::Damage => (WEAKER, "a file of records was damaged or missing"),
             Loss::Removal => (WEAKER, "it was removed before it had committed its records"),
             Loss::Power => (&[ReadLogMode::Batched], "its machine lost power"),
-            // No read is answered until its record is safe.
-            Loss::Unkept => (&[], "its disk failed to keep them"),
+            // A failed sync may drop what was only written.
+            Loss::Unkept => (&[ReadLogMode::Batched], "its disk failed to keep them"),
+            Loss::UnkeptBeforeClaim => (&[], "its disk failed to keep them"),
         };
         // Before there were claims, `synced` was the default.
         let has_reads = !at_risk.is_empty()

@@ -252,6 +252,18 @@ async fn a_refusal_that_no_disk_kept_leaves_a_gap_unless_it_committed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_failed_to_keep_records_casts_doubt_on_batched_reads() {
+    for (mode, expected) in [("synced", &[READ][..]), ("batched", &[READ, GAP])] {
+        let (mut scene, disk) = (Scene::new(mode).await, SimDisk::new(0));
+        scene.read_on(&disk).await;
+        let left = disk.copy(0);
+        left.create("read-log-unkept").unwrap();
+        scene.restart(&left, 1).await;
+        assert_eq!(scene.readers().await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_power_cut_makes_a_gap_in_refusals_whatever_the_modes() {
     let (mut scene, disk) = (Scene::new("synced").await, SimDisk::new(0));
     let housekeeping = tokio::spawn(scene.read_on(&disk).await.housekeep());
