@@ -7,7 +7,7 @@
 **Cause.** The statement runs again under the officer's role, and there is no `SET ROLE`.
 
 **Fix.** `readers()` gives such a read no `position`, as it gives none to a refusal. So there is nothing to settle it at, the console offers no link, and it stays `possible`.
-The test is by words, in the statement and every view beneath it, and covers settings and privileges too. `daybook.reads` still has the position.
+The test was a list of words, which [a list of what is safe](S38-settled-read-clears-reader.md) has replaced. `daybook.reads` still has the position.
 
 **Not taken.** Refusing `current_user` under `daybook.as_of_position`, which would refuse ordinary reads of the past. Running a query as its recorded role, which is a new power.
 A new `certainty`, which a query for `possible` reads would miss.

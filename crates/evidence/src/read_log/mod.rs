@@ -9,6 +9,7 @@ mod passwords;
 mod reach;
 mod readers;
 mod refusals;
+mod settling;
 
 use std::ops::{Range, RangeInclusive};
 

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use daybook_catalog::{Catalog, CatalogCache, Column, Table};
 use daybook_format::Position;
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, key, text};
+use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, key, mentions_clock, text};
 use foldhash::HashMap;
 
 use super::kin::Kin;
 use super::reach::{Operand, Reach, Subject, is_like};
 use super::refusals::may_have_shown;
+use super::settling::can_be_settled;
 use super::{Kind, Record, may_quote_rows};
-use crate::words::asks_about_session;
 
 /// Judged statements are forgotten when their texts come to this much.
 const MAX_JUDGED_BYTES: usize = 16 << 20;
@@ -59,7 +59,7 @@ struct Era {
 
 struct Judged {
     reach: Reach,
-    asks_about_session: bool,
+    can_be_settled: bool,
 }
 
 struct KeyPart {
@@ -134,14 +134,22 @@ impl<'a> Sieve<'a> {
         })
     }
 
-    /// Whether running it again, as someone else, could clear a reader who was shown the record.
+    /// Whether running it again, later or as someone else, could clear a reader who was shown the record.
     /// Earlier releases recorded no time zone, and their receipts must get the rows that they had.
     pub fn would_mislead(&mut self, record: &Record<'_>) -> Result<bool> {
-        let position = record.position.filter(|_| !record.time_zone.is_empty());
-        let version = position.map(|position| self.version_at(position)).transpose()?;
-        let Some(version) = version.flatten() else { return Ok(false) };
+        let Some(position) = record.position.filter(|_| !record.time_zone.is_empty()) else {
+            return Ok(false);
+        };
+        if record.kind != Kind::Read
+            || record.is_cut()
+            || record.parameters()?.into_iter().flatten().any(mentions_clock)
+        {
+            return Ok(true);
+        }
+        // An expired position is refused.
+        let Some(version) = self.version_at(position)? else { return Ok(false) };
         self.judge_statement(version, record.statement)?;
-        Ok(self.eras[&version].judged[record.statement].asks_about_session)
+        Ok(!self.eras[&version].judged[record.statement].can_be_settled)
     }
 
     fn catalog_at(&self, position: Position) -> Result<Arc<Catalog>> {
@@ -185,7 +193,7 @@ impl<'a> Sieve<'a> {
         };
         let key = self.key.iter().map(column_then).collect::<Option<_>>().unwrap_or_default();
         let reach = Subject { catalog, ids, key }.reach(sql);
-        let judged = Judged { reach, asks_about_session: asks_about_session(sql, catalog) };
+        let judged = Judged { reach, can_be_settled: can_be_settled(sql, catalog) };
 
         self.judged_bytes += sql.len();
         if self.judged_bytes > MAX_JUDGED_BYTES {

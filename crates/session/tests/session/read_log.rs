@@ -365,6 +365,42 @@ async fn a_possible_read_that_asks_about_its_session_has_no_position_to_be_settl
 }
 
 #[tokio::test]
+async fn only_a_read_that_is_known_to_depend_on_its_position_alone_can_be_settled() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    cluster.deliver();
+    let views = "CREATE VIEW due AS SELECT id FROM rx WHERE now() > '2020-01-01'; \
+        CREATE VIEW plain AS SELECT id, upper(drug) AS drug FROM rx; \
+        GRANT SELECT ON due, plain TO ann";
+    admin.query(views).await.unwrap();
+    let reads = [
+        ("SELECT id FROM due", "| f"),
+        ("SELECT id FROM rx UNION TABLE due", "| f"),
+        ("SELECT id FROM rx WHERE current_date > '2020-01-01'", "| f"),
+        ("SELECT id FROM rx WHERE date 'Today' > '2020-01-01'", "| f"),
+        ("SELECT id FROM rx WHERE 'now'::timestamptz > '2020-01-01'", "| f"),
+        ("SELECT id FROM rx WHERE age(timestamp '2020-01-01') > '1 day'", "| f"),
+        ("SELECT id FROM rx WHERE daybook.request_succeeded(id)", "| f"),
+        ("SELECT id FROM rx WHERE current_role = 'ann'", "| f"),
+        ("SELECT id, drug FROM rx UNION TABLE pg_settings", "| f"),
+        ("SELECT id FROM rx, pg_catalog.pg_stat_activity", "| f"),
+        ("SELECT table_name FROM daybook.changes(0)", "| f"),
+        ("SELECT table_name FROM daybook.changes(0, 'rx')", "| t"),
+        ("SELECT id FROM history('rx')", "| t"),
+        ("SELECT id, drug FROM rx UNION TABLE plain", "| t"),
+        ("SELECT id FROM rx WHERE age(timestamp '2021-01-01', '2020-01-01') > '1 day'", "| t"),
+        ("WITH w AS (SELECT * FROM public.rx) SELECT count(*), max(lower(id)) FROM w", "| t"),
+        ("SELECT rank() OVER (ORDER BY coalesce(drug, id)) FROM rx, generate_series(1, 2)", "| t"),
+    ];
+    for (query, _) in reads {
+        ann.query(query).await.unwrap();
+    }
+    cluster.flush().await;
+    let listed = "SELECT position IS NOT NULL FROM daybook.readers('rx', 'a') \
+        WHERE role = 'ann' ORDER BY time";
+    assert_eq!(say(&mut admin, listed).await, reads.map(|it| it.1));
+}
+
+#[tokio::test]
 async fn a_read_is_settled_by_its_recorded_zone_and_types() {
     let (cluster, mut admin, mut ann) = start(Options::default()).await;
     cluster.deliver();

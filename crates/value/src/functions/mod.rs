@@ -98,6 +98,11 @@ impl Function {
         Self::find(name, args, Syntax::Function)
     }
 
+    /// Whether there is such a function, and it reads no clock whatever its arguments' types.
+    pub fn exists_without_clock(name: &str, arguments: usize) -> bool {
+        SCALARS.dependence(name, arguments).is_some_and(|most| most < Dependence::Clock)
+    }
+
     /// A prefix or infix operator, by its symbol (`<>`, not `!=`).
     pub fn operator(symbol: &str, args: &[Type]) -> Result<Self> {
         Self::find(symbol, args, Syntax::Operator)

@@ -169,6 +169,12 @@ impl<T> Default for Registry<T> {
 }
 
 impl<T> Registry<T> {
+    /// The most that a signature with this name and number of arguments declares, if there is one.
+    pub fn dependence(&self, name: &str, arguments: usize) -> Option<Dependence> {
+        let fitting = self.0.get(name)?.iter().filter(|it| it.arity.contains(&arguments));
+        fitting.map(|it| it.dependence).max()
+    }
+
     /// Adds a signature that is strict and immutable unless it is then told otherwise.
     pub fn add<const N: usize>(
         &mut self,
