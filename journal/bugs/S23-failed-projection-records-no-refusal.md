@@ -11,7 +11,7 @@ A reboot without a clean stop, which may lose that file, now always gives such a
 
 **Not taken.** A gap after every kill: on a sound disk a kill loses nothing, and the gaps would mean nothing. Sending records to the log without a store, which is a new path for commits.
 
-**What is left.** A disk that takes not even an empty file, or that hangs, and works again after a kill with no reboot. Nothing in the folder then differs from a plain kill.
+**What is left.** A disk that takes not even an empty file, or that hangs, [has its own fix](S39-dead-disk-hides-refusals.md).
 Only errors that say nothing of the data are lost so: any other waits for its record.
 
 **Cost.** Two rows of `daybook.reads` after each power cut. `readers()` does not show them. Older releases pass over the file.

@@ -36,7 +36,7 @@ pub struct Args {
     /// The most threads for a projection's clients and links [default: one for each core]
     #[arg(long, value_name = "N", env = "DAYBOOK_THREADS")]
     threads: Option<NonZeroUsize>,
-    /// A folder on tmpfs for a log replica's marker [default: /dev/shm/daybook-UID]
+    /// A folder on tmpfs for the node's marker [default: /dev/shm/daybook-UID]
     #[arg(long, value_name = "DIR", env = "DAYBOOK_MARKER_DIR")]
     marker_dir: Option<PathBuf>,
     /// The form of the lines on standard error

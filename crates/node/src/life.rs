@@ -68,8 +68,16 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
         Peer::Projection(id) => {
             let threads = options.threads.or(std::thread::available_parallelism().ok());
             let threads = threads.map_or(1, usize::from);
-            let (projection, driver) =
-                ProjectionHandle::start(id, &membership, disk.clone(), threads, &network, events)?;
+            let memory = marker::for_projection(&options.marker_root);
+            let (projection, driver) = ProjectionHandle::start(
+                id,
+                &membership,
+                disk.clone(),
+                memory,
+                threads,
+                &network,
+                events,
+            )?;
             let engine = projection.engine.clone();
             // A crash may have come between applying a version and labelling the folder.
             if let Ok(version) = engine.cluster_version()

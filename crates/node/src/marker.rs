@@ -47,6 +47,27 @@ pub(crate) fn for_lone(folder: PathBuf, home: &Home) -> PathBuf {
     name.into()
 }
 
+/// Where a projection leaves word that its data folder has failed to keep records of reads.
+pub(crate) fn for_projection(root: &Path) -> Option<Arc<dyn Disk>> {
+    let warn = |error: &io::Error| {
+        let folder = root.display();
+        tracing::warn!(%folder, %error, "refusals that a hung or read-only disk loses will leave no gap");
+    };
+    Some(Arc::new(private_memory(root).inspect_err(warn).ok()?))
+}
+
+fn private_memory(folder: &Path) -> io::Result<RealDisk> {
+    let disk = RealDisk::new(folder)?;
+    if !MEMORY_BACKED.contains(&(rustix::fs::statfs(folder)?.f_type as u32)) {
+        return Err(io::Error::other("the folder is not in memory (tmpfs)"));
+    }
+    let owner = fs::symlink_metadata(folder)?;
+    if owner.uid() != rustix::process::geteuid().as_raw() || owner.mode() & 0o022 != 0 {
+        return Err(io::Error::other("other users can write to the folder"));
+    }
+    Ok(disk)
+}
+
 pub(crate) struct MarkerPlace {
     pub disk: Arc<dyn Disk>,
     pub boot: u128,
@@ -93,14 +114,7 @@ impl MarkerPlace {
 
     fn open_lasting(folder: &Path) -> io::Result<Self> {
         let boot = boot()?;
-        let disk = RealDisk::new(folder)?;
-        if !MEMORY_BACKED.contains(&(rustix::fs::statfs(folder)?.f_type as u32)) {
-            return Err(io::Error::other("the folder is not in memory (tmpfs)"));
-        }
-        let owner = fs::symlink_metadata(folder)?;
-        if owner.uid() != rustix::process::geteuid().as_raw() || owner.mode() & 0o022 != 0 {
-            return Err(io::Error::other("other users can write to the folder"));
-        }
+        let disk = private_memory(folder)?;
         disk.lock()?;
         // Takes the marker's page now, while a full folder can still be done without.
         if disk.read(daybook_log::MARKER_FILE)?.is_none_or(|marker| marker.is_empty()) {

@@ -12,6 +12,7 @@ mod pace;
 mod provisional;
 mod safe;
 mod sheet;
+mod sign;
 mod spool;
 
 use std::collections::VecDeque;
@@ -43,6 +44,7 @@ pub use self::provisional::Provisional;
 use self::safe::Safe;
 pub use self::safe::Ticket;
 use self::sheet::Inherited;
+use self::sign::{Sign, Wait};
 use self::spool::{Spool, UNKEPT};
 
 /// How long a record waits for company. Every projection applies every batch, so few is cheap.
@@ -66,6 +68,8 @@ pub enum Outlive {
 #[derive(Clone, Debug)]
 pub struct Folder {
     pub disk: Arc<dyn Disk>,
+    /// A folder that outlasts the process, does not fail with `disk`, and never blocks.
+    pub memory: Option<Arc<dyn Disk>>,
     /// Called before each sync, which it may hold back.
     pub before_sync: fn(),
     /// Changes when the machine starts, and is never 0.
@@ -142,20 +146,23 @@ impl ReadLog {
         if inherited.iter().all(|file| file.id.is_some()) {
             inherited.extend(missing.into_iter().map(|id| Inherited::lost(Some(id))));
         }
+        let memory = folder.as_ref().and_then(|folder| folder.memory.clone());
+        let sign = Sign::new(memory, keepsake.as_ref().map_or(0, |file| file.found.folder));
         Self {
             name,
             process: rand::random(),
             waiting_bytes: AtomicUsize::new(inherited.iter().map(|file| file.batch.len()).sum()),
             queue: Mutex::new(Queue { inherited, ..Queue::default() }),
             boot: folder.as_ref().map_or(0, |folder| folder.boot),
-            has_found_unkept: disk.as_ref().is_some_and(|disk| disk.open(UNKEPT).is_ok()),
+            has_found_unkept: sign.is_inherited()
+                || disk.as_ref().is_some_and(|disk| disk.open(UNKEPT).is_ok()),
             custody: watch::Sender::new(if disk.is_some() {
                 Custody::Untaken
             } else {
                 Custody::Held
             }),
             spool: folder.zip(keepsake.clone()).map(|(folder, keepsake)| {
-                Arc::new(Spool::start(folder.disk, keepsake, folder.before_sync))
+                Arc::new(Spool::start(folder.disk, keepsake, sign, folder.before_sync))
             }),
             keepsake,
             is_claim_due: Notify::new(),
@@ -252,6 +259,8 @@ impl ReadLog {
         };
         if let Some(safe) = safe.wait_for(ticket) {
             self.hurry(ticket);
+            let spool = self.spool.as_ref().filter(|_| outlive != Outlive::Disk);
+            let _wait = spool.map(|spool| Wait(spool.sign(), ticket));
             safe.await.expect("a waiter is dropped only once it is answered");
         }
     }

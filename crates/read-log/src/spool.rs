@@ -20,6 +20,7 @@ use super::Outlive;
 use super::keepsake::KeepsakeFile;
 use super::safe::{Safe, Ticket};
 use super::sheet::{Sheet, name_of, void_chunk, voided_by};
+use super::sign::Sign;
 
 /// Making or removing a file takes several syncs, so steady use must need neither.
 const SPARES: usize = 4;
@@ -40,6 +41,7 @@ pub struct Spool {
 struct Shared {
     disk: Arc<dyn Disk>,
     keepsake: Arc<KeepsakeFile>,
+    sign: Sign,
     unwritten: Mutex<Unwritten>,
     /// Only for threads that may block. Taken before `unwritten`, and never held during a sync.
     sheets: Mutex<Sheets>,
@@ -76,12 +78,18 @@ struct Sheets {
 }
 
 impl Spool {
-    pub fn start(disk: Arc<dyn Disk>, keepsake: Arc<KeepsakeFile>, before_sync: fn()) -> Self {
+    pub fn start(
+        disk: Arc<dyn Disk>,
+        keepsake: Arc<KeepsakeFile>,
+        sign: Sign,
+        before_sync: fn(),
+    ) -> Self {
         let (unwritten, sheets, written, synced, committed, is_write_due, is_slow) =
             Default::default();
         let shared = Arc::new(Shared {
             disk,
             keepsake,
+            sign,
             unwritten,
             sheets,
             written,
@@ -138,6 +146,10 @@ impl Spool {
         }
     }
 
+    pub fn sign(&self) -> &Sign {
+        &self.shared.sign
+    }
+
     pub fn safe(&self, outlive: Outlive) -> &Safe {
         if outlive == Outlive::Process { &self.shared.written } else { &self.shared.synced }
     }
@@ -158,6 +170,7 @@ impl Spool {
 
     /// Removes files of earlier processes. It may wait for the disk.
     pub fn discard(&self, files: impl Iterator<Item = u64>) {
+        self.shared.sign.update(|doubts| doubts.is_inherited = false);
         let mut sheets = self.shared.sheets.lock();
         sheets.spent.extend(files);
         sheets.is_marked |= self.shared.disk.open(UNKEPT).is_ok();
@@ -169,7 +182,7 @@ impl Spool {
     pub fn release(&self, batch: u64, last: Ticket) {
         self.shared.committed.store(batch, SeqCst);
         self.shared.unwritten.lock().chunks.retain(|(of, _)| *of > batch);
-        self.shared.written.raise(last);
+        self.shared.raise_written(last);
         self.shared.synced.raise(last);
         _ = self.writer.try_send(());
     }
@@ -207,9 +220,14 @@ impl Shared {
         }
         self.mark(sheets);
         if self.is_sound(sheets) {
-            self.written.raise(last);
+            self.raise_written(last);
         }
         last
+    }
+
+    fn raise_written(&self, last: Ticket) {
+        self.sign.update(|doubts| doubts.written = doubts.written.max(last));
+        self.written.raise(last);
     }
 
     fn is_sound(&self, sheets: &Sheets) -> bool {
@@ -218,7 +236,9 @@ impl Shared {
 
     /// Makes or removes [`UNKEPT`]. That needs no free block, and outlives a kill without a sync.
     fn mark(&self, sheets: &mut Sheets) {
-        match (self.is_sound(sheets), sheets.is_marked) {
+        let is_sound = self.is_sound(sheets);
+        self.sign.update(|doubts| doubts.has_failed = !is_sound);
+        match (is_sound, sheets.is_marked) {
             (false, false) => sheets.is_marked = self.disk.create(UNKEPT).is_ok(),
             (true, true) => sheets.is_marked = self.disk.remove(UNKEPT).is_err(),
             _ => {}

@@ -61,6 +61,8 @@ pub struct Options {
     /// Where the read log keeps what has not committed, in case the process ends or the power
     /// fails. Without it nothing is kept, and only a role that is set to `strict` waits.
     pub disk: Option<Arc<dyn Disk>>,
+    /// A folder in memory that outlasts the process, for the sign that `disk` has lost records.
+    pub memory: Option<Arc<dyn Disk>>,
     /// Called before each of the read log's syncs, which it may hold back.
     pub before_sync: fn(),
     /// Changes when the machine starts, and is never 0.
@@ -87,6 +89,7 @@ impl Default for Options {
             projections: Vec::new(),
             read_log_bytes: 64 << 20,
             disk: None,
+            memory: None,
             before_sync: || {},
             boot: 1,
         }
@@ -127,7 +130,8 @@ impl Engine {
         let mut default_settings = Settings::default();
         default_settings.fix("max_connections", &options.max_connections.to_string());
         let Options { before_sync, boot, .. } = options;
-        let folder = options.disk.clone().map(|disk| Folder { disk, before_sync, boot });
+        let memory = options.memory.clone();
+        let folder = options.disk.clone().map(|disk| Folder { disk, memory, before_sync, boot });
         Self(Arc::new(Shared {
             is_log_still: AtomicBool::new(false),
             was_upgraded: AtomicBool::new(false),

@@ -82,6 +82,7 @@ impl ProjectionHandle {
         id: ProjectionId,
         membership: &Arc<Membership>,
         disk: Arc<dyn Disk>,
+        memory: Option<Arc<dyn Disk>>,
         most_threads: usize,
         network: &Network,
         events: mpsc::Receiver<Event>,
@@ -113,6 +114,7 @@ impl ProjectionHandle {
             name: membership.me().to_string(),
             projections: roster.projections().map(|id| Peer::Projection(id).to_string()).collect(),
             disk: Some(disk.clone()),
+            memory,
             before_sync: if network.is_loopback() { workers::wait_for_neighbours } else { || {} },
             // A boot that cannot be named must not pass for the last one.
             boot: crate::marker::boot().map_or_else(|_| rand::random(), |boot| boot as u64) | 1,

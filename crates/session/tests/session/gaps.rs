@@ -264,6 +264,38 @@ async fn a_disk_that_failed_to_keep_records_casts_doubt_on_batched_reads() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_takes_no_mark_still_leaves_one_gap_and_a_sound_one_none() {
+    for has_failed in [false, true] {
+        let (mut scene, disk, memory) =
+            (Scene::new("synced").await, SimDisk::new(0), SimDisk::new(0));
+        let projection = scene.cluster.running.projection(1);
+        let process = |disk: &SimDisk, memory: &SimDisk| {
+            let [disk, memory] = [disk, memory].map(|it| Some(Arc::new(it.clone()) as _));
+            let options = Options { disk, memory, name: "proj2".into(), ..Options::default() };
+            Engine::new(projection.clone(), KEY, options)
+        };
+        let engine = process(&disk, &memory);
+        engine.read_log().take_custody(&projection).await;
+        let before = disk.copy(0);
+        disk.set_capacity(has_failed.then(|| disk.used_bytes()));
+        let limit = if has_failed { "50ms" } else { "1min" };
+        let said = say(&mut ann(&engine, limit).await, LOOKUP).await;
+        assert_eq!(said == ["error YD003"], has_failed);
+        let (left, memory) = (if has_failed { before } else { disk.copy(0) }, memory.copy(0));
+        tokio::spawn(process(&left, &memory).housekeep());
+        let removed = async {
+            while !memory.list().unwrap().is_empty() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        assert!(has_failed || memory.list().unwrap().is_empty());
+        tokio::time::timeout(Duration::from_secs(60), removed).await.unwrap();
+        let ends = "SELECT count(*) FROM daybook.reads WHERE kind = 'gap'";
+        assert_eq!(say(&mut scene.admin, ends).await, [if has_failed { "| 2" } else { "| 0" }]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_power_cut_makes_a_gap_in_refusals_whatever_the_modes() {
     let (mut scene, disk) = (Scene::new("synced").await, SimDisk::new(0));
     let housekeeping = tokio::spawn(scene.read_on(&disk).await.housekeep());
