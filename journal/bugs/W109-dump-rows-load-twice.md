@@ -11,7 +11,7 @@ order, so `COPY`, `INSERT` and CSV give the same hashes. A dump is checked as a 
 
 **Not taken.** A hash that ignores the columns' order. It takes a file of reversals, with `from` and `to` swapped, for a copy.
 
-**What is left.** A dump's rows are not sought in the table itself, so another role's load of them is not seen. Nor are rows known that have a column more or less, or instants in another zone.
+**What is left.** A dump's rows are not sought in the table itself, so another role's load of them is not seen. Nor are rows known that have a value more or less. [W142](W142-places-are-not-columns.md) and [W145](W145-dump-in-local-time.md) mend other gaps.
 
 **Cost.** A dump's rows are split into values while it is checked, and up to 16,384 hashes are held for each table. Each table gets two more entries with no rows, and the dump one fewer.
 

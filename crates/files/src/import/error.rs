@@ -96,6 +96,12 @@ pub enum ImportError {
          load all of this file beside them, add --again with a new label", shown(.0)
     )]
     AfterStopped(String),
+    #[error(
+        "this dump has not reached table {}, and another load may have put its rows there. Delete \
+         that load's rows, finish it if it has stopped, or take the table's rows out of this dump. \
+         --again would load the earlier lines twice", shown(.0)
+    )]
+    LoadedSince(String),
     #[error("another import of this file has just begun, with other options")]
     Rival,
     #[error("the table was replaced, or one of its columns was changed, while the import ran")]
@@ -351,6 +357,7 @@ impl fmt::Display for Stopped {
                 | ImportError::Shorter
                 | ImportError::Gone(_)
                 | ImportError::Undone(_)
+                | ImportError::LoadedSince(_)
                 | ImportError::MayBeLoaded { .. }
         );
         if (rows > 0 || is_in_doubt) && !is_refused {

@@ -20,13 +20,13 @@ pub struct Load {
     pub table_id: String,
     /// It found the table empty, so no rows had been copied from those that had the name before.
     pub is_fresh: bool,
-    /// Of a file's values under their columns' names.
+    /// Of its values under their columns' names.
     pub whole: Sample,
     /// Empty unless it is a file of several parts.
     pub first_part: Sample,
     /// A digest of the file.
     pub bytes: String,
-    /// Of its values in their columns' order.
+    /// Of its values under their columns' places in the table.
     pub rows: Sample,
     pub is_dump: bool,
     /// It ran with `--again`.
@@ -170,6 +170,13 @@ impl<'a> Loads<'a> {
         }
         let list = List::read(server, (table, table_id), (table, label)).await?;
         Ok(Self { table, table_id, label, former, list })
+    }
+
+    /// Only to judge the others by: adding to it would repeat that load's note.
+    pub fn without(mut self, series: &str) -> Self {
+        self.former.retain(|it| it.series != series);
+        self.list.loads.retain(|it| it.series != series);
+        self
     }
 
     pub fn latest_first(&self) -> impl Iterator<Item = &Load> {

@@ -86,7 +86,7 @@ pub struct Checked {
     /// Of the first two rows and the last two, if it has two, and of all in any order, as written.
     pub marks: Vec<String>,
     pub sample: Sample,
-    /// Of the values in the table's order, whatever the columns are named.
+    /// Of the values by their places in the table, whatever the columns are named.
     pub ordered_sample: Sample,
     /// Of the first part alone.
     pub first_sample: Sample,
@@ -103,8 +103,8 @@ pub struct Converter {
     pub readings: Vec<Reading>,
     /// The places in `readings` of a new table's key.
     pub key: Vec<usize>,
-    /// The places in `readings`, in the table's order.
-    pub order: Vec<usize>,
+    /// Each reading's place among the table's columns.
+    pub places: Vec<usize>,
 }
 
 impl Converter {
@@ -118,7 +118,7 @@ impl Converter {
         let inspect = |row: &Row<'_>, values: &[Value]| {
             let texts = sample::texts(&self.readings, values);
             sample.borrow_mut().add(&self.readings, values, &texts);
-            ordered.add_ordered(self.order.iter().map(|&place| &*texts[place]));
+            ordered.add_ordered(self.places.iter().copied().zip(texts.iter().map(|it| &**it)));
             unordered = unordered.wrapping_add(self.hash_of(row));
             if first.is_some() {
                 first_pair.get_or_insert_with(|| pair(&last, row.record));

@@ -4,6 +4,7 @@ use std::fs::File;
 
 use daybook_value::{Type, quote_identifier};
 
+use super::cells::Reading;
 use super::error::ImportError;
 use super::layout::Layout;
 use super::mapping::{self, Mapped};
@@ -46,11 +47,11 @@ impl Plan {
             !table.is_empty() && !mapped.iter().any(|column| required.contains(&column.name));
         let source = Source { file, options, layout, watcher, takes_null_rows };
         let readings = survey::survey(&source, &mapped, &types)?;
-        let mut order = Vec::from_iter(0..readings.len());
-        order.sort_by_cached_key(|&it| {
-            table.iter().position(|c| c.name == readings[it].column.name)
-        });
-        let converter = Converter { source, readings, key, order };
+        let place = |(own, it): (usize, &Reading)| {
+            table.iter().position(|column| column.name == it.column.name).unwrap_or(own)
+        };
+        let places = readings.iter().enumerate().map(place).collect();
+        let converter = Converter { source, readings, key, places };
         let plan = Self { checked: converter.check()?, converter };
         plan.explain(table);
         Ok(plan)

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use daybook_value::{Context, Value, text};
+use jiff::Timestamp;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::cells::Reading;
@@ -47,13 +48,18 @@ impl Sample {
         }
     }
 
-    /// A row, as the texts of its values in the table's order. That outlasts a change of a column's
-    /// name and most changes of its type, and is the same in a file and in any form of dump.
-    pub fn add_ordered<'a>(&mut self, texts: impl Iterator<Item = &'a str>) {
-        let fields = texts.map(plain).zip(0..).filter(|(text, _)| !text.is_empty());
-        let hashes = fields.map(|(text, place)| xxh3_64_with_seed(text.as_bytes(), place));
+    /// A row, as the texts of its values under their columns' places in the table. That outlasts a
+    /// change of a column's name and most changes of its type, and is the same in a file and a dump.
+    pub fn add_ordered<'a>(&mut self, texts: impl Iterator<Item = (usize, &'a str)>) {
+        let sum = sum_of(texts.map(|(place, text)| (place as u64, text)));
         // A note has many, so they are kept short.
-        self.count(xxh3_64(&hashes.fold(0, u64::wrapping_add).to_le_bytes()) >> 24);
+        self.count(xxh3_64(&sum.to_le_bytes()) >> 24);
+    }
+
+    /// A dump's row, as the texts of its values under their columns' names, which outlasts a move.
+    pub fn add_named<'a>(&mut self, texts: impl Iterator<Item = (&'a str, &'a str)>) {
+        let sum = sum_of(texts.map(|(name, text)| (xxh3_64(name.as_bytes()), text)));
+        self.count(xxh3_64(&sum.to_le_bytes()));
     }
 
     /// A dump's row or statement, as 0.4.0 noted it.
@@ -174,6 +180,23 @@ fn without_zeros(number: &str) -> &str {
     if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { number }
 }
 
+/// Of texts, each with a number for its column. An empty one counts as left out.
+fn sum_of<'a>(texts: impl Iterator<Item = (u64, &'a str)>) -> u64 {
+    let hash = |(column, text)| {
+        let instant = in_utc(text);
+        let text = plain(instant.as_deref().unwrap_or(text));
+        if text.is_empty() { 0 } else { xxh3_64_with_seed(text.as_bytes(), column) }
+    };
+    texts.map(hash).fold(0, u64::wrapping_add)
+}
+
+/// `pg_dump` writes an instant in its server's zone. `None` for any other text.
+fn in_utc(text: &str) -> Option<String> {
+    let has_time = text.as_bytes().get(13) == Some(&b':');
+    let instant: Timestamp = has_time.then(|| text.trim_end().parse().ok())??;
+    Some(instant.strftime("%Y-%m-%d %H:%M:%S%.f+00").to_string())
+}
+
 /// Without what one type, or one form of dump, writes and another does not.
 fn plain(text: &str) -> &str {
     match text.trim_end() {
@@ -186,5 +209,23 @@ fn plain(text: &str) -> &str {
             let text = text.strip_suffix("+00").unwrap_or(text);
             text.strip_suffix(" 00:00:00").unwrap_or(text)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::sum_of;
+
+    #[test]
+    fn an_instant_is_the_same_in_any_zone() {
+        let sum = |text| sum_of([(0, text)].into_iter());
+        for (one, other) in [
+            ("2024-01-02 09:00:00.25+00", "2024-01-02 14:30:00.25+05:30"),
+            ("2024-01-02", "2024-01-01 19:00:00-05"),
+            ("1900-01-01 12:00:00", "1900-01-01 12:09:21+00:09:21"),
+        ] {
+            assert_eq!(sum(one), sum(other), "{other}");
+        }
+        assert_ne!(sum("2024-01-02 09:00:00+00"), sum("2024-01-02 09:00:00+01"));
     }
 }

@@ -6,6 +6,7 @@
 //! in that place. The first part is named by its first item too, as all are in a load that a
 //! release before 0.4.0 began. Such a release can go on with those loads, and refuses any other.
 
+mod contents;
 mod fields;
 mod outline;
 mod reader;
@@ -17,6 +18,7 @@ use std::fs::File;
 use daybook_client::Target;
 use daybook_value::SqlState;
 
+use self::contents::Contents;
 use self::outline::Outline;
 use self::reader::{Item, Kind, Reader};
 use self::rivals::Rivals;
@@ -84,7 +86,8 @@ pub(super) async fn import(
         return Ok(());
     }
     let (series, is_dry_run) = (loader.digest(1), options.dry_run);
-    let rivals = Rivals { outline: &outline, series, label, reason, is_dry_run };
+    let contents = Contents::new(file);
+    let mut rivals = Rivals { outline: &outline, contents, series, label, reason, is_dry_run };
     let (mut has_sent, mut has_begun) = (false, false);
     while loader.item(0)?.is_some() {
         match loader.slot().await? {
@@ -95,15 +98,19 @@ pub(super) async fn import(
                         rivals.check(&mut loader.server).await?;
                     }
                     loader.rehearse().await?;
-                    if let Err(objection) = rivals.check_loads(&mut loader.server, watcher).await {
-                        // The rows may be those of another run of this dump, which has just begun.
-                        match loader.slot().await? {
-                            Slot::Taken(_) => continue,
-                            Slot::Free(_) => return Err(objection),
-                        }
-                    }
                 } else if !loader.is_chained && !has_sent {
-                    loader.check_rest_is_new().await?;
+                    loader.check_rest_is_new(&mut rivals.contents).await?;
+                }
+                let reached = (!loader.is_first).then_some(&loader.checked);
+                if !has_sent
+                    && let Err(objection) =
+                        rivals.check_loads(&mut loader.server, reached, watcher).await
+                {
+                    // The rows may be those of another run of this dump, which has just begun.
+                    match loader.slot().await? {
+                        Slot::Taken(_) => continue,
+                        Slot::Free(_) => return Err(objection),
+                    }
                 }
                 if options.dry_run {
                     if !loader.is_first {
@@ -174,15 +181,18 @@ impl Loader<'_> {
     /// Without the chain, a loaded part whose first line has changed looks like one never sent.
     /// It is not that if no row has been written since the part before it, or none by an import.
     /// A key must then guard against the dump's own rows, added by other means.
-    async fn check_rest_is_new(&mut self) -> Result<(), ImportError> {
+    async fn check_rest_is_new(&mut self, contents: &mut Contents<'_>) -> Result<(), ImportError> {
         let (next, line) = (self.queue[0].table(), self.queue[0].line);
         let (position, series) = (self.loaded.position.unwrap_or_default(), self.digest(1));
-        for table in self.outline.filled.keys() {
+        contents.read(&mut self.server, &Vec::from_iter(&self.outline.filled)).await?;
+        for table in &self.outline.filled {
             let is_to_come = next.as_ref() == Some(table) || !self.checked.contains(table);
-            if is_to_come
-                && self.server.has_rows_after(table, position).await?
-                && (self.server.primary_key(table).await?.is_empty()
-                    || self.server.has_parts_after(position, &series).await?)
+            if !is_to_come || !self.server.has_rows_after(table, position).await? {
+                continue;
+            }
+            let key = self.server.primary_key(table).await?;
+            if !contents.of(table).is_some_and(|rows| rows.fill(&key))
+                || self.server.has_parts_after(position, &series).await?
             {
                 return Err(ImportError::MayBeLoaded { table: table.clone(), position, line });
             }

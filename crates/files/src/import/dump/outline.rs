@@ -3,14 +3,10 @@
 //! A dump makes keys and indexes after the rows. Here they come first: a primary key that is part
 //! of `CREATE TABLE` names each row's history, and no index has to be built in one transaction.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 
-use super::fields;
 use super::reader::{Item, Kind, table_in};
 use crate::import::sample::Sample;
-
-/// Of each table. It is less than a file's sample, since a dump may have many.
-const SAMPLED_ROWS: usize = 1 << 14;
 
 #[derive(Default)]
 pub struct Outline {
@@ -24,10 +20,10 @@ pub struct Outline {
     pub rows: u64,
     /// To compare with the dumps that 0.4.0 loaded.
     pub former_sample: Sample,
-    /// The tables that it has rows for, and a sample of each one's.
-    pub filled: BTreeMap<String, Sample>,
-    /// The kind of the last row, and its table.
-    filling: Option<(Kind, String)>,
+    /// The tables that it has rows for.
+    pub filled: BTreeSet<String>,
+    /// The kind of the last row.
+    filling: Option<Kind>,
     /// Each new table's place in `schema`.
     tables: HashMap<String, usize>,
 }
@@ -50,17 +46,13 @@ impl Outline {
     }
 
     fn add_rows(&mut self, item: &Item) {
-        if item.kind == Kind::Insert || self.filling.as_ref().is_none_or(|it| it.0 != item.kind) {
-            self.filling = item.table().map(|table| (item.kind.clone(), table));
+        if item.kind == Kind::Insert || self.filling.as_ref() != Some(&item.kind) {
+            self.filling = Some(item.kind.clone());
+            self.filled.extend(item.table());
         }
-        let Some((_, table)) = &self.filling else { return };
-        let sample = self.filled.entry(table.clone()).or_default();
-        // Such a row is meant to meet itself.
-        if !item.text.ends_with(" ON CONFLICT DO NOTHING;\n") {
+        if !item.may_meet_itself() {
             let copy = if let Kind::Row(copy) = &item.kind { copy } else { "" };
             self.former_sample.add_text(copy, &item.text);
-            fields::for_each_row(item, |row| sample.add_ordered(row.iter().map(String::as_str)));
-            sample.keep(SAMPLED_ROWS);
         }
     }
 

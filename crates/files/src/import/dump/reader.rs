@@ -178,6 +178,11 @@ impl Item {
         rows
     }
 
+    /// Whether it passes over the rows that its table has.
+    pub fn may_meet_itself(&self) -> bool {
+        self.text.ends_with(" ON CONFLICT DO NOTHING;\n")
+    }
+
     /// The table that it has rows for.
     pub fn table(&self) -> Option<String> {
         match &self.kind {

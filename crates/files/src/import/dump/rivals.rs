@@ -1,7 +1,10 @@
 //! The dumps that have begun to fill a table. No `CREATE TABLE` fails if a changed copy of their
 //! data alone is loaded, so each table has a note of them.
 
+use std::collections::BTreeSet;
+
 use super::Mark;
+use super::contents::Contents;
 use super::outline::Outline;
 use crate::import::error::{DumpProblem, ImportError};
 use crate::import::loads::{Load, Loads};
@@ -16,6 +19,7 @@ const GONE: &str = "gone";
 /// One dump, among the others for its tables.
 pub struct Rivals<'a> {
     pub outline: &'a Outline,
+    pub contents: Contents<'a>,
     pub series: String,
     /// Of `--again`. If there is one, only a dump with the same can hold this one back.
     pub label: &'a str,
@@ -27,7 +31,7 @@ impl Rivals<'_> {
     /// Refuses if one of the tables may have rows of another dump's unfinished load, or of one much
     /// like this that 0.4.0 loaded.
     pub async fn check(&self, server: &mut Server) -> Result<(), ImportError> {
-        for table in self.outline.filled.keys() {
+        for table in &self.outline.filled {
             let id = server.identity(table).await?;
             let name = dumps_of(&id.ok_or_else(|| DumpProblem::NoTable(table.into()))?);
             for note in server.notes(&name).await? {
@@ -67,24 +71,45 @@ impl Rivals<'_> {
     }
 
     /// Refuses if a table that the dump does not make may have its rows, from a file or a dump.
+    /// A run that goes on gives the tables `reached`. Any other may have been loaded in between.
     pub async fn check_loads(
-        &self,
+        &mut self,
         server: &mut Server,
+        reached: Option<&BTreeSet<String>>,
         watcher: &Watcher,
     ) -> Result<(), ImportError> {
-        let created = Vec::from_iter(self.outline.created());
-        for (table, rows) in self.outline.filled.iter().filter(|it| !created.contains(it.0)) {
-            let Some(id) = server.identity(table).await? else { continue };
-            let loads = Loads::read(server, (table, &id), self.label).await?;
-            for load in loads.latest_first().filter(|it| rows.shares_much_with(&it.rows)) {
-                objections::to_copy_of(server, &loads, load).await?.map_or(Ok(()), Err)?;
+        let created = self.outline.created().collect();
+        let tables = Vec::from_iter(self.outline.filled.difference(reached.unwrap_or(&created)));
+        self.contents.read(server, &tables).await?;
+        for table in tables {
+            match self.objection(server, table, watcher).await? {
+                Some(_) if reached.is_some() => return Err(ImportError::LoadedSince(table.into())),
+                Some(objection) => return Err(objection),
+                None => {}
             }
-            let reason = Some(self.reason).filter(|_| !self.is_dry_run);
-            objections::to_stopped_load(server, &loads, reason, watcher)
-                .await?
-                .map_or(Ok(()), Err)?;
         }
         Ok(())
+    }
+
+    async fn objection(
+        &self,
+        server: &mut Server,
+        table: &str,
+        watcher: &Watcher,
+    ) -> Result<Option<ImportError>, ImportError> {
+        let Some((id, rows)) = server.identity(table).await?.zip(self.contents.of(table)) else {
+            return Ok(None);
+        };
+        let loads = Loads::read(server, (table, &id), self.label).await?.without(&self.series);
+        for load in loads.latest_first() {
+            if (rows.by_place.shares_much_with(&load.rows) || rows.by_name.is_like(&load.whole))
+                && let Some(it) = objections::to_copy_of(server, &loads, load).await?
+            {
+                return Ok(Some(it));
+            }
+        }
+        let reason = Some(self.reason).filter(|_| !self.is_dry_run);
+        objections::to_stopped_load(server, &loads, reason, watcher).await
     }
 
     async fn refuse_edited_copy(
@@ -108,13 +133,16 @@ impl Rivals<'_> {
     }
 
     /// It comes before a run's first part after the schema.
-    pub async fn begin(&self, server: &mut Server) -> Result<(), ImportError> {
-        for (table, rows) in &self.outline.filled {
+    pub async fn begin(&mut self, server: &mut Server) -> Result<(), ImportError> {
+        self.contents.read(server, &Vec::from_iter(&self.outline.filled)).await?;
+        for table in &self.outline.filled {
+            let Some(rows) = self.contents.of(table) else { continue };
             let Some(id) = server.identity(table).await? else { continue };
             let note = format!("{} {}", self.series, self.label);
             server.note((&dumps_of(&id), &note), table, self.reason).await?;
-            let (series, rows) = (self.series.clone(), rows.clone());
-            let load = Load { series, rows, is_dump: true, ..Load::default() };
+            let (whole, rows) = (rows.by_name.clone(), rows.by_place.clone());
+            let load =
+                Load { series: self.series.clone(), whole, rows, is_dump: true, ..Load::default() };
             let loads = Loads::read(server, (table, &id), self.label).await?;
             loads.add(server, load, self.reason).await?;
         }
@@ -122,7 +150,7 @@ impl Rivals<'_> {
     }
 
     pub async fn finish(&self, server: &mut Server) -> Result<(), ImportError> {
-        for table in self.outline.filled.keys() {
+        for table in &self.outline.filled {
             if server.identity(table).await?.is_some() {
                 server.note((&self.series, FINISHED), table, self.reason).await?;
                 break;
