@@ -284,3 +284,42 @@ async fn a_file_loads_beside_one_that_is_being_loaded() {
     assert!(long.unwrap().status.success());
     assert_eq!(count(&cluster).await, 2001);
 }
+
+#[tokio::test]
+async fn a_stopped_load_is_settled_in_a_new_table_only_by_its_own_file() {
+    let (cluster, _) = with_loader().await;
+    let create = "CREATE TABLE fresh (n INT CHECK (n <> 4), drug TEXT)";
+    let load = |table: &str, rows: &[u32]| {
+        save_rows(&cluster, rows.to_vec());
+        format!("import --table {table} --part-rows 2 t.csv")
+    };
+    let swap = "DROP TABLE t; ALTER TABLE fresh RENAME TO t";
+    cluster.sql("proj1", &format!("ALTER TABLE t ADD CHECK (n <> 4); {create}")).await;
+    cluster.expect_refusal(&load("t", &[0, 1, 2, 3, 4, 5]), "The first 4 rows").await;
+    cluster.run(&load("fresh", &[0, 1, 2, 3, 40, 5])).await;
+    cluster.sql("proj1", &format!("{swap}; {create}")).await;
+    cluster.run(&load("t", &[10])).await;
+
+    cluster.expect_refusal(&load("t", &[20, 21, 4]), "The first 2 rows").await;
+    cluster.run(&load("fresh", &[30])).await;
+    cluster.sql("proj1", &format!("INSERT INTO fresh SELECT * FROM t; {swap}")).await;
+    cluster.expect_refusal(&load("t", &[120, 121, 104]), "has not finished").await;
+}
+
+#[tokio::test]
+async fn a_dump_is_known_after_its_columns_have_moved() {
+    let (cluster, as_loader) = with_loader().await;
+    let load = |rows: Range<u32>| {
+        let rows: String = rows.map(|n| format!("{n}\tdrug {n}\n")).collect();
+        let copy = format!("COPY public.t (n, drug) FROM stdin;\n{rows}\\.\n");
+        save(&cluster, "d.sql", &dump(&copy));
+        as_loader.replace("--table t t.csv", "d.sql")
+    };
+    cluster.run(&load(0..100)).await;
+    let migrate = "CREATE TABLE next (drug TEXT, n INT); INSERT INTO next SELECT drug, n FROM t;
+        DROP TABLE t; ALTER TABLE next RENAME TO t; GRANT INSERT ON t TO loader";
+    cluster.sql("proj1", migrate).await;
+    cluster.expect_refusal(&load(1..100), "--again").await;
+    cluster.run(&load(100..200)).await;
+    assert_eq!(count(&cluster).await, 200);
+}

@@ -177,6 +177,9 @@ impl Loader<'_> {
                 }
                 Slot::Free(id) => {
                     if !std::mem::replace(&mut is_noted, true) {
+                        if series.is_known && number == 0 {
+                            overlap.close_emptied(&mut self.server, self.reason).await?;
+                        }
                         names.note(&mut self.server, &series, self.reason).await?;
                         overlap.note(&mut self.server, &series.name, self.reason).await?;
                     }

@@ -55,6 +55,15 @@ impl<'a> Overlap<'a> {
         self.loads.add(server, load, reason).await
     }
 
+    /// It comes before the first part of a known file, which meets no [`Overlap::objection`].
+    pub async fn close_emptied(
+        &self,
+        server: &mut Server,
+        reason: &str,
+    ) -> Result<(), ImportError> {
+        objections::close_emptied(server, &self.loads, reason).await
+    }
+
     /// For a file that is wholly loaded. It may be a stopped one that has lost the lines left.
     pub async fn finish(
         &self,
