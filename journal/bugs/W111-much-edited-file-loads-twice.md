@@ -15,6 +15,7 @@ After a whole load, a third of the rows in common is now enough, where the sampl
 
 **What is left.** After a whole load, a copy with two thirds or more of its rows edited is a new file. No rule can close this. Today's stock of each shelf, after yesterday's,
 can be the same bytes as a corrected copy of yesterday's, and must load. Another role's stopped load is not seen, since a role sees only its own requests.
+The script `copies_past_the_guard` shows these, and what W109 and W110 leave. It is expected to fail.
 
 **Cost.** After a stopped load, the next day's file is refused until someone settles it, and that refusal takes 15 seconds. So is a file beside a load whose parts take longer than that.
 A new file with between a third and a half of an earlier one's rows now needs `--again`.
