@@ -45,6 +45,20 @@ fn read(text: &str, bare_unit: Unit) -> Result<Interval> {
     outcome.map_err(|flaw| flaw.explain("interval", text))
 }
 
+/// A number's whole part and its fraction.
+fn split_number(number: &str) -> Result<(i64, f64), Flaw> {
+    let (digits, fraction) = split_fraction(number)?;
+    Ok((if digits.is_empty() && number.len() > 1 { 0 } else { whole(digits)? }, fraction))
+}
+
+/// PostgreSQL reads an ISO duration's number as one float, which decides how half a microsecond
+/// rounds. That is followed only for seconds, and only while a float has every microsecond.
+fn split_iso_number(number: &str, unit: Unit) -> Result<(i64, f64), Flaw> {
+    let (count, fraction) = split_number(number)?;
+    let float = number.parse::<f64>().ok().filter(|_| unit == Unit::Second && count < 100_000_000);
+    Ok((count, float.map_or(fraction, |float| float - count as f64)))
+}
+
 #[derive(Default)]
 struct Sum {
     months: i128,
@@ -63,9 +77,12 @@ impl Sum {
     }
 
     fn add(&mut self, negative: bool, number: &str, unit: Unit) -> Result<(), Flaw> {
+        self.add_split(negative, split_number(number)?, unit)
+    }
+
+    fn add_split(&mut self, negative: bool, number: (i64, f64), unit: Unit) -> Result<(), Flaw> {
         self.mark(unit)?;
-        let (digits, fraction) = split_fraction(number)?;
-        let count = if digits.is_empty() && number.len() > 1 { 0 } else { whole(digits)? };
+        let (count, fraction) = number;
         let (count, fraction) =
             if negative { (-i128::from(count), -fraction) } else { (count.into(), fraction) };
         match (unit, unit.months(), unit.micros()) {
@@ -157,7 +174,8 @@ impl Sum {
                 ("S", true) => Unit::Second,
                 _ => return Err(Flaw::Syntax),
             };
-            self.add(number.starts_with('-'), number.strip_prefix('-').unwrap_or(number), unit)?;
+            let size = split_iso_number(number.strip_prefix('-').unwrap_or(number), unit)?;
+            self.add_split(number.starts_with('-'), size, unit)?;
         }
         Ok(())
     }

@@ -114,9 +114,19 @@ fn timestamp_operators(r: &mut Scalars) {
         r.add("isfinite", [param], BOOL, f!(|time: Timestamp| time.is_finite()));
     }
     r.add("age", [ts; 2], INTERVAL, f!(|a: Timestamp, b: Timestamp| a.age(b)?));
-    let age: ScalarFn =
-        f!(cx, |a: Timestamp, b: Timestamp| cx.zone.to_local(a)?.age(cx.zone.to_local(b)?)?);
+    let age: ScalarFn = f!(cx, |a: Timestamp, b: Timestamp| age_in_zone(a, b, cx)?);
     r.add("age", [tz; 2], INTERVAL, age).reads(Settings);
+}
+
+/// The difference of two local times. Where clocks went back, the later instant may have the
+/// earlier one, and then it is the time that passed.
+fn age_in_zone(to: Timestamp, from: Timestamp, context: &Context) -> Result<Interval> {
+    let (local_to, local_from) = (context.zone.to_local(to)?, context.zone.to_local(from)?);
+    if local_to.cmp(&local_from) == to.cmp(&from) {
+        local_to.age(local_from)
+    } else {
+        to.since(from)
+    }
 }
 
 fn interval_operators(r: &mut Scalars) {
