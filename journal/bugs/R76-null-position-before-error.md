@@ -6,8 +6,11 @@
 
 **Cause.** The results before an error are sent, as in PostgreSQL, and this one never got a position.
 
-**Fix.** **It is open.** No fix was built. Leaving the row out would pin the error on the wrong statement.
+**Fix.** Such a result keeps its place and its tag, and has no rows (`Work::hand_over`). So the error stays with its own statement. The same holds for `_time`.
 
-**Cost.** None.
+**What failed.** That alone let `INSERT ... RETURNING _position; BEGIN; SAVEPOINT s; SELECT 1/0` go on from its savepoint, and commit a row that was never returned. It used to be returned with a NULL position.
+With a savepoint between them, the write now gets `0A000`, as it does without the error, and the transaction cannot commit.
 
-**Tests.** `statements/null_position_before_error`, which is expected to fail.
+**Cost.** The other columns of those rows are not shown either. The tag still counts them.
+
+**Tests.** `statements/null_position_before_error` and `statements/position_lost_before_savepoint`.

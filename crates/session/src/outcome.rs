@@ -109,6 +109,10 @@ pub struct Table {
 }
 
 impl Table {
+    pub(crate) fn without_rows(&self) -> Self {
+        Self { layout: self.layout.clone(), rows: Rows::default() }
+    }
+
     /// Each row in PostgreSQL's text format.
     pub fn text_rows(&self) -> impl Iterator<Item = Vec<Option<String>>> {
         let Layout { columns, context } = &self.layout;

@@ -6,7 +6,7 @@
 use daybook_projection::Script;
 use daybook_value::{Result, SqlError, SqlState};
 
-use super::{Logged, Order, Work};
+use super::{Logged, Order, Work, run};
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
 use crate::request::{Fingerprint, Part, Recorded};
@@ -52,6 +52,13 @@ impl Work {
                 end = self.seen + held.take_while(|step| step.order.changes_savepoints()).count();
             }
             error = recorded.err().filter(|_| !is_transient(&error)).unwrap_or(error);
+            // From a savepoint, it could go on to commit rows that it has not been given.
+            let reached = self.failure.map_or(end, |failure| failure.min(end));
+            if let Some(early) = self.first_stamped().filter(|&it| it < reached)
+                && self.steps[early..reached].iter().any(|step| step.order.is_savepoint())
+            {
+                (end, error) = (early, run::stamp_too_early());
+            }
             self.hand_over(released, end, false);
         }
         if self.steps.iter().all(|step| !step.order.is_savepoint()) {

@@ -1,5 +1,7 @@
 //! Giving a transaction's results to its client, each with the position that it is true at.
 
+use std::sync::Arc;
+
 use daybook_format::Position;
 use daybook_projection::Script;
 use daybook_value::Result;
@@ -14,15 +16,20 @@ impl Work {
     /// Confirms the results, for a client that is about to be given them.
     pub async fn release(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
         self.confirm().await?;
-        let is_stamped = |step: &Step| step.result.as_ref().is_ok_and(|e| !e.stamps.is_empty());
-        if let Some(early) = self.steps[self.seen..].iter().position(is_stamped) {
-            self.failure = Some(self.seen + early);
-            self.steps[self.seen + early].result = Err(run::stamp_too_early());
+        if let Some(early) = self.first_stamped() {
+            self.failure = Some(early);
+            self.steps[early].result = Err(run::stamp_too_early());
             return Err(run::stamp_too_early());
         }
         self.record_results(false).await?;
         self.hand_over(released, self.steps.len(), false);
         Ok(())
+    }
+
+    /// The place of the first held result that needs the commit's position or time.
+    pub(super) fn first_stamped(&self) -> Option<usize> {
+        let is_stamped = |step: &Step| step.result.as_ref().is_ok_and(|e| !e.stamps.is_empty());
+        self.steps[self.seen..].iter().position(is_stamped).map(|it| self.seen + it)
     }
 
     /// Call before [`Work::hand_over`]. It cannot fail once the transaction has written.
@@ -71,7 +78,14 @@ impl Work {
                 self.fence = self.run.as_ref().map(|run| run.refusals.next);
             }
             let Ok(effect) = &step.result else { break };
-            let outcome = || Outcome { at, ..effect.outcome.clone() };
+            let outcome = || {
+                let mut outcome = Outcome { at, ..effect.outcome.clone() };
+                // Only a commit completes such rows, and an error has come in its place.
+                if !has_committed && !effect.stamps.is_empty() {
+                    outcome.table = outcome.table.map(|it| Arc::new(it.without_rows()));
+                }
+                outcome
+            };
             released.extend(effect.streamed.is_none().then(outcome));
             self.seen += 1;
         }
