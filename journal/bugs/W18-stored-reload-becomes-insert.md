@@ -11,11 +11,15 @@ back as an `update`, and as an `insert` once the horizon has reached that entry.
 but the key's history is `insert`, `insert`, with no delete between. That is wrong at once, for every such reload, also where no
 horizon ever moves, so it was undone.
 
+Asking the log was built too. For inserts at or before the horizon, from the entry that moved the table, a scan of its history read the log backward to find which keys had a row.
+That passed all three cases of the script. But an entry does not say which space the table left, nor that a key was never written, so the search goes back to the table's creation or previous move, through every other table's entries.
+A lookup of one key went from 2 ms to 1 s with only 3,000 entries in between, in a debug build, and pays that in every query. On a long log, `history()` of such a table would time out for good, where now only this `_op` is wrong.
+Sparing newer reloads would not help the tables that it is for. It was undone.
+
 **Weighed, and not built.**
 
 - A made-up delete beside the stored insert gives a key two versions at one position. `ORDER BY _position DESC LIMIT 1` would then
   call a live row deleted.
-- The log has the answer, but only by a search back to the table's creation for each key that was new. Every `history()` would pay it.
 - Keeping the old keys would keep expired data past the horizon.
 - A bit for each of the entry's writes could be stored before the horizon passes it. That is a new stored format, and a step that
   every move of the horizon must wait for. It is the one way left, and does not help where the horizon has passed already.

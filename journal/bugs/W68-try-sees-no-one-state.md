@@ -19,3 +19,7 @@ that had failed (`W70-failed-request-commits-after-lookup.md`). Without taking i
 **What is left.** The snapshot is not used once the schema has changed, since a write there would be bound and allowed by the old catalog. Nor is it past the horizon or the try's token, or for a refusal that an earlier release stored.
 The try then gets the error alone, as before, and cannot commit on it. If an earlier answer leads its program to statements of another shape, its commit gets `22023`. `try_after_migration_sees_no_one_state` shows the first, and is open.
 Storing whole answers would mend what comes before the error, but not the queries after it.
+
+**Tried, and undone.** The old snapshot was also used after a change of schema that left all of its relations as they were. That passed `try_after_migration_sees_no_one_state` and `retry_refused_after_migration`.
+But a retry that went on to write to the new table got `42P01` for it, on each of three tries, where it had got one `40001` and then committed. Once it has been told that the key's row exists, no state has both that row and the table.
+An `ALTER` of any table still gave the contradiction. A request that can never be saved is worse than an answer on which no try can commit.

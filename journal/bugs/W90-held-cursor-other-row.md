@@ -15,3 +15,7 @@ Now only a later write that may reach what the cursor reads keeps the snapshot's
 
 **Open.** If such a cursor does show an earlier write, the snapshot's position is not true of it either (`held_cursor_between_writes_of_its_table`). Where the later write changes its rows, no position is.
 The commit's would make a follower skip that write, and a refusal would stop a transaction that is right in all else.
+
+**Tried, and undone.** After the commit, a `FETCH` from such a cursor got `0A000`. That ends the false position, but it refused `held_cursor_other_row`, whose position is true: writes are known by table, not by the rows that the cursor read.
+It also stopped psqlODBC with `UseDeclareFetch=1`, used as the manual says: `SET LOCAL`, an insert, a query of that table, another insert, a commit, and the rest of the rows. Those rows are right, and that program never asks for a position.
+Tracking rows would spare the first, but not the second.
