@@ -21,9 +21,9 @@ The writer also names one of its own keys in each taken range that has any, so a
 
 **Rejected.** A field that marks a claim as joined would change a message within one cluster version. Asking again before any late lease can pass needs no help from the leader, but gives up the writer's turn every 2 s.
 
-**Cost.** The write still waits up to 2 s for a late lock between its rows, and then loses its turn and is sent again. Beside more than 2,048 locks it holds new lockers off only a part of its rows, so among busy ones it may get `YD003`.
+**Cost.** The write still waits up to 2 s for a late lock between its rows, and then loses its turn and is sent again. Beside more than 2,048 busy locks [it starved](R16-bulk-write-starves-behind-batches.md), and mending that undid a part of this fix.
 A projection without this fix names no keys, so under a leader with it such a write can wait out its limit behind an idle holder.
 
 **Tests.** `a_joined_span_ends_no_row_lock_unless_its_claim_names_the_row`, `a_bulk_write_spares_more_locks_than_a_denial_names_and_waits_for_one_beyond_them`, and the scripts `bulk_write_ends_late_lock` and `held_cursor_write_ends_lock`.
 
-**What is left.** A transaction that has lost a conflict joins its reads too, and such a range still ends a lock inside it.
+**What is left.** A transaction that has lost a conflict joins its reads too, and such a range [still ends a lock inside it](R16-losing-bulk-write-ends-lock.md).

@@ -114,7 +114,7 @@ impl Attempts {
         more: Vec<Span>,
         work: Duration,
     ) -> Result<Grant, Denial> {
-        let mut spans = run.write_spans();
+        let (mut spans, mut has_given_way) = (run.write_spans(), false);
         while run.joins_writes() {
             let all = [spans.clone(), more.clone()].concat();
             let claim = Claim { may_wait: false, ..self.brief_claim(all.clone(), work) };
@@ -127,6 +127,15 @@ impl Attempts {
                 spans = [run.sparing(spans, taken), needed].concat();
                 break;
             };
+            if has_given_way && !needed.is_empty() {
+                // Busy lockers would fill every denial. Only a claim that also reads ends an overdue
+                // lock on a row that it does not name, so this one keeps its turn.
+                spans = run.sparing(spans, taken.clone());
+                let beyond = spans.iter_mut().filter(|span| *span.range.end > *unnamed);
+                beyond.filter(|span| span.is_joined()).for_each(|span| span.access = Access::Both);
+                spans.extend(needed);
+                break;
+            }
             // No claim has room to spare so many, so it deals with those that were named first.
             let is_met = |KeyRange { start, end }: &KeyRange| {
                 taken.iter().any(|it| it.start < *end && *start < it.end)
@@ -136,7 +145,11 @@ impl Attempts {
             if !needed.is_empty() {
                 self.claim_in_time(self.brief_claim(needed, work), self.waits.for_queue()).await?;
                 self.leave_unless_locked();
-                return Err(Denial::Unheard);
+                if std::mem::replace(&mut has_given_way, true) {
+                    return Err(Denial::Unheard);
+                }
+                spans = run.write_spans();
+                continue;
             }
             for Span { range, .. } in spans.iter_mut().filter(|span| !is_wide(span)) {
                 range.start = unnamed.max(&range.start).to_vec();

@@ -154,6 +154,35 @@ async fn a_bulk_write_spares_more_locks_than_a_denial_names_and_waits_for_one_be
     assert_eq!(say(&mut bystander, "COMMIT").await, ["COMMIT"]);
 }
 
+/// Each locker comes back at once for more rows than a denial names, so the last is never named.
+#[tokio::test]
+async fn a_bulk_write_gets_its_turn_among_batches_and_ends_an_idle_lock_beyond_them() {
+    let (cluster, [mut idle, first, mut bulk]) = start().await;
+    bulk.query("INSERT INTO t SELECT generate_series(2001, 6400)").await.unwrap();
+    idle.query("BEGIN; SELECT k FROM t WHERE k = 6400 FOR UPDATE").await.unwrap();
+    let (second, third) = (cluster.session(0, "admin").await, cluster.session(0, "admin").await);
+    let batches = std::cell::Cell::new(0);
+    let work = async |mut own: Session, from: u32| loop {
+        let rows = format!("k BETWEEN {from} AND {from} + 2099");
+        say(&mut own, &format!("BEGIN; SELECT k FROM t WHERE {rows} FOR UPDATE")).await;
+        batches.set(batches.get() + 1);
+        tokio::time::sleep(std::time::Duration::from_millis(1000 + u64::from(from) / 10)).await;
+        say(&mut own, "ROLLBACK").await;
+    };
+    let write = async {
+        while batches.get() < 3 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        bulk.query("SET daybook.wait_limit = '30s'").await.unwrap();
+        say(&mut bulk, "UPDATE t SET a = 'x'").await
+    };
+    tokio::select! {
+        answer = write => assert_eq!(answer, ["UPDATE 6400"]),
+        _ = async { tokio::join!(work(first, 1), work(second, 2101), work(third, 4201)) } => {}
+    }
+    assert_eq!(say(&mut idle, "COMMIT").await, ["error 40001"]);
+}
+
 #[tokio::test]
 async fn a_lock_in_one_piece_shows_no_earlier_result_before_the_commit() {
     for lock in ["LOCK TABLE u", "LOCK u IN ACCESS SHARE MODE", "SELECT FROM u FOR UPDATE NOWAIT"] {
