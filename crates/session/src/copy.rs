@@ -264,6 +264,11 @@ impl CopyOut {
         self.rows.layout().columns.len()
     }
 
+    /// See [`RowStream::overdue`].
+    pub async fn overdue(&mut self) -> SqlError {
+        self.rows.overdue().await
+    }
+
     /// The next few rows, encoded. After an error, call [`crate::Session::abort`].
     pub async fn next(&mut self) -> Result<Option<impl Iterator<Item = &[u8]>>> {
         let is_packed = self.rows.is_packed;

@@ -9,7 +9,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::frontend::{Format, Formats};
 use crate::login::Stream;
-use crate::socket::unless_stalled;
+use crate::socket::{Stall, unless_stalled};
 
 /// A buffer that grew past this is given back once a reply is complete.
 const KEPT_CAPACITY_BYTES: usize = 16 << 10;
@@ -78,20 +78,34 @@ impl Messages {
     }
 
     /// [`Messages::send`], which gives up on a client that takes nothing for `stall_limit`.
+    /// If it is dropped, the bytes that it has not sent remain.
     pub async fn send_within(
         &mut self,
         stream: &mut Stream,
+        stall: &mut Stall,
         stall_limit: Duration,
     ) -> io::Result<()> {
-        let mut rest = &self.0[..];
-        while !rest.is_empty() {
-            match unless_stalled(stream, stall_limit, |it, task| it.poll_write(task, rest)).await? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                written => rest = &rest[written..],
+        struct Sending<'a> {
+            bytes: &'a mut Vec<u8>,
+            sent: usize,
+        }
+
+        impl Drop for Sending<'_> {
+            fn drop(&mut self) {
+                self.bytes.drain(..self.sent);
             }
         }
-        self.0.clear();
-        unless_stalled(stream, stall_limit, AsyncWrite::poll_flush).await
+
+        let mut sending = Sending { bytes: &mut self.0, sent: 0 };
+        while let rest @ [_, ..] = &sending.bytes[sending.sent..] {
+            let write =
+                unless_stalled(stream, stall, stall_limit, |it, task| it.poll_write(task, rest));
+            match write.await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => sending.sent += written,
+            }
+        }
+        unless_stalled(stream, stall, stall_limit, AsyncWrite::poll_flush).await
     }
 
     pub fn shrink(&mut self) {

@@ -39,21 +39,29 @@ impl Socket {
     }
 }
 
+/// What a write that waits has seen of its client. If it is dropped, the next goes on from there.
+#[derive(Default)]
+pub struct Stall {
+    untaken: Option<libc::c_int>,
+    idle_looks: u32,
+}
+
 /// Polls `write` until it is done, or the client has taken nothing for `limit`. A wait that long is
 /// no proof of that, since Linux wakes a writer only once a third of its buffer has drained.
 pub async fn unless_stalled<T>(
     stream: &mut Stream,
+    stall: &mut Stall,
     limit: Duration,
     mut write: impl FnMut(Pin<&mut Stream>, &mut Context<'_>) -> Poll<io::Result<T>>,
 ) -> io::Result<T> {
-    let (mut untaken, mut idle_looks) = (None, 0);
-    while idle_looks < LOOKS_PER_LIMIT {
+    while stall.idle_looks < LOOKS_PER_LIMIT {
         let written = poll_fn(|task| write(Pin::new(&mut *stream), task));
         if let Ok(written) = timeout(limit / LOOKS_PER_LIMIT, written).await {
+            *stall = Stall::default();
             return written;
         }
-        let before = std::mem::replace(&mut untaken, stream.get_ref().0.untaken_bytes());
-        idle_looks = if before == untaken { idle_looks + 1 } else { 0 };
+        let before = std::mem::replace(&mut stall.untaken, stream.get_ref().0.untaken_bytes());
+        stall.idle_looks = if before == stall.untaken { stall.idle_looks + 1 } else { 0 };
     }
     Err(io::ErrorKind::TimedOut.into())
 }

@@ -4,6 +4,7 @@ mod digest;
 mod producer;
 mod progress;
 
+use std::future::pending;
 use std::mem;
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
@@ -18,7 +19,7 @@ use tokio::sync::mpsc;
 pub use self::digest::{Digest, Lookahead, Prefix};
 use self::producer::Producer;
 pub use self::producer::Source;
-use crate::caller::Caller;
+use crate::caller::{Caller, until_stopped};
 use crate::holdings::Claim;
 use crate::job::Job;
 use crate::permit::{Needs, Permit};
@@ -225,6 +226,16 @@ impl RowStream {
     /// Waits for that row. Then call [`crate::Session::confirm_rows`].
     pub async fn next_batch(&mut self) -> Result<()> {
         self.fill(false).await
+    }
+
+    /// Completes when the query's time is up, with the error that its next batch would be.
+    pub async fn overdue(&mut self) -> SqlError {
+        if let Some(rest) = self.rest.as_mut().filter(|rest| !rest.is_idle)
+            && let Err(error) = until_stopped(&rest.interrupt, pending::<()>()).await
+        {
+            return error;
+        }
+        pending().await
     }
 
     async fn next_row(&mut self, will_share: bool) -> Result<Option<&[Value]>> {

@@ -86,8 +86,11 @@ impl Connection {
         }
         let mut sent = 0;
         loop {
-            let rows = hangup::watch(&self.stream, &self.interrupter, pin!(copy.next())).await?;
-            let Some(rows) = rows else { break };
+            let Some(rows) =
+                hangup::watch(&self.stream, &self.interrupter, pin!(copy.next())).await?
+            else {
+                break;
+            };
             for row in rows {
                 self.out.copy_data(|out| {
                     if sent == 0 {
@@ -97,7 +100,7 @@ impl Connection {
                 });
                 sent += 1;
             }
-            self.send_if_full().await?;
+            self.send_if_full(copy.overdue()).await?;
         }
         preamble.extend_from_slice(copy.encoder.trailer());
         if !preamble.is_empty() {

@@ -30,6 +30,7 @@ use crate::frontend::{Fields, tag, violation};
 use crate::input::{Input, MAX_MESSAGE_BYTES};
 use crate::login::Stream;
 use crate::lookahead;
+use crate::socket::Stall;
 
 /// Replies are sent unasked once this much is waiting, unless results are held back.
 const SEND_BYTES: usize = 64 << 10;
@@ -67,6 +68,10 @@ pub struct Connection {
     session: Session,
     interrupter: Interrupter,
     out: Messages,
+    /// What was leaving when its query's time ran out. It may begin inside a message, so it is kept
+    /// from all that cuts `out`, and leaves first.
+    cut_short: Messages,
+    stall: Stall,
     held: Held,
     /// For the message that is arriving, or that was the last to be waited for.
     message: Share,
@@ -90,6 +95,8 @@ impl Connection {
             interrupter: session.interrupter(),
             session,
             out: Messages::default(),
+            cut_short: Messages::default(),
+            stall: Stall::default(),
             held: Held::default(),
             message: Share::default(),
             portals: Portals::default(),
@@ -150,8 +157,9 @@ impl Connection {
                     // The connection ends whether or not the client hears why.
                     let limit = self.session.stall_limit();
                     let said = async {
-                        let out = self.out.error(Severity::Fatal, &error);
-                        out.send_within(&mut self.stream, limit).await?;
+                        for out in [&mut self.cut_short, self.out.error(Severity::Fatal, &error)] {
+                            out.send_within(&mut self.stream, &mut self.stall, limit).await?;
+                        }
                         tokio::time::timeout(limit, self.stream.shutdown()).await?
                     };
                     unless_terminated(&self.interrupter, said).await;
@@ -225,6 +233,11 @@ impl Connection {
 
     /// Sends everything, once the results that were held back are known to be true.
     async fn send(&mut self) -> Result<(), Fault> {
+        self.send_until(std::future::pending()).await
+    }
+
+    /// Fails the statement if it is `overdue` while the client is waited for. No output is lost.
+    async fn send_until(&mut self, overdue: impl Future<Output = SqlError>) -> Result<(), Fault> {
         if !self.held.is_empty() {
             let released = Box::pin(self.session.release_for_output());
             hangup::watch(&self.stream, &self.interrupter, pin!(released)).await?;
@@ -233,9 +246,25 @@ impl Connection {
         self.wait_for_records().await.map_err(Fault::Fatal)?;
         self.is_flush_due = false;
         self.attendee.end_wait();
-        let _unsent = self.session.hold_output(self.out.len_bytes());
-        let sent = self.out.send_within(&mut self.stream, self.session.stall_limit());
-        let sent = unless_terminated(&self.interrupter, sent).await;
+        let _unsent = self.session.hold_output(self.cut_short.len_bytes() + self.out.len_bytes());
+        let limit = self.session.stall_limit();
+        let sent = async {
+            if self.cut_short.len_bytes() > 0 {
+                self.cut_short.send_within(&mut self.stream, &mut self.stall, limit).await?;
+                self.cut_short.shrink();
+            }
+            self.out.send_within(&mut self.stream, &mut self.stall, limit).await
+        };
+        let sent = tokio::select! {
+            biased;
+            sent = unless_terminated(&self.interrupter, sent) => sent,
+            error = overdue => {
+                let mut rest = Vec::new();
+                self.out.split_into(0, &mut rest);
+                self.cut_short.append(&rest);
+                return Err(Fault::Statement(error));
+            }
+        };
         // A client that is not reading cannot be told why.
         sent.unwrap_or_else(|| Err(std::io::ErrorKind::ConnectionAborted.into()))
             .map_err(Fault::Disconnected)

@@ -3,6 +3,7 @@
 use std::pin::pin;
 
 use daybook_session::{Column, Outcome, Reply, RowStream, Statement};
+use daybook_value::SqlError;
 
 use super::{Connection, Flow, SEND_BYTES, hangup};
 use crate::Fault;
@@ -99,15 +100,18 @@ impl Connection {
             };
             self.out.data_row(&layout, formats, row);
             sent += 1;
-            self.send_if_full().await?;
+            self.send_if_full(rows.overdue()).await?;
         }
         self.out.signal(Signal::PortalSuspended);
         Ok(false)
     }
 
-    pub(super) async fn send_if_full(&mut self) -> Result<(), Fault> {
+    pub(super) async fn send_if_full(
+        &mut self,
+        overdue: impl Future<Output = SqlError>,
+    ) -> Result<(), Fault> {
         if self.out.len_bytes() > SEND_BYTES {
-            self.send().await?;
+            self.send_until(overdue).await?;
             // A fast reader of a long result must not keep the thread from other connections.
             tokio::task::yield_now().await;
         }

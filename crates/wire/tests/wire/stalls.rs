@@ -68,6 +68,24 @@ async fn a_client_that_reads_slowly_keeps_its_connection() {
 }
 
 #[tokio::test]
+async fn a_query_ends_on_time_while_its_output_waits_and_the_output_stays_whole() {
+    let cluster = with_limit(Duration::from_secs(900)).await;
+    let (mut a, mut b) = (cluster.client().await, cluster.client().await);
+    a.script("SET statement_timeout = 2000; SET application_name = 'slow'").answer().await;
+    a.script("BEGIN").answer().await;
+    a.script("SELECT repeat('x', 60000), generate_series(1, 100000)").flush().await;
+    let state = "SELECT state FROM pg_stat_activity WHERE application_name = 'slow'";
+    let ended = async {
+        while !b.script(state).answer().await.contains("aborted") {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(PATIENCE, ended).await.expect("the query is still running");
+    assert!(a.answer().await.ends_with("error 57014, ready E"));
+    assert_eq!(a.script("ROLLBACK").answer().await, "ROLLBACK, ready I");
+}
+
+#[tokio::test]
 async fn a_client_that_stalls_in_a_long_message_loses_its_connection() {
     let cluster = with_limit(Duration::from_millis(100)).await;
     let mut a = cluster.client().await;
