@@ -11,7 +11,7 @@ In the first run the fences of the same owner's views come down, and a lookup fo
 Another owner's fence stays, or a reader would put its condition in a view of its own. A role that may read all the tables gets the view as a plain subquery.
 The rules that dropped probes within views are gone.
 
-A receipt is always checked on the whole view, so that its replay needs no role. That alone failed a true receipt of an earlier release, so a refused replay is tried again for just the rows picked.
+A receipt is always checked on the whole view, so that its replay needs no role. That alone failed a true receipt of an earlier release, so a refused replay is tried again for just the rows picked, and then [with no horizon](W150-true-old-receipts-fail.md).
 
 **Weighed.** Marking a row, and raising the error above the outermost fence, fails where the expired version itself decides whether the row is shown, as in `lookup_tells_hidden_row`:
 a marked row that survives is a leak, and one that does not is a silent gap. Refusing every such view once there is a horizon tells nothing at all, but no condition could mend the view.

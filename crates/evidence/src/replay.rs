@@ -53,10 +53,34 @@ impl Replay {
         position: Position,
         scratch: Arc<dyn Disk>,
     ) -> Result<Self, ReplayError> {
+        Self::with(Options::default(), log, position, scratch)
+    }
+
+    /// The same as if no horizon had ever been set, in place of an earlier replay on `scratch`.
+    pub(crate) fn again_with_all_history(
+        log: &dyn LogCopy,
+        position: Position,
+        scratch: Arc<dyn Disk>,
+    ) -> Result<Self, ReplayError> {
+        let cleared =
+            scratch.list().and_then(|names| names.iter().try_for_each(|it| scratch.remove(it)));
+        cleared.map_err(|cause| StoreError::Io {
+            file: "of the last replay".into(),
+            cause: cause.into(),
+        })?;
+        Self::with(Options { keeps_history: true, ..Options::default() }, log, position, scratch)
+    }
+
+    fn with(
+        options: Options,
+        log: &dyn LogCopy,
+        position: Position,
+        scratch: Arc<dyn Disk>,
+    ) -> Result<Self, ReplayError> {
         if log.last() < position {
             return Err(ReplayError::Short { last: log.last(), wanted: position });
         }
-        let store = Store::open(scratch, Options::default())?;
+        let store = Store::open(scratch, options)?;
         let (mut walk, mut tree) = (Walk::new(log, Tip::ORIGIN), Frontier::default());
         let mut now = Time::default();
         while let Some(stretch) = walk.next(position)? {

@@ -38,8 +38,7 @@ impl Loader {
     /// Takes consecutive stretches, whose chain the caller has checked, with at least one entry.
     pub fn make_run(&self, stretches: &[Stretch]) -> Result<Loaded> {
         let (store, before) = (&*self.store.0, stretches[0].before);
-        let mut applier =
-            Applier::new(Head { tip: before, ..Head::default() }, store.options.tail_bytes);
+        let mut applier = Applier::new(Head { tip: before, ..Head::default() }, &store.options);
         for stretch in stretches {
             applier.apply(&stretch.entries, stretch.after)?;
         }

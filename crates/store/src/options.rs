@@ -45,11 +45,14 @@ pub struct Options {
     pub cleanup_delay: Duration,
     /// After this long with only small runs arriving, merges stop waiting for a full tier.
     pub lull: Duration,
+    /// Whether the log's horizon is ignored, so that no version expires. For a replay's scratch store.
+    pub keeps_history: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
         Self {
+            keeps_history: false,
             tail_bytes: 256 * MIB,
             filter_bytes: 640 * MIB,
             cache_bytes: 256 * MIB,
@@ -79,6 +82,7 @@ impl Options {
     /// Sizes at which a few hundred entries reach every path: for tests and the simulator.
     pub fn tiny() -> Self {
         Self {
+            keeps_history: false,
             tail_bytes: 16 << 10,
             filter_bytes: 512,
             cache_bytes: 6 << 10,

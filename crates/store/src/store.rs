@@ -86,7 +86,7 @@ impl Shared {
             merger: Mutex::default(),
             scrubber: Mutex::default(),
             survey: Mutex::default(),
-            applier: Mutex::new(Applier::new(layout.head, options.tail_bytes)),
+            applier: Mutex::new(Applier::new(layout.head, &options)),
             committing: Mutex::default(),
             current: Mutex::new(view_of(layout)),
             importing: Mutex::default(),
@@ -177,7 +177,7 @@ impl Shared {
         let (mut applier, _committing) = (self.applier.lock(), self.committing.lock());
         let layout = self.write_manifest(layout)?;
         (*flusher, *merger) = Default::default();
-        *applier = Applier::new(layout.head, self.options.tail_bytes);
+        *applier = Applier::new(layout.head, &self.options);
         let mut view = view_of(layout.clone());
         if let Some((its_flusher, its_applier, View { head, parts })) = &mut later {
             std::mem::swap(&mut *flusher, its_flusher);

@@ -23,7 +23,7 @@ impl Receipt {
         log: &dyn LogCopy,
         scratch: Arc<dyn Disk>,
     ) -> Result<Position, ReceiptError> {
-        let Replay { view, root } = Replay::run(log, self.position, scratch)?;
+        let Replay { view, root } = Replay::run(log, self.position, scratch.clone())?;
         if view.tip().hash.to_string() != self.chain_hash {
             ReplayError::require_committed(log, self.position)?;
             return Err(Refuted("chain_hash"));
@@ -35,12 +35,23 @@ impl Receipt {
         let snapshot = view.with_horizon(self.horizon).map_err(|_| Refuted("horizon"))?.latest();
         let proved = self.proved_horizon(log, &view)?;
         let catalog = CatalogCache::default().of(&snapshot)?;
-        match self.answer_again(log, &snapshot, &catalog) {
-            Err(cause @ (Refuted("answer") | Statement(_))) if !is_corrected(&snapshot) => {
-                Err(ReceiptError::MaybeCorrected(Box::new(cause)))
+        let may_be_corrected = !is_corrected(&snapshot);
+        let explained = |cause| match cause {
+            Refuted("answer") | Statement(_) if may_be_corrected => {
+                ReceiptError::MaybeCorrected(Box::new(cause))
             }
-            outcome => outcome,
-        }?;
+            other => other,
+        };
+        match self.answer_again(log, &snapshot, &catalog) {
+            // An earlier release answered some questions, and rightly, that a horizon now refuses.
+            Err(cause @ Statement(_)) if self.horizon != Position::ORIGIN => {
+                drop((snapshot, view));
+                let whole = Replay::again_with_all_history(log, self.position, scratch)?.view;
+                let outcome = self.answer_again(log, &whole.latest(), &catalog);
+                return outcome.map(|()| proved).map_err(|_| explained(cause));
+            }
+            outcome => outcome.map_err(explained)?,
+        }
         // A horizon that cannot be proved does no harm if the answer does not depend on it.
         if proved != self.horizon {
             let earlier = view.with_horizon(proved).map_err(|_| Refuted("horizon"))?.latest();

@@ -35,7 +35,7 @@ fn receipt(name: &str) -> Receipt {
 }
 
 fn reproduce(receipt: &Receipt) -> Result<(), ReceiptError> {
-    receipt.reproduce(&log(), Arc::new(SimDisk::new(1)))
+    receipt.reproduce(&log(), Arc::new(SimDisk::new(1))).map(drop)
 }
 
 #[test]

@@ -9,7 +9,7 @@ use daybook_format::{
 use super::segment::{Room, Segment, SegmentWriter};
 use crate::layout::Head;
 use crate::tally::Tally;
-use crate::{Result, StoreError, VersionRef};
+use crate::{Options, Result, StoreError, VersionRef};
 
 /// How many versions wait for memory together.
 const PREFETCH_VERSIONS: usize = 64;
@@ -41,6 +41,7 @@ pub struct Applier {
     /// Follows the load, because a hash table costs its whole size however little it holds.
     next_size: usize,
     max_size: usize,
+    keeps_history: bool,
 }
 
 /// A batch that has been read to its end without error.
@@ -93,7 +94,7 @@ impl<'a> Decoded<'a> {
 }
 
 impl Applier {
-    pub fn new(head: Head, tail_bytes: usize) -> Self {
+    pub fn new(head: Head, options: &Options) -> Self {
         let (segments, retired, tally) = Default::default();
         Self {
             head,
@@ -102,7 +103,8 @@ impl Applier {
             tally,
             writer: None,
             next_size: 0,
-            max_size: tail_bytes / 2,
+            max_size: options.tail_bytes / 2,
+            keeps_history: options.keeps_history,
         }
     }
 
@@ -133,7 +135,8 @@ impl Applier {
             group.iter().for_each(|&(hash, version)| writer.push_version(hash, version));
         }
 
-        self.head = Head { tip: after, ..decoded.head };
+        let horizon = if self.keeps_history { Position::ORIGIN } else { decoded.head.horizon };
+        self.head = Head { tip: after, horizon, ..decoded.head };
         Ok((self.head, opened))
     }
 
