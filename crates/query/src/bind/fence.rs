@@ -14,7 +14,7 @@ use super::{Binder, Query};
 use crate::expr::slots_of;
 use crate::horizon::Contents;
 use crate::tree::{Cover, Join, JoinKind, Member, Node};
-use crate::{Expr, Slot, Slots};
+use crate::{Expr, Slot, Slots, Subquery};
 
 /// Columns that were taken out of a node, in the order in which they must be computed.
 type Lifted = Vec<Vec<(Slot, Expr)>>;
@@ -137,8 +137,8 @@ impl Binder<'_> {
     }
 }
 
-/// Whether a subquery above the fences checks values of its own rows against the horizon. Those
-/// may be rows that it leaves out, and the reader would pick them by picking the outer row.
+/// Whether a subquery above the fences has rows of its own that decide a check against the horizon.
+/// Those may be rows that it leaves out, and the reader would pick them by picking the outer row.
 fn has_column_over_hidden_rows(query: &Query) -> bool {
     let mut exprs = Vec::from_iter(query.columns.iter().map(|it| &it.value.expr));
     let mut pending = vec![&query.node];
@@ -149,9 +149,17 @@ fn has_column_over_hidden_rows(query: &Query) -> bool {
         }
     }
     exprs.into_iter().flat_map(Expr::terms).any(|term| {
-        matches!(term, Expr::Subquery { query, .. } if !query.free.is_empty()
-            && Contents::of(&query.node).checks().any(|it| !it.slots().is_subset(&query.free)))
+        matches!(term, Expr::Subquery { query, .. } if !query.free.is_empty() && own_rows_decide(query))
     })
+}
+
+/// They may give the value that is checked, or decide whether the check is reached at all.
+fn own_rows_decide(query: &Subquery) -> bool {
+    let contents = Contents::with_outputs(&query.node, &query.outputs);
+    let asks =
+        contents.checks().next().is_some() || contents.scans().any(|it| !it.asked.is_empty());
+    asks && contents.scans().nth(1).is_some()
+        || contents.checks().any(|it| !it.slots().is_subset(&query.free))
 }
 
 fn take(node: &mut Node) -> Node {

@@ -15,8 +15,12 @@ pub(crate) struct Contents<'n> {
 
 impl<'n> Contents<'n> {
     pub fn of(node: &'n Node) -> Self {
+        Self::with_outputs(node, &[])
+    }
+
+    pub fn with_outputs(node: &'n Node, outputs: &'n [Expr]) -> Self {
         let mut found = Self { nodes: Vec::new(), terms: Vec::new() };
-        let (mut pending, mut seen) = (vec![(node, &[][..])], BTreeSet::new());
+        let (mut pending, mut seen) = (vec![(node, outputs)], BTreeSet::new());
         while let Some((node, outputs)) = pending.pop() {
             found.nodes.extend(node.nodes());
             for term in node.nodes().flat_map(Node::exprs).chain(outputs).flat_map(Expr::terms) {
