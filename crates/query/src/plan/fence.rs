@@ -18,7 +18,7 @@ use crate::exec::{Halt, Row, project, without_values};
 use crate::expr::slots_of;
 use crate::horizon::{Contents, expired};
 use crate::tree::{Branch, Cover, Node};
-use crate::{Env, Expr, Slots, Subquery, with_stack};
+use crate::{Env, Expr, Slot, Slots, Subquery, with_stack};
 
 impl<'a> Planner<'a> {
     /// The execution, if any of its history has expired.
@@ -42,9 +42,16 @@ impl<'a> Planner<'a> {
         mut wanted: Wanted,
     ) -> Result<Step> {
         self.fold(&mut wanted.filter);
+        // Below, a condition on a computed column would take in that column's expression.
+        let risky = input.fallible_slots();
+        let is_safe = |it: &Expr| it.never_fails() && !it.reads_any(&risky);
         if let Some((cover, env)) = cover.zip(self.with_horizon()) {
             if self.is_open(&input, &wanted.filter) {
-                return self.plan(opened(input, cover.owner), wanted);
+                // Early tries narrow the checks, and fail on no row that the view leaves out.
+                let held = wanted.hold_back(|it| is_safe(it) || has_check(it));
+                let early = held.iter().filter(|it| !it.is_volatile()).cloned();
+                wanted.filter.extend(early.map(|it| Expr::Tentative(Box::new(it))));
+                return Ok(self.plan(opened(input, cover.owner), wanted)?.filtered(held));
             }
             let contents = Contents::of(&input);
             contents.check_spans(env).map_err(without_values)?;
@@ -52,16 +59,14 @@ impl<'a> Planner<'a> {
                 if contents.draws() {
                     return Err(refusal(env));
                 }
-                let columns = &(&wanted.slots | &slots_of(&wanted.filter)) & &input.filled();
+                let columns = &(&wanted.slots | &slots_of(&wanted.filter)) & &checked_slots(&input);
                 check_alone(&input, cover, columns, env)?;
                 Rewrite::new(Change::Uncheck).node(&mut input);
             }
         }
-        // Below, a condition on a computed column would take in that column's expression.
-        let risky = input.fallible_slots();
         // Any other step passes on only conditions on what it shows of every row.
         let held = match input {
-            Node::Join(_) => wanted.hold_back(|it| it.never_fails() && !it.reads_any(&risky)),
+            Node::Join(_) => wanted.hold_back(is_safe),
             _ => Vec::new(),
         };
         let varying = input.filled();
@@ -71,6 +76,30 @@ impl<'a> Planner<'a> {
         step.is_fenced |= is_fenced;
         Ok(step.filtered(held))
     }
+}
+
+/// The slots that `node` fills and that may take a check to work out. Any other can only add its errors.
+fn checked_slots(node: &Node) -> Slots {
+    let mut slots = Slots::new();
+    for node in Vec::from_iter(node.nodes()).into_iter().rev() {
+        let sources: Vec<(Slot, &Expr)> = match node {
+            Node::Group { grouping, .. } => {
+                let calls = grouping.calls.iter();
+                calls.flat_map(|(slot, call)| call.exprs().map(|it| (*slot, it))).collect()
+            }
+            Node::Window { window, .. } => {
+                let calls = window.calls.iter();
+                calls.flat_map(|(slot, _)| window.exprs().map(|it| (*slot, it))).collect()
+            }
+            other => other.assignments(),
+        };
+        for (slot, expr) in sources {
+            if has_check(expr) || expr.has_subquery() || expr.reads_any(&slots) {
+                slots.insert(slot);
+            }
+        }
+    }
+    &slots & &node.filled()
 }
 
 /// Works out `columns` for all of a view's rows, once in an execution.
@@ -83,7 +112,8 @@ fn check_alone(input: &Node, cover: Cover, columns: Slots, env: &Env) -> Result<
     let outputs = key.1.iter().copied().map(Expr::Slot).collect();
     let whole = Branch { node: opened(input.clone(), cover.owner), outputs };
     let wanted = Wanted { ordered: false, ..Wanted::in_order(Slots::new()) };
-    let outcome = Planner::new(env).branch_for(whole, wanted).and_then(|planned| {
+    let planner = Planner { checks_view: true, ..Planner::new(env) };
+    let outcome = planner.branch_for(whole, wanted).and_then(|planned| {
         let row = &mut Row::new(cover.width);
         Halt::finish(project(&planned.step, &planned.outputs, row, env, &mut |_| Ok(())))
     });

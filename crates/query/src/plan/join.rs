@@ -22,7 +22,11 @@ const SAMPLING_COST: f64 = 20e6;
 impl Planner<'_> {
     pub(super) fn join(self, mut join: Join, mut wanted: Wanted) -> Result<Step> {
         join.filter.append(&mut wanted.filter);
-        let join = self.flatten(join)?;
+        let mut join = self.flatten(join)?;
+        // A lone member is handed the conditions that can fail, and needs its fence to hold them back.
+        if join.members.len() > 1 {
+            join = self.open_members(join)?;
+        }
         let probes = self.join_probes(&join)?;
         Ok(self.flat_join(join, wanted)?.probed(probes))
     }
@@ -137,7 +141,7 @@ impl Planner<'_> {
             });
         }
         if let Some(env) = self.with_horizon() {
-            look_up_last(&mut relations, &edges, env);
+            look_up_last(&mut relations, &edges, self.checks_view, env);
         }
         if let Some(env) = self
             .env

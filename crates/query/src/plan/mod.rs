@@ -35,6 +35,8 @@ pub(crate) struct Planner<'a> {
     /// Set while planning a second way to run a join's member, whose own members then get none.
     /// Otherwise nested subqueries would take exponential time to plan.
     is_second_try: bool,
+    /// Set while planning a whole view's check, which one needless lookup would refuse for all its readers.
+    checks_view: bool,
 }
 
 /// What a node's consumer needs of it.
@@ -72,11 +74,11 @@ impl Wanted {
 
 impl<'a> Planner<'a> {
     pub fn new(env: &'a Env<'a>) -> Self {
-        Self { env: Some(env), is_second_try: false }
+        Self { env: Some(env), is_second_try: false, checks_view: false }
     }
 
     pub fn blind() -> Self {
-        Self { env: None, is_second_try: false }
+        Self { env: None, is_second_try: false, checks_view: false }
     }
 
     pub fn branch(self, branch: Branch) -> Result<Planned> {

@@ -40,7 +40,8 @@ impl Planner<'_> {
         match input {
             Node::Join(join) if asked.clone().any(has_check) => {
                 let filter = [&join.filter, filter].concat();
-                self.probes(&self.flatten(Join { members: join.members.clone(), filter })?, asked)
+                let flat = self.flatten(Join { members: join.members.clone(), filter })?;
+                self.probes(&self.open_members(flat)?, asked)
             }
             _ => Ok(Vec::new()),
         }
@@ -108,7 +109,14 @@ pub(super) fn spare_dropped_rows(filter: &mut Vec<Expr>) {
 }
 
 /// The same for members. One that checks the outer row comes after all that can drop that row.
-pub(super) fn look_up_last(relations: &mut [Relation], edges: &[Edge], env: &Env) {
+/// Unless `at_any_cost`, one with conditions of its own may still narrow a join with a large member.
+pub(super) fn look_up_last(
+    relations: &mut [Relation],
+    edges: &[Edge],
+    at_any_cost: bool,
+    env: &Env,
+) {
+    const LARGE_ROWS: f64 = 1000.0;
     let looks_up = |it: &Relation| {
         !it.after.is_empty()
             && (it.last.iter().any(has_check)
@@ -116,14 +124,17 @@ pub(super) fn look_up_last(relations: &mut [Relation], edges: &[Edge], env: &Env
     };
     let lookups = Vec::from_iter((0..relations.len()).filter(|&it| looks_up(&relations[it])));
     for &lookup in &lookups {
+        let narrows = !(at_any_cost || relations[lookup].local.is_empty());
         let mut before = relations[lookup].after.clone();
         while let Some(next) = (0..relations.len()).find(|member| {
             let is_tie = |edge: &Edge| {
                 edge.members.contains(member)
                     && edge.members.iter().all(|it| it == member || before.contains(it))
             };
-            let Relation { kind, after, .. } = &relations[*member];
-            !(before.contains(member) || lookups.contains(member))
+            let Relation { kind, after, alone, .. } = &relations[*member];
+            let may_multiply = matches!(kind, JoinKind::Inner | JoinKind::Left);
+            let goes_later = narrows && may_multiply && alone.rows > LARGE_ROWS;
+            !(before.contains(member) || lookups.contains(member) || goes_later)
                 && after.iter().all(|it| before.contains(it))
                 && (*kind != JoinKind::Inner || edges.iter().any(is_tie))
         }) {

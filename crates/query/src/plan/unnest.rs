@@ -21,6 +21,20 @@ impl Planner<'_> {
         Ok(flat)
     }
 
+    /// Takes the open views of a flat join apart too, so that all its conditions narrow their checks.
+    pub(super) fn open_members(self, mut flat: Join) -> Result<Join> {
+        let mut is_changed = false;
+        for member in &mut flat.members {
+            if let Node::Fence(input, Some(cover)) = &member.node
+                && self.is_open(input, &[])
+            {
+                member.node = opened((**input).clone(), cover.owner);
+                is_changed = true;
+            }
+        }
+        if is_changed { self.open_members(self.flatten(flat)?) } else { Ok(flat) }
+    }
+
     fn splice(self, join: Join, flat: &mut Join) -> Result<()> {
         for member in join.members {
             self.add_member(member, flat)?;
@@ -29,11 +43,6 @@ impl Planner<'_> {
     }
 
     fn add_member(self, mut member: Member, flat: &mut Join) -> Result<()> {
-        if let Node::Fence(input, Some(cover)) = &member.node
-            && self.is_open(input, &[])
-        {
-            member.node = opened((**input).clone(), cover.owner);
-        }
         if member.kind == JoinKind::Inner {
             let on = std::mem::take(&mut member.on);
             match member.node {
