@@ -13,6 +13,6 @@ A source view that had gained columns always counts, since their names were not 
 
 **Test.** The script `old_view_narrowed_before_upgrade`.
 
-**Cost.** The rule reads the text, so it closes some pasts that were the same. A role that may read the view's tables still reads those.
+**Cost.** Where an earlier release did the replacing ([W154](W154-old-view-past-refused.md)), the rule reads the text, so it closes some pasts that were the same. A role that may read the view's tables still reads those.
 
 **Left.** A source view's new column is noticed only at positions after it was added.

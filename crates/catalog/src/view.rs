@@ -36,6 +36,9 @@ pub struct View {
     /// The same of its last definition that stored none, as bound when that was replaced.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_lineage: Vec<u64>,
+    /// That definition's sources. What was gained after them is judged by the digests alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_sources: Vec<Source>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +90,8 @@ impl View {
         }
         let (mut gained, mut has_gained_unnamed) = (Vec::new(), false);
         for source in &self.sources {
+            let source =
+                self.earlier_sources.iter().find(|it| it.id == source.id).unwrap_or(source);
             for then in past.sources.iter().filter(|it| it.id == source.id) {
                 let new = source.columns.iter().filter(|it| !then.columns.contains(it));
                 gained.extend(new.map(|(_, name)| name.to_lowercase()));

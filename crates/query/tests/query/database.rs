@@ -74,6 +74,7 @@ impl Database {
                         was_replaced: false,
                         lineage: Vec::new(),
                         earlier_lineage: Vec::new(),
+                        earlier_sources: Vec::new(),
                     });
                 }
                 ast::Statement::Insert(insert) => {

@@ -65,9 +65,10 @@ impl Editor<'_, '_> {
         // One that no longer binds agrees with nothing.
         let until_now =
             old.map(|_| self.lineage(&name).unwrap_or_else(|_| vec![0])).unwrap_or_default();
-        let earlier_lineage = match old {
-            Some(old) if old.lineage.is_empty() => until_now.clone(),
-            _ => old.map(|old| old.earlier_lineage.clone()).unwrap_or_default(),
+        let (earlier_lineage, earlier_sources) = match old {
+            Some(old) if old.lineage.is_empty() => (until_now.clone(), old.sources.clone()),
+            Some(old) => (old.earlier_lineage.clone(), old.earlier_sources.clone()),
+            None => Default::default(),
         };
         if let Some(old) = old.filter(|old| old.columns.len() < columns.len()) {
             self.hide_new_columns(old);
@@ -94,6 +95,7 @@ impl Editor<'_, '_> {
             was_replaced,
             lineage: Vec::new(),
             earlier_lineage,
+            earlier_sources,
         };
         self.catalog.put_relation(view.clone());
         view.lineage = self.lineage(&view.name)?;
