@@ -6,7 +6,7 @@
 
 **Cause.** Parts are answered with today's grants, and only [a session's memory](W49-parts-miss-later-grants.md) compared those with the last part's.
 
-**Fix, for a lost table.** A part is refused if the role has held a table of its start at any later time, and now does not. That needs no memory, and a follower would get the same refusal on reaching that time.
+**Fix, for a lost table.** A part is refused if the role has held a table of its start at any later time, and now does not. A table with no rows in the part [does not count](W155-later-grant-refuses-backlog.md). That needs no memory, and a follower would get the same refusal on reaching that time.
 
 **Open, for a gained table.** The like rule would refuse each part that starts before a grant of a table with rows. That is every part of a new auditor's backlog, so it was not built.
 The read log could spare a role that had not asked before the grant, but it misses a feed through a view, and cannot say which of a role's clients asked.

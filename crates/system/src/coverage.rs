@@ -7,8 +7,8 @@
 //! - It passes no grant of a table that had rows at its start, which earlier answers may have left out.
 //!
 //! Neither rule needs to know where a part will end, or what an earlier part gave. But a backlog's
-//! parts are answered with later grants than any they pass. So no table of its start may have been
-//! lost since, and the grants of a session's last part must agree with today's too.
+//! parts are answered with later grants than any they pass. So no table of its start that has
+//! rows in it may have been lost since, and the grants of a session's last part must agree with today's too.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -33,6 +33,8 @@ pub(crate) struct Coverage<'a> {
     last: Position,
     /// The tables of the start that no earlier answer can have left out.
     whole: BTreeSet<Space>,
+    /// Those that were empty at the start and have been lost since, each with a time when it was held.
+    lost_empty: Vec<(Arc<Table>, Position)>,
     /// For a role that was made after the start: it had not asked for a feed before this time.
     unasked_until: Option<Timestamp>,
 }
@@ -48,7 +50,8 @@ impl<'a> Coverage<'a> {
         let start = view.at(after)?;
         let then = system.catalogs.of(&start)?;
         let whole = held(system, &then).map(|table| table.id).collect();
-        let coverage = Self { system, start, then, last, whole, unasked_until: None };
+        let mut coverage =
+            Self { system, start, then, last, whole, lost_empty: Vec::new(), unasked_until: None };
         coverage.check_none_lost(&coverage.then, after)?;
         coverage.check_last_part()?;
         // Most refusals can come before the first row.
@@ -64,11 +67,22 @@ impl<'a> Coverage<'a> {
     /// Call for each entry, before its rows are given.
     pub fn pass(&mut self, entry: &Entry<'_>) -> Result<()> {
         let (system, position, time) = (self.system, entry.header.position, entry.header.time);
+        for (table, held_at) in &self.lost_empty {
+            if entry.body.writes().any(|write| Space::of(write.key) == Some(table.space())) {
+                return Err(self.loss(table, *held_at));
+            }
+        }
         if !entry.body.writes().any(|write| write.key == key::SCHEMA) {
             return Ok(());
         }
         let catalog = system.catalogs.of(&system.snapshot.view().at(position)?)?;
         self.check_none_lost(&catalog, position)?;
+        for (table, held_at) in &self.lost_empty {
+            // Its rows would be under other keys from here on.
+            if catalog.table_by_id(table.id).is_some_and(|now| now.space() != table.space()) {
+                return Err(self.loss(table, *held_at));
+            }
+        }
         if catalog.role(system.role).is_none() {
             return Ok(());
         }
@@ -86,16 +100,20 @@ impl<'a> Coverage<'a> {
     }
 
     /// An earlier part may have been answered under any later grants, on another connection.
-    fn check_none_lost_later(&self) -> Result<()> {
+    fn check_none_lost_later(&mut self) -> Result<()> {
         let System { snapshot, catalogs, check, .. } = *self.system;
         let hidden = self.then.tables().filter(|table| !self.is_shown(table));
-        let hidden = BTreeSet::from_iter(hidden.map(|table| table.id));
+        let mut hidden = Vec::from_iter(hidden.cloned());
         let mut at = snapshot.view().schema_changed();
         while at > self.last && !hidden.is_empty() {
             check()?;
             let catalog = catalogs.of(&snapshot.view().at(at)?)?;
-            if let Some(table) = held(self.system, &catalog).find(|it| hidden.contains(&it.id)) {
-                return Err(self.loss(table, at));
+            let held = BTreeSet::from_iter(held(self.system, &catalog).map(|table| table.id));
+            for table in hidden.extract_if(.., |table| held.contains(&table.id)) {
+                if self.had_rows(&table)? {
+                    return Err(self.loss(&table, at));
+                }
+                self.lost_empty.push((table, at));
             }
             at = catalog.version().min(at).previous();
         }
