@@ -6,7 +6,7 @@
 
 **Cause.** The driver sends each row with literals, alone or in short scripts. No guard followed the repeat of those, since they look like ordinary writes.
 
-**Fix.** psqlODBC is known by a query that it sends when it connects. On its connections, such a repeat refuses writes with no id that start with the same three tokens. A match by shape would miss a row with a NULL.
+**Fix.** psqlODBC is known by a query that it sends when it connects. On its connections, such a repeat refuses writes with no id that start with the same three words. A match by shape would miss a row with a NULL.
 
 **Test.** The regression `odbc_rows_twice`.
 

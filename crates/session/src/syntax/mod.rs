@@ -27,7 +27,14 @@ pub fn is_shareable(sql: &str) -> bool {
 /// Whether two writes start with the same verb and table. Unlike the rest of their text, that
 /// cannot depend on how their values are spelt.
 pub fn start_alike(one: &str, other: &str) -> bool {
-    let start = |sql| lexer::Lexer::new(sql).take(3).map(|token| token.text);
+    let start = |sql| {
+        let mut follows_dot = false;
+        let texts = lexer::Lexer::new(sql).map(|token| token.text).enumerate();
+        // The table's name may have more parts.
+        texts.take_while(move |&(place, text)| {
+            std::mem::replace(&mut follows_dot, text == ".") || text == "." || place < 3
+        })
+    };
     start(one).eq(start(other))
 }
 
