@@ -16,7 +16,7 @@ Other work that finds the id still set has none of these, and commits as before.
 
 **Test.** The second test of `crates/session/tests/session/tries.rs`, whose programs branch on a lock, and the regressions `serial_and_lock_save_failed` and `second_of_shape_saved`.
 
-**Format.** Such a refusal has a few more bytes at its end, which 0.4.0 ignores. One that 0.4.0 stored counts as having no such places.
+**Format.** A refusal has a few more bytes at its end, which 0.4.0 ignores. One that 0.4.0 stored has none ([what follows from that](W68-old-refusal-never-met.md)).
 
 **Cost.** A true retry is refused for good if its first try had handled the error, and a lock or a change of schema now takes it past that statement. So it is if the statement's place and values have both changed, unless it fails again on the same key.
 The server gets the same messages from a client that gave up.

@@ -160,6 +160,12 @@ impl Recorded {
         self.result.as_ref().is_err_and(is_transient)
     }
 
+    /// Whether that was for a lock or a timeout.
+    pub fn was_held_up(&self) -> bool {
+        let codes = [SqlState::LOCK_NOT_AVAILABLE, SqlState::QUERY_CANCELED, SqlState::WAIT_LIMIT];
+        self.result.as_ref().is_err_and(|it| codes.contains(&it.code))
+    }
+
     pub fn is_unprepared(&self, text: Fingerprint) -> bool {
         self.result.is_err() && self.shape == Some(text)
     }
@@ -249,7 +255,7 @@ impl Stored {
         let bytes = postcard::to_extend(&(self, self.additions()), vec![VERSION]);
         match self {
             // 0.4.0 ignores bytes past the end.
-            Self::Refusal(Refusal { skips, .. }) if !skips.is_empty() => {
+            Self::Refusal(Refusal { skips, has_skips: true, .. }) => {
                 bytes.and_then(|bytes| postcard::to_extend(skips, bytes))
             }
             _ => bytes,
@@ -293,7 +299,7 @@ impl Stored {
     fn from_version_4(bytes: &[u8]) -> postcard::Result<Self> {
         let ((mut stored, more), rest) = postcard::take_from_bytes::<(Self, _)>(bytes)?;
         if let (Self::Refusal(refusal), [_, ..]) = (&mut stored, rest) {
-            refusal.skips = postcard::from_bytes(rest)?;
+            (refusal.skips, refusal.has_skips) = (postcard::from_bytes(rest)?, true);
         }
         Ok(stored.with(more))
     }
@@ -307,5 +313,33 @@ impl Stored {
             (&version, _) => return Err(DecodeError::UnknownVersion(version)),
         };
         decoded.map_err(|_| DecodeError::Invalid("request record"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_of_0_4_0_does_not_say_that_its_try_skipped_nothing() {
+        let fingerprint = postcard::from_bytes(&[0; 12]).unwrap();
+        let refusal = Refusal {
+            place: 1,
+            statement: Identity { fingerprint, as_given: None, argument_types: Vec::new() },
+            error: SqlError::invalid_parameter("refused"),
+            shape: None,
+            read_at: Some(Position::ORIGIN),
+            answers: Vec::new(),
+            skips: Vec::new(),
+            has_skips: true,
+        };
+        let stored = Stored::Refusal(refusal);
+        let old = postcard::to_extend(&(&stored, stored.additions()), vec![VERSION]).unwrap();
+        let has_skips = |bytes: &[u8]| match Stored::decode(bytes).unwrap() {
+            Stored::Refusal(refusal) => refusal.has_skips,
+            _ => panic!("it is no refusal"),
+        };
+        assert!(has_skips(&stored.encode()));
+        assert!(!has_skips(&old));
     }
 }

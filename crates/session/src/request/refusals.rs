@@ -30,9 +30,12 @@ pub struct Refusal {
     #[serde(skip)]
     pub answers: Vec<Answer>,
     /// The place of each statement before it that timed out or was refused a lock, and was not sent
-    /// again at once. Those take up no place. 0.4.0 did not store them.
+    /// again at once. Those take up no place.
     #[serde(skip)]
     pub skips: Vec<usize>,
+    /// Whether those are known. 0.4.0 did not store them.
+    #[serde(skip)]
+    pub has_skips: bool,
 }
 
 /// A result that a try was given on its way to a [`Refusal`].

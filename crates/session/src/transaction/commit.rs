@@ -122,8 +122,8 @@ impl Work {
     /// Gives the last statement the error that a commit would get now.
     pub(super) async fn foresee_commit(&mut self) -> Result<()> {
         self.fresh_run().await?;
-        if self.is_on_way_to_refusal() {
-            // Its client did not commit here before.
+        if self.is_on_way_to_refusal() || self.may_be_on_detour() {
+            // Its client did not commit before that error.
             self.may_commit_unheard = false;
             return Ok(());
         }

@@ -67,7 +67,16 @@ impl Work {
 
     /// See [`Refusal::skips`](crate::request::Refusal::skips). `next` follows the first `steps`.
     pub(super) fn skips(&self, steps: usize, next: Option<&Order>) -> Vec<usize> {
-        let mut skipped = self.asides.told.iter().filter(|(_, it)| it.was_skipped()).peekable();
+        self.skips_where(steps, next, Recorded::was_skipped)
+    }
+
+    pub(super) fn skips_where(
+        &self,
+        steps: usize,
+        next: Option<&Order>,
+        counts: fn(&Recorded) -> bool,
+    ) -> Vec<usize> {
+        let mut skipped = self.asides.told.iter().filter(|(_, it)| counts(it)).peekable();
         let own = self.steps[..steps].iter().enumerate().filter(|(_, step)| step.is_own());
         let own = own.map(|(place, step)| (place, Some(&step.order))).chain([(steps, next)]);
         let mut skips = Vec::new();

@@ -77,6 +77,7 @@ impl Work {
             read_at: Some(read_at),
             answers: self.answers_before(place),
             skips: self.skips(place, Some(order)),
+            has_skips: true,
         };
         let is_put = self.put_next(Stored::Refusal(refusal)).await?;
         if is_put {

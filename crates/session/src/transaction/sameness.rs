@@ -4,14 +4,16 @@
 //! gone on, shows otherwise. So one that has taken another way past an error neither commits nor
 //! frees the request.
 
+use daybook_format::Position;
 use daybook_projection::CommitError;
-use daybook_value::{Result, SqlError};
+use daybook_value::Result;
 use daybook_write::commit_error;
 
 use super::recording::kept;
 use super::run::Attempt;
 use super::{Step, Work};
 use crate::request::{self, Fingerprint, Part, Record, Recorded, Refusal};
+use crate::statement::Action;
 
 impl Work {
     /// Refuses to commit other statements than those of the tries that have failed.
@@ -20,27 +22,63 @@ impl Work {
         if refusals.standing.is_empty() && refusals.resumed.is_none() {
             return Ok(());
         }
-        let skips = self.skips(self.steps.len(), None).len();
-        // The next try may get the lock that this one was refused.
-        let refuse = |earlier_skips: usize, error: SqlError| {
-            Err(if skips > earlier_skips { commit_error(CommitError::Changed) } else { error })
-        };
         if let Some((record, position)) = &refusals.resumed
             && self.tried_to_write
             && !self.begins_as(record)
         {
             let earlier_skips = record.steps.iter().filter(|it| it.was_skipped()).count();
-            return refuse(earlier_skips, request::reused(&self.request_id, *position));
+            if self.next_try_may_reach(record.steps.len(), earlier_skips, *position) {
+                return Err(commit_error(CommitError::Changed));
+            }
+            return Err(request::reused(&self.request_id, *position));
         }
+        let has_skipped = !self.skips(self.steps.len(), None).is_empty();
         // Where tries have had the same answers, only other work sends other statements.
-        let may_have_branched = self.has_followed || self.has_untrue_answer() || skips > 0;
-        let missed = refusals.standing.iter().find_map(|it| {
-            let must_meet = may_have_branched || !it.skips.is_empty();
-            Some((it, it.read_at.filter(|_| must_meet && !self.has_met(it))?))
-        });
-        missed.map_or(Ok(()), |(refusal, at)| {
-            refuse(refusal.skips.len(), request::passed_by(&self.request_id, at))
-        })
+        let may_have_branched = self.has_followed || self.has_untrue_answer() || has_skipped;
+        for refusal in &refusals.standing {
+            let Some(at) = refusal.read_at else { continue };
+            let must_meet = may_have_branched
+                || !refusal.skips.is_empty()
+                || !self.is_id_left_over && self.may_differ_unseen(&refusals.standing, at);
+            if !must_meet || self.has_met(refusal) {
+                continue;
+            }
+            if refusal.has_skips && self.next_try_may_reach(refusal.place, refusal.skips.len(), at)
+            {
+                return Err(commit_error(CommitError::Changed));
+            }
+            return Err(request::passed_by(&self.request_id, at));
+        }
+        Ok(())
+    }
+
+    /// Whether the try that failed at a position may have had other answers, which are not stored.
+    /// Those are the catalog's, errors of preparing, and any before an error that it did not find first.
+    fn may_differ_unseen(&self, standing: &[Refusal], at: Position) -> bool {
+        let is_earlier = |it: &&Refusal| it.read_at.is_some_and(|earlier| earlier < at);
+        self.has_schema_changed_since(at)
+            || standing.iter().filter(is_earlier).any(|it| self.has_met(it))
+    }
+
+    fn has_schema_changed_since(&self, at: Position) -> bool {
+        self.run.as_ref().is_some_and(|run| run.committed.version() > at)
+    }
+
+    /// Whether only a lock or a timeout, which the next try may be spared, has kept this one from the
+    /// place at which an earlier one failed. Otherwise `40001` could go on for ever.
+    fn next_try_may_reach(&self, place: usize, earlier_skips: usize, at: Position) -> bool {
+        let before = |skips: Vec<usize>| skips.into_iter().filter(|&it| it <= place).count();
+        let has_other_cause = self.has_followed && self.has_schema_changed_since(at);
+        !has_other_cause
+            && before(self.skips(self.steps.len(), None)) > earlier_skips
+            && before(self.skips_where(self.steps.len(), None, Recorded::was_held_up)) > 0
+    }
+
+    /// Whether it has yet to meet the error of a try that had skipped a statement. It may be sending
+    /// what that one left out, so the stored answers cannot show that it is on its way there.
+    pub(super) fn may_be_on_detour(&self) -> bool {
+        let mut standing = self.run.iter().flat_map(|run| &run.refusals.standing);
+        standing.any(|it| !it.skips.is_empty() && !self.has_met(it))
     }
 
     /// Call before a commit runs anything again, since a conflict leaves no run to ask.
@@ -54,7 +92,16 @@ impl Work {
             let Err(error) = result else { return false };
             // If its place and its values have both changed, only the key that it names can tell.
             let names_same_key = error.detail.is_some() && *error == refusal.error;
+            // `COPY` has no shape, so it must fail in the same way by itself.
+            let is_like_copy = || {
+                self.has_followed
+                    && refusal.shape.is_none()
+                    && matches!(order.job.call.action(), Action::Load { .. })
+                    && (error.code, &error.message) == (refusal.error.code, &refusal.error.message)
+                    && refusal.skips == self.skips(place, Some(order))
+            };
             order.fingerprint.is_some_and(|it| refusal.statement.fits(&order.job, it))
+                || refusal.place == self.ordinal(place) && is_like_copy()
                 || refusal.place == self.ordinal(place) && self.has_shape_of(refusal, order, place)
                 || names_same_key && refusal.shape == Fingerprint::shape_of(&order.job)
         })
