@@ -113,6 +113,11 @@ impl Work {
         if !self.repeat().is_some_and(Repeat::may_go_on) {
             return Ok(false);
         }
+        // What it has seen came from the record, and is not compared with the answers of a try that
+        // failed further on.
+        let seen = self.ordinal(self.seen);
+        let mut standing = self.run.iter().flat_map(|run| &run.refusals.standing);
+        self.has_followed |= seen > 0 && standing.any(|it| it.place >= seen);
         self.put_next(Stored::Resumption).await?;
         (self.run, self.is_following) = (None, true);
         Ok(true)
