@@ -77,6 +77,7 @@ impl Work {
             read_at: Some(read_at),
             answers: self.answers_before(place),
             skips: self.skips(place, Some(order)),
+            has_skips: true,
         };
         let is_put = self.put_next(Stored::Refusal(refusal)).await?;
         if is_put {
@@ -112,6 +113,11 @@ impl Work {
         if !self.repeat().is_some_and(Repeat::may_go_on) {
             return Ok(false);
         }
+        // What it has seen came from the record, and is not compared with the answers of a try that
+        // failed further on.
+        let seen = self.ordinal(self.seen);
+        let mut standing = self.run.iter().flat_map(|run| &run.refusals.standing);
+        self.has_followed |= seen > 0 && standing.any(|it| it.place >= seen);
         self.put_next(Stored::Resumption).await?;
         (self.run, self.is_following) = (None, true);
         Ok(true)
