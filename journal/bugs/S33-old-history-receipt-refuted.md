@@ -13,3 +13,4 @@
 **Tests.** `upgrades/old_history_receipt_refuted`.
 
 **What failed.** At first any text in the brackets passed, in any query, as the `lead6` tester, a model, showed (`evidence/false_receipt_fields_pass`). It must now be a number, in a query of versions.
+That was first told by the letters `diff` in its text, which the `audit7` tester, a model, got past (`evidence/word_diff_excuses_false_length`). The binder now says so.

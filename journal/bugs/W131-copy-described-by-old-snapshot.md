@@ -6,7 +6,7 @@
 
 **Cause.** The driver learns the types from a query that it only prepares, and keeps. That is described by the transaction's snapshot, or as it was first prepared, and `COPY` takes today's schema. Binary data has no types.
 
-**Fix.** A binary `COPY` gets `0A000` while its session holds a query of just its columns which was described with other types than today's, and has never run or has asyncpg's own text. The unnamed statement counts until the next one. The error comes where the data would load, so a repeat is still answered from its record.
+**Fix.** A binary `COPY` gets `0A000` while its session holds a query of its table by whose description a loaded column has another type, and has never run or has asyncpg's own text. The unnamed statement counts until the next one. The error comes where the data would load, so a repeat is still answered from its record.
 
 **Cost.** Such a connection must drop its statements, or reconnect. That also holds after an `ALTER` between two loads, where PostgreSQL saves the wrong values.
 
@@ -14,3 +14,4 @@
 
 **What failed.** A first fix compared only the description just before the `COPY`, and gave `40001`. The driver's retry used its cached description, and saved 0.
 The `lead6` tester, a model, broke the second in four ways. It missed the unnamed statement, one that had been run, and any try whose id had a record. It also refused loads for queries of other columns.
+The third matched the query's columns with the load's by their spelling. The `audit7` tester, a model, got past that, and had right loads refused: `starred_column_escapes_copy_check`, `copy_check_needs_same_spelling` and `run_query_refuses_right_copy`.

@@ -150,8 +150,8 @@ impl Membership {
         let key = key.ok_or(ClusterError::WrongName(peer))?;
         // While this is held, no revocation moves between the roster and its rivals.
         let roster = self.roster.borrow();
-        let is_revoked =
-            self.revoked.has(&key) || self.rivals.lock().iter().any(|rival| rival.revokes(&key));
+        let is_revoked = self.revoked.has(self.config.cluster, &key)
+            || self.rivals.lock().iter().any(|rival| rival.revokes(&key));
         match roster.member(peer) {
             _ if peer == Peer::Operator => Ok(()),
             None => Err(ClusterError::NotMember(peer)),

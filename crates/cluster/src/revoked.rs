@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::Path;
 
+use daybook_format::ClusterId;
 use ring::digest::{SHA256, digest};
 
 use crate::{ClusterError, Config, Home, Roster};
@@ -18,8 +19,9 @@ const PREFIX: &str = "revoked-";
 #[derive(Default)]
 pub struct Revoked(BTreeSet<String>);
 
-fn name_of(tls_key: &[u8]) -> String {
-    format!("{PREFIX}{}", hex::encode(digest(&SHA256, tls_key)))
+/// A restored cluster revokes its original's keys, which still count in the original.
+fn name_of(cluster: ClusterId, tls_key: &[u8]) -> String {
+    format!("{PREFIX}{}", hex::encode(digest(&SHA256, &[&cluster.0, tls_key].concat())))
 }
 
 impl Revoked {
@@ -31,8 +33,8 @@ impl Revoked {
         Ok(Self(names.filter(|name| name.starts_with(PREFIX)).collect()))
     }
 
-    pub fn has(&self, tls_key: &[u8]) -> bool {
-        self.0.contains(&name_of(tls_key))
+    pub fn has(&self, cluster: ClusterId, tls_key: &[u8]) -> bool {
+        self.0.contains(&name_of(cluster, tls_key))
     }
 
     /// Those that can be read. Their signatures are not checked.
@@ -45,7 +47,7 @@ impl Revoked {
         let mut files = BTreeMap::new();
         for list in lists {
             for member in &list.retired {
-                let path = home.folder().join(name_of(&member.tls_key));
+                let path = home.folder().join(name_of(config.cluster, &member.tls_key));
                 let is_sound = |kept: Roster| {
                     kept.revokes(&member.tls_key)
                         && kept.is_sealed_by(config.cluster, config.operator_key)

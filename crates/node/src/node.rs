@@ -98,6 +98,7 @@ impl Node {
             version: env!("CARGO_PKG_VERSION").into(),
             build_version: ClusterVersion::NEWEST.0,
             generation: roster.generation,
+            is_stopping: self.stopping.load(Relaxed),
             roster: roster.signature.iter().take(8).map(|byte| format!("{byte:02x}")).collect(),
             has_rival_roster: !self.membership.rivals().is_empty(),
             certificate_expires: seconds(self.membership.credentials().expires),

@@ -60,6 +60,9 @@ pub struct Process {
     /// Whether a peer has a rival of that roster, with other revocations.
     #[serde(default)]
     pub has_rival_roster: bool,
+    /// It is shutting down, or leaving the cluster.
+    #[serde(default)]
+    pub is_stopping: bool,
     /// Seconds since 1970, as is `clock`.
     pub certificate_expires: u64,
     pub clock: u64,

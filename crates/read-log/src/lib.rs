@@ -250,6 +250,11 @@ impl ReadLog {
         }
     }
 
+    /// Asks that every record so far be made to outlive the process, and does not wait.
+    pub fn start_writing(&self) {
+        self.spool.iter().for_each(|spool| spool.start_saving(Outlive::Process));
+    }
+
     /// Hurries a record's commit, and returns once it would outlive this much.
     pub async fn wait_until_safe(&self, ticket: Ticket, outlive: Outlive) {
         let safe = match &self.spool {

@@ -139,14 +139,17 @@ impl Statement {
 
     /// Its text and description, if a driver may have prepared it to learn a table's types. An
     /// application that runs asyncpg's very text shares that statement.
-    pub(crate) fn as_probe(&self) -> Option<(&Arc<Source>, Expected)> {
+    pub(crate) fn as_probe(&self) -> Option<(&Arc<Source>, Arc<[Column]>)> {
         let Action::Planned(source) = &self.0.action else { return None };
         if source.is_write || source.at.is_some() || !self.0.parameters.is_empty() {
             return None;
         }
         let told = self.0.told.lock();
         let is_probe = !told.was_bound || source.sql.ends_with("\" LIMIT 1");
-        told.sent.as_ref().filter(|_| is_probe).map(|sent| (source, sent.clone()))
+        match &told.sent {
+            Some(Expected::Columns(columns)) if is_probe => Some((source, Arc::clone(columns))),
+            _ => None,
+        }
     }
 
     /// What a result without a description of its own must have. A client that was sent none may

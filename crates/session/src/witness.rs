@@ -164,21 +164,23 @@ impl Caller {
         };
         let read_log = self.read_log();
         self.note_length(&record);
-        if is_transient(&error) {
-            let ticket = read_log.add(&record, Outlive::Process);
-            if !read_log.is_soon_safe(ticket, Outlive::Process).await {
-                _ = timeout(
-                    MOST_TRANSIENT_WAIT,
-                    read_log.wait_until_safe(ticket, Outlive::Process),
-                )
-                .await;
-            }
-            return error;
+        let (ticket, error) = if is_transient(&error) {
+            (read_log.add(&record, Outlive::Process), error)
+        } else {
+            // Any other error may quote a row, so it is an answer too.
+            let outlive = outlive_in(self.local_read_log_mode());
+            let ticket = read_log.add(&record, outlive);
+            let Err(instead) = self.wait_until_safe(ticket, self.for_answer(outlive)).await else {
+                return error;
+            };
+            read_log.start_writing();
+            (ticket, instead)
+        };
+        if !read_log.is_soon_safe(ticket, Outlive::Process).await {
+            let written = read_log.wait_until_safe(ticket, Outlive::Process);
+            _ = timeout(MOST_TRANSIENT_WAIT, written).await;
         }
-        // Any other error may quote a row, so it is an answer too.
-        let outlive = outlive_in(self.local_read_log_mode());
-        let ticket = read_log.add(&record, outlive);
-        self.wait_until_safe(ticket, self.for_answer(outlive)).await.err().unwrap_or(error)
+        error
     }
 
     /// Records an error that ends the session, or keeps it from starting. Nothing waits for that,

@@ -193,7 +193,8 @@ impl<'a> Sieve<'a> {
         };
         let key = self.key.iter().map(column_then).collect::<Option<_>>().unwrap_or_default();
         let reach = Subject { catalog, ids, key }.reach(sql);
-        let judged = Judged { reach, can_be_settled: can_be_settled(sql, catalog) };
+        let has_horizon = self.snapshot.horizon() > Position::ORIGIN;
+        let judged = Judged { reach, can_be_settled: can_be_settled(sql, catalog, has_horizon) };
 
         self.judged_bytes += sql.len();
         if self.judged_bytes > MAX_JUDGED_BYTES {

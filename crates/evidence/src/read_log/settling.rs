@@ -17,15 +17,16 @@ use crate::words::{name_in, tokens, views_in};
 const PLAIN: &str = "true false null default current_catalog current_database current_schema \
     array row grouping coalesce greatest least nullif pg_typeof date text int2 int4 int8 float8 bool";
 
-/// That goes for every view beneath it too.
-pub fn can_be_settled(sql: &str, catalog: &Catalog) -> bool {
+/// That goes for every view beneath it too. Once there is a horizon, `history()` may have lost rows.
+pub fn can_be_settled(sql: &str, catalog: &Catalog, has_horizon: bool) -> bool {
     let names: BTreeSet<_> = tokens(sql).iter().flatten().filter_map(name_in).collect();
     let relations = names.iter().filter_map(|name| catalog.relation(name));
     let mut views = relations.flat_map(|relation| views_in(relation, catalog));
-    is_plain(sql, catalog) && views.all(|view| is_plain(&view.sql, catalog))
+    is_plain(sql, catalog, has_horizon)
+        && views.all(|view| is_plain(&view.sql, catalog, has_horizon))
 }
 
-fn is_plain(sql: &str, catalog: &Catalog) -> bool {
+fn is_plain(sql: &str, catalog: &Catalog, has_horizon: bool) -> bool {
     use Statement::{Copy, Declare, Delete, Explain, Insert, Query, Update};
     let (Some(tokens), Ok(Ok([Parsed { statement, .. }]))) =
         (tokens(sql), parse(sql).map(<[Parsed; 1]>::try_from))
@@ -44,12 +45,13 @@ fn is_plain(sql: &str, catalog: &Catalog) -> bool {
             | Update(_)
             | Delete(_)
     ) && !tokens.iter().any(is_of_clock)
-        && statement.visit(&mut Doubts { catalog, own: Vec::new() }).is_continue()
+        && statement.visit(&mut Doubts { catalog, has_horizon, own: Vec::new() }).is_continue()
 }
 
 /// Stops at whatever is not known to be plain.
 struct Doubts<'a> {
     catalog: &'a Catalog,
+    has_horizon: bool,
     /// The names that a `WITH` has defined.
     own: Vec<String>,
 }
@@ -122,7 +124,8 @@ impl Visitor for Doubts<'_> {
                 name, args: Some(ast::TableFunctionArgs { args, .. }), ..
             }
             | TableFactor::Function { name, args, .. } => {
-                is_named(name, |name| is_function(name, args.len()))
+                let is_cut = |name: &[&str]| self.has_horizon && name.last() == Some(&"history");
+                is_named(name, |name| is_function(name, args.len()) && !is_cut(name))
             }
             TableFactor::Derived { .. }
             | TableFactor::NestedJoin { .. }

@@ -11,7 +11,7 @@ use daybook_store::{Reader, Snapshot, View};
 use daybook_value::SqlError;
 
 use super::ReceiptError::{Refuted, Statement};
-use super::{Column, Prepared, Receipt, ReceiptError, require};
+use super::{Column, Receipt, ReceiptError, require};
 use crate::{LogCopy, Replay, ReplayError};
 
 impl Receipt {
@@ -74,7 +74,7 @@ impl Receipt {
             entry_at(log, position).map_err(|cause| SqlError::internal(cause.to_string()))
         };
         let answer = prepared.answer_from(&entry, &Context::new(&prepared.settings))?;
-        let may_lack_length = !is_corrected(snapshot) && reads_versions(&prepared, &self.statement);
+        let may_lack_length = !is_corrected(snapshot) && prepared.bound.reads_versions;
         let is_same = |(given, found): (&Column, &Column)| {
             given == found || may_lack_length && has_lost_length(given, found)
         };
@@ -126,12 +126,6 @@ impl Receipt {
 fn is_corrected(snapshot: &Snapshot) -> bool {
     let stored = snapshot.get(key::VERSION).ok().flatten();
     stored.and_then(|it| ClusterVersion::decode(&it.value).ok()) >= Some(ClusterVersion::CORRECTED)
-}
-
-/// Whether it may call `history()` or `diff()`, itself or through a view.
-fn reads_versions(prepared: &Prepared<'_>, statement: &str) -> bool {
-    let mut texts = prepared.bound.views.iter().map(|view| &*view.sql).chain([statement]);
-    prepared.bound.reads_history || texts.any(|sql| sql.to_ascii_lowercase().contains("diff"))
 }
 
 /// Earlier releases gave a column of `history()` or `diff()` the length that it had just then.

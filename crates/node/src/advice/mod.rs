@@ -265,6 +265,10 @@ fn condition(node: &Report, survey: &Survey) -> Option<Advice> {
     let recovering = node.state == NodeState::Recovering;
     let wait = "Nothing, as long as the figure rises.";
     match (node.log(), node.projection()) {
+        (_, Some(_)) if recovering && node.process.iter().any(|it| it.is_stopping) => Some(advice(
+            format!("{name} is stopping, and takes no new clients."),
+            "Nothing. It ends once its clients have finished.",
+        )),
         (Some(log), _) if recovering && survey.leader().is_some() => Some(advice(
             format!(
                 "{name} is catching up, at position {} of {commit}, and does not count yet.",

@@ -86,6 +86,7 @@ pub struct Binder<'a> {
     /// The WITH query of the statement's own text that is being defined.
     mentioned_within: Option<String>,
     reads_history: bool,
+    reads_versions: bool,
     zoned_views: BTreeSet<Space>,
     /// Whether a collation has been named under which only ASCII letters have case.
     has_ascii_collation: bool,
@@ -139,6 +140,8 @@ pub struct Bound {
     pub uses_clock: bool,
     /// Whether it, or a view beneath it, reads `history()`.
     pub reads_history: bool,
+    /// The same for `history()` or `diff()`.
+    pub reads_versions: bool,
     /// Whether it converts a value to or from an object's name, such as a `regclass`.
     pub uses_names: bool,
     /// The tables whose names its own text gives to system functions, which check their own privileges.
@@ -260,6 +263,7 @@ impl<'a> Binder<'a> {
             mentioned_at: None,
             mentioned_within: None,
             reads_history: false,
+            reads_versions: false,
             zoned_views: BTreeSet::new(),
             has_ascii_collation: false,
             purpose: Purpose::Statement,
@@ -424,6 +428,7 @@ impl<'a> Binder<'a> {
             virtual_tables: self.virtual_tables,
             uses_clock: self.uses_clock,
             reads_history: self.reads_history,
+            reads_versions: self.reads_versions,
             uses_names: self.uses_names,
             named_tables: self.named_tables,
             unrecorded_sources: self.unrecorded_sources,

@@ -225,6 +225,7 @@ impl Binder<'_> {
             named.key = Some((slots, places.iter().map(|&place| slots.column(place)).collect()));
         }
         self.reads_history |= history;
+        self.reads_versions |= changes;
         let undisguised = Arc::clone(self.catalog.table_by_id(table.id).unwrap_or(table));
         Ok((
             Scan { table: Arc::clone(table), undisguised, slots, versions, asked: Vec::new() },

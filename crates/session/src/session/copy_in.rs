@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use daybook_catalog::Catalog;
 use daybook_copy::Format;
-use daybook_value::Result;
+use daybook_value::{Column, Result};
 
 use super::Session;
 use crate::copy::CopyFrom;
@@ -35,7 +35,7 @@ impl Session {
         Ok(Reply::CopyIn(Box::new(CopyIn::new(invited.with_stale_types(is_stale), job))))
     }
 
-    /// Binary data has no types. Drivers learn them from a query of the same columns, which they
+    /// Binary data has no types. Drivers learn them from a query of the table, which they
     /// only prepare, and may keep for later loads.
     async fn has_stale_types(&self, copy: &CopyFrom, catalog: &Arc<Catalog>) -> Result<bool> {
         // A driver that has prepared a text again may not have closed the first yet.
@@ -46,18 +46,24 @@ impl Session {
                 continue;
             };
             let columns = planned.columns.as_deref().unwrap_or_default();
-            let has_same_columns = match source.sql.contains('*') {
-                true => copy.columns.is_empty(),
-                false => columns.iter().map(|it| &it.name).eq(&copy.columns),
-            };
             if let Plan::Read(plan) = &planned.plan
                 && let [table] = &plan.bound.relations[..]
                 && copy.table.last() == Some(&table.name)
-                && has_same_columns
             {
-                *is_current.entry(&*source.sql).or_default() |= told.allows(columns);
+                *is_current.entry(&*source.sql).or_default() |=
+                    !misleads(&told, columns, &copy.columns);
             }
         }
         Ok(is_current.values().any(|is_current| !is_current))
     }
+}
+
+/// Whether data for the `loaded` columns, or for all, would have another type by the old description.
+/// With another number of columns, the data itself is refused.
+fn misleads(told: &[Column], today: &[Column], loaded: &[String]) -> bool {
+    let differs = |(old, new): (&Column, &Column)| old.ty.base() != new.ty.base();
+    let is_loaded = |column: &&Column| loaded.is_empty() || loaded.contains(&column.name);
+    let namesake = |old: &Column| today.iter().find(|new| new.name == old.name);
+    told.iter().filter(is_loaded).any(|old| namesake(old).is_some_and(|new| differs((old, new))))
+        || loaded.is_empty() && told.len() == today.len() && told.iter().zip(today).any(differs)
 }
