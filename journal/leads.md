@@ -917,3 +917,194 @@ What held is in `check.md`.
 - Find 1 with the wrong error handled: the retry is told 23505 for a free key, and then gets 40001.
 - Held: retries after leaving off whose serial goes into literals, parameters, UPDATE, scripts, 400 rows or COPY; a lock that only the first try got.
 - Not tried: load, kills, partitions, ODBC and JDBC, records of older builds.
+
+## The `promises5` tester
+
+### Seen, with no script
+- **Catching up after a saturated link heals (P64).** `outside/`, `--bench 6000 --faults narrow-projection`: 2 of 6 missed the bound, 3.11 s against 1.09 and 1.44 against 1.31, at a load average of 45 to 90.
+  In the first, `replayed_position` stood still from 0.9 s to 3.0 s after the healing, then gained 45,000 entries in 0.4 s. From 2.2 s the source changed about every 0.2 s.
+  So it was waiting, not applying. Suspects: the doubled `patience` in `fetch/src/fetch.rs`, which only `finish` resets, and TCP's backoff on the bulk lane.
+- **A slow leader stayed for over 15 s** (400 ms against 2 ms) though four of seven replicas were quick, after an earlier change of leader. Once. Probably failover.md's "while a change is in doubt":
+  there `slight` is 0 (`raft/slowness.rs`, `judge`), so after a spell with no commits any load at all counts as rising.
+- **With no free inode,** a projection whose `manifest` or `label` is damaged exits at start, where a sound one waits for space. The message is clear, and it starts once there is room.
+
+### Read only
+- The sweeper's race needs only that its blocking thread start late. Reads that hang on a failing disk take threads from the same pool (`step_aside`), so the disk that causes the repair might open the race too.
+- Others take `projection.view()` with no check that it is serving, and a repair makes that view old: `witness/repeats.rs` (`withhold_quoted_rows`, `denial`) would judge by old grants;
+  `local_read_log_mode` by an old mode; `fill_stamps` would give `40003`. Each needs a repair to begin within one statement.
+- `follow_up` (`transaction/commit.rs`) also takes a blocking thread with no permit.
+
+### Held
+See `promise-check.md`. The harnesses are in its own folder: `o/walk.py`, `o/pwalk.py`, `o/mid.py`, `storefuzz.py`.
+The leads of `bugs/core.md` and `store.md` that I met again held: elections with full disks, a damaged `label`, a damaged donor.
+
+### Not reached
+Real power cuts, 25,000 writes a second, entries over 4 MiB under faults, more than 64 projections, lone-replica leads, torn tree files, upgrades, and positions past 2^32.
+
+### `outside/` is out of date
+It flags the documented `55000` after a repeated batch, looks for a connection-ending `YD003` under the statement's name (its record has none), and expects a retry after a schema change to show one state.
+
+## The `clients5` tester
+
+- Read only: behind PgBouncer 1.21+, clients share a statement's `Told`. Once two have been sent different descriptions it is `Unsure` for good, so all get `0A000` inside transactions.
+- Read only: a query described under `daybook.as_of_position` and cached by asyncpg could feed a later binary COPY, if its text is asyncpg's own `SELECT * FROM "t" LIMIT 1`.
+- Read only: `DECLARE ... WITH HOLD ... FOR UPDATE` at the start of a pipeline commits at once, which would end its `SET LOCAL`s.
+- Read only: an argument of `EXECUTE` that calls `daybook.request_succeeded` or `table_id` reads the projection's latest state, which is neither fresh nor the transaction's (`session/bind.rs`, `evaluate`).
+- Seen, and documented: `indkey[generate_subscripts(indkey, 1)]` drops an index's first column. From memory, that is how Rails finds primary keys.
+- Not reached: pgx (its `CopyFrom` describes as asyncpg does), Npgsql, Node's drivers, tokio-postgres, Django's and Alembic's migrations, psqlODBC, the sizes in the manual's tables of limits, network partitions.
+  clients.md's retry examples were read and not run.
+
+### What held
+
+- Two-session interleavings of random queries, writes, savepoints and DDL, also on tables of over 1,000 rows, against PostgreSQL in commit order: about 3,700 commits, with the feed's copy and `AS OF` checked.
+- `history()` and `diff()` with conditions, across added, dropped, retyped and indexed columns and `TRUNCATE`: about 180 random tables.
+- About 2,300 raw pipelines whose held results met another commit, against PostgreSQL: they differed only in which error came, or where a deferred key's stood.
+- 120 s of COPY, pipelines, deferred keys, cursors, DDL and a follower under kills, stops and pauses (3 logs, 2 projections): 4,810 acknowledged, 39 refused, 12 in doubt, none wrong.
+- Functions and casts on edge values, type modifiers through every kind of expression, key bounds across types and zones, binary input, COPY's text and CSV, role options and privileges of writes.
+
+## The `operator5` tester
+
+Seen, with no script:
+- `readers()` leaves out `SELECT * FROM t WHERE current_role = 'aud'` if the key column is named `"current_role"` (or `"current_schema"`): evidence/src/read_log/reach.rs takes the word for the column.
+- Once in 12 upgrades from 0.2.0 under kills, a gap "a file of records was damaged or missing" was committed, though no disk was touched and no read was missing.
+- From 0.1.0, a kill or stopping the log first loses the last 15 to 44 records of reads with no gap. That is 0.1.0's own loss, but the changelog's advice names only 0.3.0's cases.
+- `export --position 30 '... AT LEAST POSITION 20'` is described by today's schema and run at 30, and so fails with `0A000` if the columns have changed.
+- With an added key, the timeline of a record that one entry truncated and put back is a delete and an insert, whose order was not checked further.
+
+From reading only:
+- The first claim of an upgraded folder has `since = now`, perhaps before the inherited batches commit. Losing the folder just then could leave no gap for them (read-log/src/custody.rs, `take_custody`).
+- `raise_cluster_version` reads the whole log again after any failed try.
+
+
+Not reached: a real browser, S3, real power cuts, early builds of 0.4.0, the systemd unit, `demo` (its port was taken, and I did not try again), and five log replicas with twelve projections.
+
+### What held
+- `restore --position` at each of 78 positions of a history with DDL, index builds and a large `TRUNCATE`: the same answers, new writes, and `verify`.
+- 38 upgrades from the three releases, after load and under kills and lost markers: no lost write, no lost (from 0.2.0 on) or doubled record of a read, and `verify` passed. The same for upgrades made one node at a time by mistake.
+- About 3,600 receipts and 580 stored views from each release, before and after the upgrade. Beyond the finds and `manual.md`, only answers that the changelog names, or wrong or odd forms that are now refused, differed.
+- The mending of borrowed views: 176 cases from each release, with and without a horizon.
+- `member add`, `remove`, `replace`, `join`, `renew`, `lead`, backup and restore, before and after the upgrade, with old receipts. Restore and backup from the least sets of keys.
+- About 900 receipts of `history()`, `diff()` and `readers()` under random DDL and horizons replay. So do receipts of 15 MB.
+- `verify` on 37 folders that were killed while refilling. 131 rounds of three backups at once, with one killed, and the leader killed in every fourth.
+- `export` under writes is true at its position, and exits with 1 if its projection goes.
+
+## The `keys6` tester
+
+### Seen, with no script
+- A receipt that `4f9294d` made of `readers()` with a `current_user` read now fails `receipt verify --log`: "the log does not bear out its `answer`".
+  The position became NULL, in the same cluster version 5. It matters (P42, P89) only if a build that records time zones has been released.
+
+### From the code, not run
+- `readers(...) WHERE position >= p` now drops these answered reads, and any reader can arrange that with `AND user = user`. An unquoted alias `user` does it too.
+- A cluster.toml that is replaced while the node is stopped loses revocations, since only those that it lacks are kept as files.
+- If only an empty `revoked-*` file is left, the key is refused, but `status` and `member join` know of no rival.
+- A node now needs to list the folder of its cluster.toml, so mode 0711 stops it.
+- `restore --dir` calls an existing empty folder named like `drill1:a` a backup.
+- S3 was not tried: a server that answers 501 to `If-Match`, or gives no ETag, would now fail every run.
+- Not tried: `up --base-port`, `verify` on damaged folders, a really full disk, the power-cut gap, load under node faults.
+
+### Held
+- 1,620 overlapping backups to a folder, beside 212 that were sent SIGKILL: none failed, no draft was left, and all seven backups verified.
+- Folders and backups of 0.1.0, 0.2.0, 0.3.0 and `4f9294d`: `verify` gave no false note, `restore` no false warning, the upgrade no gap, and `backup` added to them.
+- Records from 0.1.0 to 0.3.0 keep their position in `readers()`.
+- A NULL position is given through PREPARE, a cursor, `public.view`, and a quoted or qualified `current_user()`.
+
+## The `imports6` tester
+
+Held: resuming files and dumps that `4f9294d` began, and that 0.3.0 began before a real upgrade; a stopped load after a change of type, a new key, an update of every row or a rename;
+drop and create after a stop; four runs at once of one file or dump; six files side by side; 105 loads into one table (the last took 1.8 s, against 0.7 s); years BC and after 9999 in JSON Lines, in arrays too.
+
+Lead: the 0.3.0 *client* against a 0.4.0 server, stopped by a constraint, cannot be resumed. `request_succeeded` is NULL for the failed part, and the new client gets 22023 each time.
+`4f9294d` does the same, and the changelog says to replace the client. But the failed try now notes the load, so it then holds back every other file too.
+
+Not tried: node faults during a load; the horizon with `has_parts_after`; roles that may only insert; the output of a real `pg_dump` (my dumps are written by hand in its form); the `sep=;` change.
+
+## The `lead6` tester
+
+- Seen, new, no script: a statement first prepared in a transaction that has already read (or changed the schema) is `unconfirmed` for life. After a later `int` to `bigint`, its next run in `BEGIN` gets one `0A000` where `4f9294d` answered. It errs on the safe side.
+- Read only: `witness_late` and `witness_refusal` take the read log's mode from `projection.view()` after the statement has run. If a repair starts within the statement and the replay stands where the role was `off`, the read has no record. The same window is in `withhold_quoted_rows`, `denial` and `Caller::admit`.
+- Read only: the comparer's `RemoteLog` (node/src/projection_driver/comparison.rs) still gives a whole answer `OWN_WAIT_LIMIT`, the mistake that was mended in the upgrade. A large entry on a slow link may keep a dispute from being settled (P92).
+- Read only: behind PgBouncer, binary *arguments* and asyncpg's cached COPY types, described on one server connection and used on another after an `ALTER`, are checked by nothing.
+- Not run: over 512 waiting commits (the 4,096 threads), the sweep under a real rebuild, a real PgBouncer 1.21+ (neither Debian nor conda-forge here has it), load under kills and partitions.
+
+### Held
+- The console's timeline against `AS OF`: 1,254 random tables with late keys, defaults, drops, renames, retypes and horizons.
+- Eight open transactions and cursors across a `REVOKE` and a repair that emptied the store, repeats under request ids included: the same answers as without the repair.
+- By reading, an older view does no harm to the sweep, the sweep of request ids, retention, lockouts, `follow_log`, the catalog cache, revalidation or `renew_snapshot`.
+- 55 SQL forms against 0.3.0: only the intended refusals, and `'ǅ' ~* 'ǆ'` going from true to false. Eight receipts of 0.3.0 over `history()`, `diff()` and types with modifiers pass after the upgrade. Forged rows fail, also after a restore.
+- A named, cached COPY description is refused inside transactions, after the transaction's own `ALTER`, and after a table or column is replaced.
+
+## The `views6` tester
+
+### Leads (no script)
+- The whole-view check's cost is documented, but is the view's full *join*: one patient of a view with a one-to-many join took 11 ms before and 6.9 s now (30,000 rows), with nothing expired.
+  Even `WHERE at > horizon` in the view does not skip it (4 ms to 37 ms). I did not try memory limits, or its read set in a transaction that writes.
+- `check_spans` refuses a grouped view for a constant span in a column that the statement does not use, for a role that may read the tables too. Before, it was answered.
+- A view `... ORDER BY patient LIMIT 1` over a lookup is now refused for a row that the limit drops, for every role.
+- A view with `GROUP BY ... HAVING min(_position) <= at`, joined to a staff table in a view above, is still silent for a wholly expired record (as before).
+
+### Held
+- 29 lookups x 17 wrapping views x up to 14 questions x 3 roles, against the answer with no horizon and `4f9294d`: no crash, no leak beyond the one reported.
+  With one expired row at a time, no silent answer that `4f9294d` did not give too.
+- `daybook.reads` and `daybook.changes` in an opened view still need the caller's own grant.
+- A feed's part by `AS OF POSITION` in place of `WHERE position <=` does not get round the new check.
+- Not tried: faults, load, cursors across a move of the horizon, views of several owners.
+
+## The `retries6` tester
+
+Held:
+- The 67 scripts of `transactions/` that name a request id, and `positions/held*`: only five of open.txt and held_cursor_between_writes_of_its_table fail.
+- 32 tries (serial or not, lock busy or free at each try, lost, rolled back, committed or failed) stored by 0.3.0 and by `4f9294d` and retried here, and stored here and retried on `4f9294d`:
+  none saved twice, and no failed one saved.
+- Long results and DECLARE under an id (they are not streamed, so `has_strayed` always has a run). Named ODBC cursors with spaces, capitals and 69 bytes.
+- Repeated ODBC `executemany` with UseDeclareFetch, Protocol=7.4-0, RETURNING, two statements and arrays. Only rows that have their own BEGIN and COMMIT are saved again.
+- Held cursors over views, subqueries and SET NULL, before TRUNCATE, COPY and undone writes: none wrongly reports the commit's position, but for the next lead.
+
+Seen, not followed:
+- A held cursor that shows `_position` of its own write gives NULL at the commit's position, where AS OF gives the number.
+- After a try that got a lock and left off, a retry that finds it busy gets 55P03 outside the savepoint that handles it. `4f9294d` does too.
+- A cost of the change: one handled error in a branch, a changed row and any unrelated CREATE TABLE now give 22023 for good (later_skip_retries_for_ever under CONTROL=1). The manual says so.
+
+From reading only:
+- `failed_id` is cleared by a `SET LOCAL` or a `RESET` that is rolled back, though the failed id then comes back.
+- `is_odbc` outlasts DISCARD ALL, so PgBouncer's next client inherits it. `Hold::AsPsqlodbc` does not ask for `is_odbc`.
+- Under `is_other_work`, `has_met` takes any error of the same statement, so a try with another, handled error may commit.
+
+No time for: JDBC, Django and SQLAlchemy themselves; kills and partitions under load.
+
+## The `avail6` tester
+
+### Held (debug build, short runs)
+
+- Eleven kinds of writer with a 200 ms wait limit beside large entries, with and without pauses of the leader and others: none told "failed" and saved, none lost or doubled, no lost update. Without faults no wait passed 0.6 s.
+- 1.5 million rows, or 50 MB, in one entry, with bystanders on two projections: no election, no `YD003` or `40003`. One locker got `40001` beside a 3.6 s stall.
+- 30 MB over 150 Mbit/s with a 2 s queue: no election. Bystanders fail on both builds (known: `large_write_fails_others`).
+- The leader cut from two or all three projections, under repeated 12 MB writes: handover in 3.0 to 3.4 s, no failed request. Cut from one of three: no handover.
+- The only log replica paused for 3.2 s at six moments of a 40 MB commit under a lock: each committed once.
+- Every node on a stopped terminal, and on a closed one: SIGTERM, restarts and failover work.
+
+### Not followed up
+
+- A 250,000-row insert got `YD003` with a 60 s limit beside several schema and role changes a second. Probably `hold_schema`'s 3 s cap on a slow build. Not compared with `4f9294d`.
+- `lock_timeout` begins anew after each `Unheard` in `claim_writes`.
+- With over 2,048 unrelated locks ahead, `claim_writes` trims away its first keys, so busy lockers there could overtake it.
+- A handover just after a large entry, to an heir that is still receiving it on a slow link.
+- `Scribe` holds standard error's lock while blocked, so `remark!` on a fatal error, or the panic hook, would wait for the terminal.
+- On a release build with a slow disk, an apply of over 5 s now gives bystanders `YD003` or `40003`, where they used to wait (P54 against P57).
+
+## The `audit7` tester
+
+### Seen, no script
+- Caused by the change: with a read-only folder for `cluster.toml` and any retired member, a node warns "cannot save a revocation yet" at start, and serves. `4f9294d` was silent. The unit in deploy/ has a writable folder.
+- A restore also gives each projection a gap "its data folder was lost" (logins and refusals only). Same on `4f9294d`.
+- The console reads `14:05 UTC1` as an hour behind, and refuses `SELECT current_setting('TimeZone')` as "only a query can be run here". Not compared with `4f9294d`.
+### From the code, not run
+- The sign's folder is opened once. If it is deleted (logind's RemoveIPC, for the default under /dev/shm), the sign fails silently; a log replica has a metric for that.
+- `--marker-dir /dev/shm` (mode 1777) suits a log replica, which makes a subfolder, but makes a projection warn and go without the sign.
+- A copy of a data folder on the same machine has the same id, and so shares the sign.
+- An `admin.url` whose password was removed, or given as `?password=`, still gets the first password back from `up` and `member`.
+### Not tried
+The systemd unit itself (read only), `admin.url`, `status` during a long upgrade, PgBouncer, load under node faults with a checker.
+### Held
+- Upgrade from 0.3.0 with three removed members in a shared folder, umask 002; replace of a log replica and a projection; renew; full restart; kill and start; backup and restore: no new warning or gap.
+- Console, query and CSV: `pg_terminate_backend` and `pg_cancel_backend` (in FROM, a subquery, EXPLAIN ANALYZE), FOR UPDATE, setval and set_config are refused. regclass, its arrays and NULL are right in the CSV. 27 typed times.

@@ -16,7 +16,7 @@ Unchanged programs, as separate processes. The machine's load average was 15 to 
 | pwalk 11 to 14 | My own. 208 rounds of stacked faults of one node's disk: full, no inodes, files cut, flipped or removed, wipes, restarts | Each served again. In two rounds a projection exited at start, with a damaged file and no inode |
 | storefuzz | My own per-key model of scans, index reads, `history()` and `diff()`, under kills, wipes and damage, with a 64 MiB store. The first start failed on my syntax error. Run 1 never moved the horizon, by my mistake. Run 2 did | 11,197 answers over 3.4 million versions, none wrong. No false `YD002`, and no answer below the horizon |
 | mid, twice | 39 kinds of request on open sessions, while their projection replays old history after damage | Each waited, then was right or got `YD003`. One case used a setting that does not exist |
-| The four scripts here | Each at least twice, with its control, `daybook-before` and 0.3.0 | See each `.md` |
+| Its four scripts | Each at least twice, with its control, and on 0.3.0 | See W130 and H36 |
 
 ## Promises
 

@@ -209,3 +209,14 @@ Their tables follow, in their own words. A "find" is that tester's own. Each has
 | values2 | `4,""` after `4,` is refused | shows, no script |
 | ledger | A roster that a full disk could not save | not tried |
 | values2, schemas, second | The upgrade's long replay; `status` on paused retention; slow daily reloads | not tried |
+
+## What became of the small faults
+
+The tables give each as it was first tried. Since then:
+
+- **Fixed:** W112, W113, W125 to W129, S31, S32, R62 to R68, R70, R71 and R76.
+- **Open, with a script:** R72 to R75.
+- **No bug:** `TIME` as `1405` may be a count. `4,""` after `4,` is the same file saved anew. A repeated header in one column may be data. `COPY t AS OF` and `daybook.schema_changes` as a relation
+  are forms that the manual does not offer.
+- **Left as they are:** a view's `VARCHAR(n)` may become `VARCHAR`; a widened scale keeps its old description; `status` takes 20 s to name a projection whose syncs hang;
+  two needless `YD002`; a write with an index build reports the build's position; a `REVOKE` after a restore takes ten seconds.
