@@ -1,6 +1,6 @@
 //! All that a receipt's statement can reach outside its snapshot.
 
-use daybook_format::{Position, Space};
+use daybook_format::Position;
 use daybook_query::{Bounds, Host};
 use daybook_value::{Result, Value};
 
@@ -12,8 +12,6 @@ pub type EntryAt<'a> = dyn Fn(Position) -> Result<Vec<u8>> + Sync + 'a;
 pub(super) struct ReceiptHost<'a> {
     pub reads: ReadLogRows<'a>,
     pub entry: &'a EntryAt<'a>,
-    /// Whether a view is checked against the horizon only for the rows that the statement picks.
-    pub reads_all: bool,
 }
 
 impl Host for ReceiptHost<'_> {
@@ -33,9 +31,5 @@ impl Host for ReceiptHost<'_> {
 
     fn entry(&self, position: Position) -> Result<Vec<u8>> {
         (self.entry)(position)
-    }
-
-    fn may_read(&self, _: Space) -> bool {
-        self.reads_all
     }
 }

@@ -8,7 +8,7 @@ use daybook_catalog::{Catalog, CatalogCache};
 use daybook_format::Timestamp;
 use daybook_query::{Binder, Bound, Context, Env, Parsed, Plan, ReadPoint, ast, parse};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{self as value, Result, SqlError, SqlState, Type, Value, text};
+use daybook_value::{self as value, Result, SqlError, Type, Value, text};
 use serde::{Deserialize, Serialize};
 
 use super::host::{EntryAt, ReceiptHost};
@@ -115,22 +115,14 @@ impl Question {
 impl Prepared<'_> {
     /// Only the limits, the deadline, the way to cancel and the log are taken from `within`.
     pub fn answer(&self, within: &Context<'_>) -> Result<Answer> {
-        self.run(&|position| within.host.entry(position), within, false)
+        self.answer_from(&|position| within.host.entry(position), within)
     }
 
-    /// For a replay. An earlier release signed the rows picked from a view, though another had expired.
     pub(super) fn answer_from(&self, entry: &EntryAt<'_>, within: &Context<'_>) -> Result<Answer> {
-        match self.run(entry, within, false) {
-            Err(error) if error.code == SqlState::BEFORE_HORIZON => self.run(entry, within, true),
-            answer => answer,
-        }
-    }
-
-    fn run(&self, entry: &EntryAt<'_>, within: &Context<'_>, reads_all: bool) -> Result<Answer> {
         let (catalogs, watch) = (&CatalogCache::default(), Env::new(self.snapshot, &[], within));
         let check = &|| watch.check();
         let reads = ReadLogRows { snapshot: self.snapshot, catalogs, check };
-        let host = &ReceiptHost { reads, entry, reads_all };
+        let host = &ReceiptHost { reads, entry };
         let context = Context { settings: &self.settings, host, ..*within };
         let (columns, mut rows, mut bytes) = (self.plan.columns(), Vec::new(), 0);
         self.plan.execute(&Env::new(self.snapshot, &self.arguments, &context), &mut |row| {

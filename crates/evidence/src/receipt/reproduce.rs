@@ -42,22 +42,22 @@ impl Receipt {
             }
             other => other,
         };
-        match self.answer_again(log, &snapshot, &catalog) {
-            // An earlier release answered some questions, and rightly, that a horizon now refuses.
-            Err(cause @ Statement(_)) if self.horizon != Position::ORIGIN => {
-                drop((snapshot, view));
-                let whole = Replay::again_with_all_history(log, self.position, scratch)?.view;
-                let outcome = self.answer_again(log, &whole.latest(), &catalog);
-                return outcome.map(|()| proved).map_err(|_| explained(cause));
-            }
-            outcome => outcome.map_err(explained)?,
-        }
+        let refusal = match self.answer_again(log, &snapshot, &catalog) {
+            Err(cause @ Statement(_)) if self.horizon != Position::ORIGIN => Some(cause),
+            outcome => outcome.map(|()| None).map_err(explained)?,
+        };
         // A horizon that cannot be proved does no harm if the answer does not depend on it.
         if proved != self.horizon {
             let earlier = view.with_horizon(proved).map_err(|_| Refuted("horizon"))?.latest();
             if self.answer_again(log, &earlier, &catalog).is_err() {
                 return Err(self.unproven(proved));
             }
+        }
+        // An earlier release answered some questions, and rightly, that a horizon now refuses.
+        if let Some(cause) = refusal {
+            drop((snapshot, view));
+            let whole = Replay::again_with_all_history(log, self.position, scratch)?.view;
+            self.answer_again(log, &whole.latest(), &catalog).map_err(|_| explained(cause))?;
         }
         Ok(proved)
     }

@@ -1,0 +1,53 @@
+"""Two views each look up a version, of two records that still exist. Joined, with a test of one's value, they lose bob silently.
+
+Expected: bob, as before the horizon, or YD002, as the build before gave. CONTROL=1 sets no horizon.
+"""
+
+import os
+
+import psycopg
+from rig import Cluster, run
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def ask(db: psycopg.Connection, sql: str) -> object:
+    try:
+        return db.execute(sql).fetchall()
+    except psycopg.DatabaseError as error:
+        return error.sqlstate
+
+
+def check() -> list[str]:
+    with Cluster() as c, c.connect() as db:
+        db.execute(
+            "CREATE TABLE rx (id int PRIMARY KEY, n int); CREATE TABLE person (id int PRIMARY KEY, kg int)"
+        )
+        [(weighed,)] = db.execute("INSERT INTO person VALUES (2, 20) RETURNING _position")
+        [(written,)] = db.execute("INSERT INTO rx VALUES (2, 2) RETURNING _position")
+        db.execute("UPDATE person SET kg = 70")
+        [(horizon,)] = db.execute("UPDATE rx SET n = 12 RETURNING _position")
+        db.execute(f"""CREATE TABLE incident (patient text PRIMARY KEY, ref int, written bigint, weighed bigint);
+            INSERT INTO incident VALUES ('bob', 2, {written}, {weighed});
+            CREATE VIEW doses AS SELECT patient, n FROM incident JOIN history('rx') ON id = ref AND _position = written;
+            CREATE VIEW weights AS SELECT patient, kg FROM incident JOIN history('person') ON id = ref AND _position = weighed;
+            CREATE VIEW cases AS SELECT patient, n, kg FROM incident
+                JOIN history('rx') a ON a.id = ref AND a._position <= written AND (a._until IS NULL OR a._until > written)
+                JOIN history('person') b ON b.id = ref AND b._position <= written AND (b._until IS NULL OR b._until > written)""")
+        questions = [
+            "SELECT patient FROM doses JOIN weights USING (patient) WHERE n < 5",
+            "SELECT patient FROM doses JOIN weights USING (patient) WHERE kg < 30",
+            "SELECT patient FROM cases WHERE kg * 2 < 60",
+        ]
+        assert all(ask(db, sql) == [("bob",)] for sql in questions)
+        if not CONTROL:
+            db.execute(f"CALL daybook.advance_horizon({horizon})")
+        got = {sql: ask(db, sql) for sql in questions}
+        return [
+            f"{sql}: expected bob or YD002, got {rows}"
+            for sql, rows in got.items()
+            if rows not in ([("bob",)], "YD002")
+        ]
+
+
+run(check)
