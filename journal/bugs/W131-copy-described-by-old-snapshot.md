@@ -15,3 +15,4 @@
 **What failed.** A first fix compared only the description just before the `COPY`, and gave `40001`. The driver's retry used its cached description, and saved 0.
 The `lead6` tester, a model, broke the second in four ways. It missed the unnamed statement, one that had been run, and any try whose id had a record. It also refused loads for queries of other columns.
 The third matched the query's columns with the load's by their spelling. The `audit7` tester, a model, got past that, and had right loads refused: `starred_column_escapes_copy_check`, `copy_check_needs_same_spelling` and `run_query_refuses_right_copy`.
+The fourth refused `VARCHAR` made `TEXT`, whose bytes are the same, as the `mixed7` tester, a model, showed: `varchar_to_text_stops_binary_copy`.

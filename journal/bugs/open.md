@@ -29,6 +29,7 @@ Each has a script of that name under `tests/regressions/scripts`, whose opening 
 | H14 | 2 | `reboot_beside_full_disks` | One fix lost more than it gained. What is left changes the rule of quorums |
 | R1 | 2 | `catch_up_bound_large_entry`, `large_entry_crosses_many_times` | No program can meet the first. A fix of the second took 50 s in place of 69, where 40 are allowed |
 | R16 | 2 | `losing_bulk_write_ends_lock` | Fixed for writes that have lost no conflict. No fix was built for the rest |
+| H37 | 2, new | `bulk_write_with_own_lock_starves` | No fix was built |
 | R6 | 3 | `majority_survives_unserved` | No fix is possible |
 | H40 | 3 | `unopenable_vote_ends_replica` | No fix was built. A missing open segment would pass for the end of the log |
 | H15 | 3 | `disk_barely_fits_copy` | No fix was built |

@@ -61,7 +61,9 @@ impl Session {
 /// Whether data for the `loaded` columns, or for all, would have another type by the old description.
 /// With another number of columns, the data itself is refused.
 fn misleads(told: &[Column], today: &[Column], loaded: &[String]) -> bool {
-    let differs = |(old, new): (&Column, &Column)| old.ty.base() != new.ty.base();
+    let differs = |(old, new): (&Column, &Column)| {
+        old.ty.base() != new.ty.base() && !(old.ty.is_string() && new.ty.is_string())
+    };
     let is_loaded = |column: &&Column| loaded.is_empty() || loaded.contains(&column.name);
     let namesake = |old: &Column| today.iter().find(|new| new.name == old.name);
     told.iter().filter(is_loaded).any(|old| namesake(old).is_some_and(|new| differs((old, new))))

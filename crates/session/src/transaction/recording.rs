@@ -1,5 +1,6 @@
 //! Making a request's record: what its client was told, and what became of each statement.
 
+use daybook_format::Position;
 use daybook_value::{Result, SqlError};
 
 use super::run::Earlier;
@@ -23,6 +24,11 @@ pub struct Asides {
 }
 
 impl Asides {
+    /// Whether a query of the past has read a later position.
+    pub fn has_read_after(&self, at: Position) -> bool {
+        self.told.iter().any(|(_, aside)| matches!(aside.part, Part::Past(read) if read > at))
+    }
+
     pub fn forget_after(&mut self, steps: usize) {
         self.told.retain(|(place, _)| *place <= steps);
     }

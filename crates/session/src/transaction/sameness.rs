@@ -6,11 +6,11 @@
 
 use daybook_format::Position;
 use daybook_projection::CommitError;
-use daybook_value::Result;
+use daybook_value::{Result, SqlError};
 use daybook_write::commit_error;
 
 use super::recording::kept;
-use super::run::Attempt;
+use super::run::{Attempt, Order};
 use super::{Step, Work};
 use crate::request::{self, Fingerprint, Part, Record, Recorded, Refusal};
 use crate::statement::Action;
@@ -53,10 +53,11 @@ impl Work {
     }
 
     /// Whether the try that failed at a position may have had other answers, which are not stored.
-    /// Those are the catalog's, errors of preparing, and any before an error that it did not find first.
+    /// Those are the catalog's and the past's, errors of preparing, and any before an error that it did not find first.
     fn may_differ_unseen(&self, standing: &[Refusal], at: Position) -> bool {
         let is_earlier = |it: &&Refusal| it.read_at.is_some_and(|earlier| earlier < at);
         self.has_schema_changed_since(at)
+            || self.asides.has_read_after(at)
             || standing.iter().filter(is_earlier).any(|it| self.has_met(it))
     }
 
@@ -92,16 +93,12 @@ impl Work {
             let Err(error) = result else { return false };
             // If its place and its values have both changed, only the key that it names can tell.
             let names_same_key = error.detail.is_some() && *error == refusal.error;
-            // `COPY` has no shape, so it must fail in the same way by itself.
-            let is_like_copy = || {
-                self.has_followed
-                    && refusal.shape.is_none()
-                    && matches!(order.job.call.action(), Action::Load { .. })
-                    && (error.code, &error.message) == (refusal.error.code, &refusal.error.message)
+            let fails_in_same_way = || {
+                fails_alike(order, error, (refusal.shape, &refusal.error))
                     && refusal.skips == self.skips(place, Some(order))
             };
             order.fingerprint.is_some_and(|it| refusal.statement.fits(&order.job, it))
-                || refusal.place == self.ordinal(place) && is_like_copy()
+                || refusal.place == self.ordinal(place) && fails_in_same_way()
                 || refusal.place == self.ordinal(place) && self.has_shape_of(refusal, order, place)
                 || names_same_key && refusal.shape == Fingerprint::shape_of(&order.job)
         })
@@ -136,7 +133,25 @@ impl Work {
                 is_same || self.has_followed && Fingerprint::shape_of(&order.job).is_none()
             }
             Ok(_) => is_same || self.may_stand_for(first.shape, order),
-            Err(error) => result.as_ref().is_err_and(|it| is_same || it == error),
+            Err(error) => result.as_ref().is_err_and(|it| {
+                is_same
+                    || it == error
+                    || self.has_followed && fails_alike(order, it, (first.shape, error))
+            }),
         }
     }
+}
+
+/// Whether a statement of the earlier one's shape has failed by itself with its code and message.
+/// `COPY` has no shape.
+fn fails_alike(
+    order: &Order,
+    error: &SqlError,
+    (shape, earlier): (Option<Fingerprint>, &SqlError),
+) -> bool {
+    let is_alike = match shape {
+        None => matches!(order.job.call.action(), Action::Load { .. }),
+        shape => shape == Fingerprint::shape_of(&order.job),
+    };
+    is_alike && (error.code, &error.message) == (earlier.code, &earlier.message)
 }
