@@ -8,26 +8,29 @@ use std::sync::Arc;
 use super::latest::picks_latest;
 use super::spans::inline_within_bounds;
 use super::summaries::extremes;
-use crate::expr::SubqueryKind;
+use crate::expr::{SubqueryKind, slots_of};
 use crate::horizon::{Floor, Term};
 use crate::tree::{Generator, Join, JoinKind, Node, Scan, Source, Versions};
 use crate::{Comparison, Expr, Slot, Slots};
 
 /// `plain` are the slots whose values come from no version's stamp.
-pub(super) fn put_in(node: &mut Node, plain: &Slots) {
+pub(super) fn put_in<'e>(
+    node: &mut Node,
+    outputs: impl IntoIterator<Item = &'e mut Expr>,
+    plain: &Slots,
+) {
     let joins = node.nodes().filter(|node| matches!(node, Node::Join(_)));
     let tests = joins.flat_map(Node::exprs).filter(|it| it.slots().len() == 1);
     let tests = Vec::from_iter(tests.cloned());
-    put_below(
-        node,
-        &Guards {
-            plain,
-            tests: &tests,
-            scans: Vec::new(),
-            computed: Vec::new(),
-            shared: Vec::new(),
-        },
-    );
+    let none = Guards {
+        plain,
+        tests: &tests,
+        scans: Vec::new(),
+        computed: Vec::new(),
+        shared: Vec::new(),
+    };
+    put_below(node, &none);
+    outputs.into_iter().for_each(|output| none.guard_output(output));
 }
 
 /// `none` has gathered nothing.
@@ -46,14 +49,18 @@ fn put_below(node: &mut Node, none: &Guards) {
                 .flat_map(|(_, it)| tests_of(&mut it.args, &mut it.filter))
                 .collect(),
         ),
-        Node::Window { input, window } => (
-            input,
-            window
-                .calls
-                .iter_mut()
-                .flat_map(|(_, it)| tests_of(&mut it.args, &mut it.filter))
-                .collect(),
-        ),
+        Node::Window { input, window } => {
+            // Arguments and filters are worked out in one step, beneath all of a query's windows.
+            let mut below = &mut **input;
+            while let Node::Window { input, .. } = below {
+                below = input;
+            }
+            let Node::Compute { input, assignments } = below else { return };
+            let calls = window.calls.iter().map(|it| &it.1);
+            let read = slots_of(calls.flat_map(|it| it.args.iter().chain(&it.filter)));
+            let own = assignments.iter_mut().filter(|it| read.contains(&it.0));
+            (input, own.flat_map(|it| it.1.tests_mut()).collect())
+        }
         _ => return,
     };
     all.gather(input);
@@ -151,6 +158,14 @@ impl Guards<'_> {
             self.guard(condition, &|op, term| {
                 is_start(op) && ended.contains(&term.slots.first) && !term.is_of_end()
             });
+        }
+    }
+
+    /// For a result's column, which is worked out only for the rows that the statement gives.
+    fn guard_output(&self, output: &mut Expr) {
+        output.children_mut().for_each(|part| crate::with_stack(|| self.guard_output(part)));
+        if matches!(output, Expr::Subquery { .. }) {
+            self.guard_operands(output);
         }
     }
 

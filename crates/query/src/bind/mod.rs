@@ -311,7 +311,7 @@ impl<'a> Binder<'a> {
             column.value = Typed { expr: self.assign(column.value.clone(), ty)?, ty };
         }
         let mut query = self.settle_query(query)?;
-        self.note_spans(&mut query.node);
+        self.note_spans(&mut query.node, query.columns.iter_mut().map(|it| &mut it.value.expr));
         let columns = query.columns.iter().map(Column::output).collect();
         Plan::new(columns, query.into_branch(), self.names.clone(), self.is_volatile)
     }
@@ -397,7 +397,7 @@ impl<'a> Binder<'a> {
         }
         let mut node = Node::Join(join);
         check_depth(node.depth())?;
-        self.note_spans(&mut node);
+        self.note_spans(&mut node, []);
         Target::new(node, table, needed, self.width())
     }
 

@@ -17,8 +17,12 @@ const SHARED_DEPTH: usize = 4;
 const LARGEST_INLINED: usize = 256;
 
 impl Binder<'_> {
-    /// For a whole query or subquery.
-    pub(super) fn note_spans(&self, node: &mut Node) {
+    /// For a whole query or subquery. `outputs` are the columns of a statement's result.
+    pub(super) fn note_spans<'e>(
+        &self,
+        node: &mut Node,
+        outputs: impl IntoIterator<Item = &'e mut Expr>,
+    ) {
         if !self.reads_history {
             return;
         }
@@ -33,7 +37,7 @@ impl Binder<'_> {
         for (slots, ..) in &self.scanned {
             plain.extend((0..slots.columns).map(|place| slots.column(place)));
         }
-        guards::put_in(node, &plain);
+        guards::put_in(node, outputs, &plain);
     }
 }
 

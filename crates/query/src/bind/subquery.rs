@@ -65,7 +65,7 @@ impl Binder<'_> {
         let Branch { mut node, outputs } = query;
         let depth = STAGE_DEPTH + outputs.iter().map(Expr::depth).fold(node.depth(), usize::max);
         check_depth(depth)?;
-        self.note_spans(&mut node);
+        self.note_spans(&mut node, []);
         // The planner may make the subquery a member of a join, which needs a spare slot.
         let width = self.new_slot("row")?.0 + 1;
         let (id, free) = (NEXT_ID.fetch_add(1, Ordering::Relaxed), node.free(&outputs));

@@ -36,7 +36,10 @@ pub(super) fn asked_of_input(node: &Node, above: &[Vec<Expr>]) -> Vec<Expr> {
         }
         Node::Window { input, window } => {
             let calls = || window.calls.iter().map(|it| &it.1);
-            let args = calls().flat_map(|call| tests_in(&call.args, &call.filter));
+            let args = calls().flat_map(|call| {
+                let args = Vec::from_iter(call.args.iter().map(|arg| written(arg, input).clone()));
+                tests_in(&args, &call.filter)
+            });
             let filters = any_of(calls().map(|it| &it.filter), true);
             [filters].into_iter().chain(args).chain(through(&borrowed(input, window))).collect()
         }
@@ -47,6 +50,15 @@ pub(super) fn asked_of_input(node: &Node, above: &[Vec<Expr>]) -> Vec<Expr> {
         }
         _ => Vec::new(),
     }
+}
+
+/// A window's argument as it was written. It is worked out beneath all of a query's windows.
+fn written<'e>(arg: &'e Expr, mut input: &'e Node) -> &'e Expr {
+    while let Node::Window { input: below, .. } = input {
+        input = below;
+    }
+    let Node::Compute { assignments, .. } = input else { return arg };
+    assignments.iter().find(|it| arg.as_slot() == Some(it.0)).map_or(arg, |it| &it.1)
 }
 
 /// Allows every row, and still has the span that `condition` names.

@@ -189,7 +189,9 @@ impl<'a> Planner<'a> {
             let is_safe = |(_, it): &(Slot, Expr)| !(it.can_fail(&varying) || it.is_volatile());
             wanted.top.take_if(|_| !assignments.iter().all(is_safe));
         }
-        let input = self.plan(input, wanted)?;
+        let tests = assignments.iter().flat_map(|(_, expr)| expr.tests());
+        let probes = self.probes_beneath(&input, &wanted.filter, tests)?;
+        let input = self.plan(input, wanted)?.probed(probes);
         if assignments.is_empty() {
             return Ok(input.filtered(held));
         }

@@ -22,7 +22,7 @@ impl Planner<'_> {
     /// For a group's `FILTER`s, arguments and `having`. Its rows are those of `input` that pass `filter`.
     pub(super) fn group_probes(
         self,
-        mut input: &Node,
+        input: &Node,
         [filter, having]: [&[Expr]; 2],
         grouping: &Grouping,
     ) -> Result<Vec<Probe>> {
@@ -33,7 +33,16 @@ impl Planner<'_> {
             having.iter_mut().for_each(|it| it.inline(&[(*slot, call.args[0].clone())]));
         }
         let asked = calls.flat_map(|(_, call)| call.args.iter().chain(&call.filter));
-        let asked = asked.flat_map(Expr::tests).chain(&having);
+        self.probes_beneath(input, filter, asked.flat_map(Expr::tests).chain(&having))
+    }
+
+    /// For tests that are `asked` of the rows of `input` that pass `filter`.
+    pub(super) fn probes_beneath<'e>(
+        self,
+        mut input: &Node,
+        filter: &[Expr],
+        asked: impl Iterator<Item = &'e Expr> + Clone,
+    ) -> Result<Vec<Probe>> {
         while let Node::Compute { input: below, .. } = input {
             input = below;
         }
@@ -65,27 +74,27 @@ impl Planner<'_> {
                 _ => continue,
             };
             for (stamp, checked) in [(left, right), (right, left)] {
-                if let Expr::Unexpired { value, floor, or_equal } = &**checked
+                if let Expr::Unexpired { value, .. } = &**checked
+                    && let Some(is_expired) = is_expired(checked)
                     && let Some(history) =
                         join.members.iter().position(|it| stamp.reads_any(&it.node.filled()))
-                    && let Some(mut rest) = without(join, &beside, history, value)
+                    && let Some(rest) = without(join, &beside, history, value)
                 {
-                    let own: Slots = rest.members.iter().flat_map(|it| it.node.filled()).collect();
-                    let only_if = rest.filter.extract_if(.., |it| !it.reads_any(&own)).collect();
-                    let op = if *or_equal { Comparison::Lt } else { Comparison::LtEq };
-                    rest.filter.push(tried(Expr::compare(
-                        op,
-                        (**value).clone(),
-                        (**floor).clone(),
-                    )));
-                    let wanted = Wanted { ordered: false, ..Wanted::in_order(value.slots()) };
-                    let outer = Node::Join(rest.clone()).free(std::slice::from_ref(&**checked));
-                    probes.push(Probe {
-                        only_if,
-                        once: outer.is_empty().then(|| NEXT_ID.fetch_add(1, Ordering::Relaxed)),
-                        step: self.join(rest, wanted)?,
-                        checked: (**checked).clone(),
-                    });
+                    for mut rest in without_others(rest, join, value) {
+                        let own: Slots =
+                            rest.members.iter().flat_map(|it| it.node.filled()).collect();
+                        let only_if =
+                            rest.filter.extract_if(.., |it| !it.reads_any(&own)).collect();
+                        rest.filter.push(is_expired.clone());
+                        let wanted = Wanted { ordered: false, ..Wanted::in_order(value.slots()) };
+                        let outer = Node::Join(rest.clone()).free(std::slice::from_ref(&**checked));
+                        probes.push(Probe {
+                            only_if,
+                            once: outer.is_empty().then(|| NEXT_ID.fetch_add(1, Ordering::Relaxed)),
+                            step: self.join(rest, wanted)?,
+                            checked: (**checked).clone(),
+                        });
+                    }
                 }
             }
         }
@@ -176,7 +185,6 @@ fn without(
     history: usize,
     value: &Expr,
 ) -> Option<Join> {
-    let is_required = |member: &Member| matches!(member.kind, JoinKind::Inner | JoinKind::Semi);
     let mut gone = members[history].node.filled();
     let required = members.iter().filter(|it| is_required(it)).flat_map(|it| &it.on);
     let mut conditions = Vec::from_iter(required.chain(filter).map(unchecked));
@@ -210,6 +218,45 @@ fn without(
     }
     conditions.retain(|it| !(it.is_volatile() || it.reads_any(&gone)));
     Some(connected(rest, conditions, value.slots()))
+}
+
+/// The condition on which an [`Expr::Unexpired`] fails.
+fn is_expired(checked: &Expr) -> Option<Expr> {
+    let Expr::Unexpired { value, floor, or_equal } = checked else { return None };
+    let op = if *or_equal { Comparison::Lt } else { Comparison::LtEq };
+    Some(tried(Expr::compare(op, (**value).clone(), (**floor).clone())))
+}
+
+/// `rest`, and what is left of it without each set of the other histories that `join` checks.
+///
+/// One is left out only for the rows that ask it for an expired version too. For any other row,
+/// it still says whether there is a match.
+fn without_others(rest: Join, join: &Join, value: &Expr) -> Vec<Join> {
+    /// Enough for every set of four histories.
+    const MOST_JOINS: usize = 8;
+    let required = join.members.iter().filter(|it| is_required(it)).flat_map(|it| &it.on);
+    let sides = required.chain(&join.filter).filter_map(|condition| match condition {
+        Expr::Compare { left, right, .. } | Expr::Same(left, right) => {
+            Some([(left, right), (right, left)])
+        }
+        _ => None,
+    });
+    let mut all = vec![rest];
+    for (stamp, checked) in sides.flatten() {
+        let Some(is_expired) = is_expired(checked) else { continue };
+        let fewer = all.iter().filter_map(|rest| {
+            let is_asked = |it: &Member| is_required(it) && stamp.reads_any(&it.node.filled());
+            let history = rest.members.iter().position(is_asked)?;
+            without(rest, &[&is_expired], history, value)
+                .filter(|it| it.filter.contains(&is_expired))
+        });
+        all.extend(Vec::from_iter(fewer.take(MOST_JOINS - all.len())));
+    }
+    all
+}
+
+fn is_required(member: &Member) -> bool {
+    matches!(member.kind, JoinKind::Inner | JoinKind::Semi)
 }
 
 /// Leaves out the members that nothing ties to `reached`, which would only multiply the rows.
