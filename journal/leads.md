@@ -1108,3 +1108,72 @@ The systemd unit itself (read only), `admin.url`, `status` during a long upgrade
 ### Held
 - Upgrade from 0.3.0 with three removed members in a shared folder, umask 002; replace of a log replica and a projection; renew; full restart; kill and start; backup and restore: no new warning or gap.
 - Console, query and CSV: `pg_terminate_backend` and `pg_cancel_backend` (in FROM, a subquery, EXPLAIN ANALYZE), FOR UPDATE, setval and set_config are refused. regclass, its arrays and NULL are right in the CSV. 27 typed times.
+
+## The `imports7` tester
+
+Held: a file and then real `pg_dump` output of its rows (COPY in New York time, and `--inserts`) for timestamptz, timestamp, date, boolean, float8, numeric, bytea, jsonb, char, interval and text with escapes;
+`--column-inserts`, `--rows-per-insert`, `--quote-all-identifiers`, odd names; a real dump of 3 MB with a foreign key, stopped and resumed; two runs at once, killed 29 times;
+a role that may only insert; a dump that drops its tables first; `ON CONFLICT DO NOTHING`; both ways out that `LoadedSince` names; a dump of data that `4f9294d` began or loaded; 17 odd instants (no panic).
+
+Seen, with no script:
+- An edited dump that starts with `TRUNCATE t` is refused if a file had loaded its rows; `4f9294d` loads it. That is by the manual.
+- A dump with a column that is then dropped, followed by a dump without it, loads twice, on both builds. Its rows do differ.
+- A dump of 150 tiny tables took 21 s to its first rows, and 20 s to resume, against 5 s and 9 s. The builds' profiles may differ, and the machine was busy.
+
+Not tried: node faults during a load; the horizon between a stop and its resumption; dumps that 0.3.0 began (`Rows::fill`); dumps of gigabytes; `Rows::places` is quadratic in the columns for each INSERT.
+
+## The `views7` tester
+
+### Leads (seen once each; the scripts are in its own folder)
+- Under a horizon with nothing asked of expired history, `o LEFT JOIN view ON k = x + 1`, or a join to a grouped view, takes 0.5 s against 0.02 to 0.05 s on `4f9294d` (20,000 rows, `t6.py`).
+- `count(*)` of a grouped view with `FILTER (WHERE _position = at)` silently misses a wholly expired record, as before (`fz.py`).
+- For the admin too, one retained row of a view with `DISTINCT ON`, `LIMIT`, `FULL JOIN` or recursion is now refused when another row asks for an expired version, mostly of a wholly expired record. So is `shop = (SELECT ...)` over a union (`fz.py`).
+- A view whose column has a constant expired span in a two-table subquery is refused even if that column is not used (`t2.py`, `twoold`). `4f9294d` answered.
+
+### Held
+- 308 views x 8 questions x 2 roles against the answer with no horizon and `4f9294d`: one new silent answer, the reported one.
+- 12 one-table column subqueries: no refusal that tells a hidden row.
+- 18 views of 0.3.0 whose same text takes up a new column, each replaced three times: their past stays shut. One that does not use it stays open.
+- The replay with all history gives the true `history()` after TRUNCATE, dropped, added and renamed columns, an added key and a re-created table.
+- The feed: 60 random histories, every span read under a grant and after its revoke: no part was silently shorter.
+- Not tried: faults, load, mixed versions, views of several owners, catalogs written by 0.1.0 or 0.2.0.
+
+## The `mixed7` tester
+
+### Held
+- 45 slow or stopped readers past `statement_timeout`: simple, pipelines, portals, COPY TO, savepoints, request ids, rows of 1 KB to 3 MB. Streams were whole and in order, and writes matched the replies.
+- 500 random scripts with `RETURNING _position`, savepoints and errors, simple and pipelined, some repeated under ids: no row was saved without its position having been given.
+- Bulk updates beside 1,800 to 6,000 busy locks, short and long keys, two projections: they commit in about 2 s, and sums are exact.
+- 168 asyncpg loads after seven migrations: the new build gave the same as the old, or `0A000`, which replaced every 0 that the old one saved for 60.
+- 0.3.0's receipts of `history()` and `diff()` replay, also through views, `WITH` and subqueries.
+- 5,000 ISO durations of six places equal their plain spelling; `age()` in five zones differs from before only where clocks went back.
+### Seen, and known
+- A bulk write among busy lockers ends a bystander's overdue lock between its rows, as on `4f9294d`.
+### Not run
+- `revoked-*` names, `status` of a stopping node, settling of `history()`, and the refusal's record during an outage: read only.
+- No nodes were killed, paused or cut off under load.
+- By reading, a refusal during an outage can now wait `MOST_TRANSIENT_WAIT` beyond the wait limit if the disk hangs too (P54).
+- By reading, `readers()` goes by the horizon when it is asked, so a move between listing and settling still loses rows of `history()`.
+
+## The `retries7` tester
+
+Held:
+- 1,648 random requests (28 kinds of statement in savepoints; serials; busy locks; DDL within and between tries; lost or rolled back), compared with `4f9294d`. None was saved twice, or saved without success, or lost.
+  Those with a bad `SET TimeZone` prove nothing, since its own code is 22023. Five that `4f9294d` commits now get 22023 for good. All have a serial, a refused lock and DDL, which looks like the stated cost.
+- A catalog answer or a 42P01, with the DDL between tries (22023) or inside the first try (40001 before the error is sent).
+- 40 repeated psqlODBC batches (dotted and quoted names, two statements, WITH, arrays, BatchSize, no server-side prepare): none saved twice. `4f9294d` saves 19 twice. Four never ran (42725).
+
+Seen, not followed:
+- `may_be_on_detour` turns `foresee_commit` off for the whole transaction. In psqlODBC's autocommit, the 0A000 guard still refused the write, also after a failed fetch. That guard is now all that stands there.
+- With the id left set by a try that skipped a lock and then failed at a query, that session's next, unrelated write gets 22023.
+- A request that failed at a query before its first write: after any DDL, other work under that id from a new session gets 22023. `4f9294d` commits. The manual says so.
+
+Not run: JDBC, Django and SQLAlchemy themselves; kills and partitions under load; mixed versions; the new `has_followed` in `resume` with pipelines.
+
+## The `promises7` tester
+
+- Run 1 refused writes with no fault at a load average of 46 to 74; run 2 did not. Compare the candidate and the earlier build at 25,000 a second under equal CPU pressure.
+- Among large entries, `pg_terminate_backend` returned 0.4 s before its sessions ended.
+- Two `fresh` flags on the earlier build only: a transaction whose one statement was a failed lock reported an old position at `COMMIT` (P95?).
+- After failed syncs I saw the gap's log line, but did not query its rows in `daybook.reads`.
+- Not run: upgrades, `lead`, SIGTERM, full disks, reboots of all, distant sites. What held is in `promise-check.md`.

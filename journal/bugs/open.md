@@ -9,7 +9,7 @@ Each has a script of that name under `tests/regressions/scripts`, whose opening 
 | W111 | 1 | `copies_past_the_guard` | Several rules of comparison. A much edited copy can be the same bytes as a new file |
 | W105 | 1 | `backup_misses_silent_damage` | Reading every part works, and would take hours for each run |
 | W11 | 1 | `lone_stale_cluster_folder` | After a reboot no fix is possible |
-| W157 | 2 | `expired_lookups_still_silent` | See its file |
+| W157 | 2 | `expired_inner_column_silent` | Three kinds are fixed. A guard for every computed column refused true answers, and was undone |
 | W18 | 2 | `horizon_still_changes_op` | A search of the log, which made each query 500 times slower |
 | W121 | 2 | `feed_connections_miss_insert` | The rule that catches it refuses every new follower's backlog |
 | W68 | 2 | `try_after_migration_sees_no_one_state` | The old snapshot, which failed retries that write a new table |
