@@ -12,8 +12,8 @@ use crate::import::error::ImportError;
 use crate::import::sample::Sample;
 use crate::import::server::Server;
 
-/// Of each table. It is less than a file's sample, since a dump may have many.
-const SAMPLED_ROWS: usize = 1 << 14;
+/// Of each table, as of a file.
+const SAMPLED_ROWS: usize = 1 << 16;
 
 /// A dump's rows for one table.
 #[derive(Default)]
@@ -86,17 +86,19 @@ impl<'a> Contents<'a> {
         self.tables.get(table)
     }
 
-    /// Makes one pass for those of the tables that exist and have not been read, if any.
+    /// Makes one pass for those of the tables that exist and have not been read with their present columns, if any.
     pub async fn read(
         &mut self,
         server: &mut Server,
         tables: &[&String],
     ) -> Result<(), ImportError> {
         let mut new = BTreeMap::new();
-        for &table in tables.iter().filter(|it| !self.tables.contains_key(**it)) {
+        for &table in tables {
             if let Some(shape) = server.shape(table).await? {
-                let columns = shape.columns.into_iter().map(|it| it.name).collect();
-                new.insert(table.clone(), Rows { columns, ..Rows::default() });
+                let columns: Vec<_> = shape.columns.into_iter().map(|it| it.name).collect();
+                if self.of(table).is_none_or(|read| read.columns != columns) {
+                    new.insert(table.clone(), Rows { columns, ..Rows::default() });
+                }
             }
         }
         if !new.is_empty() {

@@ -1,0 +1,13 @@
+# W168: a stopped dump stays refused after the other load's rows are deleted
+
+**Found by** the `imports7` tester, a model.
+
+**How it showed.** It did so if a client had added a row since.
+
+**Cause.** The table is not empty, so the other load's rows may still be there.
+
+**Fix.** **It is open.** No fix was built. Three rounds of fixes to these comparisons each left another hole or refused a sound file.
+
+**Cost.** None.
+
+**Tests.** `files/resumed_dump_refused_after_delete`, which is expected to fail.
