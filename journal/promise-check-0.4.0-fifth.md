@@ -48,3 +48,8 @@ By the `promises7` tester, a model, on `e8e4c7e`. Later changes are to `import`,
 | P69 to P72, P75, P76 | Held (P70 without a reboot of all five) |
 | P77 to P86, P88 to P95, P97 | Held (see J for P78; P85 without power cuts) |
 | P87 | **Broken as known** after failed syncs (E). Otherwise held |
+
+## The timed scripts
+
+On that build, 218 of 221 fixed timed scripts passed at a load average of about 75. `stays_with_slow_source` and `identity_leaves_the_queue` showed their bugs, and `copy_fills_own_disk` timed out.
+All three passed once on the next build, on a quieter machine. The cause was not traced. Those that must run alone were not run.

@@ -26,7 +26,7 @@ Each has a script of that name under `tests/regressions/scripts`, whose opening 
 | W49 | 2, new | `feed_in_parts_refused` | Its fix hid a gap, and was undone |
 | W156 | 2, new | `other_shop_refuses_view` | Undoing its cause would bring back a leak |
 | R23 | 2, new | `group_names_refused` | Passing over such a title could lose a row |
-| W165 to W168 | 2, new | `settled_load_returns_after_migration`, `killed_dump_blames_dropped_table`, `dropped_column_refuses_other_file`, `resumed_dump_refused_after_delete` | No fix was built. `--again` goes on |
+| W165 to W168 | 2, new | `settled_load_returns_after_migration`, `killed_dump_blames_dropped_table`, `dropped_column_refuses_other_file`, `resumed_dump_refused_after_delete` | No fix was built |
 | H11 | 2 | `large_write_fails_others` | No fix was built. It needs a large entry's body to travel ahead of its position |
 | H14 | 2 | `reboot_beside_full_disks` | One fix lost more than it gained. What is left changes the rule of quorums |
 | R1 | 2 | `catch_up_bound_large_entry`, `large_entry_crosses_many_times` | No program can meet the first. A fix of the second took 50 s in place of 69, where 40 are allowed |
