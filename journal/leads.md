@@ -1177,3 +1177,14 @@ Not run: JDBC, Django and SQLAlchemy themselves; kills and partitions under load
 - Two `fresh` flags on the earlier build only: a transaction whose one statement was a failed lock reported an old position at `COMMIT` (P95?).
 - After failed syncs I saw the gap's log line, but did not query its rows in `daybook.reads`.
 - Not run: upgrades, `lead`, SIGTERM, full disks, reboots of all, distant sites. What held is in `promise-check.md`.
+
+## The `last9` tester
+
+Worse than `4f9294d`, seen once each, probably meant:
+- After a failed try, a corrected request under the same id gets 22023 if it has an `AS OF TIME 'now'` query and anything was written since. Before, or without AS OF, it commits.
+- `SELECT * FROM (SELECT DISTINCT who, max(n) FILTER (WHERE h._position = at) OVER (PARTITION BY who) FROM inc JOIN history('rx') h ON id = rx) s JOIN one USING (who)`
+  gets YD002 for rows that the outer join drops (also with ORDER BY who LIMIT 1). Before: the right answer. The GROUP BY form is refused on both; WHERE and IN forms work.
+- Two LEFT JOINs of history, the first with `a._position <= at` (at after the horizon), now give the retained versions where the build before gave YD002. docs/sql.md allows a bound with no start.
+Held: 362 history questions on both builds, around a horizon (select-list IN, windows, two lookups); 24 retry cases saved no more than before.
+Unexplained: at 05:22 all of one batch but one cluster stalled until my 30 s timeout, on both builds (load about 27); the rerun took seconds.
+Untested: receipts, binary COPY, import's sample, hidden rows, load with faults.

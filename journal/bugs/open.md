@@ -19,7 +19,7 @@ Each has a script of that name under `tests/regressions/scripts`, whose opening 
 | W134 | 2 | `pooled_statement_misreads_present` | Fixed for reads of the past. The same check would refuse every pooled `SELECT *` of an altered table |
 | W90 | 2 | `held_cursor_between_writes_of_its_table` | A refusal, which broke a program that follows the manual |
 | S43 | 2 | `hung_disk_hides_failed_logins` | No fix was built |
-| W68 | 2, new | `retry_fails_after_changed_query`, `retry_refused_after_migration`, `cached_lookup_retry_refused`, `inserter_retry_refused_after_lock` | The price of never saving a request that may have failed |
+| W68 | 2, new | `retry_fails_after_changed_query`, `retry_refused_after_migration`, `cached_lookup_retry_refused`, `inserter_retry_refused_after_lock`, `past_read_refuses_lost_retry` | The price of never saving a request that may have failed |
 | R24 | 2, new | `repeat_blocks_later_writes`, `label_taken_by_next_write` | Two fixes each saved a write twice, and were undone |
 | W69 | 2, new | `old_true_retry_with_serial_refused` | A record of 0.3.0 cannot tell this from a false repeat |
 | S7 | 2, new | `reader_gets_40001` | A cursor on a replaced view ends. See its file |
