@@ -36,6 +36,8 @@ def free_base_port() -> int:
             claim.bind(f"\0daybook-repro-{base}")
             for port in range(base, base + PORTS):
                 with socket.socket() as probe:
+                    # As a node does, so that a port that was lately used counts as free.
+                    probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
                     probe.bind(("127.0.0.1", port))
         except OSError:
             claim.close()

@@ -21,7 +21,7 @@ pub fn genesis(administrator: &str, password: &str, key: &ClusterKey) -> Vec<u8>
         key: &change.key,
         value: change.value.as_deref().unwrap_or_default(),
     });
-    let version = Write { op: Op::Insert, key: key::VERSION, value: &[ClusterVersion::OLDEST.0] };
+    let version = Write { op: Op::Insert, key: key::VERSION, value: &[ClusterVersion::NEWEST.0] };
     let mut writes = Vec::from_iter(writes.chain([version]));
     writes.sort_by_key(|write| write.key);
     let mut body = Vec::new();

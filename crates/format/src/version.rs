@@ -20,7 +20,11 @@ impl ClusterVersion {
     pub const CORRECTED: Self = Self(5);
     /// The oldest in which this build can run. It raises an older log to this before it serves.
     pub const OLDEST: Self = Self(5);
-    pub const NEWEST: Self = Self(5);
+    /// The first with the stored formats and answers of 0.5.0. Before it, a build stores only what
+    /// 0.4.0 can read, and gives 0.4.0's answer or refuses.
+    pub const SIXTH: Self = Self(6);
+    /// A new cluster starts in this one.
+    pub const NEWEST: Self = Self::SIXTH;
 
     /// Reads the value of [`crate::key::VERSION`].
     pub fn decode(value: &[u8]) -> Result<Self, DecodeError> {
