@@ -9,7 +9,7 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value, interrupt};
 
 use crate::exec::{PastCache, StampCache, SubqueryCache};
-use crate::{Host, Limits, NoExtensions, Slots};
+use crate::{Edition, Host, Limits, NoExtensions, Slots};
 
 /// What a session gives each of its statements.
 #[derive(Clone, Copy)]
@@ -81,6 +81,10 @@ impl<'a> Env<'a> {
         let mut env = Self::new(self.reader, self.params, self.context);
         env.mode = mode;
         env
+    }
+
+    pub fn edition(&self) -> Result<Edition> {
+        self.context.host.edition()
     }
 
     pub(crate) fn cores(&self) -> usize {

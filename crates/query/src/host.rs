@@ -6,6 +6,8 @@ use std::ops::RangeInclusive;
 use daybook_format::{Position, Space};
 use daybook_value::{Result, SqlError, Type, Value};
 
+use crate::Edition;
+
 /// A table, or a function that gives rows.
 #[derive(Clone, Debug, PartialEq)]
 pub struct VirtualTable {
@@ -83,6 +85,11 @@ pub trait Host: Sync {
     /// Whether the caller could read the table itself, so that no view hides its rows.
     fn may_read(&self, _table: Space) -> bool {
         false
+    }
+
+    /// The same throughout one execution. It may read the store, so it is not for every row.
+    fn edition(&self) -> Result<Edition> {
+        Ok(Edition::Current)
     }
 }
 

@@ -17,6 +17,7 @@
 //!   `tree`). Estimates, indexes and threads choose how that order is reached, never what it is.
 
 mod bind;
+mod edition;
 mod env;
 mod exec;
 mod expr;
@@ -34,6 +35,7 @@ pub use bind::{
     Binder, Bound, ColumnUse, Purpose, RelationUse, Typed, is_catalog_name, is_value_word,
     type_from,
 };
+pub use edition::Edition;
 pub use env::{Context, Env};
 pub use exec::{label_values, map_in_parallel};
 pub use expr::{Comparison, Constant, Expr, Slot, Slots, Subquery, Test};

@@ -13,7 +13,7 @@ use daybook_catalog::{Catalog, Privileges, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
 use daybook_format::{Position, Space};
 use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema};
-use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
+use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, VirtualTable};
 use daybook_system::{System, SystemNames};
 use daybook_value::{Result, Type, Value, interrupt};
 
@@ -230,5 +230,9 @@ impl Host for SessionHost<'_> {
 
     fn may_read(&self, table: Space) -> bool {
         self.today.allows(self.job.caller.role, table, Privileges::SELECT)
+    }
+
+    fn edition(&self) -> Result<Edition> {
+        self.view.edition()
     }
 }

@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 use daybook_format::{KeyRange, Space};
 use daybook_lock::Mutex;
 use daybook_projection::Transaction;
+use daybook_query::Edition;
 use daybook_store::Snapshot;
+use daybook_value::Result;
 
 /// Those of one run of a transaction.
 #[derive(Default)]
@@ -60,6 +62,11 @@ impl<'a> HostView<'a> {
     pub(super) fn snapshot(self) -> &'a Snapshot {
         self.note(|notes| notes.has_used_snapshot = true);
         self.snapshot
+    }
+
+    /// It needs no note: the entry that raises the version counts as a change of schema.
+    pub(super) fn edition(self) -> Result<Edition> {
+        Edition::in_force(self.snapshot)
     }
 
     pub(super) fn depend_on(self, range: KeyRange) {
