@@ -477,8 +477,8 @@ inBrowser("long lists and timelines have a total, and pages", async (page) => {
 });
 
 inBrowser("a record's page says who saw it, with a receipt", async (page) => {
-  write(`CREATE TABLE patients (id INTEGER PRIMARY KEY, name TEXT);
-         SET daybook.person = 'clerk 2'; INSERT INTO patients VALUES (1, 'Ada'), (2, 'Bo')`);
+  write(`SET daybook.person = 'clerk 2'; CREATE TABLE patients (id INTEGER PRIMARY KEY, name TEXT);
+         INSERT INTO patients VALUES (1, 'Ada'), (2, 'Bo')`);
   const asked = new Map([
     ["by_key", "SET daybook.person = 'nurse 4'; SELECT * FROM patients WHERE id = 1"],
     ["by_name", "SELECT * FROM patients WHERE name = 'Ada'"],

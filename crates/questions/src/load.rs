@@ -130,7 +130,7 @@ async fn write(client: &Client, year: Year, table: Table, op: Op, numbers: &[u64
             return copy_in(client, table.name(), [rows]).await;
         }
         Op::Update => format!(
-            "SET daybook.reason = '{}'; UPDATE {} SET {} WHERE {}",
+            "BEGIN; SET LOCAL daybook.reason = '{}'; UPDATE {} SET {} WHERE {}; COMMIT",
             peer::REASON,
             table.name(),
             table.correction(),

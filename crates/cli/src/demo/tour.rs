@@ -66,9 +66,10 @@ async fn correct(client: &Client, rx: &str) -> anyhow::Result<u64> {
     );
     let written = write(client, &insert).await?;
     sleep(PAUSE).await;
-    show(client, "SET daybook.reason = 'the dose was mistyped'").await?;
+    show(client, "BEGIN; SET LOCAL daybook.reason = 'the dose was mistyped'").await?;
     let update = format!("UPDATE prescriptions SET drug = 'warfarin 5 mg' WHERE rx_id = '{rx}'");
-    write(client, &update).await?;
+    show(client, &update).await?;
+    write(client, "COMMIT").await?;
     let history = format!(
         "SELECT _position, _op, _actor, _reason, drug FROM history('prescriptions') WHERE rx_id = '{rx}'"
     );
