@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
-COMMITS = {"0.1.0": "d5f1f83", "0.2.0": "ce69305", "0.3.0": "28f26ee"}
+COMMITS = {"0.1.0": "d5f1f83", "0.2.0": "ce69305", "0.3.0": "28f26ee", "0.4.0": "4021efe"}
 NO_HISTORY = "this checkout lacks the history that earlier releases are built from"
 
 

@@ -23,7 +23,12 @@ import releases
 
 HERE = Path(__file__).parent.absolute()
 LIMIT_S = 300
-OLD_RELEASES = {"DAYBOOK_FIRST": "0.1.0", "DAYBOOK_OLD": "0.2.0", "DAYBOOK_THIRD": "0.3.0"}
+OLD_RELEASES = {
+    "DAYBOOK_FIRST": "0.1.0",
+    "DAYBOOK_OLD": "0.2.0",
+    "DAYBOOK_THIRD": "0.3.0",
+    "DAYBOOK_FOURTH": "0.4.0",
+}
 
 
 class Outcome(Enum):
