@@ -20,6 +20,7 @@ mod options;
 mod overlap;
 mod parts;
 mod plan;
+mod problems;
 mod records;
 mod rows;
 mod sample;
