@@ -7,6 +7,8 @@ import json
 import os
 import random
 import shutil
+import socket
+import struct
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -15,7 +17,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from threading import Thread
+from threading import Event, Thread
 
 import psycopg
 import pytest
@@ -155,7 +157,7 @@ Reply = Callable[[BaseHTTPRequestHandler], None]
 @contextmanager
 def mock(reply: Reply) -> Iterator[str]:
     """An HTTP server on loopback, and its URL."""
-    methods = {f"do_{method}": reply for method in ("GET", "PUT")}
+    methods = {f"do_{method}": reply for method in ("GET", "PUT", "POST", "DELETE")}
     handler = type("Handler", (BaseHTTPRequestHandler,), methods)
     with ThreadingHTTPServer(("127.0.0.1", 0), handler) as listening:
         Thread(target=listening.serve_forever, daemon=True).start()
@@ -171,6 +173,30 @@ def answer(request: BaseHTTPRequestHandler, status: int, body: bytes = b"", **mo
         request.send_header(name, value)
     request.end_headers()
     request.wfile.write(body)
+
+
+def body_of(request: BaseHTTPRequestHandler) -> bytes:
+    return request.rfile.read(int(request.headers.get("Content-Length", 0)))
+
+
+def pass_on(server: Server, request: BaseHTTPRequestHandler, body: bytes) -> Callable[[], None]:
+    """Has the real server carry out a request. Returns what sends its reply."""
+    bucket = http.client.HTTPConnection("127.0.0.1", server.base + 6)
+    bucket.request(request.command, request.path, body, dict(request.headers))
+    reply = bucket.getresponse()
+    kept = {name: it for name in ("ETag", "Last-Modified") if (it := reply.getheader(name))}
+    content = reply.read()
+    bucket.close()
+    return lambda: answer(request, reply.status, content, **kept)
+
+
+def refuse_with(request: BaseHTTPRequestHandler, status: int, code: str) -> None:
+    answer(request, status, f"<Error><Code>{code}</Code></Error>".encode())
+
+
+def reset(request: BaseHTTPRequestHandler) -> None:
+    request.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    os.close(request.connection.detach())
 
 
 def test_a_redirect_is_not_followed(server: Server) -> None:
@@ -225,17 +251,12 @@ def test_a_stalled_write_of_head_does_not_move_it_back(server: Server, tmp_path:
     def stall_then_cut_off(request: BaseHTTPRequestHandler) -> None:
         if overtaken:
             return answer(request, 403)
-        body = request.rfile.read(int(request.headers.get("Content-Length", 0)))
+        body = body_of(request)
         is_put_of_head = request.command == "PUT" and request.path.endswith("/head")
         if is_put_of_head and "If-None-Match" not in request.headers:
             add_rows(db, 1, 100)
             overtaken.append(server.succeed(*backup))
-        bucket = http.client.HTTPConnection("127.0.0.1", server.base + 6)
-        bucket.request(request.command, request.path, body, dict(request.headers))
-        reply = bucket.getresponse()
-        kept = {name: it for name in ("ETag", "Last-Modified") if (it := reply.getheader(name))}
-        answer(request, reply.status, reply.read(), **kept)
-        bucket.close()
+        pass_on(server, request, body)()
 
     with running(old) as db, mock(stall_then_cut_off) as endpoint:
         db.execute("CREATE TABLE scans (image BYTEA)")
@@ -245,3 +266,98 @@ def test_a_stalled_write_of_head_does_not_move_it_back(server: Server, tmp_path:
     last = max(name for name in server.shell(f"fs.ls {folder}").split() if name.startswith("part-"))
     server.shell(f"fs.rm {folder}/{last}")
     server.refuse(f"{last} is missing", "verify", "--data", url)
+
+
+FAULTS = [
+    *(("PUT", it) for it in ("reset", "reset after", "timeout", "slow down", "silence")),
+    *(("GET", it) for it in ("reset", "slow down", "silence", "absent", "garbled")),
+]
+
+
+@pytest.mark.parametrize(("method", "fault"), FAULTS)
+def test_passing_faults_are_ridden_out(
+    server: Server, tmp_path: Path, method: str, fault: str
+) -> None:
+    old, url = tmp_path / "old", f"s3://records/faults/{method}-{fault.replace(' ', '-')}"
+    struck: list[float] = []
+    ended = Event()
+
+    def faulty(request: BaseHTTPRequestHandler) -> None:
+        body = body_of(request)
+        is_on = not struck or (fault == "slow down" and time.monotonic() < struck[0] + 5)
+        if not (is_on and request.command == method and "/part-" in request.path):
+            return pass_on(server, request, body)()
+        struck.append(time.monotonic())
+        match fault:
+            case "reset":
+                reset(request)
+            case "reset after":
+                pass_on(server, request, body)
+                reset(request)
+            case "timeout":
+                refuse_with(request, 400, "RequestTimeout")
+            case "slow down":
+                refuse_with(request, 503, "SlowDown")
+            case "silence":
+                ended.wait()
+            case "absent":
+                refuse_with(request, 404, "NoSuchKey")
+            case "garbled":
+                answer(request, 200, b"other bytes")
+
+    commands: list[tuple[str | Path, ...]] = [("backup", "--config", old, "--to", url)]
+    commands += [("verify", "--data", url, "--keys", old)] * (method == "GET")
+    with running(old), mock(faulty) as endpoint:
+        try:
+            for command in commands:
+                struck.clear()
+                done = server.daybook(*command, AWS_ENDPOINT_URL=endpoint)
+                assert struck and (done.returncode, done.stderr) == (0, "")
+        finally:
+            ended.set()
+    server.succeed("verify", "--data", url, "--keys", old)
+
+
+@pytest.mark.parametrize("cold", [1, 3])
+def test_cold_parts_stop_no_backup(server: Server, tmp_path: Path, cold: int) -> None:
+    old, url = tmp_path / "old", f"s3://records/cold{cold}"
+    backup = ("backup", "--config", old, "--to", url)
+    listings: list[str] = []
+
+    def glacier(request: BaseHTTPRequestHandler) -> None:
+        listings.extend([request.path] * ("list-type" in request.path))
+        if request.command == "GET" and request.path.rsplit("/", 1)[-1] in parts[:cold]:
+            return refuse_with(request, 403, "InvalidObjectState")
+        pass_on(server, request, body_of(request))()
+
+    with running(old) as db, mock(glacier) as endpoint:
+        db.execute("CREATE TABLE scans (image BYTEA)")
+        for _ in range(3):
+            add_rows(db, 1, 100)
+            server.succeed(*backup)
+        names = server.shell(f"fs.ls /buckets/records/cold{cold}").split()
+        parts = sorted(name for name in names if name.startswith("part-"))
+        add_rows(db, 1, 100)
+        done = server.daybook(*backup, AWS_ENDPOINT_URL=endpoint)
+        assert done.returncode == 0 and f"{cold} parts are in cold storage" in done.stderr
+        assert "mended" not in done.stderr and all("start-after" in it for it in listings)
+        verify = ("verify", "--data", url, "--keys", old)
+        server.refuse("in cold storage", *verify, AWS_ENDPOINT_URL=endpoint)
+    server.succeed(*verify)
+
+
+def test_an_encryption_header_is_sent_if_asked_for(server: Server, tmp_path: Path) -> None:
+    headers: list[str | None] = []
+
+    def strict(request: BaseHTTPRequestHandler) -> None:
+        if request.command == "PUT":
+            headers.append(request.headers["x-amz-server-side-encryption"])
+            body_of(request)
+            return answer(request, 403)
+        pass_on(server, request, b"")()
+
+    backup = ("backup", "--config", tmp_path / "old", "--to", "s3://records/strict")
+    with running(tmp_path / "old"), mock(strict) as endpoint:
+        settings = {"AWS_ENDPOINT_URL": endpoint, "AWS_SERVER_SIDE_ENCRYPTION": "AES256"}
+        server.refuse("403", *backup, **settings)
+    assert headers == ["AES256"]

@@ -4,15 +4,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use daybook_cluster::{Config, Home, Membership, Peer};
+use daybook_archive::{ArchiveError, Keyring, Log};
+use daybook_cluster::{Config, Home, KeyFile, Membership, Peer};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
-use daybook_format::{ClusterId, Hash, Position};
+use daybook_format::{ClusterId, ClusterVersion, Hash, Position};
 use daybook_node::{Control, ControlError, Survey};
-use daybook_proof::{Entries, EntriesError, Evidence, Heard, Inquiry, Name, PublicKeys};
+use daybook_proof::{EntriesError, Evidence, Heard, Inquiry, Name, PublicKeys};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
-use crate::{BackupError, Source, place};
+use crate::{BackupError, Source, operators_keys};
 
 /// How long one question goes round the replicas. It outlasts a restart or an election.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -90,12 +91,13 @@ impl LiveLog {
     /// Needs the operator's TLS key in `home`.
     pub fn open(home: &Home) -> Result<Self, BackupError> {
         let operator = Membership::load(home, Peer::Operator)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let replica = |id| Replica { name: Peer::Log(id), control: None, refusal: None };
         Ok(Self {
             keys: checkpoint_keys(operator.first_config()),
             replicas: Mutex::new(operator.roster().logs().map(replica).collect()),
             is_current: Mutex::new(false),
-            runtime: place::runtime()?,
+            runtime: runtime.map_err(ArchiveError::failed("start", "a runtime"))?,
             operator,
         })
     }
@@ -109,6 +111,41 @@ impl LiveLog {
     /// When the operator's certificate, without which no backup runs, expires.
     pub fn expires(&self) -> SystemTime {
         self.operator.credentials().expires
+    }
+
+    /// Whether 0.4.0 can still run the cluster, and so must be able to restore its backup.
+    pub fn may_go_back(&self) -> Result<bool, BackupError> {
+        let version = || {
+            let replicas = self.replicas.lock();
+            replicas.iter().filter_map(|it| Some(it.control.as_ref()?.cluster_version())).max()
+        };
+        if version().is_none() {
+            self.commit_point()?;
+        }
+        Ok(version().is_some_and(|version| version < ClusterVersion::SIXTH))
+    }
+
+    /// The keys to write a backup with. A machine that has only the operator's TLS key gets the
+    /// first from a replica, which would give it every entry anyway.
+    pub fn backup_keys(&self) -> Result<Keyring, BackupError> {
+        let home = self.operator.home();
+        let (own, path) =
+            (operators_keys(home)?, home.key_path(Peer::Operator, KeyFile::Checkpoint));
+        if path.exists() {
+            let seed = home.secret(Peer::Operator, KeyFile::Checkpoint)?;
+            return match seed.public_key() == self.operator.first_config().checkpoint_key {
+                true => Ok(own),
+                false => Err(BackupError::OtherCheckpointKey(path)),
+            };
+        }
+        if self.may_go_back()? {
+            return Ok(own);
+        }
+        let given = self.replicas.lock().iter_mut().find_map(|replica| {
+            let asking = replica.exchange(&self.operator, async |it| it.backup_key().await);
+            self.runtime.block_on(asking).ok()?
+        });
+        Ok(given.ok_or(BackupError::NoBackupKey(path))?.and(own))
     }
 
     fn ask_in_turn<T>(
@@ -170,18 +207,11 @@ impl LiveLog {
     }
 }
 
-impl Entries for LiveLog {
-    fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
-        let answer = self.ask_in_turn(&format!("the entries after position {after}"), |replica| {
-            let asking = replica.ask(&self.operator, Query::Entries { after, last });
-            let answer = self.runtime.block_on(asking)?;
-            Ok(if let Answer::Entries(stretch) = answer { Some(stretch) } else { None })
-        });
-        answer.map_err(|error| EntriesError::Unreadable(error.to_string()))
-    }
+fn unreadable(error: BackupError) -> EntriesError {
+    EntriesError::Unreadable(error.to_string())
 }
 
-impl Source for LiveLog {
+impl Log for LiveLog {
     fn cluster(&self) -> ClusterId {
         self.operator.cluster()
     }
@@ -190,6 +220,41 @@ impl Source for LiveLog {
         &self.keys
     }
 
+    async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
+        let answer = self.ask_in_turn(&format!("the entries after position {after}"), |replica| {
+            let asking = replica.ask(&self.operator, Query::Entries { after, last });
+            let answer = self.runtime.block_on(asking)?;
+            Ok(if let Answer::Entries(stretch) = answer { Some(stretch) } else { None })
+        });
+        answer.map_err(unreadable)
+    }
+
+    /// The backup's own root counts as one computation, so one replica is enough.
+    async fn checkpoint(&self, size: Position, root: Hash) -> Result<String, EntriesError> {
+        let mut inquiry = Inquiry::new(size, Claim::Checkpoint).with_own_root(root);
+        let (mut query, mut asked) = (inquiry.query(), 0);
+        let replicas = self.replicas.lock().len();
+        self.ask_in_turn(&format!("the checkpoint at position {size}"), |replica| {
+            // A root is disputed only once every replica has had its turn.
+            asked += 1;
+            if asked > replicas {
+                query = inquiry.query();
+            }
+            loop {
+                let answer = self.runtime.block_on(replica.ask(&self.operator, query.clone()))?;
+                let Peer::Log(id) = replica.name else { unreachable!("only replicas are asked") };
+                match inquiry.hear(id, answer) {
+                    Heard::Evidence(Evidence::Checkpoint(note)) => return Ok(Some(note)),
+                    Heard::Agreed(_) => query = inquiry.query(),
+                    _ => return Ok(None),
+                }
+            }
+        })
+        .map_err(unreadable)
+    }
+}
+
+impl Source for LiveLog {
     fn commit_point(&self) -> Result<Position, BackupError> {
         let (mut replicas, deadline) = (self.replicas.lock(), Instant::now() + LEADER_PATIENCE);
         loop {
@@ -213,28 +278,5 @@ impl Source for LiveLog {
             }
             std::thread::sleep(ROUND_GAP);
         }
-    }
-
-    /// The backup's own root counts as one computation, so one replica is enough.
-    fn checkpoint(&self, size: Position, root: Hash) -> Result<String, BackupError> {
-        let mut inquiry = Inquiry::new(size, Claim::Checkpoint).with_own_root(root);
-        let (mut query, mut asked) = (inquiry.query(), 0);
-        let replicas = self.replicas.lock().len();
-        self.ask_in_turn(&format!("the checkpoint at position {size}"), |replica| {
-            // A root is disputed only once every replica has had its turn.
-            asked += 1;
-            if asked > replicas {
-                query = inquiry.query();
-            }
-            loop {
-                let answer = self.runtime.block_on(replica.ask(&self.operator, query.clone()))?;
-                let Peer::Log(id) = replica.name else { unreachable!("only replicas are asked") };
-                match inquiry.hear(id, answer) {
-                    Heard::Evidence(Evidence::Checkpoint(note)) => return Ok(Some(note)),
-                    Heard::Agreed(_) => query = inquiry.query(),
-                    _ => return Ok(None),
-                }
-            }
-        })
     }
 }

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
+use daybook_archive::{Archive, ArchiveError, Part, Place};
 use daybook_catalog::{ClusterKey, is_key_of_genesis, is_password_of_genesis};
 use daybook_cluster::{Config, Home, KeyFile, Layout, Peer, Settings};
 use daybook_disk::{Disk, RealDisk};
@@ -17,14 +18,11 @@ use daybook_proof::PublicKeys;
 use daybook_store::{Loader, Options};
 
 use crate::live::checkpoint_keys;
-use crate::part::Part;
-use crate::place::failed;
-use crate::read::Parts;
-use crate::{BackupError, Place, copy};
+use crate::{BackupError, copy, operators_keys};
 
 /// A backup, the keys that go with it and a position in it.
 pub struct Restore {
-    parts: Parts,
+    archive: Archive,
     old_home: Home,
     old: Config,
     keys: PublicKeys,
@@ -39,6 +37,8 @@ pub struct Restored {
     pub from: ClusterId,
     /// The last of the old entries. The new cluster's genesis follows it.
     pub tip: Tip,
+    /// The files that were damaged, and that their parity gave whole.
+    pub decayed: Vec<String>,
 }
 
 impl Restore {
@@ -52,35 +52,35 @@ impl Restore {
         if !old_home.config_path().exists() {
             return Err(BackupError::NoKeys(old_home.config_path().into()));
         }
-        let ((parts, head_damage), old) = (Parts::open_headless(place)?, old_home.config()?);
+        let (archive, old) =
+            (Archive::open(place, operators_keys(&old_home)?)?, old_home.config()?);
         // The signatures are checked by the very key that the new cluster will sign with.
         let checkpoint_key = old_home.secret(Peer::Operator, KeyFile::Checkpoint)?.public_key();
         let keys = checkpoint_keys(&Config { checkpoint_key, ..old.clone() });
-        let position = match (position, parts.last_header()) {
+        let position = match (position, archive.last()) {
             (Some(position), Err(_)) if position > Position::ORIGIN => position,
             (position, last) => {
-                let last = last?.ok_or_else(|| BackupError::NoBackup(parts.place.to_string()))?;
-                let last = last.after.position;
-                if let (None, Some(damage)) = (position, head_damage) {
+                let last = last?.after.position;
+                if let (None, Some(damage)) = (position, archive.lost_head()) {
                     return Err(BackupError::Headless { damage, last });
                 }
                 let requested = position.unwrap_or(last);
                 if requested == Position::ORIGIN || requested > last {
-                    return Err(BackupError::Outside { requested, last });
+                    return Err(ArchiveError::Outside { requested, last }.into());
                 }
                 requested
             }
         };
-        let first = parts.load(Position::ORIGIN)?;
-        first.header.check_signature(&keys)?;
+        archive.check_unopened(Position::ORIGIN.next(), Some(&keys))?;
+        let first = archive.load(Position::ORIGIN)?;
         let has_first_password = check_secrets(&first, &old_home)?;
-        Ok(Self { parts, old_home, old, keys, position, has_first_password })
+        Ok(Self { archive, old_home, old, keys, position, has_first_password })
     }
 
     /// Refuses another cluster's `cluster.toml`, such as that of the one from which the backup's
     /// own was restored. The keys of the backup's projections are in no other file.
     pub fn check_config(&self) -> Result<(), BackupError> {
-        let (backup, config) = (self.parts.head.cluster, self.old.cluster);
+        let (backup, config) = (self.archive.cluster(), self.old.cluster);
         (backup == config).then_some(()).ok_or(BackupError::OtherConfig { backup, config })
     }
 
@@ -107,7 +107,7 @@ impl Restore {
         settings: Settings,
         progress: impl FnMut(Position),
     ) -> Result<Restored, BackupError> {
-        let (from, mut tip) = (self.parts.head.cluster, Tip::ORIGIN);
+        let (from, mut tip) = (self.archive.cluster(), Tip::ORIGIN);
         let folders = |logs: bool| {
             let nodes = layout.nodes().filter(move |(name, _)| name.is_log() == logs);
             nodes.map(|(name, _)| held.home.data_folder(name))
@@ -120,10 +120,10 @@ impl Restore {
         let write = |mut disks: Vec<Arc<dyn Disk>>, genesis: Genesis<'_>| {
             let (log, genesis) = (disks.swap_remove(0), Genesis { body: &body, ..genesis });
             tip = self.make(log, genesis, &stores[0], progress)?;
-            copy::spread(&[&logs, &stores])
+            Ok::<_, BackupError>(copy::spread(&[&logs, &stores])?)
         };
         let config = daybook_node::found(held, layout, settings, Some(&self.old_home), write)?;
-        Ok(Restored { config, from, tip })
+        Ok(Restored { config, from, tip, decayed: self.archive.decayed() })
     }
 
     /// Makes one replica's log and one projection's store. Returns the last old entry's tip.
@@ -134,7 +134,7 @@ impl Restore {
         store: &Path,
         mut progress: impl FnMut(Position),
     ) -> Result<Tip, BackupError> {
-        let store = RealDisk::new(store).map_err(failed("open", store.display()))?;
+        let store = RealDisk::new(store).map_err(ArchiveError::failed("open", store.display()))?;
         let loader = Loader::new(Arc::new(store), Options::default())?;
         let mut builder = LogBuilder::new(log, Sizes::default())?;
         let (mut tip, started) = (Tip::ORIGIN, Instant::now());
@@ -145,9 +145,9 @@ impl Restore {
             stretches.iter().for_each(|stretch| _ = stretch.entries.packed());
             let run = loader.make_run(&stretches)?;
             loader.merge(Time::default() + started.elapsed())?;
-            Ok((stretches, run))
+            Ok::<_, BackupError>((stretches, run))
         };
-        self.parts.for_each(Position::ORIGIN, self.position, prepare, |(stretches, run)| {
+        self.archive.for_each(Position::ORIGIN, self.position, prepare, |(stretches, run)| {
             for stretch in stretches {
                 builder.append_checked(&stretch)?;
                 tip = stretch.after;
@@ -166,7 +166,7 @@ impl Restore {
     /// When the state that is restored stopped being true, if the backup can say. With that time
     /// on the genesis, `AS OF TIME` finds the last old position whenever it did before.
     fn time_of_next(&self) -> Option<Timestamp> {
-        let part = self.parts.holding(self.position.next()).ok()?;
+        let part = self.archive.holding(self.position.next()).ok()?;
         part.header.check_signature(&self.keys).ok()?;
         let stretch = part.read(self.position, self.position.next());
         let time = Entry::decode(stretch.entries.entries().next()?.ok()?).ok()?.header.time;

@@ -3,7 +3,10 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use daybook_backup::{Added, LiveLog, PART_BYTES, Place, back_up};
+use anyhow::Context;
+use daybook_archive::{PART_BYTES, Place, Writer};
+use daybook_backup::{Added, LiveLog, back_up};
+use daybook_format::Position;
 use daybook_node::advice::RENEW_WITHIN_SECONDS;
 
 use crate::common::{ConfigArg, say};
@@ -11,13 +14,14 @@ use crate::output::remark;
 
 pub const S3_HELP: &str = "\
 An S3 URL takes AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY from the environment, and if they are \
-set, AWS_SESSION_TOKEN, AWS_REGION, AWS_ENDPOINT_URL and AWS_ALLOW_HTTP.";
+set, AWS_SESSION_TOKEN, AWS_REGION, AWS_ENDPOINT_URL, AWS_ALLOW_HTTP, \
+AWS_SERVER_SIDE_ENCRYPTION and AWS_SSE_KMS_KEY_ID.";
 
 /// Add what is new in a running cluster's log to a backup
 ///
-/// Recomputes the hash chain, and reads back all that it writes. It is safe to interrupt, and to
-/// run twice at once. A backup holds every record, unencrypted, and no key: keep cluster.toml and
-/// keys/operator/ somewhere else, because a restore needs them.
+/// Recomputes the hash chain, reads back all that it writes, and checks and mends some older parts.
+/// It is safe to interrupt, and to run twice at once. A backup is encrypted, and holds no key: keep
+/// cluster.toml and keys/operator/ somewhere else, because nothing can be restored without them.
 #[derive(clap::Args)]
 #[command(after_help = format!("Examples:\n  daybook backup --config D/cluster.toml --to /mnt/backup\n  \
                         daybook backup --config D/cluster.toml --to s3://records/pharmacy\n\n{S3_HELP}"))]
@@ -30,7 +34,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    // A backup holds every record, and its folder may be one that others can read.
+    // Its folder may be one that others can read.
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     let log = LiveLog::open(&args.config.home()?)?;
     if log.expires() < SystemTime::now() + Duration::from_secs(RENEW_WITHIN_SECONDS) {
@@ -40,19 +44,40 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             RENEW_WITHIN_SECONDS / 86_400
         );
     }
-    let place = Place::create(&args.to)?;
-    let name = place.to_string();
-    let progress = |Added { tip, goal, .. }| {
-        if tip.position < goal {
+    let (place, keys) = (Place::create(&args.to)?, log.backup_keys()?);
+    let (part_bytes, is_plain) = (PART_BYTES, log.may_go_back()?);
+    let writer = Writer { objects: &place, log: &log, keys: &keys, part_bytes, is_plain };
+    let progress = |Added { tip, goal, .. }: &Added| {
+        if tip.position < *goal {
             say!("saved up to position {} of {goal}", tip.position);
         }
     };
-    let Added { after, tip, file_bytes, unchecked_bytes, .. } =
-        back_up(&log, place, PART_BYTES, progress)?;
+    let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?;
+    let Added { after, tip, file_bytes, plain_upto, checked, .. } =
+        back_up(&writer, now, progress).with_context(|| format!("cannot back up to {place}"))?;
     say!("added {} entries in {file_bytes} bytes", tip.position.since(after));
-    say!("{name} reaches position {}\n  chain hash  {}", tip.position, tip.hash);
-    if unchecked_bytes > 0 {
-        say!("{unchecked_bytes} bytes of older parts were not read; `daybook verify` reads all");
+    say!("{place} reaches position {}\n  chain hash  {}", tip.position, tip.hash);
+    if checked.since < now {
+        let hours = (now - checked.since).as_secs().div_ceil(3600);
+        say!(
+            "some older parts were not read now, but within {hours} h; `daybook verify` reads all"
+        );
+    }
+    for (file, damage) in checked.mended {
+        remark!(
+            "warning: {file} has been mended. It was found that it {damage}; check the storage"
+        );
+    }
+    if checked.cold_parts > 0 {
+        remark!("warning: {} parts are in cold storage, and were not read", checked.cold_parts);
+    }
+    if is_plain {
+        say!("It is not encrypted, so that 0.4.0 can restore it, until every node is upgraded.");
+    } else if plain_upto > Position::ORIGIN {
+        remark!(
+            "warning: positions 1 to {plain_upto} were saved before the upgrade, with no encryption \
+             or parity. For both, back up to a new place"
+        );
     }
     anyhow::ensure!(
         log.is_current(),

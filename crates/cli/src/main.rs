@@ -7,6 +7,7 @@ use clap::{Parser, Subcommand};
 use crate::output::remark;
 
 mod allocator;
+mod archive;
 mod backup;
 mod common;
 mod completions;
@@ -53,6 +54,7 @@ enum Command {
     Bench(Box<daybook_bench::Args>),
     Receipt(receipt::Args),
     Verify(verify::Args),
+    Archive(archive::Args),
     Backup(backup::Args),
     Restore(restore::Args),
     Member(member::Args),
@@ -97,6 +99,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Receipt(args) => receipt::run(args),
         Command::Verify(args) => verify::run(args),
+        Command::Archive(args) => archive::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => restore::run(args),
         Command::Member(args) => member::run(args),

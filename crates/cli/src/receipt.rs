@@ -4,6 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use daybook_archive::Place;
 use daybook_client::{Client, ClientError, Rows, Target};
 use daybook_cluster::{Home, Peer};
 use daybook_evidence::receipt::{Question, Receipt, ReceiptError};
@@ -13,7 +14,7 @@ use futures_util::future::try_join_all;
 
 use crate::common::{ConfigArg, UrlArg, block_on, say};
 use crate::output::remark;
-use crate::verify::{Scratch, open_log};
+use crate::verify::{Opening, Scratch, open_log};
 
 const DEFAULT_SIGNERS: usize = 3;
 /// Projections answer with the horizon that each has then, and it may move between them.
@@ -70,7 +71,7 @@ struct Make {
 #[derive(clap::Args)]
 struct Verify {
     receipt: PathBuf,
-    /// What `daybook receipt keys` printed, or a cluster.toml
+    /// What `daybook receipt keys` printed, or a cluster.toml or its folder
     #[arg(long, value_name = "FILE")]
     keys: PathBuf,
     /// How many projections must have signed
@@ -79,6 +80,8 @@ struct Verify {
     /// Also replay this copy of the log, and compute the answer again
     #[arg(long, value_name = "DIR")]
     log: Option<PathBuf>,
+    #[command(flatten)]
+    opening: Opening,
     #[command(flatten)]
     scratch: Scratch,
 }
@@ -107,8 +110,13 @@ fn keys_of(home: &Home) -> anyhow::Result<PublicKeys> {
     Ok(keys)
 }
 
+/// Whether it names a cluster's folder or configuration, and not a list of public keys.
+pub fn is_home(path: &Path) -> bool {
+    path.is_dir() || path.extension().is_some_and(|extension| extension == "toml")
+}
+
 pub fn read_keys(path: &Path) -> anyhow::Result<PublicKeys> {
-    let read = || match path.extension().is_some_and(|extension| extension == "toml") {
+    let read = || match is_home(path) {
         true => keys_of(&Home::of_config(path)?),
         false => Ok(std::fs::read_to_string(path)?.parse()?),
     };
@@ -223,7 +231,9 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
     let failed = || format!("{shown} FAILED");
     let receipt = Receipt::from_json(&json).with_context(failed)?;
     let verified = receipt.verify(&keys, args.signers).with_context(failed)?;
-    if let Some(log) = args.log.as_deref().map(open_log).transpose()? {
+    if let Some(path) = &args.log {
+        let home = Some(&*args.keys).filter(|_| Place::recognises(path));
+        let log = open_log(path, &args.opening.keys(home)?)?;
         let replayed = args.scratch.with(|scratch| receipt.reproduce(&*log, scratch))?;
         let proved = replayed.with_context(failed)?;
         if proved != receipt.horizon {

@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
-use daybook_backup::{Place, Restore, Restored};
+use anyhow::Context;
+use daybook_archive::Place;
+use daybook_backup::{Restore, Restored};
 use daybook_cluster::{Address, Home, Layout};
 use daybook_format::Position;
 use daybook_node::{Founder, HeldHome};
@@ -56,7 +58,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     let held = HeldHome::take(&Home::in_folder(&args.local.dir)?, Founder::Restore)?;
     let (place, old) = (Place::open(&args.from)?, Home::of_config(&args.keys)?);
-    let restore = Restore::prepare(place, old, args.position.map(Position::new))?;
+    let failed = || format!("cannot restore {}", args.from.display());
+    let restore = Restore::prepare(place, old, args.position.map(Position::new));
+    let restore = restore.with_context(failed)?;
     if !args.accept_other_config {
         restore.check_config()?;
     }
@@ -79,12 +83,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let replayed = if is_local { layout.projections.len() } else { 1 };
     let held = if is_local { held } else { held.with_bundles() };
     let home = &held.home;
-    let Restored { config, from, tip } =
-        restore.run(&held, (&layout, replayed), settings, |position| {
+    let Restored { config, from, tip, decayed } = restore
+        .run(&held, (&layout, replayed), settings, |position| {
             if position < goal {
                 say!("restored up to position {position} of {goal}");
             }
-        })?;
+        })
+        .with_context(failed)?;
+    for file in decayed {
+        remark!("warning: {file} is damaged, though its parity gave all of it; check the storage");
+    }
     say!("restored cluster {from} to position {goal}\n  chain hash  {}", tip.hash);
     say!("No history expires until a superuser calls daybook.set_retention again.");
     say!("Keep a copy of the new cluster.toml: a restore of this cluster needs it.");

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use daybook_backup::{Backup, Place};
+use daybook_archive::{Keyring, Place};
+use daybook_backup::{Saved, operators_keys};
+use daybook_cluster::Home;
 use daybook_disk::{Disk, RealDisk};
 use daybook_evidence::verify::{Against, StoredRows, check_log};
 use daybook_evidence::{LogCopy, LogFolder};
@@ -13,9 +15,9 @@ use daybook_format::Position;
 use daybook_proof::{Checkpoint, PublicKeys, TreeFiles};
 
 use crate::common::say;
-use crate::receipt::read_keys;
+use crate::receipt::{is_home, read_keys};
 
-/// Check a stopped node's folder or a backup, offline
+/// Check a stopped node's folder, a backup or an archive, offline
 ///
 /// It changes nothing, says what it could and could not check, and on finding a fault names the
 /// first position or file and exits non-zero. By itself a folder can only show that it is
@@ -24,7 +26,7 @@ use crate::receipt::read_keys;
 #[command(after_help = "Examples:\n  daybook verify --data D/log1 --checkpoint march.txt --keys \
                         keys.txt\n  daybook verify --data D/proj1 --log D/log1")]
 pub struct Args {
-    /// The folder to check, or a backup's S3 URL
+    /// The folder to check, or an S3 URL
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// A copy of the log: to replay against a projection's rows, or to compare with another log
@@ -33,11 +35,40 @@ pub struct Args {
     /// A checkpoint that was kept earlier. May be repeated
     #[arg(long, value_name = "FILE")]
     checkpoint: Vec<PathBuf>,
-    /// The cluster's public keys, to check the signatures of checkpoints and of a backup
-    #[arg(long, value_name = "FILE")]
+    /// The operator's folder or its cluster.toml, which also open a backup or an archive. Or just
+    /// the public keys, to check signatures
+    #[arg(long, value_name = "OLD")]
     keys: Option<PathBuf>,
     #[command(flatten)]
+    opening: Opening,
+    #[command(flatten)]
     scratch: Scratch,
+}
+
+#[derive(clap::Args)]
+pub struct Opening {
+    /// What `daybook archive key` printed, to open a backup or an archive without the operator's
+    /// folder
+    #[arg(long, value_name = "FILE")]
+    archive_key: Option<PathBuf>,
+}
+
+impl Opening {
+    /// The keys in `--archive-key`, and those of the operators' folders among `homes`.
+    pub fn keys<'a>(&self, homes: impl IntoIterator<Item = &'a Path>) -> anyhow::Result<Keyring> {
+        let mut keys = Keyring::default();
+        if let Some(path) = &self.archive_key {
+            let shown = path.display();
+            let text =
+                std::fs::read_to_string(path).with_context(|| format!("cannot read {shown}"));
+            let not_keys = || format!("{shown} is not what `daybook archive key` prints");
+            keys = Keyring::parse(&text?).with_context(not_keys)?;
+        }
+        for home in homes.into_iter().filter(|path| is_home(path)) {
+            keys = keys.and(operators_keys(&Home::of_config(home)?)?);
+        }
+        Ok(keys)
+    }
 }
 
 #[derive(clap::Args)]
@@ -63,14 +94,32 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if keys.is_none() && !checkpoints.is_empty() {
         say!("not checked: the checkpoints' signatures; give --keys");
     }
-    let given = args.log.as_deref().map(open_log).transpose()?;
+    let has_archive = args.log.iter().chain([&args.data]).any(|path| Place::recognises(path));
+    // A node's folder lies in its cluster's.
+    let own_home = Some(args.data.join("..")).filter(|_| !Place::recognises(&args.data));
+    let homes = args.keys.as_deref().or(own_home.as_deref()).filter(|_| has_archive);
+    let secrets = &args.opening.keys(homes)?;
+    let given = args.log.as_deref().map(|path| open_log(path, secrets)).transpose()?;
     let (given, failed) = (given.as_deref(), || format!("{} FAILED", args.data.display()));
-    let folder = open(&args.data, keys.as_ref())?;
+    let folder = open(&args.data, secrets, keys.as_ref())?;
     ensure!(
-        keys.is_none() || !checkpoints.is_empty() || matches!(folder, Folder::Backup(_)),
+        keys.is_none() || !checkpoints.is_empty() || has_archive,
         "a node's folder has no signature for --keys to check; give --checkpoint too"
     );
     match folder {
+        Folder::Backup(backup) if is_shut(&backup, secrets).with_context(failed)? => {
+            ensure!(given.is_none() && checkpoints.is_empty(), "{} {SHUT}", args.data.display());
+            say!("backup of cluster {}", backup.cluster());
+            backup.check_unopened(keys.as_ref()).with_context(failed)?;
+            let tip = backup.tip();
+            say!("log: {} entries, in files that are whole and leave no gap", tip.position);
+            say!("  chain hash  {}, as the last file states it", tip.hash);
+            match keys {
+                Some(_) => say!("each file has a checkpoint for its end that these keys signed"),
+                None => say!("not checked: the backup's signature; give --keys"),
+            }
+            say!("not checked: the entries themselves, since it {SHUT}");
+        }
         Folder::Backup(backup) => {
             say!("backup of cluster {}", backup.cluster());
             report_log(&*backup, Against { checkpoints, other: given }).with_context(failed)?;
@@ -106,17 +155,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+const SHUT: &str = "is encrypted; give the operator's folder as --keys, or give --archive-key";
+
+/// Whether it needs a key, and none was given. One that does not fit is an error when it is tried.
+fn is_shut(saved: &Saved, secrets: &Keyring) -> anyhow::Result<bool> {
+    Ok(*secrets == Keyring::default() && !saved.is_open()?)
+}
+
 enum Folder {
-    Backup(Box<Backup>),
+    Backup(Box<Saved>),
     Log(Box<LogFolder>, Arc<dyn Disk>),
     Projection(Arc<dyn Disk>),
 }
 
 /// Tells what a path holds. It stays locked against a node for as long as it is open.
-fn open(path: &Path, keys: Option<&PublicKeys>) -> anyhow::Result<Folder> {
+fn open(path: &Path, secrets: &Keyring, keys: Option<&PublicKeys>) -> anyhow::Result<Folder> {
     let shown = path.display();
     if Place::recognises(path) {
-        let backup = Backup::open(Place::open(path)?, keys);
+        let backup = Saved::open(Place::open(path)?, secrets.clone(), keys);
         return Ok(Folder::Backup(Box::new(backup.with_context(|| format!("{shown} FAILED"))?)));
     }
     let disk = RealDisk::read_only(path).with_context(|| format!("cannot read {shown}"))?;
@@ -138,8 +194,9 @@ fn open(path: &Path, keys: Option<&PublicKeys>) -> anyhow::Result<Folder> {
     Ok(Folder::Projection(disk))
 }
 
-pub fn open_log(path: &Path) -> anyhow::Result<Box<dyn LogCopy>> {
-    match open(path, None)? {
+pub fn open_log(path: &Path, secrets: &Keyring) -> anyhow::Result<Box<dyn LogCopy>> {
+    match open(path, secrets, None)? {
+        Folder::Backup(backup) if is_shut(&backup, secrets)? => bail!("{} {SHUT}", path.display()),
         Folder::Backup(backup) => Ok(backup),
         Folder::Log(log, _) => Ok(log),
         Folder::Projection(_) => bail!("{} is a projection's folder, not a log", path.display()),

@@ -76,6 +76,8 @@ impl Versions {
 pub struct Connection {
     /// The newest that both builds support.
     pub version: ClusterVersion,
+    /// The newest that the other side knew the cluster to have reached.
+    pub cluster_version: ClusterVersion,
     pub peer: Peer,
     pub lane: Lane,
     pub certificate: CertificateDer<'static>,
@@ -150,14 +152,15 @@ impl Connection {
         }
         let chain = stream.get_ref().1.peer_certificates().expect("both sides need a certificate");
         let certificate = chain[0].clone().into_owned();
-        Self { version: ClusterVersion::OLDEST, peer, lane, certificate, stream }
+        let version = ClusterVersion::OLDEST;
+        Self { version, cluster_version: version, peer, lane, certificate, stream }
     }
 
     fn agree(&mut self, membership: &Membership, theirs: Versions) -> Result<(), HandshakeError> {
         if theirs.oldest > NEWEST {
             return Err(HandshakeError::TooNew(theirs.oldest));
         }
-        self.version = theirs.newest.min(NEWEST);
+        (self.version, self.cluster_version) = (theirs.newest.min(NEWEST), theirs.oldest);
         check_version(membership, theirs.newest)
     }
 }

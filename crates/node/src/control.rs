@@ -1,14 +1,15 @@
 //! What the operator's commands ask of a node, one request at a time over mutual TLS.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
+use daybook_archive::Keyring;
 use daybook_cluster::frame::{self, MAX_FRAME_BYTES};
 use daybook_cluster::handshake::{self, HandshakeError, Stream};
-use daybook_cluster::{ClusterError, Lane, Membership, Peer, Roster};
+use daybook_cluster::{ClusterError, KeyFile, Lane, Membership, Peer, Roster};
 use daybook_format::protocol::{Answer, Query};
-use daybook_format::{LogId, Position};
+use daybook_format::{ClusterVersion, LogId, Position};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
@@ -28,6 +29,7 @@ enum Request {
     AskCommit,
     Leave(Roster),
     AskRosters,
+    AskBackupKey,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,6 +40,17 @@ enum Outcome {
     /// The roster was refused for the one of this generation.
     OtherRoster(u64),
     Rosters(Vec<Roster>),
+    Keys(Exposed),
+}
+
+/// What [`Keyring::expose`] gives.
+#[derive(Serialize, Deserialize)]
+struct Exposed(String);
+
+impl fmt::Debug for Exposed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Exposed(..)")
+    }
 }
 
 /// An error is the node's reason, in words.
@@ -56,12 +69,18 @@ pub enum ControlError {
 }
 
 /// The operator's connection to one node. After any error but a refusal, make a new one.
-pub struct Control(Stream);
+pub struct Control(Stream, ClusterVersion);
 
 impl Control {
     /// `operator` is `Membership::load(home, Peer::Operator)`.
     pub async fn connect(operator: &Membership, node: Peer) -> Result<Self, ControlError> {
-        Ok(Self(handshake::dial(operator, node, Lane::Bulk).await?.stream))
+        let connection = handshake::dial(operator, node, Lane::Bulk).await?;
+        Ok(Self(connection.stream, connection.cluster_version))
+    }
+
+    /// As far as the node knew when this connection was made.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.1
     }
 
     /// A node whose key the roster revokes winds down first, and may exit before it replies.
@@ -96,6 +115,12 @@ impl Control {
     pub async fn fresh_commit(&mut self) -> Result<Option<Position>, ControlError> {
         let outcome = self.ask(Request::AskCommit).await?;
         Ok(if let Outcome::Commit(position) = outcome { Some(position) } else { None })
+    }
+
+    /// Asks a log replica for the key that backups are encrypted with.
+    pub async fn backup_key(&mut self) -> Result<Option<Keyring>, ControlError> {
+        let outcome = self.ask(Request::AskBackupKey).await?;
+        Ok(if let Outcome::Keys(Exposed(text)) = outcome { Keyring::parse(&text) } else { None })
     }
 
     /// Asks the leader to pass the lead to `heir`. The reply does not wait for the outcome.
@@ -163,6 +188,11 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                 }
                 Role::Projection(_) => Err("it is not a log replica".into()),
             },
+            Request::AskBackupKey => {
+                let seed = node.membership.home().secret(node.membership.me(), KeyFile::Checkpoint);
+                let keys = seed.map(|seed| Keyring::of_backups(seed.expose()));
+                keys.map(|it| Outcome::Keys(Exposed(it.expose()))).map_err(|it| it.to_string())
+            }
             Request::HandOver(heir) => match &node.role {
                 Role::Log(log) => {
                     log.hand_over_to(heir);

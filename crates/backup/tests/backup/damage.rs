@@ -1,22 +1,22 @@
 //! Files that are damaged, cut, lost, moved or forged.
 
 use std::fs;
-use std::time::{Duration, SystemTime};
 
-use daybook_backup::{BackupError, Damage};
+use daybook_archive::{ArchiveError, Damage, Keyring};
+use daybook_backup::BackupError::{self, Archive};
 use daybook_format::{ClusterId, Position};
 use daybook_fuzz::{mangle, with_seeds};
 use daybook_proof::Walk;
 use rand::seq::IndexedRandom;
 
-use crate::made::{CLUSTER, MadeLog, Site, part};
+use crate::made::{CLUSTER, DAY, MadeLog, SMALL_PART_BYTES, Site, TODAY, part};
 
 /// After the mark and the checksum.
 const CONTENT_START: usize = 23;
 
 fn named<T>(outcome: Result<T, BackupError>) -> (String, Damage) {
     match outcome.map(drop) {
-        Err(BackupError::Damaged { file, damage }) => (file, damage),
+        Err(Archive(ArchiveError::Damaged { file, damage })) => (file, damage),
         Err(error @ BackupError::Headless { damage, .. }) => {
             assert!(error.to_string().contains("file head "), "{error}");
             ("head".into(), damage)
@@ -33,7 +33,7 @@ fn reseal(bytes: &mut [u8]) {
 }
 
 #[test]
-fn a_lost_or_cut_file_is_named_by_verify_restore_and_the_next_backup() {
+fn a_lost_or_cut_file_is_named_by_verify_and_restore_and_the_next_backup_writes_it_again() {
     let (site, log) = Site::filled();
     for (path, bytes) in site.contents() {
         for (kept, damage) in [(None, Damage::Missing), (Some(bytes.len() - 1), Damage::Unreadable)]
@@ -42,10 +42,14 @@ fn a_lost_or_cut_file_is_named_by_verify_restore_and_the_next_backup() {
                 .unwrap();
             let expected = (path.file_name().unwrap().to_str().unwrap().to_owned(), damage);
             assert_eq!(named(site.checked()), expected);
-            assert_eq!(named(site.back_up(&log)), expected);
             assert_eq!(named(site.restore("new", None)), expected);
             assert!(!site.new_home("new").config_path().exists());
-            fs::write(&path, &bytes).unwrap();
+            if expected.0 != "head" {
+                let shut = site.opened(Keyring::default());
+                assert_eq!(named(shut.and_then(|it| Ok(it.check_unopened(None)?))), expected);
+            }
+            assert_eq!(site.back_up(&log).unwrap().checked.mended, [expected]);
+            assert_eq!(fs::read(&path).unwrap(), bytes);
         }
     }
     assert_eq!(site.restore("new", None).unwrap().tip, log.tips[50]);
@@ -72,50 +76,117 @@ fn without_its_head_a_backup_restores_to_a_position_that_is_named() {
     }
 }
 
-#[test]
-fn the_next_backup_names_an_older_part_with_a_flipped_bit() {
-    let (site, _) = Site::filled();
-    for first in [1, 11, 21, 31] {
-        let (path, log) = (site.file(&part(first)), site.log(60));
-        let sound = fs::read(&path).unwrap();
-        let mut bytes = sound.clone();
-        bytes[sound.len() / 2] ^= 1;
-        fs::write(&path, bytes).unwrap();
-        assert_eq!(named(site.back_up(&log)), (part(first), Damage::Unreadable));
-        fs::write(&path, sound).unwrap();
-    }
-    assert_eq!(site.back_up(&site.log(1500)).unwrap().unchecked_bytes, 0);
-    assert!(site.back_up(&site.log(1500)).unwrap().unchecked_bytes > 0);
+/// Changes a file, and leaves its size and time as they were.
+fn decay(site: &Site, name: &str, change: impl FnOnce(&mut [u8])) {
+    let path = site.file(name);
+    let (mut bytes, time) = (fs::read(&path).unwrap(), path.metadata().unwrap().modified());
+    change(&mut bytes);
+    fs::write(&path, bytes).unwrap();
+    fs::File::open(&path).unwrap().set_modified(time.unwrap()).unwrap();
 }
 
 #[test]
-fn damage_past_the_sample_is_found_at_once_if_written_and_in_its_turn_if_silent() {
+fn a_flipped_bit_is_named_by_verify_passed_by_restore_and_mended_without_the_log() {
+    let (site, log) = Site::filled();
+    let sound = site.contents();
+    for name in [part(1), part(21), part(41), "head".into()] {
+        decay(&site, &name, |bytes| bytes[100] ^= 1);
+        assert_eq!(named(site.checked()), (name.clone(), Damage::Decayed));
+        let restored = site.restore(&name, None).unwrap();
+        assert_eq!((restored.tip, restored.decayed), (log.tips[50], vec![name.clone()]));
+        assert_eq!(site.back_up(&log).unwrap().checked.mended, [(name, Damage::Decayed)]);
+        assert_eq!(site.contents(), sound);
+    }
+}
+
+#[test]
+fn any_run_of_lost_parts_is_written_again() {
+    let (site, log) = Site::filled();
+    for lost in 1..32 {
+        let firsts = (0..5).filter(|bit| lost >> bit & 1 == 1).map(|bit| bit * 10 + 1);
+        let sound = site.contents();
+        firsts.for_each(|first| fs::remove_file(site.file(&part(first))).unwrap());
+        site.back_up(&log).unwrap();
+        assert!(site.contents() == sound, "{lost:b}");
+    }
+}
+
+/// With 250 parts, of which a run reads 100.
+fn large() -> (Site, MadeLog) {
     let site = Site::new();
     let log = site.log(2600);
     log.commit.set(2500);
     site.back_up(&log).unwrap();
-    let (path, damaged) = (site.file(&part(11)), (part(11), Damage::Unreadable));
-    let sound = fs::read(&path).unwrap();
-    let mut bytes = sound.clone();
-    bytes[sound.len() / 2] ^= 1;
-    fs::write(&path, bytes).unwrap();
-    let date = |time| fs::File::open(&path).unwrap().set_modified(time).unwrap();
-    date(SystemTime::now() + Duration::from_secs(3600));
-    for _ in 0..5 {
-        assert_eq!(named(site.back_up(&log)), damaged);
-    }
-    date(SystemTime::UNIX_EPOCH);
-    for commit in [2550, 2600] {
-        log.commit.set(commit);
-        site.back_up(&log).unwrap();
-    }
-    for _ in 0..5 {
-        assert_eq!(named(site.back_up(&log)), damaged);
-    }
-    fs::write(&path, sound).unwrap();
-    fs::write(site.file("sampled"), "torn").unwrap();
-    site.back_up(&log).unwrap();
+    (site, log)
+}
+
+fn mended_on(site: &Site, log: &MadeLog, day: u32) -> Vec<String> {
+    let now = TODAY + DAY * day;
+    let checked = site.back_up_with(log, SMALL_PART_BYTES, now, |_| {}).unwrap().checked;
+    assert!(now - checked.since <= DAY * 30);
+    checked.mended.into_iter().map(|(file, _)| file).collect()
+}
+
+#[test]
+fn damage_past_a_runs_share_is_mended_at_once_if_written_and_in_its_turn_if_silent() {
+    let (site, log) = large();
+    fs::write(site.file(&part(2401)), "cut").unwrap();
+    fs::remove_file(site.file(&part(2301))).unwrap();
+    decay(&site, &part(2201), |bytes| bytes.fill(0));
+    assert_eq!(mended_on(&site, &log, 0), [part(2301), part(2401)]);
+    assert_eq!(mended_on(&site, &log, 0), [""; 0]);
+    assert_eq!(mended_on(&site, &log, 0), [part(2201)]);
     site.checked().unwrap();
+}
+
+#[test]
+fn no_run_succeeds_beside_a_part_that_has_gone_unread_for_too_long() {
+    let (site, log) = large();
+    mended_on(&site, &log, 0);
+    // This round is past it, and the next run is too late for that to count.
+    decay(&site, &part(11), |bytes| bytes.fill(0));
+    assert_eq!(mended_on(&site, &log, 31), [part(11)]);
+
+    // A round keeps its pace, however seldom it is run.
+    mended_on(&site, &log, 31);
+    decay(&site, &part(2401), |bytes| bytes.fill(0));
+    assert_eq!(mended_on(&site, &log, 38), [part(2401)]);
+
+    // Nothing is vouched for by a note that is torn, or dated in the future.
+    decay(&site, &part(2401), |bytes| bytes.fill(0));
+    assert_eq!(mended_on(&site, &log, 0), [part(2401)]);
+    decay(&site, &part(2401), |bytes| bytes.fill(0));
+    fs::write(site.file("sampled"), "torn").unwrap();
+    assert_eq!(mended_on(&site, &log, 0), [part(2401)]);
+}
+
+#[test]
+fn damage_that_is_not_decay_is_kept_and_fails_every_run_after_new_entries_are_saved() {
+    let (site, _) = Site::filled();
+    fs::copy(site.file(&part(21)), site.file(&part(11))).unwrap();
+    for length in [60, 70] {
+        let Err(BackupError::Unchecked { reached, cause }) = site.back_up(&site.log(length)) else {
+            panic!("it passed");
+        };
+        let misnamed = (part(11), Damage::Misnamed(Position::new(21)));
+        assert_eq!((reached.get(), named::<()>(Err(cause.into()))), (length, misnamed));
+    }
+}
+
+#[test]
+fn a_part_that_is_altered_under_a_new_checksum_is_named() {
+    let (site, _) = Site::filled();
+    let sound = fs::read(site.file(&part(11))).unwrap();
+    // What the parity and the padding leave.
+    let content = (sound.len() - 24 - 528) / 132 * 128 - 256;
+    for at in 24..24 + content {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1;
+        reseal(&mut bytes);
+        fs::write(site.file(&part(11)), bytes).unwrap();
+        let error = site.checked().map(drop).unwrap_err().to_string();
+        assert!(error.contains(&part(11)), "{at}: {error}");
+    }
 }
 
 #[test]
@@ -135,7 +206,8 @@ fn a_part_from_another_backup_is_named() {
     let (site, _) = Site::filled();
     let other = ClusterId([2; 16]);
     for (cluster, damage) in [(other, Damage::OtherCluster(other)), (CLUSTER, Damage::Unjoined)] {
-        let elsewhere = Site::new();
+        let mut elsewhere = Site::new();
+        elsewhere.seed = site.seed;
         elsewhere.back_up(&MadeLog::new(cluster, site.seed, "b", 50)).unwrap();
         fs::copy(elsewhere.file(&part(21)), site.file(&part(21))).unwrap();
         assert_eq!(named(site.checked()), (part(21), damage));
@@ -146,18 +218,21 @@ fn a_part_from_another_backup_is_named() {
 fn a_whole_backup_that_was_made_with_other_keys_is_refused() {
     let site = Site::new();
     site.back_up(&MadeLog::new(CLUSTER, [9; 32], "b", 50)).unwrap();
-    assert!(matches!(site.checked(), Err(BackupError::OtherKeys { .. })));
-    assert!(matches!(site.restore("new", None), Err(BackupError::OtherKeys { .. })));
+    assert!(matches!(site.checked(), Err(Archive(ArchiveError::OtherKeys { .. }))));
+    assert!(matches!(site.restore("new", None), Err(Archive(ArchiveError::OtherKeys { .. }))));
 }
 
 #[test]
 fn a_newer_format_is_refused_by_its_version() {
     let (site, _) = Site::filled();
     let mut bytes = fs::read(site.file("head")).unwrap();
-    bytes[CONTENT_START] = 3;
+    bytes[CONTENT_START] = 4;
     reseal(&mut bytes);
     fs::write(site.file("head"), bytes).unwrap();
-    assert!(matches!(site.checked(), Err(BackupError::UnknownVersion { version: 3, .. })));
+    assert!(matches!(
+        site.checked(),
+        Err(Archive(ArchiveError::UnknownVersion { version: 4, .. }))
+    ));
 }
 
 #[test]

@@ -3,21 +3,26 @@
 use std::cell::Cell;
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use daybook_backup::{Added, Backup, BackupError, Place, Restore, Restored, Source, back_up};
+use daybook_archive::{Keyring, Log, Place, Writer};
+use daybook_backup::{Added, BackupError, Restore, Restored, Saved, Source, back_up};
 use daybook_cluster::{Authority, Home, KeyFile, Layout, Peer, Settings};
 use daybook_format::protocol::Stretch;
 use daybook_format::{
     BatchBuilder, Body, ClusterId, Hash, Header, Kind, Label, Position, Term, Timestamp, Tip,
 };
 use daybook_node::{Founder, HeldHome};
-use daybook_proof::{Checkpoint, Entries, EntriesError, Frontier, Name, NoteKey, PublicKeys};
+use daybook_proof::{Checkpoint, EntriesError, Frontier, Name, NoteKey, PublicKeys};
 use tempfile::TempDir;
 
 pub const CLUSTER: ClusterId = ClusterId([1; 16]);
 const ENTRIES_PER_READ: u64 = 5;
-/// Each part takes two reads, so ten entries.
-pub const SMALL_PART_BYTES: usize = 150;
+/// Ten entries, with a reason of one letter.
+pub const SMALL_PART_BYTES: usize = 10 * ENTRY_BYTES;
+const ENTRY_BYTES: usize = 19;
+pub const DAY: Duration = Duration::from_secs(86_400);
+pub const TODAY: Duration = Duration::from_secs(20_000 * 86_400);
 
 pub struct MadeLog {
     cluster: ClusterId,
@@ -37,7 +42,8 @@ impl MadeLog {
             let (position, time) = (Position::new(position), Timestamp(position as i64));
             let mut bytes = Vec::new();
             Header { position, term: Term(1), time, kind: Kind::Mark }.encode(&mut bytes);
-            Body::encode(Label { reason, ..Label::default() }, [], &mut bytes);
+            let actor = &" ".repeat(14 - bytes.len());
+            Body::encode(Label { reason, actor, ..Label::default() }, [], &mut bytes);
             bytes
         };
         let entries: Vec<_> = (1..=length).map(entry).collect();
@@ -49,8 +55,14 @@ impl MadeLog {
     }
 }
 
-impl Entries for MadeLog {
-    fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
+impl Source for MadeLog {
+    fn commit_point(&self) -> Result<Position, BackupError> {
+        Ok(Position::new(self.commit.get()))
+    }
+}
+
+impl Log for MadeLog {
+    async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
         let end = last.get().min(after.get() + ENTRIES_PER_READ);
         if end > self.dies_after.get() {
             return Err(EntriesError::Unreadable("it died".into()));
@@ -59,9 +71,7 @@ impl Entries for MadeLog {
         self.entries[start..end].iter().for_each(|entry| batch.push(entry));
         Ok(Stretch { before: self.tips[start], entries: batch.finish(), after: self.tips[end] })
     }
-}
 
-impl Source for MadeLog {
     fn cluster(&self) -> ClusterId {
         self.cluster
     }
@@ -70,11 +80,7 @@ impl Source for MadeLog {
         &self.keys
     }
 
-    fn commit_point(&self) -> Result<Position, BackupError> {
-        Ok(Position::new(self.commit.get()))
-    }
-
-    fn checkpoint(&self, size: Position, _: Hash) -> Result<String, BackupError> {
+    async fn checkpoint(&self, size: Position, _: Hash) -> Result<String, EntriesError> {
         let mut edge = Frontier::default();
         let entries = &self.entries[..size.get() as usize];
         entries.iter().for_each(|entry| edge.push(Hash::leaf(entry), |_, _| {}));
@@ -126,20 +132,37 @@ impl Site {
         Place::create(&self.file("")).unwrap()
     }
 
+    /// The head and the parts.
     pub fn contents(&self) -> Vec<(PathBuf, Vec<u8>)> {
         let paths = fs::read_dir(self.file("")).unwrap().map(|file| file.unwrap().path());
+        let paths = paths.filter(|path| !path.ends_with("sampled"));
         let mut files: Vec<_> = paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect();
         files.sort();
         files
     }
 
     pub fn back_up(&self, log: &MadeLog) -> Result<Added, BackupError> {
-        back_up(log, self.place(), SMALL_PART_BYTES, |_| {})
+        self.back_up_with(log, SMALL_PART_BYTES, TODAY, |_| {})
     }
 
-    pub fn checked(&self) -> Result<Backup, BackupError> {
-        let backup = Backup::open(self.place(), Some(self.log(0).keys()))?;
-        backup.check().map(|()| backup)
+    pub fn back_up_with(
+        &self,
+        log: &MadeLog,
+        part_bytes: usize,
+        now: Duration,
+        progress: impl FnMut(&Added),
+    ) -> Result<Added, BackupError> {
+        let (objects, keys) = (&self.place(), &Keyring::of_backups(self.seed));
+        back_up(&Writer { objects, log, keys, part_bytes, is_plain: false }, now, progress)
+    }
+
+    pub fn opened(&self, keys: Keyring) -> Result<Saved, BackupError> {
+        Ok(Saved::open(self.place(), keys, Some(self.log(0).keys()))?)
+    }
+
+    pub fn checked(&self) -> Result<Saved, BackupError> {
+        let backup = self.opened(Keyring::of_backups(self.seed))?;
+        Ok(backup.check().map(|()| backup)?)
     }
 
     pub fn new_home(&self, name: &str) -> Home {

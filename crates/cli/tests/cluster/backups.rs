@@ -127,10 +127,42 @@ async fn without_a_majority_what_is_committed_is_saved_and_the_command_says_so()
     fs::write(cluster.scratch().join("saved").join(part), "").unwrap();
     let named = &format!("{part} is damaged");
     cluster.expect_refusal("verify --data saved", named).await;
-    cluster.expect_refusal("backup --to saved", named).await;
     cluster.expect_refusal("restore --from saved --keys daybook-data --dir new", named).await;
+    cluster.expect_refusal("backup --to saved", &format!("{part} has been mended")).await;
+    cluster.run("verify --data saved --keys daybook-data").await;
     cluster.expect_refusal("restore --from saved --keys nowhere --dir new", "--keys names").await;
     cluster.expect_refusal("backup --to gs://bucket", "neither a folder nor s3").await;
+}
+
+#[tokio::test]
+async fn an_auditor_checks_the_files_with_public_keys_and_the_entries_with_a_key_that_only_reads() {
+    let cluster = Cluster::up(1, 2).await;
+    let keep = |name: &str, text: String| fs::write(cluster.scratch().join(name), text).unwrap();
+    cluster.sql("proj1", "CREATE TABLE rx (drug TEXT); INSERT INTO rx VALUES ('warfarin')").await;
+    cluster.run("receipt --out rx.json SELECT/**/drug/**/FROM/**/rx").await;
+    keep("then.txt", value(&cluster, "SELECT * FROM daybook.checkpoint()").await);
+    keep("keys.txt", cluster.run("receipt keys").await);
+    keep("reads.key", cluster.run("archive key").await);
+
+    // The machine that backs up has no key but the one that reaches the nodes.
+    fs::create_dir_all(cluster.scratch().join("host/keys/operator")).unwrap();
+    for name in ["cluster.toml", "keys/ca.crt", "keys/operator/tls.key", "keys/operator/tls.crt"] {
+        fs::copy(cluster.dir().join(name), cluster.scratch().join("host").join(name)).unwrap();
+    }
+    cluster.run("backup --config host --to saved").await;
+
+    let said = cluster.run("verify --data saved --keys keys.txt").await;
+    assert!(said.contains("these keys signed") && said.contains("not checked: the entries"));
+    for words in [
+        "verify --data saved --keys keys.txt --checkpoint then.txt",
+        "receipt verify rx.json --keys keys.txt --log saved",
+    ] {
+        cluster.expect_refusal(words, "--archive-key").await;
+        cluster.run(&format!("{words} --archive-key reads.key")).await;
+    }
+    cluster.run("init --dir other --log localhost:1 --projection localhost:2").await;
+    keep("other.key", cluster.run("archive key --config other").await);
+    cluster.expect_refusal("verify --data saved --archive-key other.key", "not among those").await;
 }
 
 fn layout(cluster: &Cluster) -> String {

@@ -144,6 +144,27 @@ async fn a_stored_backup_restores_to_the_same_answers() {
     }
 }
 
+#[tokio::test]
+async fn a_stored_backup_goes_on_encrypted_and_its_lost_parts_are_written_again() {
+    for (record, loses_a_part) in records().iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = unpack(record).await;
+        cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
+        cluster.sql("proj1", "CREATE TABLE since (id INT); INSERT INTO since VALUES (7)").await;
+        if loses_a_part {
+            fs::remove_file(cluster.scratch().join("backup/part-00000000000000000001")).unwrap();
+        }
+        let output = cluster.command("backup --to backup").output().await.unwrap();
+        let warning = if loses_a_part { "has been mended" } else { "with no encryption" };
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && said.contains(warning), "{said}");
+        cluster.run("verify --data backup --keys daybook-data").await;
+        let layout = format!("--logs 1 --projections 1 --base-port {}", cluster.base_port + 10);
+        cluster.run(&format!("restore --from backup --keys daybook-data --dir new {layout}")).await;
+        cluster.start_up("--dir new").await;
+        assert!(cluster.run("sql --config new SELECT/**/id/**/FROM/**/since").await.contains('7'));
+    }
+}
+
 /// See `tests/late-default/record`. The horizon has passed both entries that added a column.
 #[tokio::test]
 async fn a_row_that_an_older_release_wrote_as_it_added_a_default_has_that_default() {

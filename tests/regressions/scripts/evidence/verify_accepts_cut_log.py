@@ -29,8 +29,9 @@ def check() -> list[str]:
         daybook("backup", "--config", c.config, "--to", kept).check_returncode()
         [last] = re.findall(r"log: (\d+) entries", daybook("verify", "--data", kept).stdout)
         for cut in (folder, backup):
-            keys = ["--keys", c.config] if cut == backup else []
+            keys = ["--keys", c.config]
             verified = daybook("verify", "--data", cut, "--log", kept, *keys)
+            assert "encrypted" not in verified.stderr, verified.stderr
             if verified.returncode == 0 and not re.search(rf"\b{last}\b", verified.stdout):
                 said = [
                     line.strip()

@@ -11,18 +11,16 @@ use std::path::{Path, PathBuf};
 pub struct Draft {
     path: PathBuf,
     target: PathBuf,
+    file: File,
 }
 
 impl Draft {
     /// From now on, no earlier draft can become `file`.
-    pub fn make(folder: &Path, file: &str, bytes: &[u8]) -> io::Result<Self> {
+    pub fn make(folder: &Path, file: &str) -> io::Result<Self> {
         // Listings pass over a name that ends in `#` and a number.
         let prefix = format!("next-{file}#");
         let path = folder.join(format!("{prefix}{}", rand::random::<u64>()));
-        let mut written = File::create_new(&path)?;
-        let draft = Self { path, target: folder.join(file) };
-        written.write_all(bytes)?;
-        written.sync_all()?;
+        let draft = Self { target: folder.join(file), file: File::create_new(&path)?, path };
         for other in fs::read_dir(folder)? {
             let other = other?;
             let is_draft = other.file_name().as_encoded_bytes().starts_with(prefix.as_bytes());
@@ -34,7 +32,9 @@ impl Draft {
     }
 
     /// Returns false if a later draft has displaced it.
-    pub fn publish(self) -> io::Result<bool> {
+    pub fn publish(mut self, bytes: &[u8]) -> io::Result<bool> {
+        self.file.write_all(bytes)?;
+        self.file.sync_all()?;
         let is_published = was_there(fs::rename(&self.path, &self.target))?;
         File::open(self.target.with_file_name(""))?.sync_all()?;
         Ok(is_published)

@@ -1,0 +1,152 @@
+//! What every file of an archive has: a name, a mark, a checksum, a version and parity.
+
+use bytes::Bytes;
+use daybook_format::Position;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{ArchiveError, Damage, parity};
+
+const MARK: &[u8] = b"daybook backup\n";
+const SUMMED_FROM: usize = MARK.len() + 8;
+const CONTENT_FROM: usize = SUMMED_FROM + 1;
+/// Versions 1 and 2, of the releases up to 0.4.0, have no parity and no encryption.
+const VERSION: u8 = 3;
+const PLAIN_VERSION: u8 = 2;
+
+pub const HEAD: &str = "head";
+/// Says how far the checking of old parts has got. An archive is whole without it.
+pub const CHECKED: &str = "sampled";
+pub const PART_PREFIX: &str = "part-";
+
+/// The name of the part whose entries follow `after`.
+pub fn part_name(after: Position) -> String {
+    format!("{PART_PREFIX}{:020}", after.next().get())
+}
+
+/// The inverse of [`part_name`].
+pub fn part_after(name: &str) -> Option<Position> {
+    let first: u64 = name.strip_prefix(PART_PREFIX)?.parse().ok()?;
+    Some(Position::new(first.checked_sub(1)?)).filter(|&after| part_name(after) == name)
+}
+
+/// Comes first in the content, so that no file passes for one of another kind.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Head = 1,
+    Part = 2,
+    Checked = 3,
+}
+
+pub fn encode(kind: Kind, header: &impl Serialize, body: &[Vec<u8>]) -> Bytes {
+    envelop(|bytes| {
+        bytes.push(kind as u8);
+        postcard::to_io(header, &mut *bytes).expect("a vector takes any value");
+        body.iter().for_each(|piece| bytes.extend_from_slice(piece));
+    })
+}
+
+/// As 0.4.0 would write it.
+pub fn encode_plain(header: &impl Serialize, body: &[u8]) -> Bytes {
+    let bytes = [MARK, &[0; 8], &[PLAIN_VERSION]].concat();
+    let mut bytes = postcard::to_extend(header, bytes).expect("a vector takes any value");
+    bytes.extend_from_slice(body);
+    summed(bytes)
+}
+
+fn envelop(fill: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+    let mut bytes = [MARK, &[0; 8], &[VERSION]].concat();
+    fill(&mut bytes);
+    parity::protect(&mut bytes, CONTENT_FROM);
+    summed(bytes)
+}
+
+fn summed(mut bytes: Vec<u8>) -> Bytes {
+    let sum = xxh3_64(&bytes[SUMMED_FROM..]).to_le_bytes();
+    bytes[MARK.len()..SUMMED_FROM].copy_from_slice(&sum);
+    bytes.into()
+}
+
+fn is_sound(bytes: &[u8]) -> bool {
+    let summed = bytes.strip_prefix(MARK).and_then(<[u8]>::split_first_chunk);
+    summed.is_some_and(|(sum, rest)| !rest.is_empty() && xxh3_64(rest).to_le_bytes() == *sum)
+}
+
+/// What was written, if the parity can tell.
+fn mend(bytes: &[u8]) -> Option<Bytes> {
+    let protected = bytes.get(CONTENT_FROM..)?;
+    let again = |content: &[u8]| envelop(|bytes| bytes.extend_from_slice(content));
+    // One bad sector can take all the shards' checksums, and leave the content whole.
+    let as_it_is = || parity::content(protected).map(again);
+    parity::recover(protected)
+        .map(|content| again(&content))
+        .or_else(|| as_it_is().filter(|it| it[..CONTENT_FROM] == bytes[..CONTENT_FROM]))
+}
+
+/// A file that has passed its checksum.
+#[derive(Clone, Debug)]
+pub struct File {
+    pub name: String,
+    /// As they were written.
+    pub bytes: Bytes,
+    /// Whether the bytes that were read were others, and the parity gave these.
+    pub is_decayed: bool,
+}
+
+impl File {
+    pub fn check(name: &str, read: Bytes) -> Result<Self, ArchiveError> {
+        let is_decayed = !is_sound(&read);
+        let bytes = if is_decayed { mend(&read) } else { Some(read) };
+        let bytes = bytes.ok_or_else(|| Damage::Unreadable.of(name))?;
+        match bytes[SUMMED_FROM] {
+            1..=VERSION => Ok(Self { name: name.into(), bytes, is_decayed }),
+            version => Err(ArchiveError::UnknownVersion { file: name.into(), version }),
+        }
+    }
+
+    /// Whether it has the format of the releases up to 0.4.0.
+    pub fn is_plain(&self) -> bool {
+        self.bytes[SUMMED_FROM] < VERSION
+    }
+
+    /// The header, and what follows it.
+    pub fn decode<H: DeserializeOwned>(&self, kind: Kind) -> Result<(H, Bytes), ArchiveError> {
+        let rest = &self.bytes[CONTENT_FROM..];
+        let content = match self.is_plain() {
+            true => Some(rest),
+            false => parity::content(rest).and_then(|it| it.strip_prefix(&[kind as u8])),
+        };
+        let decoded = content.and_then(|it| postcard::take_from_bytes(it).ok());
+        let (header, body) = decoded.ok_or_else(|| Damage::Unreadable.of(&self.name))?;
+        Ok((header, self.bytes.slice_ref(body)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use daybook_fuzz::with_seeds;
+    use rand::Rng;
+
+    use super::*;
+
+    #[test]
+    fn any_four_bytes_or_any_sector_of_a_large_file_may_decay() {
+        with_seeds(200, |random| {
+            let is_large = random.random_bool(0.2);
+            let length = if is_large { random.random_range(200_000..300_000) } else { 300 };
+            let body: Vec<u8> = (0..length).map(|_| random.random()).collect();
+            let sound = encode(Kind::Part, &7u8, &[body]);
+            let mut bytes = sound.to_vec();
+            if is_large {
+                let last = bytes.len() - 4096;
+                let start = [0, last, random.random_range(0..last)][random.random_range(0..3)];
+                bytes[start..][..4096].fill(0xAA);
+            } else {
+                (0..4).for_each(|bit| bytes[random.random_range(0..sound.len())] ^= 1 << bit);
+            }
+            let file = File::check("file", bytes.into()).unwrap();
+            assert!(file.is_decayed && file.bytes == sound);
+        });
+    }
+}

@@ -1,0 +1,36 @@
+//! Encrypted copies of the committed log. A backup and an archive are the same thing, written by a
+//! command or by the cluster. `docs/formats.md` gives the bytes.
+//!
+//! An archive is a `head` file and a chain of parts. A part is named for its first position and is
+//! created whole, only if that name is free. So it is good after every write, and two writers need
+//! no lock: the one that loses a name checks the winner's part and goes on from it.
+//!
+//! What writes and checks an archive has no I/O, clock or thread. It is async code over [`Objects`]
+//! and [`Log`], so a test can interleave several writers, and drop one at any step. [`Place`] is the
+//! real [`Objects`]. It blocks, so [`blocking`] runs that code with no runtime.
+
+#![allow(async_fn_in_trait, reason = "no future here is sent to another thread")]
+
+mod error;
+mod file;
+mod head;
+mod keys;
+mod objects;
+mod parity;
+mod part;
+mod place;
+mod read;
+mod scrub;
+mod stored;
+mod write;
+
+pub use error::{ArchiveError, Damage};
+pub use head::claim;
+pub use keys::{KeyId, Keyring};
+pub use objects::{Listed, Objects, blocking};
+pub use part::Part;
+pub use place::Place;
+pub use read::Archive;
+pub use scrub::{Checked, Scrub};
+pub use stored::Header;
+pub use write::{End, Log, PART_BYTES, Writer};

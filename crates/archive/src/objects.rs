@@ -1,0 +1,131 @@
+//! What an archive needs of its storage, and how far an answer from there is believed.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use bytes::Bytes;
+use daybook_format::Position;
+use futures_util::FutureExt;
+
+use crate::file::{File, PART_PREFIX, part_after, part_name};
+use crate::{ArchiveError, Damage};
+
+/// A file is called missing or damaged only if this many reads in a row say so.
+pub(crate) const READ_TRIES: usize = 3;
+pub(crate) const READ_GAP: Duration = Duration::from_millis(200);
+/// S3 may call a name taken while another write to it is under way, and that write may fail.
+const PUT_TRIES: usize = 10;
+
+#[derive(Clone, Debug)]
+pub struct Listed {
+    pub name: String,
+    pub bytes: u64,
+    /// Changes when the file does, unless it decays.
+    pub stamp: u64,
+}
+
+/// Named files. A write is whole and durable, or does nothing. One that fails may still happen, at
+/// any later time.
+pub trait Objects: Display {
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, ArchiveError>;
+
+    /// Returns false if the name is taken, which may be by an earlier try of this very call.
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError>;
+
+    async fn overwrite(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError>;
+
+    /// Writes what `change` makes of the file as it is at that very moment, unless that is `None`.
+    async fn update(
+        &self,
+        name: &str,
+        change: impl Fn(Option<Bytes>) -> Result<Option<Bytes>, ArchiveError>,
+    ) -> Result<(), ArchiveError>;
+
+    /// The first `limit` names that start with `prefix` and come after `after`, in order.
+    async fn list(
+        &self,
+        prefix: &str,
+        after: &str,
+        limit: usize,
+    ) -> Result<Vec<Listed>, ArchiveError>;
+
+    /// Any file that is in no subfolder.
+    async fn any_file(&self) -> Result<Option<String>, ArchiveError>;
+
+    /// Waits for a passing fault to end.
+    async fn pause(&self, time: Duration);
+}
+
+/// Runs work whose [`Objects`] and [`crate::Log`] block instead of waiting.
+pub fn blocking<T>(work: impl Future<Output = T>) -> T {
+    work.now_or_never().expect("nothing in it waits")
+}
+
+/// Reads a file that should be there. A wrong answer is not yet damage, so it asks again.
+pub(crate) async fn read<T>(
+    objects: &impl Objects,
+    name: &str,
+    decode: impl Fn(File) -> Result<T, ArchiveError>,
+) -> Result<T, ArchiveError> {
+    let mut best = Err(Damage::Missing.of(name));
+    for tries in 1..=READ_TRIES {
+        if let Some(bytes) = objects.get(name).await? {
+            let file = File::check(name, bytes);
+            let is_sound = file.as_ref().is_ok_and(|file| !file.is_decayed);
+            match file.and_then(&decode) {
+                Ok(found) if is_sound => return Ok(found),
+                Err(_) if best.is_ok() => {}
+                outcome => best = outcome,
+            }
+        }
+        if tries < READ_TRIES {
+            objects.pause(READ_GAP).await;
+        }
+    }
+    best
+}
+
+/// `None` in place of the error that a file is missing.
+pub(crate) fn if_there<T>(outcome: Result<T, ArchiveError>) -> Result<Option<T>, ArchiveError> {
+    match outcome {
+        Err(ArchiveError::Damaged { damage: Damage::Missing, .. }) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// Writes a file unless its name is taken, and reads back whatever then has that name.
+pub(crate) async fn store<T>(
+    objects: &impl Objects,
+    name: &str,
+    bytes: &Bytes,
+    decode: impl Fn(File) -> Result<T, ArchiveError>,
+) -> Result<T, ArchiveError> {
+    for _ in 0..PUT_TRIES {
+        objects.create(name, bytes.clone()).await?;
+        if let Some(found) = if_there(read(objects, name, &decode).await)? {
+            return Ok(found);
+        }
+    }
+    Err(ArchiveError::failed("write", name)("it cannot be read back"))
+}
+
+/// The first `limit` parts that follow `from` or a later position, each with that position.
+pub(crate) async fn list_parts(
+    objects: &impl Objects,
+    from: Position,
+    limit: usize,
+) -> Result<Vec<(Position, Listed)>, ArchiveError> {
+    let (mut after, mut parts) = (format!("{PART_PREFIX}{:020}", from.get()), Vec::new());
+    debug_assert!(after < part_name(from));
+    loop {
+        let wanted = limit - parts.len();
+        let listed = objects.list(PART_PREFIX, &after, wanted).await?;
+        let more = listed.last().filter(|_| listed.len() == wanted).map(|last| last.name.clone());
+        // Other files may have names like a part's.
+        parts.extend(listed.into_iter().filter_map(|file| Some((part_after(&file.name)?, file))));
+        match more {
+            Some(last) if parts.len() < limit => after = last,
+            _ => return Ok(parts),
+        }
+    }
+}

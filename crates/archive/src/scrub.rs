@@ -1,0 +1,217 @@
+//! Reading old parts again, and mending those that are lost or have decayed.
+//!
+//! A round reads every part, from the first, a few at a time. It is paced to take [`ROUND`], and
+//! the archive itself notes how far it has got, so any writer can go on with it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use daybook_format::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::file::{self, CHECKED, Kind, part_name};
+use crate::head::Head;
+use crate::objects::{self, list_parts};
+use crate::stored::Stored;
+use crate::{ArchiveError, Damage, End, Log, Objects, Writer};
+
+const DAY: u64 = 24 * 60 * 60;
+const ROUND: Duration = Duration::from_secs(7 * DAY);
+/// No part is vouched for if it has not been read for this long.
+const DEADLINE: Duration = Duration::from_secs(30 * DAY);
+/// A step reads parts until it has passed one of these.
+const STEP_BYTES: u64 = 32 << 20;
+const STEP_PARTS: usize = 100;
+/// One page of S3's listing.
+const WATCHED_PARTS: usize = 1000;
+/// Writers' clocks may differ. A note from further in the future is not believed.
+const CLOCK_SLACK: Duration = Duration::from_secs(DAY);
+
+/// Times are since 1970.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Note {
+    /// When the last whole round began.
+    since: Duration,
+    /// When this round began, and where the parts then ended.
+    began: Duration,
+    goal: Position,
+    /// It has read the parts up to here.
+    reached: Position,
+    /// The parts that were in cold storage, in the last round and so far in this one.
+    cold: [u64; 2],
+    /// The newest parts' stamps, by the positions that they follow.
+    watched: BTreeMap<Position, u64>,
+}
+
+impl Note {
+    fn is_behind(&self, now: Duration) -> bool {
+        let due = now.saturating_sub(self.began).div_duration_f64(ROUND).min(1.0);
+        now.saturating_sub(self.since) > DEADLINE
+            || (self.reached.get() as f64) < (due * self.goal.get() as f64).floor()
+    }
+}
+
+/// What checking has found.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Checked {
+    /// Every part but the cold ones has been read, and was sound, at or after this time.
+    pub since: Duration,
+    pub cold_parts: u64,
+    /// Whether another step is due at once.
+    pub is_behind: bool,
+    pub read_bytes: u64,
+    /// The files that are sound again, with what was wrong.
+    pub mended: Vec<(String, Damage)>,
+}
+
+pub struct Scrub<'a, O, L> {
+    writer: &'a Writer<'a, O, L>,
+    pub checked: Checked,
+}
+
+impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
+    pub fn new(writer: &'a Writer<'a, O, L>) -> Self {
+        Self { writer, checked: Checked::default() }
+    }
+
+    /// Reads the newest parts that have been touched, and the next few of the round. Damage that
+    /// cannot be mended leaves the round where it was, so every later step finds it too.
+    ///
+    /// The caller has itself just read back the parts after `fresh`.
+    pub async fn step(&mut self, now: Duration, fresh: Position) -> Result<(), ArchiveError> {
+        let objects = self.writer.objects;
+        let head = Head::open(objects, self.writer.log.cluster()).await?.0;
+        let noted = match objects::read(objects, CHECKED, |it| it.decode(Kind::Checked)).await {
+            Err(error) if error.is_loss() => None,
+            read => Some(read?.0).filter(|it: &Note| it.began <= now + CLOCK_SLACK),
+        };
+        let new_round = |note: Note| {
+            let (goal, cold) = (head.joined, [note.cold[1], 0]);
+            Note { since: note.began, began: now, goal, reached: Position::ORIGIN, cold, ..note }
+        };
+        let mut note = noted.clone().filter(|it| it.goal <= head.joined).unwrap_or_default();
+        self.glance(&head, &mut note).await?;
+
+        if note.reached == Position::ORIGIN {
+            (note.began, note.goal) = (now, head.joined);
+        }
+        let mut end = (note.reached == Position::ORIGIN).then(End::default);
+        let read_before = self.checked.read_bytes;
+        for _ in 0..STEP_PARTS {
+            if note.reached >= note.goal.min(fresh)
+                || self.checked.read_bytes - read_before >= STEP_BYTES
+            {
+                break;
+            }
+            note.reached = match self.check(&head, note.reached, &mut end).await {
+                Err(ArchiveError::Cold(_)) => {
+                    (end, note.cold[1]) = (None, note.cold[1] + 1);
+                    self.end_of(&head, note.reached).await?
+                }
+                reached => reached?,
+            };
+        }
+        if note.reached >= note.goal.min(fresh) {
+            note = new_round(note);
+        }
+        if noted.as_ref() != Some(&note) {
+            objects.overwrite(CHECKED, file::encode(Kind::Checked, &note, &[])).await?;
+        }
+        let (since, cold_parts) = (note.since, note.cold[0].max(note.cold[1]));
+        let (is_behind, checked) = (note.is_behind(now), std::mem::take(&mut self.checked));
+        self.checked = Checked { since, cold_parts, is_behind, ..checked };
+        Ok(())
+    }
+
+    /// Lists the newest parts, and reads those that are gone or changed since the last look.
+    async fn glance(&mut self, head: &Head, note: &mut Note) -> Result<(), ArchiveError> {
+        let from = note.watched.keys().next().copied().unwrap_or_default();
+        let listed = list_parts(self.writer.objects, from, usize::MAX).await?.into_iter();
+        let stamps: BTreeMap<_, _> = listed.map(|(after, file)| (after, file.stamp)).collect();
+        let (mut end, mut reached) = (None::<End>, Position::ORIGIN);
+        for (&after, stamp) in note.watched.range(..head.joined) {
+            if after >= reached && stamps.get(&after) != Some(stamp) {
+                end = end.filter(|end| end.tip.position == after);
+                match self.check(head, after, &mut end).await {
+                    Err(ArchiveError::Cold(_)) => {}
+                    checked => reached = checked?,
+                }
+            }
+        }
+        note.watched = stamps.into_iter().rev().take(WATCHED_PARTS).collect();
+        Ok(())
+    }
+
+    /// Makes sure of the part that follows `after`, and returns where it ends. `end` is the state
+    /// at `after`, if that is known, and moves on.
+    async fn check(
+        &mut self,
+        head: &Head,
+        after: Position,
+        end: &mut Option<End>,
+    ) -> Result<Position, ArchiveError> {
+        let part = match self.writer.load(after).await {
+            Err(error @ ArchiveError::Damaged { damage, .. }) if error.is_loss() => {
+                let start = match end.take() {
+                    Some(end) => end,
+                    None => self.writer.end_at(after).await?,
+                };
+                let rewritten = self.rewrite(head, start, damage).await;
+                let rewritten = rewritten.map_err(|cause| ArchiveError::Unmended {
+                    file: part_name(after),
+                    damage,
+                    cause: cause.into(),
+                })?;
+                return Ok(end.insert(rewritten).tip.position);
+            }
+            part => part?,
+        };
+        end.as_mut().map(|end| end.pass(&part)).transpose()?;
+        if part.file.is_decayed {
+            self.writer.replace(&part.file.name, &part.file.bytes).await?;
+            self.checked.mended.push((part.file.name, Damage::Decayed));
+        }
+        self.checked.read_bytes += part.file.bytes.len() as u64;
+        Ok(end.insert(End::trusting(&part.header)).tip.position)
+    }
+
+    /// Writes the part that follows `end` again from the log, and any more that its entries need.
+    async fn rewrite(
+        &mut self,
+        head: &Head,
+        mut end: End,
+        damage: Damage,
+    ) -> Result<End, ArchiveError> {
+        let (writer, name) = (self.writer, part_name(end.tip.position));
+        let last = self.end_of(head, end.tip.position).await?;
+        if damage != Damage::Missing {
+            writer.replace(&name, &writer.gather(&end, last).await?.1).await?;
+        }
+        while end.tip.position < last {
+            self.checked.read_bytes += writer.add(&mut end, last).await?;
+        }
+        self.checked.mended.push((name, damage));
+        Ok(end)
+    }
+
+    /// Where the part that follows `after` ends, going by the others. A listing may leave some out,
+    /// so each part is asked which came before it.
+    async fn end_of(&self, head: &Head, after: Position) -> Result<Position, ArchiveError> {
+        let objects = self.writer.objects;
+        let listed = list_parts(objects, after.next(), 1).await?.pop();
+        let mut end = listed.map_or(head.joined, |(next, _)| next.min(head.joined));
+        loop {
+            let previous = match end == head.joined {
+                true => head.last_part,
+                false => match Stored::read(objects, Some(head.cluster), end).await {
+                    Err(ArchiveError::Damaged { .. } | ArchiveError::Cold(_)) => None,
+                    next => next?.header.previous,
+                },
+            };
+            match previous.filter(|previous| (after.next()..end).contains(previous)) {
+                Some(previous) => end = previous,
+                None => return Ok(end),
+            }
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! A part as it is stored: a header that anyone can check, and sections that need the key.
+
+use bytes::Bytes;
+use daybook_format::protocol::Stretch;
+use daybook_format::{Batch, ClusterId, Hash, MAX_BODY_BYTES, Position, Tip};
+use daybook_proof::{Checkpoint, Frontier, Name, PublicKeys};
+use serde::{Deserialize, Serialize};
+
+use crate::file::{self, File, Kind, part_name};
+use crate::keys::{Lock, TAG_BYTES};
+use crate::{ArchiveError, Damage, Keyring, Objects, PART_BYTES, objects};
+
+const COMPRESSION_LEVEL: i32 = 3;
+/// A part closes at the first entry that fills it, or in older releases, the first stretch.
+const MAX_ENTRIES_BYTES: usize = PART_BYTES + 2 * MAX_BODY_BYTES;
+
+/// All that is needed to check a part and to go on from it, with no earlier one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub cluster: ClusterId,
+    pub before: Tip,
+    pub after: Tip,
+    /// The position that the part before this one follows. Older releases did not say.
+    pub(crate) previous: Option<Position>,
+    /// The parts up to here are plain, as those of 0.4.0 are.
+    pub(crate) plain_upto: Position,
+    /// The cluster's signed checkpoint at `after`.
+    pub(crate) checkpoint: String,
+    /// The tree's edge at `after`.
+    pub(crate) edge: Frontier,
+    /// The size of this part and all before it, if they are plain. The next plain one states it.
+    #[serde(skip)]
+    pub(crate) plain_bytes: u64,
+}
+
+/// The header of versions 1 and 2. One zstd frame of entries follows it.
+#[derive(Serialize, Deserialize)]
+struct PlainHeader {
+    cluster: ClusterId,
+    before: Tip,
+    after: Tip,
+    earlier_bytes: u64,
+    checkpoint: String,
+    edge: Frontier,
+}
+
+/// One of the pieces that follow the header, each compressed and encrypted by itself.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Section {
+    /// A reader passes over the kinds that it does not know, so a later release can add what it
+    /// derives from the entries, such as filters.
+    kind: u8,
+    /// The last entry that it holds or describes.
+    after: Tip,
+    bytes: u32,
+}
+
+/// The kind of a section that holds the entries since the last of its kind.
+const BLOCK: u8 = 0;
+
+impl Header {
+    /// The file that holds `blocks`, which go from `before` to `after`. It needs a key.
+    pub(crate) fn encode(&self, blocks: &[Stretch], keys: &Keyring) -> Option<Bytes> {
+        let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("it is a level");
+        let pack = |block: &Stretch| compressor.compress(block.entries.bytes());
+        let mut body: Vec<_> =
+            blocks.iter().map(pack).map(|it| it.expect("there is room")).collect();
+        let section = |(block, packed): (&Stretch, &Vec<u8>)| {
+            let bytes = u32::try_from(packed.len() + TAG_BYTES).expect("an entry has a limit");
+            Section { kind: BLOCK, after: block.after, bytes }
+        };
+        let sections: Vec<_> = blocks.iter().zip(&body).map(section).collect();
+        let digest = self.digest(&sections);
+        let (lock, cipher) =
+            keys.lock([&digest.0[..]].into_iter().chain(body.iter().map(|it| &it[..])))?;
+        body.iter_mut().enumerate().for_each(|(at, bytes)| cipher.encrypt(at, &digest.0, bytes));
+        Some(file::encode(Kind::Part, &(self, sections, lock), &body))
+    }
+
+    /// The same as 0.4.0 would write it, after plain parts of `earlier_bytes`.
+    pub(crate) fn encode_plain(&self, blocks: &[Stretch], earlier_bytes: u64) -> Bytes {
+        let Self { cluster, before, after, checkpoint, edge, .. } = self.clone();
+        let entries: Vec<_> = blocks.iter().map(|block| &block.entries.bytes()[..]).collect();
+        let packed = zstd::bulk::compress(&entries.concat(), COMPRESSION_LEVEL);
+        let header = PlainHeader { cluster, before, after, earlier_bytes, checkpoint, edge };
+        file::encode_plain(&header, &packed.expect("there is room"))
+    }
+
+    /// Every section is bound to it, so nothing in the header can be altered without the key.
+    fn digest(&self, sections: &[Section]) -> Hash {
+        Hash::leaf(&postcard::to_stdvec(&(self, sections)).expect("a vector takes any value"))
+    }
+
+    /// Whether the checkpoint is this cluster's, about this tree. Its signature is not checked.
+    pub(crate) fn is_vouched_for(&self) -> bool {
+        let (origin, size) = (Name::of_log(self.cluster).origin, self.after.position);
+        self.edge.is_well_formed()
+            && self.edge.size() == size
+            && Checkpoint::unchecked(&self.checkpoint)
+                .is_ok_and(|it| it == Checkpoint { origin, size, root: self.edge.root() })
+    }
+
+    pub fn check_signature(&self, keys: &PublicKeys) -> Result<(), ArchiveError> {
+        let file = part_name(self.before.position);
+        let opened = Checkpoint::open(&self.checkpoint, keys);
+        opened.map(drop).map_err(|cause| ArchiveError::OtherKeys { file, cause })
+    }
+}
+
+/// A part whose file and header are sound. Its entries have not been looked at.
+#[derive(Clone, Debug)]
+pub struct Stored {
+    pub file: File,
+    pub header: Header,
+    /// `None` for a plain part.
+    index: Option<(Vec<Section>, Lock)>,
+    body: Bytes,
+}
+
+impl Stored {
+    /// The part whose entries follow `after`.
+    pub async fn read(
+        objects: &impl Objects,
+        cluster: Option<ClusterId>,
+        after: Position,
+    ) -> Result<Self, ArchiveError> {
+        objects::read(objects, &part_name(after), |file| Self::decode(file, cluster, after)).await
+    }
+
+    pub fn decode(
+        file: File,
+        cluster: Option<ClusterId>,
+        after: Position,
+    ) -> Result<Self, ArchiveError> {
+        let (header, index, body) = if file.is_plain() {
+            let (PlainHeader { cluster, before, after, earlier_bytes, checkpoint, edge }, body) =
+                file.decode(Kind::Part)?;
+            let (previous, plain_upto) = (None, after.position);
+            let plain_bytes = earlier_bytes.saturating_add(file.bytes.len() as u64);
+            (
+                Header {
+                    cluster,
+                    before,
+                    after,
+                    previous,
+                    plain_upto,
+                    checkpoint,
+                    edge,
+                    plain_bytes,
+                },
+                None,
+                body,
+            )
+        } else {
+            let ((header, sections, lock), body) = file.decode(Kind::Part)?;
+            (header, Some((sections, lock)), body)
+        };
+        let (start, end) = (header.before.position, header.after.position);
+        let damage = if cluster.is_some_and(|it| it != header.cluster) {
+            Damage::OtherCluster(header.cluster)
+        } else if start >= end || end == Position::UNCOMMITTED {
+            Damage::Unreadable
+        } else if start != after {
+            Damage::Misnamed(start.next())
+        } else if !header.is_vouched_for() {
+            Damage::Unvouched
+        } else {
+            return Ok(Self { file, header, index, body });
+        };
+        Err(damage.of(file.name))
+    }
+
+    pub fn opens_with(&self, keys: &Keyring) -> bool {
+        self.index.as_ref().is_none_or(|(_, lock)| keys.unlock(lock).is_some())
+    }
+
+    /// Each block's entries, unchecked, and where it is said to end.
+    pub fn blocks(&self, keys: &Keyring) -> Result<Vec<(Batch, Tip)>, ArchiveError> {
+        let (name, mut room) = (&self.file.name, MAX_ENTRIES_BYTES);
+        let mut decompressor = zstd::bulk::Decompressor::default();
+        let mut unpack = |packed: &[u8]| {
+            let size = zstd::zstd_safe::get_frame_content_size(packed).ok()??.try_into().ok()?;
+            room = room.checked_sub(size)?;
+            decompressor.decompress(packed, size).ok().map(|entries| Batch::new(entries.into()))
+        };
+        let unreadable = || Damage::Unreadable.of(name);
+        let Some((sections, lock)) = &self.index else {
+            return Ok(vec![(unpack(&self.body).ok_or_else(unreadable)?, self.header.after)]);
+        };
+        let cipher = keys.unlock(lock);
+        let cipher =
+            cipher.ok_or_else(|| ArchiveError::NoKey { file: name.clone(), key: lock.key })?;
+        let (digest, mut rest, mut blocks) = (self.header.digest(sections), &self.body[..], vec![]);
+        for (at, section) in sections.iter().enumerate() {
+            let bytes = rest.split_off(..section.bytes as usize);
+            let packed = bytes.and_then(|bytes| cipher.decrypt(at, &digest.0, bytes));
+            let packed = packed.ok_or_else(|| Damage::Altered.of(name))?;
+            if section.kind == BLOCK {
+                blocks.push((unpack(&packed).ok_or_else(unreadable)?, section.after));
+            }
+        }
+        Ok(blocks)
+    }
+}

@@ -1,0 +1,268 @@
+//! Adding parts to an archive.
+
+use bytes::Bytes;
+use daybook_format::protocol::Stretch;
+use daybook_format::{BatchBuilder, ClusterId, Hash, Position, Tip};
+use daybook_proof::{Entries, EntriesError, Frontier, PublicKeys, Walk};
+
+use crate::file::{File, part_name};
+use crate::head::Head;
+use crate::objects::{self, list_parts};
+use crate::part::{BLOCK_BYTES, Part};
+use crate::stored::{Header, Stored};
+use crate::{ArchiveError, Damage, Keyring, Objects};
+
+/// A part is closed once its entries take this much, before compression.
+pub const PART_BYTES: usize = 32 << 20;
+/// How many parts are tried for a point to go on from, before the log is hashed from its start.
+const FOOTHOLD_TRIES: usize = 10;
+
+/// A cluster's committed log.
+pub trait Log {
+    fn cluster(&self) -> ClusterId;
+
+    /// The keys that its checkpoints must be signed by.
+    fn keys(&self) -> &PublicKeys;
+
+    /// As [`Entries::read`].
+    async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError>;
+
+    /// The signed note for the entries up to `size`, whose `root` the writer has computed.
+    async fn checkpoint(&self, size: Position, root: Hash) -> Result<String, EntriesError>;
+}
+
+/// The state at the end of a part.
+#[derive(Clone, Debug, Default)]
+pub struct End {
+    pub tip: Tip,
+    edge: Frontier,
+    /// The position which that part follows.
+    last_part: Option<Position>,
+    /// The parts up to here are plain, as those of 0.4.0 are, and have this size in all.
+    pub plain_upto: Position,
+    plain_bytes: u64,
+}
+
+impl End {
+    /// Takes a part's word for everything before it.
+    pub(crate) fn trusting(header: &Header) -> Self {
+        let (last_part, plain_upto) = (Some(header.before.position), header.plain_upto);
+        let plain_bytes = header.plain_bytes;
+        Self { tip: header.after, edge: header.edge.clone(), last_part, plain_upto, plain_bytes }
+    }
+
+    /// Moves past the next part, unless it does not follow from here.
+    pub(crate) fn pass(&mut self, part: &Part) -> Result<(), ArchiveError> {
+        if part.header.before != self.tip {
+            return Err(Damage::Unjoined.of(&part.file.name));
+        }
+        let mut edge = self.edge.clone();
+        part.leaves.iter().for_each(|&leaf| edge.push(leaf, |_, _| {}));
+        if edge != part.header.edge {
+            return Err(Damage::Unvouched.of(&part.file.name));
+        }
+        *self = Self::trusting(&part.header);
+        Ok(())
+    }
+}
+
+/// An answer that has already come.
+struct Fetched(Stretch);
+
+impl Entries for Fetched {
+    fn read(&self, _: Position, _: Position) -> Result<Stretch, EntriesError> {
+        Ok(self.0.clone())
+    }
+}
+
+/// Copies one log to one archive. Any number may do so at once.
+pub struct Writer<'a, O, L> {
+    pub objects: &'a O,
+    pub log: &'a L,
+    pub keys: &'a Keyring,
+    /// At most [`PART_BYTES`].
+    pub part_bytes: usize,
+    /// Whether to write as 0.4.0 does, with no encryption or parity. That is for a cluster whose
+    /// version has not yet risen, and which may therefore go back to that release.
+    pub is_plain: bool,
+}
+
+impl<O: Objects, L: Log> Writer<'_, O, L> {
+    /// Where the parts end. That may be short of the truth, which [`Writer::add`] then finds.
+    /// Also returns how far the head says that the archive goes.
+    pub async fn resume(&self) -> Result<(End, Tip), ArchiveError> {
+        let head = Head::open(self.objects, self.log.cluster()).await?.0;
+        let last_part = match head.last_part {
+            Some(after) => Some(after),
+            None => {
+                list_parts(self.objects, Position::ORIGIN, usize::MAX).await?.pop().map(|it| it.0)
+            }
+        };
+        let last = match last_part {
+            Some(after) => self.foothold(after).await?,
+            None => None,
+        };
+        let end = match last.filter(|end| end.tip.position >= head.joined) {
+            Some(end) => end,
+            None => End { last_part: head.last_part, ..self.end_at(head.joined).await? },
+        };
+        Ok((end, head.reached))
+    }
+
+    /// The end of the part that follows `after`, unless it is lost or cold.
+    async fn foothold(&self, after: Position) -> Result<Option<End>, ArchiveError> {
+        match self.load(after).await {
+            Err(error) if error.is_loss() || matches!(error, ArchiveError::Cold(_)) => Ok(None),
+            part => Ok(Some(End::trusting(&part?.header))),
+        }
+    }
+
+    /// The state at a position where a part ends, even if that part cannot be read.
+    pub(crate) async fn end_at(&self, position: Position) -> Result<End, ArchiveError> {
+        if position == Position::ORIGIN {
+            return Ok(End::default());
+        }
+        let mut starts = list_parts(self.objects, Position::ORIGIN, usize::MAX).await?;
+        starts.retain(|&(after, _)| after < position);
+        let mut end = End::default();
+        for &(after, _) in starts.iter().rev().take(FOOTHOLD_TRIES) {
+            if let Some(found) =
+                self.foothold(after).await?.filter(|it| it.tip.position <= position)
+            {
+                end = found;
+                break;
+            }
+        }
+        while end.tip.position < position {
+            let (stretch, leaves) = self.fetch(end.tip, position).await?;
+            leaves.into_iter().for_each(|leaf| end.edge.push(leaf, |_, _| {}));
+            (end.tip, end.last_part) = (stretch.after, None);
+        }
+        Ok(end)
+    }
+
+    /// Refuses a log whose hash at a committed position is not the archive's.
+    pub async fn check_history(&self, tip: Tip) -> Result<(), ArchiveError> {
+        if tip == Tip::ORIGIN {
+            return Ok(());
+        }
+        let fetched = Fetched(self.log.entries(tip.position.previous(), tip.position).await?);
+        let mut walk = Walk::from_position(&fetched, tip.position.previous());
+        walk.next(tip.position)?;
+        (walk.tip() == tip).then_some(()).ok_or(ArchiveError::OtherHistory(tip.position))
+    }
+
+    /// Moves `end` past one more part, which it writes with entries up to `goal` unless another
+    /// writer has come first. Returns the part's size, once it has been read back.
+    pub async fn add(&self, end: &mut End, goal: Position) -> Result<u64, ArchiveError> {
+        let after = end.tip.position;
+        let (header, bytes) = self.gather(end, goal).await?;
+        let decode = |file| self.open(file, after);
+        let part = objects::store(self.objects, &part_name(after), &bytes, decode).await?;
+        if part.header.after != header.after {
+            self.check_history(part.header.after).await?;
+        }
+        end.pass(&part)?;
+        if part.file.is_decayed {
+            self.replace(&part.file.name, &part.file.bytes).await?;
+        }
+        Ok(part.file.bytes.len() as u64)
+    }
+
+    /// Has the head say that the parts reach `end`. It never moves back, unless a server ignores
+    /// the condition. Against that, this goes on until no part follows the head that it wrote.
+    pub async fn publish(&self, end: &mut End) -> Result<(), ArchiveError> {
+        loop {
+            self.head_at(end, end.tip).raise(self.objects, false).await?;
+            let published = end.tip;
+            while self.objects.get(&part_name(end.tip.position)).await?.is_some()
+                && let Some(part) = objects::if_there(self.load(end.tip.position).await)?
+            {
+                end.pass(&part)?;
+            }
+            if end.tip == published {
+                return Ok(());
+            }
+        }
+    }
+
+    pub(crate) fn head_at(&self, end: &End, reached: Tip) -> Head {
+        let (cluster, joined) = (self.log.cluster(), end.tip.position);
+        Head { cluster, reached, joined, last_part: end.last_part, is_plain: self.is_plain }
+    }
+
+    /// The part that follows `after`, checked as it would be at a restore.
+    pub(crate) async fn load(&self, after: Position) -> Result<Part, ArchiveError> {
+        objects::read(self.objects, &part_name(after), |file| self.open(file, after)).await
+    }
+
+    pub(crate) fn open(&self, file: File, after: Position) -> Result<Part, ArchiveError> {
+        let stored = Stored::decode(file, Some(self.log.cluster()), after)?;
+        stored.header.check_signature(self.log.keys())?;
+        Part::open(stored, self.keys)
+    }
+
+    /// Puts sound bytes in place of a damaged file's, and reads them back.
+    pub(crate) async fn replace(&self, name: &str, bytes: &Bytes) -> Result<(), ArchiveError> {
+        self.objects.overwrite(name, bytes.clone()).await?;
+        let is_same = |file: File| match !file.is_decayed && file.bytes == bytes {
+            true => Ok(()),
+            false => Err(Damage::Unreadable.of(name)),
+        };
+        objects::read(self.objects, name, is_same).await
+    }
+
+    /// The next entries and their leaves, with the chain recomputed.
+    async fn fetch(&self, tip: Tip, last: Position) -> Result<(Stretch, Vec<Hash>), ArchiveError> {
+        let fetched = Fetched(self.log.entries(tip.position, last).await?);
+        let mut walk = Walk::new(&fetched, tip);
+        let stretch = walk.next(last)?.expect("it is short of the last");
+        Ok((stretch, walk.leaves().into()))
+    }
+
+    /// The part that follows `end`. Its bytes do not depend on how the log cuts its answers.
+    pub(crate) async fn gather(
+        &self,
+        end: &End,
+        goal: Position,
+    ) -> Result<(Header, Bytes), ArchiveError> {
+        assert!(end.tip.position < goal, "nothing lies between {:?} and {goal}", end.tip);
+        assert!((1..=PART_BYTES).contains(&self.part_bytes), "a part of {}", self.part_bytes);
+        let (mut tip, mut edge, mut room) = (end.tip, end.edge.clone(), self.part_bytes);
+        let (mut blocks, mut block) = (Vec::<Stretch>::new(), BatchBuilder::default());
+        while room > 0 && tip.position < goal {
+            let (stretch, leaves) = self.fetch(tip, goal).await?;
+            for (entry, leaf) in stretch.entries.entries().flatten().zip(leaves) {
+                block.push(entry);
+                edge.push(leaf, |_, _| {});
+                tip = tip.extend_leaf(leaf);
+                if block.len_bytes() >= BLOCK_BYTES.min(room) || tip.position == goal {
+                    room = room.saturating_sub(block.len_bytes());
+                    let before = blocks.last().map_or(end.tip, |block| block.after);
+                    blocks.push(Stretch { before, entries: block.finish(), after: tip });
+                }
+                if room == 0 {
+                    break;
+                }
+            }
+        }
+        let header = Header {
+            cluster: self.log.cluster(),
+            before: end.tip,
+            after: tip,
+            previous: end.last_part,
+            plain_upto: end.plain_upto,
+            checkpoint: self.log.checkpoint(tip.position, edge.root()).await?,
+            edge,
+            plain_bytes: 0,
+        };
+        if !header.is_vouched_for() || header.check_signature(self.log.keys()).is_err() {
+            return Err(ArchiveError::Unvouched(tip.position));
+        }
+        let bytes = match self.is_plain && end.plain_upto == end.tip.position {
+            true => header.encode_plain(&blocks, end.plain_bytes),
+            false => header.encode(&blocks, self.keys).ok_or(ArchiveError::Keyless)?,
+        };
+        Ok((header, bytes))
+    }
+}

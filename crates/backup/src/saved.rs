@@ -1,0 +1,81 @@
+//! A backup or an archive as a copy of the log, for `verify` and for replaying a receipt.
+
+use daybook_archive::{Archive, ArchiveError, Damage, Header, Keyring, Place};
+use daybook_evidence::LogCopy;
+use daybook_format::protocol::Stretch;
+use daybook_format::{ClusterId, Position, Tip};
+use daybook_proof::{Entries, EntriesError, PublicKeys};
+
+pub struct Saved {
+    archive: Archive,
+    last: Header,
+}
+
+impl Saved {
+    /// With `signers`, the last checkpoint must be theirs. It covers every earlier entry.
+    pub fn open(
+        place: Place,
+        keys: Keyring,
+        signers: Option<&PublicKeys>,
+    ) -> Result<Self, ArchiveError> {
+        let archive = Archive::open(place, keys)?;
+        if let Some(damage) = archive.lost_head() {
+            return Err(damage.of("head"));
+        }
+        let last = archive.last()?;
+        signers.map_or(Ok(()), |keys| last.check_signature(keys))?;
+        Ok(Self { archive, last })
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.archive.cluster()
+    }
+
+    /// What the last part says of its end.
+    pub fn tip(&self) -> Tip {
+        self.last.after
+    }
+
+    /// Whether its last entries can be read with the keys that it was opened with.
+    pub fn is_open(&self) -> Result<bool, ArchiveError> {
+        self.archive.opens(self.last.before.position)
+    }
+
+    /// Reads and checks whatever has not been yet.
+    pub fn check(&self) -> Result<(), ArchiveError> {
+        self.archive.check_to(self.last()).and_then(|()| self.check_decay())
+    }
+
+    /// See [`Archive::check_unopened`].
+    pub fn check_unopened(&self, signers: Option<&PublicKeys>) -> Result<(), ArchiveError> {
+        self.archive.check_unopened(self.last(), signers).and_then(|()| self.check_decay())
+    }
+
+    fn check_decay(&self) -> Result<(), ArchiveError> {
+        self.archive.decayed().first().map_or(Ok(()), |file| Err(Damage::Decayed.of(file)))
+    }
+}
+
+fn unreadable(error: ArchiveError) -> EntriesError {
+    EntriesError::Unreadable(error.to_string())
+}
+
+impl Entries for Saved {
+    fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
+        let requested = after.max(last);
+        if requested > self.last() {
+            return Err(unreadable(ArchiveError::Outside { requested, last: self.last() }));
+        }
+        self.archive.read(after, last)
+    }
+}
+
+impl LogCopy for Saved {
+    fn last(&self) -> Position {
+        self.last.after.position
+    }
+
+    fn check_files(&self) -> Result<(), EntriesError> {
+        self.check().map_err(unreadable)
+    }
+}
