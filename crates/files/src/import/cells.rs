@@ -21,8 +21,8 @@ pub struct Reading {
     /// `None` if neither the options nor the file say.
     pub decimal: Option<Decimal>,
     pub order: Option<Dates>,
-    /// Commas separate the fields, so `1.234` means what it does in SQL.
-    pub has_commas_between: bool,
+    /// Commas separate the fields, and nothing casts doubt, so `1.234` means what it does in SQL.
+    pub presumes_point: bool,
     /// Nobody has said that it holds fractions, so its numbers may be identifiers.
     pub may_hold_codes: bool,
 }
@@ -47,10 +47,7 @@ impl Reading {
     ) -> Result<Value, ValueProblem> {
         let trimmed = field.trim();
         match ty {
-            Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name | Type::Char => {
-                Ok(as_sql(ty, field)?)
-            }
-            _ if trimmed.is_empty() => Ok(Value::Null),
+            _ if trimmed.is_empty() && !is_text(ty) => Ok(Value::Null),
             Type::Float4 | Type::Float8 if is_float_word(trimmed) => Ok(as_sql(ty, trimmed)?),
             Type::Int2
             | Type::Int4
@@ -89,7 +86,12 @@ impl Reading {
                 Ok(Value::Array(elements(field)?.iter().map(read).collect::<Result<_, _>>()?))
             }
             // These have one spelling, or are no column's type.
-            Type::Bytea
+            Type::Text
+            | Type::Varchar(_)
+            | Type::Bpchar(_)
+            | Type::Name
+            | Type::Char
+            | Type::Bytea
             | Type::Json
             | Type::Jsonb
             | Type::Oid
@@ -112,7 +114,7 @@ impl Reading {
         let mark = match self.decimal.or_else(|| number.proves()) {
             Some(mark) => mark,
             None if !number.has_mark() => Decimal::Point,
-            None if self.has_commas_between && !field.contains(',') => Decimal::Point,
+            None if self.presumes_point && !field.contains(',') => Decimal::Point,
             None => return Err(ValueProblem::WhichDecimal),
         };
         number.write(mark, plain).map(|()| mark).ok_or(match mark {
@@ -195,23 +197,22 @@ impl Reading {
         if ["infinity", "-infinity"].contains(&field) {
             return Ok(as_sql(ty, field)?);
         }
-        if let Some(near) = dates::in_near_year(field) {
-            if matches!(ty, Type::TimestampTz(_)) && near.offset.is_none() {
-                return Err(ValueProblem::FarZone);
-            }
-            fit(near.resolve(None, None)?, ty, options)?;
-            return Ok(as_sql(ty, field)?);
-        }
-        let moment = match dates::Spelling::of(field).or_else(|| dates::Spelling::compact(field)) {
-            Some(spelling) => spelling.resolve(self.order, options.years_from)?,
-            None => match dates::refusal(field) {
+        let spelling = dates::Spelling::in_any_year(field);
+        let Some(spelling) = spelling.or_else(|| dates::Spelling::compact(field)) else {
+            return match dates::refusal(field) {
                 ValueProblem::MaybeSerial if self.order == Some(Dates::Serial) => {
-                    Moment::of_serial(field)?
+                    fit(Moment::of_serial(field)?, ty, options)
                 }
-                problem => return Err(problem),
-            },
+                problem => Err(problem),
+            };
         };
-        fit(moment, ty, options)
+        let moment = spelling.resolve(self.order, options.years_from)?;
+        let Some(written) = spelling.far_text(&moment) else { return fit(moment, ty, options) };
+        if matches!(ty, Type::TimestampTz(_)) && moment.offset.is_none() {
+            return Err(ValueProblem::FarZone);
+        }
+        fit(moment, ty, options)?;
+        Ok(as_sql(ty, &written)?)
     }
 }
 
@@ -231,6 +232,11 @@ fn fit(moment: Moment, ty: Type, options: &Options) -> Result<Value, ValueProble
 fn check_places(nanos: i32, places: Option<u8>, options: &Options) -> Result<(), ValueProblem> {
     let is_exact = nanos % 10_i32.pow(9 - u32::from(places.unwrap_or(6))) == 0;
     if is_exact || options.round { Ok(()) } else { Err(ValueProblem::NeedsRounding) }
+}
+
+/// Whether a blank is a value of it.
+pub fn is_text(ty: Type) -> bool {
+    matches!(ty, Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name | Type::Char)
 }
 
 fn is_float_word(text: &str) -> bool {

@@ -22,8 +22,12 @@ const MONTHS: [&str; 12] = [
     "december",
 ];
 const EPOCH: civil::DateTime = civil::datetime(2000, 1, 1, 0, 0, 0, 0);
-/// Day numbers from 1 March 1900, before which spreadsheets disagree, to the end of 2199.
-const SERIALS: std::ops::Range<f64> = 61.0..109_575.0;
+/// Day numbers from 1 March 1900, before which spreadsheets disagree, to the end of 9999, their last.
+const SERIALS: std::ops::Range<f64> = 61.0..2_958_466.0;
+/// 1 January 2200.
+pub const FIRST_FAR_SERIAL: f64 = 109_575.0;
+/// SQL's last year is 5874897.
+const MOST_YEAR_DIGITS: usize = 7;
 const SERIAL_OF_EPOCH: i64 = 36_526;
 const SECONDS_A_DAY: i64 = 86_400;
 const MICROS: i64 = 1_000_000;
@@ -37,7 +41,8 @@ const NOT_A_DATE: ValueProblem = ValueProblem::Not("a date or time in a known sp
 #[derive(Clone, Copy, Debug)]
 pub struct Spelling {
     year: u32,
-    is_year_short: bool,
+    year_digits: usize,
+    is_before_christ: bool,
     month: u32,
     day: u32,
     /// The month and the day, which are as written, may be the other way round.
@@ -72,7 +77,7 @@ impl Cursor<'_> {
     }
 
     fn piece(&mut self) -> Option<Piece> {
-        if let Some((value, count)) = self.digits(4) {
+        if let Some((value, count)) = self.digits(MOST_YEAR_DIGITS) {
             return Some(if count > 2 {
                 Piece::Year(value, count)
             } else {
@@ -136,8 +141,15 @@ enum Piece {
 }
 
 impl Spelling {
+    /// Where no date need be expected. There `123-04-05` or `1.2.345` is more likely a code.
     pub fn of(text: &str) -> Option<Self> {
+        Self::in_any_year(text)
+            .filter(|it| !it.is_before_christ && [2, 4].contains(&it.year_digits))
+    }
+
+    pub fn in_any_year(text: &str) -> Option<Self> {
         use Piece::{Month, Small, Year};
+        let (text, is_before_christ) = without_era(text);
         let mut at = Cursor(text.as_bytes());
         let (first, gap, second, next_gap, third) =
             (at.piece()?, at.gap()?, at.piece()?, at.gap()?, at.piece()?);
@@ -152,7 +164,7 @@ impl Spelling {
             | (Month(month), Small(day, _), year) => (year, month, day, false),
             _ => return None,
         };
-        let (Year(year, count @ 4) | Small(year, count @ 2)) = year else { return None };
+        let (Year(year, year_digits) | Small(year, year_digits)) = year else { return None };
         let (mut time, mut offset, mut may_be_span) = (None, None, false);
         let has_t = at.eat("t");
         if has_t || at.eat(", ") || at.eat(" ") {
@@ -162,19 +174,22 @@ impl Spelling {
             offset = if at.0.is_empty() { None } else { Some(at.offset()?) };
         }
         let is_possible = day.min(month) >= 1 && day.min(month) <= 12 && day.max(month) <= 31;
-        let is_year_short = count == 2;
+        let is_year_short = year_digits <= 2;
         let has_month_between = if is_order_open { day <= 12 } else { day != year };
         let may_have_year_first = has_month_between
             && is_year_short
             && matches!(first, Small(_, 2))
             && (1..=31).contains(&year);
-        let offsets = if is_year_short || year >= FIRST_YEAR_OF_ZONES { ZONES } else { MEAN_TIMES };
+        let has_zones = !is_before_christ && (is_year_short || year >= FIRST_YEAR_OF_ZONES);
+        let offsets = if has_zones { ZONES } else { MEAN_TIMES };
+        let is_year = year_digits > 1 || is_before_christ;
         let is_offset_real = offset.is_none_or(|it| offsets.contains(&it.seconds()));
-        (at.0.is_empty() && is_possible && is_offset_real).then_some(Self {
+        (at.0.is_empty() && is_possible && is_year && is_offset_real).then_some(Self {
             may_have_year_first,
             may_be_span,
             year,
-            is_year_short,
+            year_digits,
+            is_before_christ,
             month,
             day,
             is_order_open,
@@ -183,22 +198,51 @@ impl Spelling {
         })
     }
 
-    /// `20240625`, which is a date only where one is expected. With the year last, its month would
-    /// read as 18 or more, so the order is not in doubt.
+    /// `20240625`, which is a date only where one is expected. With a year from 1300 last, its month
+    /// would read as 13 or more, so the order is not in doubt.
     pub fn compact(text: &str) -> Option<Self> {
-        let number: u32 = text.parse().ok().filter(|_| text.len() == 8)?;
+        let (digits, is_before_christ) = without_era(text);
+        let year_digits = digits.len().checked_sub(4)?;
+        let is_plain = (4..=MOST_YEAR_DIGITS).contains(&year_digits)
+            && digits.bytes().all(|byte| byte.is_ascii_digit());
+        let number: u64 = is_plain.then(|| digits.parse().ok())??;
         let (year, month, day) = (number / 10_000, number / 100 % 100, number % 100);
-        let is_possible = (1800..2200).contains(&year) && (1..=12).contains(&month);
-        (is_possible && (1..=31).contains(&day)).then_some(Self {
-            year,
-            is_year_short: false,
-            month,
-            day,
+        // As in `2024010112`.
+        let may_end_in_hour = digits.len() == 10
+            && day <= 24
+            && Self::compact(&digits[..8]).is_some_and(|it| it.is_near());
+        let is_possible = year > 0 && (1..=12).contains(&month) && (1..=31).contains(&day);
+        (is_possible && !may_end_in_hour).then_some(Self {
+            year: year as u32,
+            year_digits,
+            is_before_christ,
+            month: month as u32,
+            day: day as u32,
             is_order_open: false,
             may_have_year_first: false,
             may_be_span: false,
             time: None,
             offset: None,
+        })
+    }
+
+    /// Whether its year is one that records commonly have.
+    pub fn is_near(&self) -> bool {
+        !self.is_before_christ && (1800..2200).contains(&self.year)
+    }
+
+    /// Whether its year is one that only SQL can reckon with.
+    fn is_far(&self) -> bool {
+        self.is_before_christ || self.year > 9999
+    }
+
+    /// For a far year, what it resolved to, as SQL writes that.
+    pub fn far_text(&self, Moment { local, offset }: &Moment) -> Option<String> {
+        self.is_far().then(|| {
+            let (month, day, time) = (local.month(), local.day(), local.time());
+            let offset = offset.map(|it| it.to_string()).unwrap_or_default();
+            let era = if self.is_before_christ { " BC" } else { "" };
+            format!("{:04}-{month:02}-{day:02} {time}{offset}{era}", self.year)
         })
     }
 
@@ -211,12 +255,14 @@ impl Spelling {
         }
     }
 
+    /// A far year gives way to a leap year, and [`Spelling::far_text`] puts it back.
     pub fn resolve(
         &self,
         order: Option<Dates>,
         years_from: Option<i32>,
     ) -> Result<Moment, ValueProblem> {
-        let year = match (self.is_year_short, years_from) {
+        let year = match (self.year_digits <= 2, years_from) {
+            _ if self.is_far() => 2000,
             (false, _) => self.year as i32,
             (true, Some(first)) => first + (self.year as i32 - first).rem_euclid(100),
             (true, None) => return Err(ValueProblem::WhichCentury),
@@ -258,7 +304,8 @@ impl Moment {
         let serial = serial(text).ok_or(NOT_A_DATE)?;
         let seconds =
             (serial * SECONDS_A_DAY as f64).round() as i64 - SERIAL_OF_EPOCH * SECONDS_A_DAY;
-        Ok(Self { local: EPOCH + jiff::SignedDuration::from_secs(seconds), offset: None })
+        let local = EPOCH.checked_add(jiff::SignedDuration::from_secs(seconds));
+        Ok(Self { local: local.map_err(|_| NOT_A_DATE)?, offset: None })
     }
 
     pub fn date(&self) -> Result<Date, ValueProblem> {
@@ -307,13 +354,12 @@ pub fn time_of_day(text: &str) -> Result<civil::Time, ValueProblem> {
     }
 }
 
-/// For a date that only SQL spells, before the year 1 or after 9999, the same in a leap year
-/// that had no zones either.
-pub fn in_near_year(text: &str) -> Option<Spelling> {
-    let (year, rest) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
-    let before_christ = rest.strip_suffix(" BC").filter(|_| year.len() >= 4);
-    let rest = before_christ.or((year.len() > 4).then_some(rest))?;
-    Spelling::of(&format!("1600-{}", rest.strip_prefix('-')?))
+/// Takes `BC` from its end, and says whether it was there.
+fn without_era(text: &str) -> (&str, bool) {
+    match text.split_at_checked(text.len().saturating_sub(3)) {
+        Some((rest, era)) if era.eq_ignore_ascii_case(" bc") => (rest, true),
+        _ => (text, false),
+    }
 }
 
 /// Why a text that has no [`Spelling`] is refused.

@@ -9,6 +9,7 @@ use super::error::{ImportError, LineProblem};
 use super::mapping::simplified;
 use super::options::Options;
 use super::records::{Field, Record, Records};
+use super::survey::is_uuid;
 use super::{dates, numbers};
 use crate::{Column, formula};
 
@@ -32,9 +33,13 @@ pub struct Layout {
     pub names: Vec<String>,
     /// Zero if the names came from `--columns`.
     pub header_line: u64,
+    /// With any empty fields at its end.
+    pub header_width: Option<usize>,
     /// Lines above the header that were not blank.
     pub has_title: bool,
-    /// The writer quoted even the plain names, so quotes do not tell empty text from NULL.
+    /// The header, if only its place says that it is no row of data.
+    pub presumed_header: Option<Record>,
+    /// The first row has even its plain words in quotes, so the writer may quote NULLs too.
     pub quotes_everything: bool,
     /// Nothing has shown that its writer quotes fields, and files with this separator often do not.
     pub may_lack_quoting: bool,
@@ -86,8 +91,10 @@ impl Layout {
                 separator,
                 names: options.columns.clone(),
                 header_line: first_line - 1,
+                header_width: None,
                 has_title: false,
-                quotes_everything: false,
+                presumed_header: None,
+                quotes_everything: sample.rows.first().is_some_and(quotes_everything),
                 may_lack_quoting,
                 is_plain: false,
             });
@@ -113,15 +120,18 @@ impl Layout {
             return Err(LineProblem::TitleOrColumn { start, header: header.line }.at(top.line));
         }
         let fields = || header.fields().take(header.extent());
-        let is_plain = |name: &str| name.chars().all(|c| c.is_alphanumeric() || " _".contains(c));
+        // Under `--create`, the table may have been made from this very row.
+        let is_sure = options.header_line.is_some()
+            || (!options.create && matches(&names_of(table), header) > 1);
         let name = |text| formula::unguard(text).unwrap_or(text).to_owned();
         Ok(Self {
             separator,
             names: fields().map(|field| name(field.text)).collect(),
             header_line: header.line,
+            header_width: Some(header.width()),
             has_title: place > 0,
-            quotes_everything: fields().all(|field| field.is_quoted)
-                && header.filled().any(|name| is_plain(name) && name == name.trim()),
+            presumed_header: (!is_sure).then(|| header.clone()),
+            quotes_everything: quotes_everything(header),
             may_lack_quoting: may_lack_quoting && !fields().any(|field| field.is_quoted),
             is_plain: separator == b',' && header.line == 1 && starts_plainly,
         })
@@ -164,7 +174,7 @@ impl Sample {
     }
 
     fn stray_quotes(&self) -> usize {
-        self.rows.iter().map(Record::stray_quotes).sum()
+        self.rows.iter().flat_map(Record::stray_quotes).count()
     }
 
     /// Whether a row as wide as the others has a line break inside quotes.
@@ -200,10 +210,8 @@ impl Sample {
 
     /// Which row has the names. Rows above it are passed over only on good evidence.
     fn header(&self, table: &[Column]) -> Result<usize, ImportError> {
-        let known: HashSet<_> = table.iter().map(|column| simplified(&column.name)).collect();
-        let matches =
-            |row: &Record| row.filled().filter(|n| known.contains(&simplified(n))).count();
-        let is_named = |row: &Record| matches(row) * 2 > row.filled().count();
+        let known = names_of(table);
+        let is_named = |row: &Record| matches(&known, row) * 2 > row.filled().count();
         let usual = self.usual_width().0;
         let rows = || self.rows.iter().filter(|row| row.width() == usual);
         let width = rows().map(Record::extent).max().unwrap_or(1);
@@ -263,6 +271,20 @@ impl Sample {
     }
 }
 
+fn names_of(table: &[Column]) -> HashSet<String> {
+    table.iter().map(|column| simplified(&column.name)).collect()
+}
+
+fn matches(known: &HashSet<String>, row: &Record) -> usize {
+    row.filled().filter(|name| known.contains(&simplified(name))).count()
+}
+
+fn quotes_everything(row: &Record) -> bool {
+    let is_plain = |text: &str| text.chars().all(|c| c.is_alphanumeric() || " _".contains(c));
+    row.fields().take(row.extent()).all(|field| field.is_quoted)
+        && row.filled().any(|text| is_plain(text) && text == text.trim())
+}
+
 /// Whether a line has commas, each with a space after it, and no quotes.
 fn is_prose(file: &File, options: &Options, line: u64) -> Result<bool, ImportError> {
     let mut records = Records::new(file, options, b',');
@@ -277,5 +299,5 @@ fn data_in(row: &Record) -> Option<&str> {
 }
 
 fn is_data(text: &str) -> bool {
-    numbers::Spelling::of(text).is_some() || dates::Spelling::of(text).is_some()
+    numbers::Spelling::of(text).is_some() || dates::Spelling::of(text).is_some() || is_uuid(text)
 }

@@ -10,6 +10,7 @@ mod dates;
 mod dump;
 mod error;
 mod exact;
+mod fellows;
 mod former;
 mod layout;
 mod loads;

@@ -117,8 +117,12 @@ pub enum Dates {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Quotes {
-    /// They enclose a field, which may then hold separators and line breaks
+    /// They enclose a field, which may then hold separators and line breaks, and is never NULL
     Csv,
+    /// As csv, and those inside a field that does not start with one are text: 5" x 7"
+    Outer,
+    /// As outer, but the writer quoted NULLs too, so "" is one
+    All,
     /// They are text like any other
     None,
 }

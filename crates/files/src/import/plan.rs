@@ -103,7 +103,6 @@ impl Plan {
                 layout.has_title,
                 format!("the header is line {}; passed over what is above it", layout.header_line),
             ),
-            (layout.quotes_everything, "even plain names are quoted, so \"\" is NULL".into()),
             (has_comma, "numbers have a decimal comma".into()),
             (any_date(Dates::Dmy), "dates have the day first".into()),
             (any_date(Dates::Mdy), "dates have the month first".into()),

@@ -9,6 +9,9 @@ use crate::shown;
 const QUOTING: &str = "a quote inside a quoted field is written twice, and a file that quotes \
                        no fields needs --quotes none";
 
+const QUOTED_NULL: &str =
+    "add --quotes csv if what is quoted is never NULL, as for COPY, or else --quotes all";
+
 #[derive(Debug, thiserror::Error)]
 pub enum LineProblem {
     #[error("the text is not valid {0}; name its encoding, as in --encoding windows-1252")]
@@ -28,6 +31,13 @@ pub enum LineProblem {
     )]
     QuotesOrText(String),
     #[error(
+        "{} has a quotation mark inside it, which COPY would pair with another. To keep such marks \
+         as text, add --quotes outer, or --quotes none if the file quotes no fields", shown(.0)
+    )]
+    InnerQuotes(String),
+    #[error("its fields are all \"\", which could be empty text or a gap; {QUOTED_NULL}")]
+    QuotedGap,
+    #[error(
         "it is empty, and could be a gap or a row of NULLs; add --empty-rows skip or \
          --empty-rows null"
     )]
@@ -46,12 +56,23 @@ pub enum LineProblem {
     )]
     HeaderIsData(String),
     #[error(
+        "{} could be a column's name, or a value as it is on line {again}. If the file has no \
+         header, give the names with --columns. If this is the header, add --header-line {header}",
+        shown(.name)
+    )]
+    NameIsValue { name: String, header: u64, again: u64 },
+    #[error(
         "{} makes {found} field(s), but there are {expected} columns. Quote values that hold the \
          separator, leave the line out with --skip-lines, or set --separator, --quotes or \
          --header-line",
         shown(.start)
     )]
     Width { start: String, found: usize, expected: usize },
+    #[error(
+        "it has {found} fields, but line {other} has {expected}. Quote values that hold the \
+         separator, end each row alike, or leave the line out with --skip-lines"
+    )]
+    Uneven { found: usize, other: u64, expected: usize },
     #[error(
         "{} looks like a row of totals; leave it out with --skip-lines {line}, or load it with \
          --keep-last-row", shown(.label)
@@ -77,8 +98,8 @@ pub enum LineProblem {
     )]
     PartlySkipped { first: u64, last: u64 },
     #[error(
-        "{} could be a row of data above the header on line {header}. Move the header to the \
-         top, or pass over all above it with --header-line {header}", shown(.start)
+        "{} could be a title, or a row of data above the header on line {header}. If it is data, \
+         move the header to the top. If not, pass over it with --header-line {header}", shown(.start)
     )]
     AboveHeader { start: String, header: u64 },
     #[error(
@@ -115,6 +136,13 @@ pub enum ValueProblem {
          the line out with --skip-lines, or keep the column as written with --type COL=text"
     )]
     Odd(&'static str),
+    #[error(
+        "could have a decimal comma or be a list, among numbers with a decimal point; add --type \
+         COL=numeric or --type COL=text"
+    )]
+    MaybeList,
+    #[error("is in quotes, and could be a value or NULL; {QUOTED_NULL}")]
+    QuotedNull,
     #[error(
         "could have a decimal mark or a thousands mark; add --decimal point or --decimal comma"
     )]

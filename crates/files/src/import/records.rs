@@ -26,7 +26,7 @@ pub struct Record {
     fields: Vec<(Range<usize>, bool)>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Field<'a> {
     pub text: &'a str,
     pub is_quoted: bool,
@@ -65,9 +65,10 @@ impl Record {
         self.text.contains(['\n', '\r'])
     }
 
-    /// How many fields have a quotation mark, and are not quoted.
-    pub fn stray_quotes(&self) -> usize {
-        self.fields().filter(|field| !field.is_quoted && field.text.contains('"')).count()
+    /// The fields that have a quotation mark, and are not quoted.
+    pub fn stray_quotes(&self) -> impl Iterator<Item = &str> {
+        let fields = self.fields().take(if self.text.contains('"') { usize::MAX } else { 0 });
+        fields.filter(|field| !field.is_quoted && field.text.contains('"')).map(|field| field.text)
     }
 
     /// Whether a field that is not quoted ends as a quoted one does, and not as `say "hi"` does.

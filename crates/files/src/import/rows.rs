@@ -7,8 +7,9 @@ use std::os::unix::fs::FileExt;
 use sha2::{Digest, Sha256};
 
 use super::error::{ImportError, LineProblem, ValueProblem};
+use super::fellows::Fellows;
 use super::layout::Layout;
-use super::options::{EmptyRows, Options};
+use super::options::{EmptyRows, Options, Quotes};
 use super::records::{Field, Passed, Record, Records};
 use super::{Event, Stage, Watcher};
 use crate::{BYTE_ORDER_MARK, NULL_MARK, formula, is_totals_label};
@@ -50,6 +51,7 @@ impl Source {
         while records.line() <= layout.header_line && self.pass_heading(&mut records)? {}
         let (mut record, mut blanks, mut totals, mut told) = (Record::default(), 0, None, 0);
         let mut torn: Option<Torn> = None;
+        let mut fellows = Fellows::new(layout, options);
         loop {
             let mut first = records.line();
             let mut is_skipped = options.skip_lines.contains(&first);
@@ -88,6 +90,7 @@ impl Source {
             }
             self.check_quotes(&record)?;
             self.check_shape(&record)?;
+            fellows.admit(&record)?;
             if let Some(Torn { rows_left: Some(left), .. }) = &mut torn {
                 *left = left.saturating_sub(1);
             }
@@ -98,6 +101,7 @@ impl Source {
                 watcher(Event::Progress { stage, bytes: told });
             }
         }
+        fellows.finish()?;
         match totals.filter(|_| !options.keep_last_row) {
             Some((label, line)) => Err(LineProblem::Totals { label, line }.at(line).into()),
             None => Ok(blanks),
@@ -127,8 +131,12 @@ impl Source {
     }
 
     fn is_gap(&self, record: &Record) -> Result<bool, ImportError> {
-        if record.extent() > 0 || record.fields().any(|field| self.is_literal(field)) {
+        if record.extent() > 0 {
             return Ok(false);
+        }
+        if record.fields().any(|field| !self.may_be_null(field)) {
+            let is_open = self.layout.quotes_everything && self.options.quotes.is_none();
+            return if is_open { Err(LineProblem::QuotedGap.at(record.line)) } else { Ok(false) };
         }
         match self.options.empty_rows {
             _ if record.width() != self.layout.names.len() => Ok(true),
@@ -185,12 +193,25 @@ impl Source {
         if names.len() > 1 && record.fields().zip(names).all(is_name) {
             return Err(LineProblem::SecondHeader(line).at(line));
         }
-        Ok(())
+        let Some(header) = &self.layout.presumed_header else { return Ok(()) };
+        let mut pairs = header.fields().zip(record.fields());
+        match pairs.find(|(name, value)| name == value && !name.text.is_empty()) {
+            Some((name, _)) => {
+                let (name, header) = (name.text.into(), header.line);
+                Err(LineProblem::NameIsValue { name, header, again: line }.at(header))
+            }
+            None => Ok(()),
+        }
     }
 
-    /// Whether its quotes say that it is data, to be taken as written.
+    /// As for COPY, nothing in quotes is NULL, unless the user has said that the writer quotes all.
+    fn may_be_null(&self, field: Field<'_>) -> bool {
+        !field.is_quoted || self.options.quotes == Some(Quotes::All)
+    }
+
+    /// Whether its quotes say that it is data, and no name or label.
     fn is_literal(&self, field: Field<'_>) -> bool {
-        field.is_quoted && !self.layout.quotes_everything
+        !self.may_be_null(field) && !self.layout.quotes_everything
     }
 
     fn totals_label<'a>(&self, record: &'a Record) -> Option<&'a str> {
@@ -219,12 +240,17 @@ impl Row<'_> {
     /// A field's text, or `None` for NULL.
     pub fn text(&self, place: usize) -> Option<&str> {
         let (field, options) = (self.record.field(place), &self.source.options);
-        let is_null = (field.text.is_empty() && !self.source.is_literal(field))
-            || (field.text == NULL_MARK && !field.is_quoted)
-            || options.nulls.iter().any(|null| null == field.text);
+        let is_null = (self.source.may_be_null(field) && self.is_spelt_as_null(place))
+            || (field.text == NULL_MARK && !field.is_quoted);
         let may_be_guarded = field.is_quoted && !options.keep_apostrophes;
         let unguarded = may_be_guarded.then(|| formula::unguard(field.text)).flatten();
         (!is_null).then(|| unguarded.unwrap_or(field.text))
+    }
+
+    /// Whether a field is empty or a word of `--null`, whatever quotes it has.
+    pub fn is_spelt_as_null(&self, place: usize) -> bool {
+        let text = self.record.field(place).text;
+        text.is_empty() || self.source.options.nulls.iter().any(|null| null == text)
     }
 
     pub fn refusal(&self, place: usize, problem: ValueProblem) -> ImportError {

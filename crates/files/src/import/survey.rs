@@ -1,16 +1,17 @@
 //! The first pass: what each column's values show about its type and its spelling.
 //!
 //! A spelling is taken only from a value that can be read one way, such as `31/01/2024` or
-//! `12,5`. A column that has none follows the file's other columns, if they agree. Intervals stand
-//! apart, since programs write them with a point whatever mark the amounts have.
+//! `12,5`. A column that has none follows those whose types were declared, if all agree. A guessed
+//! type settles nothing for another column, since `70,75` may be a list. Intervals stand apart too,
+//! since programs write them with a point whatever mark the amounts have.
 
 use daybook_value::{Type, Value};
 use unicode_normalization::is_nfc;
 
-use super::cells::{Reading, elements, numbers_of_interval};
+use super::cells::{Reading, elements, is_text, numbers_of_interval};
 use super::codes::{self, Padding};
 use super::error::{ImportError, ValueProblem};
-use super::mapping::Mapped;
+use super::mapping::{self, Mapped};
 use super::options::{Dates, Decimal};
 use super::rows::{Row, Source};
 use super::{Stage, dates, numbers};
@@ -65,6 +66,26 @@ impl First {
 #[derive(Default)]
 struct Evidence([First; 2]);
 
+/// Whether a column's numbers could be days, in one spelling.
+#[derive(Default)]
+struct AsDays {
+    has_other: bool,
+    /// Far ones alone are more likely identifiers.
+    has_near: bool,
+}
+
+impl AsDays {
+    /// `is_near` is `None` for a number that is no day.
+    fn see(&mut self, is_near: Option<bool>) {
+        self.has_other |= is_near.is_none();
+        self.has_near |= is_near == Some(true);
+    }
+
+    fn are_all(&self) -> bool {
+        self.has_near && !self.has_other
+    }
+}
+
 #[derive(Default)]
 struct Facts {
     /// By [`Kind`].
@@ -74,12 +95,16 @@ struct Facts {
     /// Day first, month first.
     order: Evidence,
     is_interval: bool,
+    /// The table or `--type` says that it holds dates.
+    is_date: bool,
+    /// The first `""`, and the first word of `--null` in quotes.
+    quoted_nulls: [First; 2],
     has_code: bool,
     /// Under a point, and under a comma.
     has_fraction: [bool; 2],
     has_long_number: bool,
-    has_non_serial: bool,
-    has_non_compact_date: bool,
+    serials: AsDays,
+    compact_dates: AsDays,
     /// The first amount with a currency's sign, and the first with another.
     currency: Option<char>,
     currencies: Evidence,
@@ -92,10 +117,11 @@ struct Facts {
 
 impl Facts {
     fn see(&mut self, line: u64, text: &str) {
+        let date = if self.is_date { dates::Spelling::in_any_year } else { dates::Spelling::of };
         let is_any = |words: &[&str]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
         let kind = if is_uuid(text) {
             Kind::Uuid
-        } else if let Some(date) = dates::Spelling::of(text) {
+        } else if let Some(date) = date(text) {
             self.has_time |= date.time.is_some();
             self.has_offset |= date.offset.is_some();
             self.has_sure_offset |= date.offset.is_some() && !date.may_be_span;
@@ -128,18 +154,22 @@ impl Facts {
             self.padding[mark as usize].see(number.fraction(mark));
         }
         self.has_long_number |= text.len() > 18 && text.parse::<i64>().is_err();
-        self.has_non_compact_date |= dates::Spelling::compact(text).is_none();
-        self.has_non_serial =
-            self.has_non_serial || dates::serial(text).is_none_or(|day| day < 1000.0);
+        let compact = dates::Spelling::compact(text).filter(|_| text.len() == 8);
+        self.compact_dates.see(compact.map(|date| date.is_near()));
+        if !self.serials.has_other {
+            let serial = dates::serial(text).filter(|&day| day >= 1000.0);
+            self.serials.see(serial.map(|day| day < dates::FIRST_FAR_SERIAL));
+        }
     }
 
     /// The kind of a new column. It is refused if only a few values keep it from having a type.
-    fn kind(&self) -> Result<Kind, (&First, ValueProblem)> {
+    fn kind(&self, has_compact_dates: bool) -> Result<Kind, (&First, ValueProblem)> {
         let count = |kind: Kind| self.kinds[kind as usize].0;
         let all: u64 = self.kinds.iter().map(|kind| kind.0).sum();
         let (kind, name) = *TYPED_KINDS.iter().max_by_key(|kind| count(kind.0)).expect("not empty");
         let is_nearly_all = count(kind) * 10 >= (all - count(Kind::Placeholder)) * 9;
-        let is_more_than_number = self.has_code || self.currencies.0[1].0.is_some();
+        let is_more_than_number =
+            (self.has_code && !has_compact_dates) || self.currencies.0[1].0.is_some();
         if count(kind) == 0 || !is_nearly_all || (kind == Kind::Number && is_more_than_number) {
             return Ok(Kind::Text);
         }
@@ -151,7 +181,7 @@ impl Facts {
     }
 }
 
-fn is_uuid(text: &str) -> bool {
+pub fn is_uuid(text: &str) -> bool {
     let fits = |(at, byte): (usize, u8)| match at {
         8 | 13 | 18 | 23 => byte == b'-',
         _ => byte.is_ascii_hexdigit(),
@@ -215,6 +245,8 @@ struct Survey<'a> {
     source: &'a Source,
     mapped: &'a [Mapped],
     facts: Vec<Facts>,
+    /// Some NULL has no quotes, so the writer does not quote its NULLs.
+    has_bare_null: bool,
 }
 
 /// How to read each mapped column. `types` has those that are already known.
@@ -225,13 +257,21 @@ pub fn survey(
 ) -> Result<Vec<Reading>, ImportError> {
     let blank = |ty: &Option<Type>| Facts {
         is_interval: ty.is_some_and(|ty| ty.element().unwrap_or(ty) == Type::Interval),
+        is_date: ty.is_some_and(|ty| kind_of(ty) == Kind::Date),
         ..Facts::default()
     };
     let mut facts: Vec<_> = types.iter().map(blank).collect();
-    let mut remarks = Remarks::default();
+    let (mut remarks, mut has_bare_null) = (Remarks::default(), false);
     let blanks = source.for_each::<ImportError>(Some(Stage::Surveying), |row, _| {
         for ((column, facts), ty) in mapped.iter().zip(&mut facts).zip(types) {
-            let Some(text) = row.text(column.place) else { continue };
+            let Some(text) = row.text(column.place) else {
+                has_bare_null = true;
+                continue;
+            };
+            if source.options.quotes.is_none() && row.is_spelt_as_null(column.place) {
+                facts.quoted_nulls[usize::from(!text.is_empty())].see(row.record.line, text);
+                continue;
+            }
             remarks.see(row, column.place, text);
             if ty.is_some_and(|ty| kind_of(ty) == Kind::Text) || text.trim().is_empty() {
                 continue;
@@ -254,7 +294,7 @@ pub fn survey(
             "passed over {blanks} empty row(s); --empty-rows null loads them as NULLs"
         ));
     }
-    Survey { source, mapped, facts }.readings(types)
+    Survey { source, mapped, facts, has_bare_null }.readings(types)
 }
 
 impl Survey<'_> {
@@ -263,7 +303,8 @@ impl Survey<'_> {
         let kind = |(index, ty): (usize, &Option<Type>)| match ty {
             Some(ty) => Ok(kind_of(*ty)),
             None => {
-                self.facts[index].kind().map_err(|(first, why)| self.refusal(index, first, why))
+                let kind = self.facts[index].kind(self.has_compact_dates(index));
+                kind.map_err(|(first, why)| self.refusal(index, first, why))
             }
         };
         let mut kinds = types.iter().enumerate().map(kind).collect::<Result<Vec<_>, _>>()?;
@@ -293,23 +334,64 @@ impl Survey<'_> {
                 self.settle(&kinds, Kind::Date, |f| &f.order, [Dates::Dmy, Dates::Mdy], "--dates")?
             }
         };
+        let presumes_point = !self.has_guessed_comma(&kinds)? && layout.separator == b',';
         let reading = |(index, Mapped { place, name }): (usize, &Mapped)| {
             let (decimal, order) = (decimals[index], orders[index]);
             let ty = types[index].map_or_else(|| self.infer(index, kinds[index], decimal), Ok)?;
             if kind_of(ty) == Kind::Number {
                 self.check_currency(index)?;
             }
+            self.check_quoted_nulls(index, ty)?;
             let column = Column { name: name.clone(), ty };
             Ok(Reading {
                 place: *place,
                 column,
                 decimal,
                 order,
-                has_commas_between: layout.separator == b',',
+                presumes_point,
                 may_hold_codes: types[index].is_none_or(keeps_no_fraction),
             })
         };
         self.mapped.iter().enumerate().map(reading).collect()
+    }
+
+    /// Under `--create`, a table that exists may have the types that an earlier run guessed.
+    fn is_declared(&self, index: usize) -> bool {
+        let options = &self.source.options;
+        let names = self.mapped.iter().map(|column| column.name.as_str());
+        !options.create
+            || options.types.iter().any(|it| mapping::find(names.clone(), &it.0) == Some(index))
+    }
+
+    /// Whether a column that is only guessed to be numeric has a decimal comma, as `70,75` may or
+    /// may not. It is refused if other numbers are known to have a point.
+    fn has_guessed_comma(&self, kinds: &[Kind]) -> Result<bool, ImportError> {
+        let proofs = |mark: Decimal| {
+            let columns = self.facts.iter().enumerate();
+            columns
+                .filter(|(index, facts)| kinds[*index] == Kind::Number && !facts.is_interval)
+                .map(move |(index, facts)| (index, &facts.decimal.0[mark as usize]))
+                .filter(|(_, first)| first.0.is_some())
+        };
+        let guessed = proofs(Decimal::Comma).find(|(index, _)| !self.is_declared(*index));
+        let Some((index, first)) = guessed else { return Ok(false) };
+        let has_point = match self.source.options.decimal {
+            Some(mark) => mark == Decimal::Point,
+            None => proofs(Decimal::Point).next().is_some(),
+        };
+        if has_point { Err(self.refusal(index, first, ValueProblem::MaybeList)) } else { Ok(true) }
+    }
+
+    /// Refuses a field that is NULL but for its quotes, unless the file shows that it is a value.
+    /// Outside a column of text, `""` can only be NULL.
+    fn check_quoted_nulls(&self, index: usize, ty: Type) -> Result<(), ImportError> {
+        let [blank, word] = &self.facts[index].quoted_nulls;
+        let is_open = self.source.layout.quotes_everything && !self.has_bare_null;
+        let doubts = [(blank, is_open && is_text(ty)), (word, is_open || !is_text(ty))];
+        match doubts.into_iter().find(|(first, is_open)| *is_open && first.0.is_some()) {
+            Some((first, _)) => Err(self.refusal(index, first, ValueProblem::QuotedNull)),
+            None => Ok(()),
+        }
     }
 
     fn check_currency(&self, index: usize) -> Result<(), ImportError> {
@@ -343,7 +425,11 @@ impl Survey<'_> {
     }
 
     fn may_be_serial(&self, index: usize) -> bool {
-        self.is_named_date(index) && !self.facts[index].has_non_serial
+        self.is_named_date(index) && self.facts[index].serials.are_all()
+    }
+
+    fn has_compact_dates(&self, index: usize) -> bool {
+        self.is_named_date(index) && self.facts[index].compact_dates.are_all()
     }
 
     /// Whether numbers would make equal what the column's text keeps apart.
@@ -387,8 +473,12 @@ impl Survey<'_> {
             own[index] = [one, other].iter().position(|first| first.0.is_some());
         }
         let columns = || own.iter().copied().zip(&self.facts);
-        let votes = || columns().filter(|(_, facts)| !facts.is_interval).filter_map(|(way, _)| way);
-        let common = votes().min().filter(|&way| Some(way) == votes().max());
+        let proofs = || {
+            let columns = columns().enumerate().filter(|(_, (_, facts))| !facts.is_interval);
+            columns.filter_map(|(index, (way, _))| Some((index, way?)))
+        };
+        let declared = proofs().find(|&(index, _)| self.is_declared(index)).map(|(_, way)| way);
+        let common = declared.filter(|&way| proofs().all(|(_, other)| other == way));
         let settled = columns().map(|(way, facts)| way.or(common.filter(|_| !facts.is_interval)));
         Ok(settled.map(|way| way.map(|way| ways[way])).collect())
     }
@@ -402,7 +492,7 @@ impl Survey<'_> {
         let (facts, options) = (&self.facts[index], &self.source.options);
         let mark = decimal.unwrap_or(Decimal::Point);
         let has_fraction = facts.has_fraction[mark as usize];
-        let (is_named_date, may_be_serial) = (self.is_named_date(index), self.may_be_serial(index));
+        let may_be_serial = self.may_be_serial(index);
         let timestamp =
             if options.time_zone.is_some() { Type::TIMESTAMPTZ } else { Type::TIMESTAMP };
         Ok(match kind {
@@ -412,7 +502,7 @@ impl Survey<'_> {
             }
             Kind::Number if may_be_serial && has_fraction => timestamp,
             Kind::Number if may_be_serial => Type::Date,
-            Kind::Number if is_named_date && !facts.has_non_compact_date => Type::Date,
+            Kind::Number if self.has_compact_dates(index) => Type::Date,
             Kind::Number if self.own_mark(index).is_none() && self.has_twins(index, mark)? => {
                 Type::Text
             }

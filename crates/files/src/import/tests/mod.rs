@@ -1,5 +1,8 @@
 //! How files are read. What reaches a cluster is tested with the `daybook` command.
 
+mod against_copy;
+mod ambiguities;
+
 use std::io::Write;
 use std::sync::Arc;
 
@@ -12,34 +15,40 @@ use crate::Column;
 
 /// The columns, then the rows, or else the error. `table` is as in `a text, b date`.
 fn read(bytes: impl AsRef<[u8]>, table: &str, flags: &str) -> String {
+    try_read(bytes, table, flags).map_or_else(|error| error.to_string(), |lines| lines.join("\n"))
+}
+
+fn try_read(bytes: impl AsRef<[u8]>, table: &str, flags: &str) -> Result<Vec<String>, ImportError> {
     let column = |written: &str| {
         let (name, ty) = written.split_once(' ')?;
         Some(Column { name: name.into(), ty: Type::parse(ty).unwrap() })
     };
     let table: Vec<_> = table.split(", ").filter_map(column).collect();
-    let words = ["import", "--table", "t", "--create"].into_iter().chain(flags.split_whitespace());
+    let words =
+        ["import", "--table", "t"].into_iter().chain(table.is_empty().then_some("--create"));
+    let words = words.chain(flags.split_whitespace());
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(bytes.as_ref()).unwrap();
     let required = ["zip".to_owned()];
-    let plan =
-        match Plan::make(file, Options::parse_from(words), (&table, &required), Arc::new(drop)) {
-            Ok(plan) => plan,
-            Err(error) => return error.to_string(),
-        };
+    let plan = Plan::make(file, Options::parse_from(words), (&table, &required), Arc::new(drop))?;
     let columns = plan.columns();
     let heading: Vec<_> =
         columns.iter().map(|c| format!("{} {}", c.name, c.ty.catalog_name())).collect();
     let mut lines = vec![heading.join(", ")];
     let show = |_: &Row<'_>, values: &[Value]| {
-        let cell = |(value, column): (&Value, &Column)| match value {
-            Value::Null => "NULL".into(),
-            _ => text::to_string(column.ty, value, &Context::default()),
-        };
-        lines.push(values.iter().zip(&columns).map(cell).collect::<Vec<_>>().join("|"));
+        lines.push(line_of(values, columns.iter().map(|column| column.ty)));
         Ok(())
     };
     plan.converter.convert::<ImportError>(None, show, |_| Ok(())).unwrap();
-    lines.join("\n")
+    Ok(lines)
+}
+
+fn line_of(values: &[Value], types: impl Iterator<Item = Type>) -> String {
+    let cell = |(value, ty): (&Value, Type)| match value {
+        Value::Null => "NULL".into(),
+        _ => text::to_string(ty, value, &Context::default()),
+    };
+    values.iter().zip(types).map(cell).collect::<Vec<_>>().join("|")
 }
 
 #[track_caller]
@@ -70,7 +79,7 @@ fn a_file_as_people_save_it_reads_like_a_clean_one() {
         CLEAN.replace('\n', ",\n"),
         CLEAN.replace('\n', "\n\n  \n,,,\n"),
         CLEAN.replace("drug name", "\"Drug\nName \"").replace("zip", "ZIP"),
-        CLEAN.lines().map(quoted).collect(),
+        CLEAN.lines().map(quoted).collect::<String>().replace("\"\"", ""),
         format!("Refills, March\n\n{CLEAN}"),
         format!("Exported,2024-03-01,,\nPatient,,Money,\n{CLEAN}"),
         format!("sep=;\n{european}"),
@@ -325,7 +334,7 @@ fn the_intervals_of_a_column_have_one_decimal_mark() {
     assert!(read(file, "a text, v interval", "").ends_with("y|1250 days"));
     refused(file.replace("1.250", "1.5"), "a text, v interval", "", &["line 3", "--decimal"]);
     let file = "a;v\nx;{\"2,5 days\",1.250 days}";
-    assert!(read(file, "a text, v interval[]", "").ends_with("\"1250 days\"}"));
+    assert!(read(file, "a text, v interval[]", "--quotes none").ends_with("\"1250 days\"}"));
 }
 
 #[test]
@@ -341,7 +350,10 @@ fn an_iso_duration_has_no_thousands_mark() {
         let file = format!("a;v\n1;2,5 days\n2;{took}\n3;PT1.5S");
         assert!(read(file, table, "").ends_with("2|00:00:01.25\n3|00:00:01.5"));
         let file = format!("a;v\n1,5;{{\" {took}\",PT1.5S,\"2,5 days\"}}");
-        assert!(read(file, "a numeric, v interval[]", "").contains("{00:00:01.25,00:00:01.5,"));
+        assert!(
+            read(file, "a numeric, v interval[]", "--quotes none")
+                .contains("{00:00:01.25,00:00:01.5,")
+        );
     }
     for took in ["PT1,250.5S", "PT1.250.000S"] {
         refused(format!("a;v\n1;{took}"), table, "", &["line 2", took]);
@@ -411,7 +423,7 @@ fn a_skipped_line_whose_quotes_pair_up_is_not_closed_by_a_distant_inch_mark() {
     let file = |bad: &str, between: usize, last: &str| {
         format!("n,item\n1,nail\n2,{bad}\n{}4,{last}\n", "3,nut\n".repeat(between))
     };
-    let (table, skip) = ("n int4, item text", "--skip-lines 3");
+    let (table, skip) = ("n int4, item text", "--skip-lines 3 --quotes outer");
     for (between, last) in [(20, "pipe 12\""), (0, "say \"hi\"")] {
         let rows = format!("{table}\n1|nail\n{}4|{last}", "3|nut\n".repeat(between));
         assert_eq!(read(file("\"Acme\" bolt", between, last), table, skip), rows);

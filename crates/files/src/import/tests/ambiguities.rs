@@ -1,0 +1,154 @@
+//! Files that could be read two ways, and the option that settles each.
+
+use super::{cell, read, refused};
+
+fn rows(file: &str, table: &str, flags: &str) -> String {
+    let answer = read(file, table, flags);
+    answer.split_once('\n').map_or(answer.clone(), |(_, rows)| rows.into())
+}
+
+#[test]
+fn what_is_quoted_is_not_null() {
+    assert_eq!(rows("a,b\n\"NA\",\"\"\nNA,x\n", "", "--null NA"), "NA|\nNULL|x");
+    assert_eq!(rows("\"a\",\"b\"\n\"NA\",\"\"\nNA,\"x\"\n", "", "--null NA"), "NA|\nNULL|x");
+    assert_eq!(rows("\"a\",\"b\"\n\"x\",\"\"\n\"y\",\"2\"\n", "", ""), "x|NULL\ny|2");
+    for (file, flags, as_copy, as_null) in [
+        ("\"a\",\"b\"\n\"x\",\"\"\n", "", "x|", "x|NULL"),
+        ("\"a\",\"b\"\n\"x\",\"NA\"\n", "--null NA", "x|NA", "x|NULL"),
+        ("\n\"x\",\"NA\"\n", "--null NA --columns a,b", "x|NA", "x|NULL"),
+        ("a,b\nx,\"-9\"\ny,2\n", "--null -9", "x|-9\ny|2", "x|NULL\ny|2"),
+        ("\"a\",\"b\"\n\"\",\"\"\n\"x\",\"y\"\n", "", "|\nx|y", "x|y"),
+    ] {
+        refused(file, "", flags, &["line 2", "--quotes csv", "--quotes all"]);
+        assert_eq!(rows(file, "", &format!("{flags} --quotes csv")), as_copy);
+        assert_eq!(rows(file, "", &format!("{flags} --quotes all")), as_null);
+    }
+}
+
+#[test]
+fn marks_that_copy_would_pair_are_text_only_on_request() {
+    let file = "a,b\n5\" pad,\"x,y\"\n7\" pad,z\n";
+    for flags in ["", "--quotes csv"] {
+        refused(file, "", flags, &["line 3", "--quotes outer"]);
+    }
+    assert_eq!(rows(file, "", "--quotes outer"), "5\" pad|x,y\n7\" pad|z");
+    assert_eq!(rows("a,b\n5\" pad,\"x,y\"\n", "", ""), "5\" pad|x,y");
+}
+
+#[test]
+fn a_row_that_is_wider_than_its_fellows_is_refused() {
+    for (file, flags, line) in [
+        ("a,b,c\n1,30,\n2,1,200,\n3,30,\n", "", 3),
+        ("a,b,c\n2,1,200,\n1,30,\n3,30,\n", "", 2),
+        ("a,b,c,\n1,30,,\n2,1,200,,\n3,30,,\n", "", 3),
+        ("a,b,c,\n1,30,,\n2,1,200\n3,30,,\n", "", 3),
+        ("a,b,c\n1,30,,\n2,1,200,,\n3,30,,\n", "", 3),
+        ("2,1,200,,\n1,30,,\n3,30,,\n", "--columns a,b,c", 1),
+    ] {
+        refused(file, "", flags, &[&format!("line {line}: it has"), "--skip-lines"]);
+        let flags = format!("{flags} --skip-lines {line}");
+        assert_eq!(rows(file, "", &flags), "1|30|NULL\n3|30|NULL");
+    }
+    refused("a,b,c\n2,1,200,\n", "", "", &["line 2: it has 4 fields, but line 1 has 3"]);
+}
+
+#[test]
+fn a_guessed_type_settles_nothing_for_another_column() {
+    for (file, option, settled, declared) in [
+        ("a;b\n70,75;2.500\n", "--decimal", "70.75|2500", "numeric"),
+        ("a,b\n\"70,75\",2.500\n", "--decimal", "70.75|2500", "numeric"),
+        ("a;b\n1.25;2,500\n", "--decimal", "1.25|2500", "numeric"),
+        ("a,b\n13.1.2024,01/02/2024\n", "--dates", "2024-01-13|2024-02-01", "date"),
+    ] {
+        let table = format!("a {declared}, b {declared}");
+        let other = format!("--type b={declared}");
+        for (table, flags) in [("", ""), ("", &*other), (&*table, "--create")] {
+            refused(file, table, flags, &["column \"b\"", option]);
+        }
+        assert_eq!(rows(file, &table, ""), settled);
+        assert_eq!(rows(file, "", &format!("--type a={declared}")), settled);
+    }
+}
+
+#[test]
+fn a_list_of_codes_beside_decimal_points_is_no_number() {
+    let file = "a,b\n70,12.50\n\"70,75\",3\n";
+    for flags in ["", "--decimal point"] {
+        refused(file, "", flags, &["line 3", "70,75", "--type"]);
+    }
+    assert_eq!(rows(file, "", "--type a=text"), "70|12.50\n70,75|3");
+    assert_eq!(rows(file, "", "--type a=numeric"), "70|12.50\n70.75|3");
+}
+
+#[test]
+fn a_header_whose_name_is_a_value_of_its_column_is_ambiguous() {
+    let late = format!("a,kind\n{}y,kind\n", "x,z\n".repeat(300));
+    for file in [&*late, "\"a\",\"kind\"\n\"y\",\"kind\"\n"] {
+        refused(file, "", "", &["line 1", "\"kind\"", "--columns", "--header-line 1"]);
+        refused(file, "a text, kind text", "--create", &["--header-line 1"]);
+        refused(file, "c text, d text", "--rename 1=c --rename 2=d", &["--header-line 1"]);
+        assert!(rows(file, "", "--columns c,d").starts_with("a|kind\n"));
+        for (table, flags) in [("", "--header-line 1"), ("a text, kind text", "")] {
+            let rows = rows(file, table, flags);
+            assert!(rows.ends_with("y|kind") && !rows.contains("a|"), "{rows}");
+        }
+    }
+    refused("drug\nx\ndrug\n", "drug text", "", &["line 3", "--header-line 1"]);
+    // As `export` writes it.
+    assert_eq!(rows("drug\n\"drug\"\n", "", ""), "drug");
+    refused("9d188916-8390-282b-3ec2-73fce6e08649,Ann\n", "", "", &["line 1", "--columns"]);
+}
+
+#[test]
+fn a_date_column_takes_every_year_in_each_spelling() {
+    let years = [1, 44, 987, 1799, 2024, 2200, 9999, 10_000, 294_277, 5_874_897].map(|it| (it, ""));
+    for (year, era) in years.into_iter().chain([(1, " BC"), (44, " BC"), (4713, " BC")]) {
+        let shortest = if era.is_empty() { format!("{year:03}") } else { format!("{year:02}") };
+        for y in [format!("{year:04}"), shortest] {
+            let mut spellings = vec![
+                format!("31/03/{y}"),
+                format!("3/31/{y}"),
+                format!("31.03.{y}"),
+                format!("31 Mar {y}"),
+                format!("March 31, {y}"),
+            ];
+            if y.len() == 2 {
+                spellings.drain(..4);
+            } else {
+                spellings.extend([format!("{y}-03-31"), format!("{y}/3/31 00:00")]);
+            }
+            spellings.extend((y.len() > 3).then(|| format!("{y}0331")));
+            for spelling in spellings {
+                let value = cell("date", &format!("{spelling}{era}"), "");
+                assert_eq!(value, format!("{year:04}-03-31{era}"), "{spelling}{era}");
+            }
+        }
+    }
+    assert_eq!(cell("date", "2958465", "--dates serial"), "9999-12-31");
+    assert_eq!(cell("date", "Feb 29, 5 BC", ""), "0005-02-29 BC");
+    for (field, words) in [
+        ("01/02/12024", "--dates"),
+        ("01/02/0044 BC", "--dates"),
+        ("31/03/12024 10:00", "time of day"),
+        ("2024010112", "not a date"),
+        ("today", "not a date"),
+        ("0000-01-01", "calendar"),
+        ("29 Feb 10100", "out of range"),
+        ("1 Jan 0000 BC", "out of range"),
+        ("1 Jan 4714 BC", "out of range"),
+        ("5874898-01-01", "out of range"),
+    ] {
+        let message = cell("date", field, "");
+        assert!(message.contains(words), "{field}: {message}");
+    }
+}
+
+#[test]
+fn far_years_alone_make_no_new_column_one_of_dates() {
+    let file = "end date,candidate,part\n20240131,10010101,123-04-05\n00010101,10010102,1.2.345\n";
+    assert_eq!(
+        read(file, "", ""),
+        "end_date date, candidate int8, part text\n\
+         2024-01-31|10010101|123-04-05\n0001-01-01|10010102|1.2.345"
+    );
+}
