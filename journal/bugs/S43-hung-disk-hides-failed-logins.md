@@ -6,8 +6,8 @@
 
 **Cause.** The mark of S39 is raised when a wait for a record is given up, and nothing waits for a failed login's.
 
-**Fix.** **It is open.** No fix was built. It needs a timer that raises the mark for any record that stays unwritten.
+**Fix.** A record that nothing waits for raises the mark as it is added, and its write lowers it. That needs no timer, and covers the errors that end a connection too. Waiting out the half second of a wrong password would have left those.
 
-**Cost.** None.
+**Cost.** A file in memory is made and removed for each such record, and a kill in that moment leaves a gap.
 
-**Tests.** `read_log/hung_disk_hides_failed_logins`, which is expected to fail.
+**Tests.** `read_log/hung_disk_hides_failed_logins`.

@@ -12,5 +12,7 @@
 
 **Tests.** `statements/pooled_statement_misreads_past`, which sends PgBouncer's messages itself.
 
-**What is left.** Other poolers are not recognised, nor is a description that was had under `daybook.as_of_position` and is used without it. The manual says to turn prepared statements off for both.
-`statements/pooled_statement_misreads_present` shows the second, and is open. The same comparison for reads of the present would refuse every pooled `SELECT *` of a table that has ever been altered.
+**A description under `daybook.as_of_position` that is used without it** (`statements/pooled_statement_misreads_present`). The same comparison for reads of the present would refuse every pooled `SELECT *` of a table that has ever been altered.
+So the description itself gets `0A000`, if today's would differ. That also refuses a driver that describes each run and was safe, since nothing shows that it will go on doing so.
+
+**What is left.** Other poolers are not recognised. The manual says to turn prepared statements off for them.

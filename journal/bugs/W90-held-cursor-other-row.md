@@ -13,9 +13,11 @@
 **A later write of another table.** A cursor that showed an earlier write then reported a position before both, though the commit's was true (`held_cursor_between_writes`, and the end of `positions.txt`).
 Now only a later write that may reach what the cursor reads keeps the snapshot's: one to its tables, any if they have a foreign key that cascades, and any change of schema.
 
-**Open.** If such a cursor does show an earlier write, the snapshot's position is not true of it either (`held_cursor_between_writes_of_its_table`). Where the later write changes its rows, no position is.
+**Between two writes.** If such a cursor does show an earlier write, the snapshot's position is not true of it either (`held_cursor_between_writes_of_its_table`). Where the later write changes its rows, no position is.
 The commit's would make a follower skip that write, and a refusal would stop a transaction that is right in all else.
 
 **Tried, and undone.** After the commit, a `FETCH` from such a cursor got `0A000`. That ends the false position, but it refused `held_cursor_other_row`, whose position is true: writes are known by table, not by the rows that the cursor read.
 It also stopped psqlODBC with `UseDeclareFetch=1`, used as the manual says: `SET LOCAL`, an insert, a query of that table, another insert, a commit, and the rest of the rows. Those rows are right, and that program never asks for a position.
 Tracking rows would spare the first, but not the second.
+
+**Fix.** The rows flow, and the position is `none`, which fails as a token. An empty value would have passed for no token. A cursor that shows an own write beside `history()` or the feed is the same case, and had also reported its snapshot's.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** No position is true of a cursor that shows both an own write and history. It reports the snapshot's, so that a follower skips nothing. One that shows an own write, and reads a table that is written later, still reports the commit's.
+A cursor that shows both an own write and history has no position: see `W90-held-cursor-other-row.md`.

@@ -6,7 +6,7 @@ use anyhow::bail;
 use daybook_cluster::Config;
 use daybook_evidence::compare::Finding;
 use daybook_node::Survey;
-use daybook_node::advice::{Advice, advise, all_clear};
+use daybook_node::advice::{Advice, advise, all_clear, caution};
 use daybook_node::report::{Report, RoleReport};
 
 use crate::common::{ConfigArg, block_on, say};
@@ -20,7 +20,7 @@ const POLL_GAP: Duration = Duration::from_millis(100);
 pub struct Args {
     #[command(flatten)]
     config: ConfigArg,
-    /// Print {"nodes": [...], "advice": [...]}
+    /// Print {"nodes": [...], "advice": [...], "caution": ...}
     #[arg(long)]
     json: bool,
     /// First wait up to this long for writes to be taken and for every node to be sound, and fail otherwise
@@ -33,11 +33,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let patience = Duration::from_secs(args.wait.unwrap_or(0).into());
     let survey = block_on(async { Ok(await_health(&config, patience).await) })?;
     let advice = advise(&survey, config.roster.generation);
+    let caution = caution(&survey);
     if args.json {
-        let page = serde_json::json!({ "nodes": survey.nodes, "advice": advice });
+        let page =
+            serde_json::json!({ "nodes": survey.nodes, "advice": advice, "caution": caution });
         say!("{page:#}");
     } else {
         say!("{}", crate::table::render(&rows(&survey, &config)));
+        if let Some(caution) = caution {
+            say!("{caution}");
+        }
         if advice.is_empty() {
             say!("{}", all_clear(&survey));
         }

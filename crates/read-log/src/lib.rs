@@ -193,6 +193,12 @@ impl ReadLog {
         ticket
     }
 
+    /// Adds a record that nothing will wait for. Until it is written, a kill leaves a gap.
+    pub fn add_unawaited(&self, record: &Record<'_>) {
+        let ticket = self.add(record, Outlive::Process);
+        self.spool.iter().for_each(|spool| spool.sign().give_up(ticket));
+    }
+
     /// When a role's next answer may leave, if its long records have used up its allowance.
     pub fn turn_of(&self, role: &str) -> Option<Instant> {
         self.queue.lock().pace.turn_of(role)

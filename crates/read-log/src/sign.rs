@@ -24,7 +24,7 @@ pub struct Doubts {
     pub is_inherited: bool,
     /// The disk has failed to keep a batch that has not committed.
     pub has_failed: bool,
-    /// The last record that somebody stopped waiting for, and may have sent an error without.
+    /// The last record whose error may have been sent without waiting for it.
     pub given_up: Ticket,
     /// Every record up to this one is written or committed.
     pub written: Ticket,
@@ -40,6 +40,11 @@ impl Sign {
 
     pub fn is_inherited(&self) -> bool {
         self.state.lock().0.is_inherited
+    }
+
+    /// Keeps the sign up until this record is written, since its error may leave before that.
+    pub fn give_up(&self, ticket: Ticket) {
+        self.update(|doubts| doubts.given_up = doubts.given_up.max(ticket));
     }
 
     /// Makes or removes the file to suit the change. It never waits for a disk.
@@ -61,6 +66,6 @@ pub struct Wait<'a>(pub &'a Sign, pub Ticket);
 
 impl Drop for Wait<'_> {
     fn drop(&mut self) {
-        self.0.update(|doubts| doubts.given_up = doubts.given_up.max(self.1));
+        self.0.give_up(self.1);
     }
 }

@@ -70,7 +70,7 @@ pub use login::Login;
 pub use outcome::{Notice, Outcome, Reply, Rows, Table, Tag};
 pub use pass::Pass;
 pub use pool::Share;
-pub use position::TrueAt;
+pub use position::{Reported, TrueAt};
 pub use script::{has_copy, lacks_commit};
 pub use session::{Freshness, Moment, Session, Then, TransactionStatus};
 pub use settings::POSITION;

@@ -101,6 +101,10 @@ impl Needs {
         self.bound.relations.iter().map(|used| used.id)
     }
 
+    pub(crate) fn reads_rows_of(&self, table: Space) -> bool {
+        self.bound.live_tables.contains(&table)
+    }
+
     /// Whether it reads history, the feed or a log, which have only what has committed.
     pub(crate) fn reads_committed_past(&self) -> bool {
         self.bound.reads_history || self.beyond != Beyond::Nothing

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use daybook_catalog::Catalog;
 use daybook_format::Position;
 use daybook_memory::Account;
-use daybook_query::{Binder, Bound, Limits, OutputColumn, Parsed, ReadClause, ast};
-use daybook_value::{Result, SqlError, Type};
+use daybook_query::{Binder, Bound, Limits, OutputColumn, Parsed, ReadClause, ReadPoint, ast};
+use daybook_value::{Result, SqlError, Type, Value};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
@@ -144,6 +144,14 @@ impl Sources {
 }
 
 impl Source {
+    /// Whether its text has an `AS OF`.
+    pub fn names_past(&self) -> bool {
+        // Any arguments will do to tell a token.
+        let arguments = vec![Value::Int(0); self.declared_types().len()];
+        let point = self.at.as_ref().map(|it| it.resolve(&arguments, &<_>::default()));
+        point.is_some_and(|it| !matches!(it, Ok(ReadPoint::AtLeast(_))))
+    }
+
     fn parse(sql: &str, declared: &[Type], is_shared: bool, sources: &Sources) -> Result<Self> {
         let Sources(_, limits, keeper) = sources;
         let (Parsed { statement, at }, tree_bytes) = parse_one(sql, *limits)?;

@@ -1,5 +1,7 @@
 //! `daybook.position`: a position travels with its rows, and is reported whenever they leave.
 
+use std::fmt;
+
 use daybook_format::Position;
 
 /// Where a result is true, or where a write landed.
@@ -16,6 +18,25 @@ pub(crate) enum Basis {
     Past,
     /// A query of `pg_catalog` alone. Drivers send those unasked, so they replace no position.
     Catalog,
+    /// The rows show only part of the commit at that position, so no position has them.
+    Between,
+}
+
+/// A value of `daybook.position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reported {
+    At(Position),
+    /// It is spelt so that it fails as a token. An empty value would pass for no token.
+    Nowhere,
+}
+
+impl fmt::Display for Reported {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::At(position) => position.fmt(f),
+            Self::Nowhere => f.write_str("none"),
+        }
+    }
 }
 
 impl TrueAt {
@@ -24,15 +45,22 @@ impl TrueAt {
     }
 
     /// The position to report with the result, if it has one of its own.
-    pub fn reported(self) -> Option<u64> {
-        (self.basis != Basis::Catalog).then_some(self.position.get())
+    pub fn reported(self) -> Option<Reported> {
+        (self.basis != Basis::Catalog).then_some(self.value())
+    }
+
+    fn value(self) -> Reported {
+        match self.basis {
+            Basis::Between => Reported::Nowhere,
+            _ => Reported::At(self.position),
+        }
     }
 }
 
 /// The positions that one client has been given.
 #[derive(Default)]
 pub(crate) struct Positions {
-    last: Option<Position>,
+    last: Option<Reported>,
     /// The number of the statement that gave `last`. Results can be held back, and so become final
     /// out of order.
     statement: u64,
@@ -43,29 +71,38 @@ pub(crate) struct Positions {
 
 impl Positions {
     pub fn last(&self) -> Option<Position> {
-        self.last
+        match self.last? {
+            Reported::At(position) => Some(position),
+            Reported::Nowhere => None,
+        }
+    }
+
+    /// Whether the last answer is true at no position.
+    pub fn is_nowhere(&self) -> bool {
+        self.last == Some(Reported::Nowhere)
     }
 
     pub fn present(&self) -> Position {
         self.present
     }
 
-    pub fn note(&mut self, TrueAt { position, basis }: TrueAt, statement: u64) {
+    pub fn note(&mut self, at: TrueAt, statement: u64) {
+        let TrueAt { position, basis } = at;
         if basis == Basis::Present {
             self.present = self.present.max(position);
         }
         if statement >= self.statement && (basis != Basis::Catalog || self.last.is_none()) {
-            (self.last, self.statement, self.is_unreported) = (Some(position), statement, true);
+            (self.last, self.statement, self.is_unreported) = (Some(at.value()), statement, true);
         }
     }
 
-    pub fn take_unreported(&mut self) -> Option<Position> {
+    pub fn take_unreported(&mut self) -> Option<Reported> {
         self.last.filter(|_| std::mem::take(&mut self.is_unreported))
     }
 
     /// Call when this position has been sent with a result.
-    pub fn note_reported(&mut self, position: u64) {
-        self.is_unreported &= self.last != Some(Position::new(position));
+    pub fn note_reported(&mut self, position: Reported) {
+        self.is_unreported &= self.last != Some(position);
     }
 
     /// Call when the latest statements turn out never to have run.

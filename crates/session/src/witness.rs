@@ -130,7 +130,7 @@ impl Caller {
                 tracing::warn!(role, ?peer, "failed login");
                 let sqlstate = SqlState::INVALID_PASSWORD.as_str();
                 let record = Record { sqlstate, ..self.record(Kind::FailedLogin) };
-                self.read_log().add(&record, Outlive::Process);
+                self.read_log().add_unawaited(&record);
                 &counts.failed_logins
             }
             Event::Commit { at } => {
@@ -189,7 +189,7 @@ impl Caller {
         if self.read_log().has(Room::Reserve) {
             let (actor, sqlstate) = (&self.actor(person), error.code.as_str());
             let record = Record { actor, sqlstate, ..self.record(Kind::Refusal) };
-            self.read_log().add(&record, Outlive::Process);
+            self.read_log().add_unawaited(&record);
         }
     }
 

@@ -177,6 +177,9 @@ impl LocalCluster {
         say!("  console:  {}", self.console());
         say!("  status:   daybook status --config {config}");
         say!("  stop:     Ctrl-C");
+        if let Some(caution) = daybook_node::advice::caution(survey) {
+            say!("{caution}");
+        }
         if !survey.is_whole() {
             crate::status::tell(&advise(survey, self.config.roster.generation));
         }

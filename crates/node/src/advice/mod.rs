@@ -63,6 +63,14 @@ pub fn all_clear(survey: &Survey) -> String {
     }
 }
 
+/// A risk of the cluster's layout, which is no fault of any node.
+pub fn caution(survey: &Survey) -> Option<&'static str> {
+    (survey.logs().count() == 1).then_some(
+        "One log replica cannot detect a rollback: an old copy of this cluster's folder starts \
+         without its later writes. Keep real records on three or five.",
+    )
+}
+
 /// How far every serving projection's rows have agreed with a peer's. `None` with fewer than two.
 fn compared_up_to(survey: &Survey) -> Option<u64> {
     let serving =

@@ -87,6 +87,7 @@ pub struct Binder<'a> {
     mentioned_within: Option<String>,
     reads_history: bool,
     reads_versions: bool,
+    live_tables: BTreeSet<Space>,
     zoned_views: BTreeSet<Space>,
     /// Whether a collation has been named under which only ASCII letters have case.
     has_ascii_collation: bool,
@@ -142,6 +143,8 @@ pub struct Bound {
     pub reads_history: bool,
     /// The same for `history()` or `diff()`.
     pub reads_versions: bool,
+    /// The tables whose rows it reads as they stand, and not only their versions.
+    pub live_tables: BTreeSet<Space>,
     /// Whether it converts a value to or from an object's name, such as a `regclass`.
     pub uses_names: bool,
     /// The tables whose names its own text gives to system functions, which check their own privileges.
@@ -264,6 +267,7 @@ impl<'a> Binder<'a> {
             mentioned_within: None,
             reads_history: false,
             reads_versions: false,
+            live_tables: BTreeSet::new(),
             zoned_views: BTreeSet::new(),
             has_ascii_collation: false,
             purpose: Purpose::Statement,
@@ -429,6 +433,7 @@ impl<'a> Binder<'a> {
             uses_clock: self.uses_clock,
             reads_history: self.reads_history,
             reads_versions: self.reads_versions,
+            live_tables: self.live_tables,
             uses_names: self.uses_names,
             named_tables: self.named_tables,
             unrecorded_sources: self.unrecorded_sources,

@@ -226,6 +226,7 @@ impl Binder<'_> {
         }
         self.reads_history |= history;
         self.reads_versions |= changes;
+        self.live_tables.extend((!changes).then_some(table.id));
         let undisguised = Arc::clone(self.catalog.table_by_id(table.id).unwrap_or(table));
         Ok((
             Scan { table: Arc::clone(table), undisguised, slots, versions, asked: Vec::new() },

@@ -118,9 +118,11 @@ impl Session {
             cursor.rows.note_commit(position);
             if let Some(job) = cursor.awaits_position.take()
                 && let Some((work, needs)) = self.work.as_ref().zip(cursor.rows.needs())
-                && !work.may_have_changed(needs, job)
+                && let Some(position) = landed
             {
-                cursor.rows.at = landed.map(TrueAt::present).or(cursor.rows.at);
+                let is_between = work.may_have_changed(needs, job);
+                let basis = if is_between { Basis::Between } else { Basis::Present };
+                cursor.rows.at = Some(TrueAt { position, basis });
             }
         }
     }

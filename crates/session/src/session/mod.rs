@@ -44,7 +44,7 @@ use crate::engine::Shared;
 use crate::fate::{Replaces, Untold};
 use crate::job::Job;
 use crate::past_insert::Past;
-use crate::position::Positions;
+use crate::position::{Positions, Reported};
 use crate::settings::{POSITION, Scopes, Settings};
 use crate::statement::Action;
 use crate::syntax::Command;
@@ -226,8 +226,10 @@ impl Session {
                 .for_each(|(name, value)| report(name, value));
             self.reported = Some(Arc::clone(current));
         }
-        if let Some(position) = self.positions.take_unreported() {
-            report(POSITION, itoa::Buffer::new().format(position.get()));
+        match self.positions.take_unreported() {
+            Some(Reported::At(at)) => report(POSITION, itoa::Buffer::new().format(at.get())),
+            Some(nowhere) => report(POSITION, &nowhere.to_string()),
+            None => {}
         }
     }
 
@@ -238,7 +240,7 @@ impl Session {
     }
 
     /// Call when a held result has been sent with this position.
-    pub fn note_reported(&mut self, position: u64) {
+    pub fn note_reported(&mut self, position: Reported) {
         self.positions.note_reported(position);
     }
 
@@ -322,7 +324,9 @@ impl Session {
         if call.is_write() {
             self.check_label_not_spent()?;
             self.check_not_rest_of_batch(&call)?;
-            self.check_commit_will_be_heard()?;
+        }
+        if self.may_be_drivers_block() {
+            Box::pin(self.check_not_beside_result(&call, point)).await?;
         }
         if is_past && call.is_insert_with_clause() {
             return Box::pin(self.insert_from_past(call, point, (is_alone, is_last))).await;

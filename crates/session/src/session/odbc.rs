@@ -1,13 +1,17 @@
-//! A write is refused where psqlODBC may report it as saved though its commit has failed.
+//! A block that psqlODBC may have begun for one result takes no other statement beside it.
 //!
-//! With `UseDeclareFetch=1` the driver opens a block for a query's cursor. In autocommit, it
-//! commits that block after the next write, and ignores the answer. Without autocommit it sends
-//! the same messages up to that write, so only an earlier statement shows whose block it is.
+//! With `UseDeclareFetch=1` the driver opens a block for a query's cursor. In autocommit, it runs
+//! later queries on that block's old snapshot, and ignores the answer to a write's commit. Without
+//! autocommit it sends the same messages, so only an earlier statement shows whose block it is.
 
+use daybook_query::ReadPoint;
 use daybook_value::{Result, SqlError};
 
 use super::{Session, TransactionStatus};
 use crate::Call;
+use crate::errors::unless_final;
+use crate::host::is_drivers_query;
+use crate::plans::Plan;
 use crate::statement::Action;
 use crate::syntax::{Command, Hold};
 
@@ -21,6 +25,8 @@ pub(super) fn is_drivers_cursor(name: &str, hold: Hold) -> bool {
 pub(super) enum Opening {
     #[default]
     NoneYet,
+    /// Its query has yet to start.
+    DriversDeclare,
     DriversCursor,
     Other,
 }
@@ -36,23 +42,54 @@ impl Session {
             Action::Command(Command::Declare { name, with_hold, .. })
                 if *with_hold != Hold::No && is_drivers_cursor(name, *with_hold) =>
             {
-                Opening::DriversCursor
+                Opening::DriversDeclare
             }
             _ => Opening::Other,
         };
     }
 
-    /// In autocommit, the driver ends the block when its last result is closed.
-    pub(super) fn check_commit_will_be_heard(&self) -> Result<()> {
-        if self.opening != Opening::DriversCursor || !self.cursors.values().any(|it| it.is_drivers)
+    /// Call for each statement that reads or writes. In autocommit, the driver ends the block when
+    /// its last result is closed.
+    pub(super) async fn check_not_beside_result(
+        &mut self,
+        call: &Call,
+        point: Option<ReadPoint>,
+    ) -> Result<()> {
+        let is_first =
+            std::mem::replace(&mut self.opening, Opening::DriversCursor) == Opening::DriversDeclare;
+        if is_first
+            || !self.cursors.values().any(|it| it.is_drivers)
+            || self.cannot_be_stale(call, point).await?
         {
             return Ok(());
         }
-        Err(SqlError::unsupported("a write in a transaction that an open result of psqlODBC began")
-            .with_detail("In autocommit, the driver would ignore a failure of its commit.")
-            .with_hint(
-                "Close the result first, or set UseDeclareFetch=0. With autocommit off, the \
+        Err(SqlError::unsupported(
+            "a statement beside the open result of psqlODBC that began its transaction",
+        )
+        .with_detail(
+            "In autocommit, the driver would read an old snapshot, and ignore a failed commit.",
+        )
+        .with_hint(
+            "Close the result first, or set UseDeclareFetch=0. With autocommit off, the \
                  transaction can also start with another statement, such as SET LOCAL.",
-            ))
+        ))
+    }
+
+    pub(super) fn may_be_drivers_block(&self) -> bool {
+        matches!(self.opening, Opening::DriversDeclare | Opening::DriversCursor)
+    }
+
+    /// Whether it is a query of the past, or one with which the driver describes a result.
+    async fn cannot_be_stale(&self, call: &Call, point: Option<ReadPoint>) -> Result<bool> {
+        let (Action::Planned(source), false) = (call.action(), call.is_write()) else {
+            return Ok(false);
+        };
+        if matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_))) {
+            return Ok(true);
+        }
+        let planned = unless_final(self.plan(source, self.catalog(true).await?).await)?;
+        Ok(planned.is_some_and(
+            |it| matches!(&it.plan, Plan::Read(plan) if is_drivers_query(source, plan)),
+        ))
     }
 }

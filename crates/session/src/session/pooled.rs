@@ -7,19 +7,48 @@ use daybook_catalog::bearers;
 use daybook_format::Position;
 use daybook_query::ReadPoint;
 use daybook_store::Reader;
-use daybook_value::Result;
+use daybook_value::{Result, SqlError};
 
 use super::Session;
-use crate::Call;
 use crate::description::Expected;
 use crate::errors::unless_final;
 use crate::plans::Plan;
 use crate::statement::Action;
+use crate::{Call, Statement};
 
 /// With more definitions than this to compare, the columns are taken to differ.
 const MAX_DEFINITIONS: usize = 200;
 
 impl Session {
+    /// Call before a shared statement, or a portal of it, is described. Its client may go on to run
+    /// it without `daybook.as_of_position`, on a connection that knows nothing of this description.
+    pub async fn check_shared_description(
+        &self,
+        statement: &Statement,
+        call: Option<&Call>,
+    ) -> Result<()> {
+        let as_of = call.map_or(self.settings().as_of, |call| self.settings_of(call).as_of);
+        let (Action::Planned(source), Some(as_of)) = (&statement.0.action, as_of) else {
+            return Ok(());
+        };
+        if source.is_write || source.names_past() {
+            return Ok(());
+        }
+        // Where it fits only one of the two, the other gives an error in place of rows.
+        let then = unless_final(self.plan_at(source, Some(ReadPoint::AsOf(as_of))).await)?;
+        let Some(columns) = then.and_then(|then| then.columns.clone()) else { return Ok(()) };
+        let today = unless_final(self.plan(source, self.catalog(true).await?).await)?;
+        if today.is_none_or(|today| Expected::of(today.columns.clone()).allows(&columns)) {
+            return Ok(());
+        }
+        Err(SqlError::unsupported(
+            "a pooled statement that has other columns at daybook.as_of_position than today",
+        )
+        .with_hint(
+            "Write AS OF POSITION and the number in the text, or turn prepared statements off.",
+        ))
+    }
+
     /// Whether a query that can read any position has other columns at some retained one.
     pub async fn has_varying_columns(&mut self, call: &Call) -> Result<bool> {
         let Action::Planned(source) = call.action() else { return Ok(false) };

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
-use daybook_query::{ReadClause, ReadPoint};
-use daybook_value::{Result, SqlError, SqlState, Type, Value};
+use daybook_query::ReadPoint;
+use daybook_value::{Result, SqlError, SqlState, Type};
 
 use super::{Session, TransactionStatus};
 use crate::engine::Shared;
@@ -275,13 +275,7 @@ impl Session {
     }
 
     fn may_read_past(&self, source: &Source) -> bool {
-        // Any arguments will do to tell a token.
-        let (arguments, context) =
-            (vec![Value::Int(0); source.declared_types().len()], <_>::default());
-        let is_past = |it: &ReadClause| {
-            !matches!(it.resolve(&arguments, &context), Ok(ReadPoint::AtLeast(_)))
-        };
-        self.settings().as_of.is_some() || source.at.as_ref().is_some_and(is_past)
+        self.settings().as_of.is_some() || source.names_past()
     }
 
     /// Takes today's answer to a question about the schema. An error inside a transaction is one

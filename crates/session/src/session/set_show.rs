@@ -123,19 +123,25 @@ impl Session {
         if !name.eq_ignore_ascii_case(POSITION) {
             return Ok(self.settings().get(name)?.1.into());
         }
-        Box::pin(self.shown_position()).await?.map(Value::from).ok_or_else(|| {
-            SqlError::unsupported("daybook.position between a write and its commit")
-                .with_hint("Ask after COMMIT, which may be in the same message.")
-        })
+        Box::pin(self.shown_position()).await?.map(Value::from)
     }
 
-    /// That of the results so far. `None` after a write, which has no position until it commits.
-    async fn shown_position(&mut self) -> Result<Option<String>> {
+    /// That of the results so far. The inner error says why they have none.
+    async fn shown_position(&mut self) -> Result<Result<String>> {
         if self.work.as_ref().is_some_and(Work::tried_to_write) {
-            return Ok(None);
+            return Ok(Err(SqlError::unsupported(
+                "daybook.position between a write and its commit",
+            )
+            .with_hint("Ask after COMMIT, which may be in the same message.")));
         }
         self.release().await?;
-        Ok(Some(self.position().map(|position| position.to_string()).unwrap_or_default()))
+        if self.positions.is_nowhere() {
+            return Ok(Err(SqlError::unsupported(
+                "daybook.position of rows that show part of a transaction",
+            )
+            .with_hint("Declare the cursor after COMMIT.")));
+        }
+        Ok(Ok(self.position().map(|position| position.to_string()).unwrap_or_default()))
     }
 
     /// Makes any change that the function asks for, and gives the setting's name.

@@ -6,21 +6,23 @@ use super::Work;
 use crate::permit::Needs;
 
 impl Work {
-    /// Whether a query that runs now may show the transaction's changes, and nothing that its
-    /// commit will add to.
+    /// Whether a query that runs now may show the transaction's changes.
     pub fn shows_own(&self, needs: &Needs) -> bool {
         let Some(run) = self.run.as_ref().or(self.lent.as_deref()) else { return false };
         let is_changed = |id| {
             run.catalog.relation_by_id(id) != run.committed.relation_by_id(id)
-                || run.catalog.table_by_id(id).is_some_and(|it| run.txn.writes_in(it.space()))
+                || needs.reads_rows_of(id)
+                    && run.catalog.table_by_id(id).is_some_and(|it| run.txn.writes_in(it.space()))
         };
         let shows_schema = self.own_catalog.is_some() && needs.reads_system_tables();
-        !needs.reads_committed_past() && (shows_schema || needs.relations().any(is_changed))
+        shows_schema || needs.relations().any(is_changed)
     }
 
-    /// Whether a write after the job of this number may have changed what a query read.
+    /// Whether the commit, or a write after the job of this number, may change what a query read.
     pub fn may_have_changed(&self, needs: &Needs, job: u64) -> bool {
-        let Some(run) = &self.run else { return true };
+        let Some(run) = self.run.as_ref().filter(|_| !needs.reads_committed_past()) else {
+            return true;
+        };
         let cascades = |key: &ForeignKey| {
             [key.on_delete, key.on_update]
                 .iter()

@@ -35,6 +35,7 @@ async fn tell(story: &str) {
         let (place, mut expected) = (format!("line {}: {line}", number + 1), Vec::new());
         while let Some((_, line)) = lines.next_if(|(_, line)| !request(line)) {
             match line.strip_prefix("at ") {
+                Some("no position") => assert_eq!(session.position(), None, "{place}"),
                 Some(name) => {
                     let reported = session.position().expect("a position").get();
                     assert_eq!(*positions.entry(name).or_insert(reported), reported, "{place}");

@@ -124,6 +124,12 @@ impl Connection {
             return Ok(());
         }
         let portal = self.portals.get(name)?;
+        if portal.is_pooled {
+            let call = if let State::Bound(call) = &portal.state { Some(call) } else { None };
+            let checked =
+                Box::pin(self.session.check_shared_description(&portal.statement, call)).await;
+            checked.inspect_err(|_| self.session.note_failure_of(&portal.statement))?;
+        }
         let runs_next =
             next_if(input, tag::EXECUTE).is_some_and(|mut next| next.text() == Ok(name));
         let columns = match &portal.state {
@@ -149,6 +155,9 @@ impl Connection {
 
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
         let mut statement = self.session.statement(name)?;
+        if name.starts_with(POOLED) {
+            self.session.check_shared_description(&statement, None).await?;
+        }
         if let Some(fresh) = self.session.refresh(&statement).await? {
             self.replace_statement(name, Some(fresh.clone()));
             self.portals.follow(&statement, &fresh);

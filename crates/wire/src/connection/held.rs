@@ -5,7 +5,7 @@
 //! only on running again, everything after its gap is forgotten, and the client's later messages
 //! are read a second time, now in a failed transaction.
 
-use daybook_session::{Outcome, POSITION, Session, Statement, TrueAt};
+use daybook_session::{Outcome, POSITION, Reported, Session, Statement, TrueAt};
 
 use super::Flow;
 use super::results::Presentation;
@@ -66,7 +66,7 @@ impl Held {
         &mut self,
         outcomes: impl ExactSizeIterator<Item = Outcome>,
         out: &mut Messages,
-    ) -> Option<u64> {
+    ) -> Option<Reported> {
         // The statement whose own commit has just failed has a result too, but never had a gap.
         let placed = outcomes.len().min(self.gaps.len());
         if placed == 0 {

@@ -1,4 +1,5 @@
 """A held cursor that shows none of its transaction's writes reports the commit's position, where its row is another.
+Writes are known by table, so it may report no position. Its rows must be right either way.
 
 CONTROL=1 leaves out the earlier write, which is of another row of that table.
 """
@@ -21,6 +22,8 @@ def check() -> list[str]:
         db.execute("COMMIT")
         got = db.execute("FETCH ALL h").fetchall()
         at = db.info.parameter_status("daybook.position")
+        if at == "none" and os.environ.get("CONTROL") != "1":
+            return [f"FETCH gave {got}"] * (got != [(30,)])
         true = db.execute(f"SELECT n FROM rx AS OF POSITION {at} WHERE id = 2").fetchall()
         return [f"FETCH gave {got} and position {at}, where the rows are {true}"] * (got != true)
 

@@ -1,6 +1,7 @@
 """JDBC has a query described under `SET LOCAL daybook.as_of_position`. PgBouncer 1.21 or later then prepares it on another
 connection, and runs it on the present with no Describe. This sends those messages itself.
-The row must fit the description, or get `0A000`. `CONTROL=1` stays on one connection.
+The description must get `0A000`, or the row must fit it. With its position in the text the query works.
+`CONTROL=1` stays on one connection.
 """
 
 import os
@@ -13,9 +14,9 @@ QUERY = b"SELECT * FROM rx WHERE id = 1"
 
 
 class Pooled(Wire):
-    def __init__(self, c: Cluster) -> None:
+    def __init__(self, c: Cluster, query: bytes = QUERY) -> None:
         super().__init__(c)
-        self.send(b"P", b"PGBOUNCER_1\0" + QUERY + b"\0" + bytes(2))
+        self.send(b"P", b"PGBOUNCER_1\0" + query + b"\0" + bytes(2))
 
     def say(self, sql: str) -> None:
         self.send(b"Q", sql.encode() + b"\0")
@@ -54,6 +55,15 @@ def cells(row: bytes) -> list[bytes]:
     return found
 
 
+def is_refused(replies: dict[bytes, bytes]) -> bool:
+    return b"C0A000\0" in replies.get(b"E", b"")
+
+
+def read(told: dict[bytes, bytes], replies: dict[bytes, bytes]) -> tuple[int, str]:
+    row = dict(zip(names(told[b"T"]), cells(replies[b"D"]), strict=True))
+    return int.from_bytes(row["quantity"][:4]), row["morning"].decode()
+
+
 def check() -> list[str]:
     with Cluster() as c:
         db = c.connect()
@@ -62,16 +72,28 @@ def check() -> list[str]:
         db.execute("ALTER TABLE rx ALTER quantity TYPE bigint, DROP note, ADD evening text")
         db.execute("UPDATE rx SET quantity = 60, evening = '20 mg'")
 
-        first = Pooled(c)
-        first.say(f"BEGIN; SET LOCAL daybook.as_of_position = {before}")
-        described = names(first.execute(describe=True)[b"T"])
-        first.say("COMMIT")
-        replies = (first if os.environ.get("CONTROL") else Pooled(c)).execute()
-        if b"C0A000\0" in replies.get(b"E", b""):
-            return []
-        row = dict(zip(described, cells(replies[b"D"]), strict=True))
-        read = int.from_bytes(row["quantity"][:4]), row["morning"].decode()
-        return [] if read == (60, "5 mg") else [f"(60, '5 mg') reads as {read}, with no error"]
+        wrong = []
+        for of_portal in True, False:
+            first = Pooled(c)
+            first.say(f"BEGIN; SET LOCAL daybook.as_of_position = {before}")
+            if of_portal:
+                told = first.execute(describe=True)
+            else:
+                first.say("ROLLBACK; DEALLOCATE ALL")
+                first.say(f"BEGIN; SET LOCAL daybook.as_of_position = {before}")
+                first.send(b"P", b"PGBOUNCER_1\0" + QUERY + b"\0" + bytes(2))
+                first.send(b"D", b"SPGBOUNCER_1\0")
+                first.send(b"S", b"")
+                told = first.finish()
+            first.say("COMMIT")
+            replies = (first if os.environ.get("CONTROL") else Pooled(c)).execute()
+            if not is_refused(told) and not is_refused(replies):
+                if (row := read(told, replies)) != (60, "5 mg"):
+                    wrong.append(f"(60, '5 mg') reads as {row}, with no error")
+
+        dated = QUERY.replace(b"rx", f"rx AS OF POSITION {before}".encode())
+        row = read(Pooled(c, dated).execute(describe=True), Pooled(c, dated).execute())
+        return wrong + [f"with its position in the text, it reads {row}"] * (row != (30, "5 mg"))
 
 
 run(check)

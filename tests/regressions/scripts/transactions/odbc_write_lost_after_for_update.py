@@ -2,12 +2,12 @@
 
 Steps: in autocommit, start to read a table; read another row FOR UPDATE; update a row that another session holds.
 Expected: the UPDATE is saved, or fails. Got: a count of 1, and nothing saved.
-In autocommit the write now gets 0A000 first. So it is also made in a block that SET LOCAL begins, where it meets the trigger.
+In autocommit the FOR UPDATE gets 0A000. So both are also made in a block that SET LOCAL begins, where they meet the trigger.
 CONTROL=1 leaves out the FOR UPDATE.
 """
 
 import os
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pyodbc
 from psycopg.conninfo import conninfo_to_dict
@@ -35,10 +35,11 @@ def check() -> list[str]:
                     db.execute("SET LOCAL daybook.reason = 'why'")
                 rows = db.execute("SELECT id FROM rx")
                 rows.fetchone()
-                db.execute(
-                    "SELECT id FROM rx WHERE id = 1"
-                    + " FOR UPDATE" * (os.environ.get("CONTROL") != "1")
-                ).fetchall()
+                with suppress(() if in_block else pyodbc.NotSupportedError):
+                    db.execute(
+                        "SELECT id FROM rx WHERE id = 1"
+                        + " FOR UPDATE" * (os.environ.get("CONTROL") != "1")
+                    ).fetchall()
                 other.execute("BEGIN; SELECT n FROM stock WHERE id = 1 FOR UPDATE")
                 db.execute("SET daybook.wait_limit = '500ms'")
                 try:
