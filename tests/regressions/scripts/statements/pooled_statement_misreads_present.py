@@ -87,9 +87,10 @@ def check() -> list[str]:
                 told = first.finish()
             first.say("COMMIT")
             replies = (first if os.environ.get("CONTROL") else Pooled(c)).execute()
-            if not is_refused(told) and not is_refused(replies):
-                if (row := read(told, replies)) != (60, "5 mg"):
-                    wrong.append(f"(60, '5 mg') reads as {row}, with no error")
+            if is_refused(told) or is_refused(replies):
+                continue
+            if (row := read(told, replies)) != (60, "5 mg"):
+                wrong.append(f"(60, '5 mg') reads as {row}, with no error")
 
         dated = QUERY.replace(b"rx", f"rx AS OF POSITION {before}".encode())
         row = read(Pooled(c, dated).execute(describe=True), Pooled(c, dated).execute())
