@@ -73,13 +73,13 @@ const PROMISES: [(&str, &str, &str, &str); 23] = [
     ("bool", "--null NA", "\"NA\"", "\"NA\""),
 ];
 
-/// What a careless writer puts in place of one field, or of two.
+/// What a careless writer puts in place of one field, or of two. `¶` ends a line.
 const SLIPS: [&[&str]; 12] = [
     &["1~200"],
     &["1~"],
     &["~"],
     &["a\\~b"],
-    &["a\nb"],
+    &["a¶b"],
     &["\"a"],
     &["\"a\"b"],
     &["a\"b\""],
@@ -126,6 +126,7 @@ type Twins = [&'static str; 2];
 struct Case {
     options: Vec<&'static str>,
     separator: char,
+    ending: &'static str,
     /// Names and types, in the file's order.
     columns: Vec<(String, &'static str)>,
     rows: Vec<Vec<Twins>>,
@@ -180,7 +181,8 @@ impl Case {
         }
         let columns = types.iter().enumerate().map(|(n, it)| (format!("c{n}"), it.0)).collect();
         let separator = if types.len() > 1 { *b",,;\t|".choose(random).unwrap() } else { b',' };
-        Self { options, separator: separator.into(), columns, rows }
+        let ending = *["\n", "\r\n", "\r"].choose(random).unwrap();
+        Self { options, separator: separator.into(), ending, columns, rows }
     }
 
     fn has(&self, option: &str) -> bool {
@@ -189,7 +191,7 @@ impl Case {
 
     fn line(&self, fields: impl Iterator<Item = impl AsRef<str>>) -> String {
         let fields: Vec<_> = fields.map(|it| it.as_ref().to_owned()).collect();
-        fields.join("~").replace('~', &self.separator.to_string())
+        fields.join("~").replace('~', &self.separator.to_string()).replace('¶', self.ending)
     }
 
     /// The file, and the command's options. Here are the manual's promises under "Layout".
@@ -224,8 +226,7 @@ impl Case {
         for row in &self.rows {
             lines.push(self.line(row.iter().map(|it| it[0]).chain(extra.map(|_| "y"))));
         }
-        let ending = *["\n", "\r\n", "\r"].choose(random).unwrap();
-        let text = lines.join(ending) + ending;
+        let text = lines.join(self.ending) + self.ending;
         let encoded = encoding_rs::WINDOWS_1252.encode(&text).0.into_owned();
         (if self.has("--encoding windows-1252") { encoded } else { text.into() }, flags.join(" "))
     }
@@ -246,7 +247,8 @@ impl Case {
             other => other,
         };
         let rows = self.rows.iter().filter(|row| !is_gap(row));
-        let data: String = rows.map(|row| self.line(row.iter().map(respelt)) + "\n").collect();
+        let data: String =
+            rows.map(|row| self.line(row.iter().map(respelt)) + self.ending).collect();
         let word = |name: &str, text: &str| (name.to_owned(), OptionValue::Text(text.into()));
         let mut given = vec![word("format", "csv"), word("delimiter", &self.separator.to_string())];
         given.extend(all_quoted.then(|| ("force_null".to_owned(), OptionValue::AllColumns)));
