@@ -27,6 +27,7 @@ pub mod limits;
 mod lineage;
 mod parse;
 mod plan;
+mod reach;
 mod statement;
 mod target;
 mod tree;

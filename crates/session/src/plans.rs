@@ -280,11 +280,14 @@ impl Source {
             let (uses_system, needs) = (names.is_used.get(), Arc::clone(&needs));
             plan = Plan::Read(Box::new(ReadPlan { query, bound, needs, explain, uses_system }));
         }
-        let bound = match &plan {
-            Plan::Read(read) => &read.bound,
-            Plan::Write(write) => write.bound(),
+        let (bound, target) = match &plan {
+            Plan::Read(read) => (&read.bound, None),
+            Plan::Write(write) => (write.bound(), write.target().map(|it| it.table)),
         };
-        self.at.as_ref().map_or(Ok(()), |clause| clause.check_mentions(bound))?;
+        // Any other write is refused for having the clause at all.
+        if let Some(clause) = self.at.as_ref().filter(|_| !self.is_write || self.is_insert) {
+            clause.check_mentions(bound, target)?;
+        }
         let shown = columns.iter().flat_map(|columns| columns.iter().map(|column| &column.ty));
         // A change of schema is bound only as it runs.
         let uses_names = bound.uses_names

@@ -93,6 +93,9 @@ impl Plan {
             )?)),
         };
         let bound = binder.finish()?;
+        if let (Work::Rows(dml), Some(past)) = (&work, past) {
+            dml.check_pairing(&bound, past, catalog)?;
+        }
         if matches!(work, Work::Schema { .. }) && !bound.parameters.is_empty() {
             return Err(SqlError::unsupported("a parameter in a schema or role statement"));
         }

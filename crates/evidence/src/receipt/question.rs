@@ -93,7 +93,7 @@ impl Question {
 
     /// Refuses what a session would. A receipt that was signed earlier is still checked without this.
     pub fn check_new(&self, bound: &Bound) -> Result<()> {
-        self.parsed()?.at.map_or(Ok(()), |clause| clause.check_mentions(bound))
+        self.parsed()?.at.map_or(Ok(()), |clause| clause.check_mentions(bound, None))
     }
 
     /// `catalog` is the snapshot's.

@@ -8,11 +8,12 @@ use std::rc::Rc;
 
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
+use sqlparser::tokenizer::Location;
 
 use super::coerce::{check_ordered, shared_type};
 use super::query::{keeps_duplicates, slots_in};
 use super::scope::{Column, rename};
-use super::{Binder, Purpose, Query, refuse};
+use super::{Binder, Part, Purpose, Query, refuse};
 use crate::expr::SubqueryKind;
 use crate::tree::{Generator, Node, Source};
 use crate::{Expr, Slot, identifier};
@@ -139,8 +140,16 @@ impl Binder<'_> {
         }
     }
 
+    /// Where the WITH query of this name is defined, unless this is its own recursive part.
+    pub(super) fn cte_at(&self, name: &str) -> Option<Location> {
+        match &self.ctes.iter().rfind(|cte| cte.name == name)?.meaning {
+            Meaning::Query { syntax, .. } => Some(syntax.alias.name.span.start),
+            Meaning::Work { .. } | Meaning::Undefined => None,
+        }
+    }
+
     fn define(&mut self, cte: &ast::Cte, recursive: bool) -> Result<Query> {
-        self.mentioning_within(identifier(&cte.alias.name), |binder| {
+        self.in_part(Part::WithQuery(cte.alias.name.span.start), |binder| {
             if recursive && let Some(query) = binder.recursion(cte)? {
                 return Ok(query);
             }

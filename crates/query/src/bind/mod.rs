@@ -39,7 +39,7 @@ use sqlparser::ast;
 pub use self::call::is_value_word;
 use self::cte::Cte;
 use self::locks::Locked;
-pub(crate) use self::mentions::{Mention, Read};
+pub(crate) use self::mentions::{Mention, Mentions, Part, Read};
 use self::scope::{Clause, Column, Level, Scope};
 pub use self::table::is_catalog_name;
 use crate::expr::slots_of;
@@ -81,10 +81,7 @@ pub struct Binder<'a> {
     uses_names: bool,
     named_tables: BTreeSet<Space>,
     unrecorded_sources: BTreeSet<(Space, Space)>,
-    mentions: BTreeSet<Mention>,
-    mentioned_at: Option<sqlparser::tokenizer::Location>,
-    /// The WITH query of the statement's own text that is being defined.
-    mentioned_within: Option<String>,
+    mentions: Mentions,
     reads_history: bool,
     reads_versions: bool,
     zoned_views: BTreeSet<Space>,
@@ -148,7 +145,7 @@ pub struct Bound {
     pub named_tables: BTreeSet<Space>,
     /// Each view that names a table so without having it as a source, and that table.
     pub unrecorded_sources: BTreeSet<(Space, Space)>,
-    pub(crate) mentions: BTreeSet<Mention>,
+    pub(crate) mentions: Mentions,
     /// The views whose own queries may depend on their time zone.
     zoned_views: BTreeSet<Space>,
 }
@@ -259,9 +256,7 @@ impl<'a> Binder<'a> {
             uses_names: false,
             named_tables: BTreeSet::new(),
             unrecorded_sources: BTreeSet::new(),
-            mentions: BTreeSet::new(),
-            mentioned_at: None,
-            mentioned_within: None,
+            mentions: Mentions::default(),
             reads_history: false,
             reads_versions: false,
             zoned_views: BTreeSet::new(),

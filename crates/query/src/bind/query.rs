@@ -4,10 +4,11 @@ use std::cmp::Ordering;
 
 use daybook_value::{Aggregate, Coercion, Function, Result, SetFunction, SqlError, Type};
 use sqlparser::ast;
+use sqlparser::tokenizer::Location;
 
 use super::coerce::shared_type;
 use super::scope::{Clause, Column, Level, Scope};
-use super::{Binder, Query, Typed, check_depth, refuse, unsupported};
+use super::{Binder, Part, Query, Typed, check_depth, refuse, unsupported};
 use crate::tree::{AggregateCall, Branch, Generator, Node, SortKey, Source};
 use crate::{Comparison, Expr, Slot, with_stack};
 
@@ -116,7 +117,9 @@ impl Binder<'_> {
             ast::SetExpr::Table(table) => {
                 let parts: Vec<_> =
                     table.schema_name.iter().chain(&table.table_name).cloned().collect();
-                let (node, scope) = self.table(&parts.into(), None)?;
+                let at = parts.last().map_or(Location::empty(), |name| name.span.start);
+                let (node, scope) =
+                    self.in_part(Part::Select(at), |binder| binder.table(&parts.into(), None))?;
                 scope.visible().for_each(|column| self.note_use(&column.value));
                 Ok(Query { node, columns: scope.visible().cloned().collect() })
             }

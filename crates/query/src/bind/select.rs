@@ -7,7 +7,7 @@ use super::coerce::check_ordered;
 use super::expr::trim_function;
 use super::group::compute;
 use super::scope::{Clause, Column, Level};
-use super::{Binder, Query, Typed, refuse, type_from, unsupported};
+use super::{Binder, Part, Query, Typed, refuse, type_from, unsupported};
 use crate::limits::MAX_OUTPUT_COLUMNS;
 use crate::tree::{Generator, Join, JoinKind, Node, SortKey, Source};
 use crate::{Expr, identifier};
@@ -34,6 +34,16 @@ impl Upper {
 impl Binder<'_> {
     /// Gives the query before its sort, unless DISTINCT ON needed that, and the sort's keys.
     pub(super) fn select(
+        &mut self,
+        select: &ast::Select,
+        order_by: &[ast::OrderByExpr],
+        locks: &[ast::LockClause],
+    ) -> Result<(Query, Vec<SortKey>)> {
+        let part = Part::Select(select.select_token.0.span.start);
+        self.in_part(part, |binder| binder.select_clauses(select, order_by, locks))
+    }
+
+    fn select_clauses(
         &mut self,
         select: &ast::Select,
         order_by: &[ast::OrderByExpr],

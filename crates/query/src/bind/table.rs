@@ -82,8 +82,8 @@ impl Binder<'_> {
         let with_query = if schema.is_none() { self.use_cte(&name)? } else { None };
         self.start_mention(Some(written));
         if let Some(query) = with_query {
-            if self.views.is_empty() {
-                self.note_mention(Read::WithQuery(name.clone()), &name);
+            if let Some(at) = self.cte_at(&name) {
+                self.note_mention(Read::WithQuery(at), &name);
             }
             return self.derived(query, &name, alias);
         }
@@ -113,9 +113,11 @@ impl Binder<'_> {
                 self.extensions.table(schema, &name, None),
             ) {
                 (Some(sql), _) => {
+                    self.note_mention(Read::System, &name);
                     self.view(OpenView { id: None, catalog: None, zone: None }, sql)?
                 }
                 (None, Some(table)) => {
+                    self.note_mention(Read::System, &name);
                     let mut query = self.virtual_table(&name, table, &[], None)?;
                     if self.stored_view().is_some_and(|view| view.is_early()) {
                         super::early::restore_columns(&name, &mut query.columns);
@@ -242,6 +244,7 @@ impl Binder<'_> {
     ) -> Result<(Node, Scope)> {
         let (written, (schema, name)) = (name, qualified_name(name)?);
         let schema = schema.as_deref();
+        self.start_mention(Some(written));
         if matches!((schema, name.as_str()), (None | Some("daybook"), "history" | "diff")) {
             refuse([(ordinality, "WITH ORDINALITY on history() or diff()")])?;
             let (table, versions) =
@@ -311,6 +314,8 @@ impl Binder<'_> {
         args: &[&ast::Expr],
     ) -> Result<Query> {
         if let Some(table) = self.extensions.table(schema, name, Some(args.len())) {
+            let is_feed = (schema, name) == (Some("daybook"), "changes");
+            self.note_mention(if is_feed { Read::Feed } else { Read::System }, name);
             return self.virtual_table(name, table, args, table_argument(schema, name));
         }
         if !(is_builtin_schema(schema) && SetFunction::exists(name)) {

@@ -1,7 +1,6 @@
 //! `AS OF POSITION p`, `AS OF TIME t` and `AT LEAST POSITION p`.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use daybook_catalog::Table;
 use daybook_format::{Position, Timestamp};
 use daybook_value::{Cast, Coercion, Context, Result, SqlError, SqlState, Type, Value, text};
 use sqlparser::ast;
@@ -10,7 +9,7 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use super::respell::is_word;
 use super::{parameter_index, parse_whole};
-use crate::bind::{Mention, Read};
+use crate::reach::{COPY_FIRST, Reach};
 use crate::{Bound, type_from};
 
 /// The position that a statement asks for.
@@ -63,52 +62,21 @@ impl ReadClause {
         }
     }
 
-    /// Refuses a statement that seems to compare a table with its past. It would find no change.
-    pub fn check_mentions(&self, bound: &Bound) -> Result<()> {
-        if self.kind == Kind::AtLeastPosition {
+    /// Whether it is an `AS OF`.
+    pub fn is_past(&self) -> bool {
+        self.kind != Kind::AtLeastPosition
+    }
+
+    /// Refuses a statement unless its text puts every table that it reads at this position.
+    /// `target` is the table that it inserts into.
+    pub fn check_mentions(&self, bound: &Bound, target: Option<&Table>) -> Result<()> {
+        if !self.is_past() {
             return Ok(());
         }
-        let names: BTreeSet<_> = self.names.iter().collect();
-        // A clause on a WITH query stands on all that its text names.
-        let mut dated_queries = BTreeSet::new();
-        let has_clause = |it: &Mention, queries: &BTreeSet<&String>| {
-            names.contains(&it.at) || it.within.as_ref().is_some_and(|name| queries.contains(name))
-        };
-        loop {
-            let known = dated_queries.len();
-            for mention in &bound.mentions {
-                if let Read::WithQuery(name) = &mention.read
-                    && has_clause(mention, &dated_queries)
-                {
-                    dated_queries.insert(name);
-                }
-            }
-            if dated_queries.len() == known {
-                break;
-            }
-        }
-        // For each thing read: whether it is named itself with a clause.
-        let mut dated = BTreeMap::new();
-        for mention in bound.mentions.iter().filter(|it| has_clause(it, &dated_queries)) {
-            *dated.entry(&mention.read).or_default() |= mention.name.is_some();
-        }
-        // Two views that merely share a source are not a comparison.
-        let mut bare = bound.mentions.iter().filter(|it| !has_clause(it, &dated_queries));
-        let Some(both) = bare
-            .find(|it| dated.get(&it.read).is_some_and(|&named: &bool| named || it.name.is_some()))
-        else {
-            return Ok(());
-        };
-        let name = bound
-            .mentions
-            .iter()
-            .filter(|it| it.read == both.read)
-            .find_map(|it| it.name.as_deref());
-        let what = format!("reading \"{}\" both with and without AS OF", name.unwrap_or_default());
-        Err(SqlError::unsupported(what).with_hint(
-            "One clause governs the whole statement. If that is meant, repeat it at each use. \
-             To compare positions, use diff(), or first copy the past with INSERT ... SELECT.",
-        ))
+        let reach =
+            Reach { mentions: &bound.mentions, dated: self.names.iter().copied().collect() };
+        reach.check()?;
+        target.map_or(Ok(()), |table| reach.check_target(table.id, &table.name))
     }
 
     pub fn resolve(&self, params: &[Value], settings: &Context) -> Result<ReadPoint> {
@@ -331,5 +299,5 @@ fn computed() -> SqlError {
 
 fn two_positions() -> SqlError {
     SqlError::unsupported("reading at two different positions in one statement")
-        .with_hint("One clause governs the whole statement. To compare positions, use diff().")
+        .with_hint(COPY_FIRST)
 }

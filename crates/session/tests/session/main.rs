@@ -17,6 +17,7 @@ mod locks;
 mod long_work;
 mod past;
 mod pins;
+mod reach;
 mod read_log;
 mod readers;
 mod repeats;

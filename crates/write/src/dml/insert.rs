@@ -2,7 +2,7 @@
 
 use daybook_catalog::{Privileges, Table};
 use daybook_query::limits::RowBytes;
-use daybook_query::{Env, Expr, Plan, TableSlots};
+use daybook_query::{Env, Expr, OutputColumn, Plan, TableSlots};
 use daybook_value::{Result, SqlError, Value};
 use sqlparser::ast;
 
@@ -21,6 +21,7 @@ pub(super) struct Insert {
     /// Whether a first run may have to wait for its values.
     pub draws: bool,
     source: Source,
+    names_both_sides: bool,
     pub layout: Layout,
     slots: TableSlots,
     pub on_conflict: Option<OnConflict>,
@@ -98,7 +99,9 @@ pub(super) fn bind(insert: &ast::Insert, scope: &mut Scope<'_, '_>) -> Result<Dm
     let is_direct =
         all_fills(Fill::is_brief_again) && on_conflict.as_ref().is_none_or(|on| on.is_brief);
     let draws = !all_fills(Fill::is_brief);
-    let verb = Verb::Insert(Box::new(Insert { source, layout, slots, on_conflict, draws }));
+    let names_both_sides = super::moved::names_both_sides(insert);
+    let insert = Insert { source, names_both_sides, layout, slots, on_conflict, draws };
+    let verb = Verb::Insert(Box::new(insert));
     Ok(Dml { rules, returning, privileges, is_direct, verb })
 }
 
@@ -206,6 +209,14 @@ fn plain_values(query: &ast::Query) -> Option<&ast::Values> {
 }
 
 impl Insert {
+    /// Its query's columns, if only their order says where each goes.
+    pub fn outputs_by_place(&self) -> Option<&[OutputColumn]> {
+        match &self.source {
+            Source::Query(plan) if !self.names_both_sides => Some(plan.columns()),
+            _ => None,
+        }
+    }
+
     pub fn stage(&self, run: &Execution<'_>, staging: &mut Staging<'_>) -> Result<()> {
         let (env, columns) = (run.env(), columns_of(self.slots));
         let mut slots = Vec::new();

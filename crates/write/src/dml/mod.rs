@@ -15,6 +15,7 @@ pub(crate) mod holders;
 mod insert;
 mod late;
 mod loader;
+mod moved;
 mod new_keys;
 mod point;
 mod rebase;
@@ -27,7 +28,7 @@ mod update;
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Privileges, RoleId, Table};
-use daybook_query::{Binder, Expr, Extensions, TableSlots, identifier};
+use daybook_query::{Binder, Bound, Expr, Extensions, TableSlots, identifier};
 use daybook_value::{Result, SqlError};
 use sqlparser::ast::{self, Statement};
 
@@ -108,6 +109,14 @@ impl Dml {
     pub fn target(&self) -> Target<'_> {
         let given = if let Verb::Insert(it) = &self.verb { &it.layout.given[..] } else { &[] };
         Target { table: &self.rules.table, given }
+    }
+
+    /// For a statement whose query was bound against `past`.
+    pub fn check_pairing(&self, bound: &Bound, past: &Catalog, today: &Catalog) -> Result<()> {
+        let Verb::Insert(insert) = &self.verb else { return Ok(()) };
+        let Some(outputs) = insert.outputs_by_place() else { return Ok(()) };
+        let Target { table: target, given } = self.target();
+        moved::Pairing { outputs, target, given }.check(bound, past, today)
     }
 
     pub fn counts_stored_rows(&self) -> bool {
