@@ -67,6 +67,7 @@ stories!(
     lost,
     past,
     past_after_changes,
+    past_beside_present,
     past_inserts,
     positions,
     privileges,
