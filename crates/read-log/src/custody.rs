@@ -71,13 +71,10 @@ pub fn adopt_folder(disk: Arc<dyn Disk>) {
     KeepsakeFile::open(disk, true);
 }
 
-/// For the entry that upgrades a log, which may be from before there were claims. Any of these
-/// projections may hold records, so whoever finds that its folder is gone must commit a gap.
+/// For the entry that upgrades a log from before there were claims. Any of these projections may
+/// hold records, so whoever finds that its folder is gone must commit a gap.
 pub fn claim_earlier_folders(txn: &mut Transaction, projections: &[String]) -> Result<()> {
-    projections.iter().try_for_each(|name| match Claim::read(txn, name)? {
-        Some(_) => Ok(()),
-        None => Claim::EARLIER.write(txn, name),
-    })
+    projections.iter().try_for_each(|name| Claim::EARLIER.write(txn, name))
 }
 
 impl Claim {

@@ -9,8 +9,7 @@ pub enum Reading {
     /// `NULLIF` widens floats and dates, `IN` gives its constants one type only if it has nothing
     /// else, and regular expressions have the library's brackets, cases and word boundaries.
     First,
-    /// These are as in PostgreSQL, except that `IN` takes no outer query's column for a constant.
-    Second,
+    /// These are as in PostgreSQL. The name is stored; no release wrote a second.
     Third,
 }
 

@@ -63,10 +63,10 @@ fn every_character_keeps_its_case_and_class() {
     for pattern in others.iter().map(String::as_str).chain([any_case]) {
         let first = members(pattern, Reading::First);
         digest.update(first.as_str().unwrap());
-        // Where case is ignored, the second reading takes a class of one case for all letters.
+        // Where case is ignored, today's reading takes a class of one case for all letters.
         let expected =
             if pattern == any_case { members(&others[0], Reading::First) } else { first };
-        assert!(members(pattern, Reading::Second) == expected, "{pattern}");
+        assert!(members(pattern, Reading::LATEST) == expected, "{pattern}");
     }
     assert_eq!(
         hex::encode(digest.finalize()),

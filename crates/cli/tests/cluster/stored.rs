@@ -83,7 +83,7 @@ async fn stored_folders_and_receipts_verify() {
 
 #[tokio::test]
 async fn only_a_receipt_from_before_version_five_may_be_of_an_answer_since_corrected() {
-    for (release, may_be) in [("0.3.0", true), ("0.4.0-early", true), ("0.4.0", false)] {
+    for (release, may_be) in [("0.3.0", true), ("0.4.0", false)] {
         let record = Path::new(RECORDS).join(release);
         let cluster = unpack(&record).await;
         let disk = RealDisk::read_only(cluster.dir().join("log1")).unwrap();
@@ -123,7 +123,7 @@ async fn a_stored_cluster_gives_its_answers_and_takes_writes() {
 async fn the_upgrade_keeps_the_claims_that_a_log_has() {
     const GAPS: &str = "SELECT DISTINCT statement FROM daybook.reads WHERE kind = 'gap'";
     for has_emptied_file in [false, true] {
-        let mut cluster = unpack(&Path::new(RECORDS).join("0.4.0-early")).await;
+        let mut cluster = unpack(&Path::new(RECORDS).join("0.4.0")).await;
         if has_emptied_file {
             fs::write(cluster.dir().join("proj1/read-log-0000000000000001"), "").unwrap();
         }

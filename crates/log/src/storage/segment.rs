@@ -89,7 +89,7 @@ impl Segment {
         Self::open(after, high | u64::from(mark) | 1)
     }
 
-    /// Whether an open segment's name shows it to be this cluster's. Before cluster version 4,
+    /// Whether an open segment's name shows it to be this cluster's. Before 0.4.0,
     /// only the first one's did.
     pub fn is_marked(&self, cluster: ClusterId) -> bool {
         let marked = Self::marked(self.after, cluster, (self.salt() >> 32) as u32);

@@ -41,7 +41,7 @@ pub fn intact_copies(disk: &dyn Disk) -> Result<Vec<Ballot>, LogError> {
     let Some(file) = open_if_present(disk, FILE)? else { return Ok(Vec::new()) };
     let mut copies = Vec::new();
     for slot in read_span(&*file, FILE, 0..2 * SLOT_BYTES as u64)?.chunks(SLOT_BYTES) {
-        // Before cluster version 4, the record ended with the vote.
+        // Before 0.4.0, the record ended with the vote.
         let short = record::decode::<(ClusterId, Vote)>(slot, FILE)?;
         let short = short.map(|(cluster, vote)| Ballot {
             cluster,

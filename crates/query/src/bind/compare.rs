@@ -1,6 +1,6 @@
 //! Comparisons: of values, of rows, and with lists and arrays.
 
-use daybook_value::{Coercion, Function, Reading, Result, SqlError, SqlState, Type, Value};
+use daybook_value::{Coercion, Function, Result, SqlError, SqlState, Type, Value};
 use sqlparser::ast;
 
 use super::coerce::shared_type;
@@ -172,7 +172,7 @@ impl Binder<'_> {
         let mut items = list.iter().map(|item| self.bind_expr(item)).collect::<Result<Vec<_>>>()?;
         // The items that read no column of their own query share a type.
         let is_mixed = items.iter().any(|item| item.ty != input.ty);
-        let is_wanted = is_mixed && self.reading() >= Reading::Third;
+        let is_wanted = is_mixed && !self.reading().is_first();
         let outer = if is_wanted { self.outer_slots() } else { Slots::default() };
         let is_fixed = |item: &Typed| item.expr.slots().is_subset(&outer);
         let fixed = items.iter().filter(|item| is_fixed(item)).map(|item| item.ty);
