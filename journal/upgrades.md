@@ -33,7 +33,19 @@ formats, and every later release must support them. Leaving one node on the old 
 
 ## The test
 
-A feature flag would have left make-believe code in the product. `tests/upgrade` copies the tree, makes three small edits, and builds that.
-No release has used the mechanism yet, so that test is all the evidence there is.
+At first `tests/upgrade` copied the tree, made three small edits, and built that as a next release. A feature flag would have left make-believe code in the product.
+At 25,000 a second that passed at its first try (`561f94b`): ten restarts under load, two of them steps back, and none of 16,464 answers wrong.
 
-At 25,000 a second the test passed at its first try: eleven rounds, with both builds' nodes and two steps back. `docs/performance/history.md` has one unbroken minute.
+## The first real use, from 0.4.0
+
+The make-believe release had only ever been upgraded *to*. With the real 0.4.0 beside version 6, the switch itself held, and four things around it did not:
+
+| Found | Now |
+|---|---|
+| `init` and `restore` labelled folders with the oldest version, so 0.4.0 started on a log of version 6 that no node had run yet | They label with the newest. The exact version of a restored log would do less: the files are this build's in any case |
+| `status` said "All is well" while one node held the version back, which this page had claimed was visible | It names the members that are awaited, and any that the rise has left behind |
+| `verify` did not read the label, so a later release's files could be called damaged | It refuses them by version |
+| 0.4.0 calls a backup "altered" if it holds the entry that raises the version | That binary cannot be changed. Only a new version of the backup's files makes it say "upgrade Daybook" |
+
+A log replica hears of the rise up to half a second late. To try the worst of that window, I set every label back to 5 and started 0.4.0 on all nodes.
+The projections refused by the key, the replicas held an election and discarded nothing, and this build then served every row.

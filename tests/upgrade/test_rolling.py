@@ -1,92 +1,105 @@
-"""An upgrade one node at a time, under the checked load, between two real builds."""
+"""The upgrade from the real 0.4.0, one node at a time, under the checked load."""
 
+import itertools
 import json
 import os
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
-import next_release
-import pytest
-from nodes import LOGS, PROJECTIONS, Cluster, until
+from nodes import NODES, PROJECTIONS, Cluster, Row, refusal, until
 
 QUESTIONS = [
-    "SELECT current_schema(), daybook.cluster_version()",
+    "SELECT daybook.cluster_version()",
+    "SELECT * FROM prescriptions ORDER BY 1",
     "SELECT count(*), sum(fills) FROM prescriptions",
     "SELECT count(*) FROM daybook.reads",
 ]
 
 
-def answers_at(cluster: Cluster, position: int) -> list[tuple[object, ...]]:
+def answers_at(cluster: Cluster, position: int) -> list[list[Row]]:
     """What every projection says at a position, which must be the same."""
     found = []
-    for projection in range(len(PROJECTIONS)):
-        with cluster.connect(projection) as db:
+    for name in PROJECTIONS:
+        with cluster.connect(name) as db:
             db.execute(f"SET daybook.as_of_position = {position}".encode())
-            found.append([db.execute(sql.encode()).fetchall()[0] for sql in QUESTIONS])
-    assert all(answers == found[0] for answers in found), found
+            found.append([db.execute(sql.encode()).fetchall() for sql in QUESTIONS])
+    assert all(answers == found[0] for answers in found)
     return found[0]
 
 
-@pytest.fixture
-def cluster(tmp_path: Path) -> Iterator[Cluster]:
-    with Cluster(tmp_path / "db", Path(os.environ["DAYBOOK"])) as cluster:
-        yield cluster
-
-
 class Load:
-    """Round after round of the main job, each of which must end with no error or wrong answer."""
+    """Round after round of the main job, each of which must end with no error or wrong answer.
 
-    def __init__(self, cluster: Cluster) -> None:
+    Its writes have request ids, so that each build meets the other's records of them.
+    """
+
+    def __init__(self, cluster: Cluster, build: Path) -> None:
         rate, self.report = int(os.environ.get("UPGRADE_RATE", "200")), cluster.folder / "run.json"
-        self.command = [str(cluster.build), "bench", "--url", cluster.url, "--fixed-horizon"]
+        self.command = [str(build), "bench", "--url", cluster.url, "--fixed-horizon", "--careful"]
         self.command += ["--state-dir", str(cluster.folder / "model"), "--json", str(self.report)]
         self.command += ["--rate", str(rate), "--preload", str(rate * 10), "--seconds", "4"]
         self.command += ["--connections", str(rate // 20), "--auditors", "3", "--warmup", "0"]
+        self.styles = itertools.cycle(["pipelined", "block", "round-trips", "unprepared"])
 
-    def during(self, change: Callable[[], None]) -> None:
+    @contextmanager
+    def running(self, style: str | None = None) -> Iterator[None]:
+        command = [*self.command, "--style", style or next(self.styles)]
         with subprocess.Popen(
-            self.command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         ) as bench:
             assert bench.stdout is not None
             assert any(line.startswith("running") for line in bench.stdout)
             time.sleep(0.5)
-            change()
+            yield
             print(bench.stdout.read())
-        assert bench.returncode == 0, json.loads(self.report.read_text())
+        [figures] = json.loads(self.report.read_text())["rounds"]
+        assert (figures["failed"], figures["wrong"]["count"]) == (0, 0), figures
+        assert figures["answers_checked"] > 0
+        assert bench.returncode == 0, figures
 
 
-def test_one_node_at_a_time_and_back_until_the_last(cluster: Cluster) -> None:
-    old, new, load = cluster.build, next_release.build(), Load(cluster)
-    for name in LOGS + PROJECTIONS:
-        cluster.start(name, old)
-    cluster.wait_until_whole()
+def test_one_node_at_a_time_and_back_until_the_last(cluster: Cluster, old: Path, new: Path) -> None:
+    # The application is not upgraded.
+    load = Load(cluster, old)
+    past: dict[int, list[list[Row]]] = {}
 
-    def replace(*steps: tuple[str, Path]) -> None:
-        for name, build in steps:
-            load.during(lambda: cluster.replace(name, build))  # noqa: B023
+    def replace(build: Path, *names: str) -> None:
+        for name in names:
+            with load.running():
+                cluster.replace(build, name)
 
-    replace(("proj1", new), ("log1", new), ("log2", new), ("proj2", new), ("log3", new))
-    assert answers_at(cluster, cluster.position())[0] == ("public", 5)
-    replace(("log1", old), ("proj1", old), ("proj3", new), ("proj1", new))
-    before = cluster.position()
-    earlier = answers_at(cluster, before)
-    assert earlier[0] == ("public", 5)
+    def check_the_past(version: int) -> None:
+        position = cluster.position()
+        past[position] = answers_at(cluster, position)
+        assert past[position][0] == [(version,)]
+        assert all(answers_at(cluster, it) == answers for it, answers in past.items())
 
-    replace(("log1", new))
-    until(lambda: answers_at(cluster, cluster.position())[0] == ("next", 6))
-    load.during(lambda: None)
-    assert answers_at(cluster, before) == earlier
+    with load.running():
+        pass
+    check_the_past(5)
+    replace(new, "proj1", "log1", "log2", "proj2", "log3")
+    check_the_past(5)
+    replace(old, "log1", "proj1")
+    check_the_past(5)
+    replace(new, "proj3", "proj1")
+    check_the_past(5)
+    assert "stays in version 5 until the newer build runs on log1." in cluster.status()
 
+    # Transactions are open as the version rises.
+    with load.running("round-trips"):
+        cluster.replace(new, "log1")
+        until(lambda: cluster.version() == 6)
+    assert "version" not in cluster.status()
+    check_the_past(6)
+
+    until(lambda: cluster.is_labelled(6, *NODES))
     for name in ["log2", "proj2"]:
-        until(lambda: "layout 6" in (cluster.folder / name / "label").read_text())  # noqa: B023
-        cluster.stop(name)
-        refusal = subprocess.run(
-            cluster.command(name, old), check=False, capture_output=True, text=True
-        )
-        assert refusal.returncode != 0
-        assert "cluster version 6" in refusal.stderr
-        cluster.start(name, new)
-        cluster.wait_until_whole()
-    assert answers_at(cluster, cluster.position())[0] == ("next", 6)
+        with load.running():
+            cluster.stop(name)
+            assert "cluster version 6" in refusal(old, *cluster.node_arguments(name))
+            cluster.start(new, name)
+            cluster.wait_until_whole()
+    check_the_past(6)

@@ -126,6 +126,7 @@ fn open(path: &Path, keys: Option<&PublicKeys>) -> anyhow::Result<Folder> {
         }
         locked => locked?,
     }
+    daybook_node::refuse_newer(&disk, path)?;
     let disk: Arc<dyn Disk> = Arc::new(disk);
     if let Some(log) = LogFolder::open(disk.clone()).with_context(|| format!("{shown} FAILED"))? {
         return Ok(Folder::Log(Box::new(log), disk));

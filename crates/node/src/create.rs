@@ -9,7 +9,7 @@ use daybook_cluster::{
     ADMIN_ROLE, Authority, ClusterError, Config, Home, KeyFile, Layout, Peer, Settings,
 };
 use daybook_disk::{Disk, RealDisk};
-use daybook_format::Body;
+use daybook_format::{Body, ClusterVersion};
 use daybook_log::{Genesis, Sizes};
 
 use crate::{NodeError, bundle, folder};
@@ -181,7 +181,11 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
 
     let mut disks: Vec<Arc<dyn Disk>> = Vec::new();
     for member in &config.roster.node {
-        let (disk, _) = folder::open(&home.data_folder(member.name), config.cluster, member.name)?;
+        let path = home.data_folder(member.name);
+        let (disk, _) = folder::open(&path, config.cluster, member.name)?;
+        // Whatever the log's version, this build writes the files, so no older one may open them.
+        folder::label(&*disk, (config.cluster, member.name), ClusterVersion::NEWEST)
+            .map_err(|cause| NodeError::Folder { path, cause })?;
         if member.name.is_log() {
             disks.push(disk);
         }

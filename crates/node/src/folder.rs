@@ -33,23 +33,38 @@ pub fn open(
 
     let (wanted, mut found_version) = (owner_of(cluster, node), None);
     if let Some(line) = read_label(&*disk).map_err(failed)? {
-        let (found, layout) = line.rsplit_once(LAYOUT).unwrap_or((&line, ""));
+        let (found, version) = parse_label(&line);
         if found != wanted {
             return Err(NodeError::OtherData { path: path.into(), found: found.into(), wanted });
         }
-        found_version = layout.parse().ok().map(ClusterVersion);
+        found_version = version;
         if !node.is_log() && found_version < Some(ClusterVersion::CORRECTED) {
             daybook_read_log::adopt_folder(disk.clone());
         }
     }
     let version = found_version.unwrap_or(ClusterVersion::OLDEST).max(ClusterVersion::OLDEST);
-    if version > ClusterVersion::NEWEST {
-        return Err(NodeError::NewerData { path: path.into(), version });
-    }
+    check_version(path, version)?;
     if found_version != Some(version) {
         label(&*disk, (cluster, node), version).map_err(failed)?;
     }
     Ok((disk, version))
+}
+
+/// Refuses a folder whose label names a later release's version. Its files would look damaged.
+pub fn refuse_newer(disk: &dyn Disk, path: &Path) -> Result<(), NodeError> {
+    let line = read_label(disk).map_err(|cause| NodeError::Folder { path: path.into(), cause })?;
+    line.and_then(|line| parse_label(&line).1).map_or(Ok(()), |it| check_version(path, it))
+}
+
+pub fn check_version(path: &Path, version: ClusterVersion) -> Result<(), NodeError> {
+    let newer = || NodeError::NewerData { path: path.into(), version };
+    (version <= ClusterVersion::NEWEST).then_some(()).ok_or_else(newer)
+}
+
+/// The owner and the version.
+fn parse_label(line: &str) -> (&str, Option<ClusterVersion>) {
+    let (owner, layout) = line.rsplit_once(LAYOUT).unwrap_or((line, ""));
+    (owner, layout.parse().ok().map(ClusterVersion))
 }
 
 /// `None` if it is missing or damaged.

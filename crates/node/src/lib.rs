@@ -33,7 +33,7 @@ mod upgrade;
 pub use control::{Control, ControlError};
 pub use create::{Founder, HeldHome, create, found};
 pub use error::NodeError;
-pub use folder::read_label;
+pub use folder::{read_label, refuse_newer};
 pub use life::{Options, run};
 use node::Node;
 pub use survey::Survey;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_cluster::{Address, ClusterError, Home, Membership, Network, Peer};
-use daybook_format::ClusterVersion;
 use tokio::time::{Instant, sleep};
 
 use crate::log_driver::LogHandle;
@@ -80,10 +79,8 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
             )?;
             let engine = projection.engine.clone();
             // A crash may have come between applying a version and labelling the folder.
-            if let Ok(version) = engine.cluster_version()
-                && version > ClusterVersion::NEWEST
-            {
-                return Err(NodeError::NewerData { path: options.data.clone(), version });
+            if let Ok(version) = engine.cluster_version() {
+                folder::check_version(&options.data, version)?;
             }
             tokio::spawn(upgrade::follow_log(engine, membership.clone(), network.clone()));
             (Role::Projection(projection), driver)

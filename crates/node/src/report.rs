@@ -133,6 +133,8 @@ pub struct ProjectionReport {
     pub durable_position: Option<u64>,
     pub durable_hash: Option<String>,
     pub horizon: Option<u64>,
+    /// The newest that it has applied, as of a moment ago.
+    pub cluster_version: Option<u8>,
     /// How far recovery has got.
     pub replayed_position: Option<u64>,
     /// The age of the newest commit point that it has applied.

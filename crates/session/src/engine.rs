@@ -1,7 +1,7 @@
 //! What all the sessions of one projection share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, CatalogCache, ClusterKey};
@@ -118,8 +118,8 @@ pub(crate) struct Shared {
     pub read_log: ReadLog,
     /// Whether the last short read's commit point was the position that it had begun at.
     pub is_log_still: AtomicBool,
-    /// Set once [`Engine::is_upgraded`] has been true.
-    pub was_upgraded: AtomicBool,
+    /// The newest cluster version that has been read from the store.
+    pub seen_version: AtomicU8,
 }
 
 impl Engine {
@@ -134,7 +134,7 @@ impl Engine {
         let folder = options.disk.clone().map(|disk| Folder { disk, memory, before_sync, boot });
         Self(Arc::new(Shared {
             is_log_still: AtomicBool::new(false),
-            was_upgraded: AtomicBool::new(false),
+            seen_version: AtomicU8::new(0),
             writer: Writer::new(projection.clone(), key.clone())
                 .with_settings(|name, value| Settings::default().set_for_role(name, value)),
             secret: hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()),

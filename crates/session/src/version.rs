@@ -29,13 +29,14 @@ pub(crate) fn version_at(reader: &dyn Reader) -> Result<ClusterVersion> {
 
 impl Shared {
     pub fn is_upgraded(&self) -> bool {
-        if self.was_upgraded.load(Relaxed) {
-            return true;
-        }
-        let version = version_at(&self.projection.view().latest());
-        let is_upgraded = version.is_ok_and(|version| version >= ClusterVersion::OLDEST);
-        self.was_upgraded.fetch_or(is_upgraded, Relaxed);
-        is_upgraded
+        self.seen_version.load(Relaxed) >= ClusterVersion::OLDEST.0
+            || self.read_version().is_ok_and(|version| version >= ClusterVersion::OLDEST)
+    }
+
+    fn read_version(&self) -> Result<ClusterVersion> {
+        let version = version_at(&self.projection.view().latest())?;
+        self.seen_version.fetch_max(version.0, Relaxed);
+        Ok(version)
     }
 }
 
@@ -61,7 +62,14 @@ impl Engine {
 
     /// As far as this projection has applied.
     pub fn cluster_version(&self) -> Result<ClusterVersion> {
-        version_at(&self.0.projection.view().latest())
+        self.0.read_version()
+    }
+
+    /// The newest that [`Self::cluster_version`] has found, if this build can run in it. It never
+    /// waits for the disk.
+    pub fn last_seen_version(&self) -> Option<ClusterVersion> {
+        let version = ClusterVersion(self.0.seen_version.load(Relaxed));
+        (version >= ClusterVersion::OLDEST).then_some(version)
     }
 
     /// Reads as much of the log as mending the catalog needs. It ends early if another projection

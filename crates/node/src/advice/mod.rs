@@ -2,11 +2,13 @@
 
 use daybook_cluster::Peer;
 use daybook_evidence::compare::Finding;
-use daybook_format::ClusterVersion;
 use serde::Serialize;
 
+use self::version::{is_older_build, older_builds, unfinished_upgrade};
 use crate::Survey;
 use crate::report::{LogReport, NodeState, Process, Report};
+
+mod version;
 
 const DAY: u64 = 24 * 60 * 60;
 /// Certificates are due for renewal this long before they expire.
@@ -48,6 +50,7 @@ pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
         found.extend(node.process.iter().flat_map(|process| links(node.name, process, survey)));
     }
     found.extend(survey.nodes.iter().filter_map(stuck_files));
+    found.extend(unfinished_upgrade(survey));
     found.extend(upkeep(survey, generation));
     found
 }
@@ -106,23 +109,6 @@ fn expiry(survey: &Survey) -> Option<Advice> {
     let wrong =
         format!("A certificate has expired, so no connection opens, on {}.", list(&expired));
     (!expired.is_empty()).then(|| advice(wrong, remedy))
-}
-
-fn is_older_build(node: &Report) -> bool {
-    node.process.as_ref().is_some_and(|it| it.build_version < ClusterVersion::OLDEST.0)
-}
-
-fn older_builds(survey: &Survey) -> Option<Advice> {
-    let older = names(survey, is_older_build);
-    (!older.is_empty()).then(|| {
-        advice(
-            format!(
-                "An older build, whose soundness this one cannot judge, runs on {}.",
-                list(&older)
-            ),
-            "Use that build's `daybook status`. To upgrade, stop every node, then start them all.",
-        )
-    })
 }
 
 fn quorum(survey: &Survey) -> Option<Advice> {

@@ -1,3 +1,5 @@
+use daybook_format::ClusterVersion;
+
 use super::*;
 use crate::report::{ProjectionReport, Rebuild, RoleReport};
 

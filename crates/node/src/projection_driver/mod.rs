@@ -164,6 +164,7 @@ impl ProjectionHandle {
             durable_position: status.durable.map(|tip| tip.position.get()),
             durable_hash: status.durable.map(|tip| tip.hash.to_string()),
             horizon: Some(status.horizon.get()),
+            cluster_version: self.engine.last_seen_version().map(|it| it.0),
             replayed_position: Some(status.replayed.get()),
             staleness_ms: status.staleness.map(|age| age.as_millis() as u64),
             apply_rate: Some(status.apply_rate),

@@ -1,0 +1,176 @@
+"""What keeps 0.4.0 and cluster version 6 apart, and what 0.4.0 can still use until then."""
+
+import shutil
+from pathlib import Path
+
+import psycopg
+import pytest
+from nodes import LOGS, NODES, PROJECTIONS, Cluster, refusal, succeed, until
+
+ROWS = "SELECT id FROM rx ORDER BY id"
+
+
+@pytest.fixture(autouse=True)
+def table(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE rx (id int PRIMARY KEY); INSERT INTO rx VALUES (1)")
+
+
+def rise(cluster: Cluster, new: Path) -> None:
+    cluster.replace(new, *NODES)
+    until(lambda: cluster.version() == 6 and cluster.is_labelled(6, *NODES))
+
+
+def test_every_node_can_go_back_with_what_this_build_stored(
+    cluster: Cluster, old: Path, new: Path, tmp_path: Path
+) -> None:
+    def request(name: str) -> None:
+        with cluster.connect(name) as db, db.transaction():
+            db.execute("SET LOCAL daybook.request_id = 'once'; SET LOCAL daybook.reason = 'why'")
+            db.execute("INSERT INTO rx VALUES (2)")
+
+    cluster.replace(new, *NODES[:-1])
+    request("proj1")
+    cluster.sql("CREATE VIEW large AS SELECT * FROM rx WHERE id > 1; CREATE INDEX ON rx (id)")
+    cluster.sql("CREATE ROLE auditor; GRANT SELECT ON large TO auditor")
+    assert cluster.sql("SELECT * FROM large") == [(2,)]
+    backup = tmp_path / "backup"
+    succeed(new, "backup", "--config", cluster.folder, "--to", backup)
+    cluster.assert_version_stays(5)
+
+    cluster.stop(*PROJECTIONS, *LOGS)
+    for build in (old, new):
+        succeed(build, "verify", "--data", cluster.folder / "log1", "--log", backup)
+        succeed(
+            build, "verify", "--data", cluster.folder / "proj1", "--log", cluster.folder / "log1"
+        )
+    cluster.start(old, *NODES)
+    cluster.wait_until_whole()
+    for name in PROJECTIONS:
+        request(name)
+        assert cluster.sql("SELECT * FROM large", name) == [(2,)]
+        assert cluster.sql("SELECT count(*) > 0 FROM daybook.reads", name) == [(True,)]
+    with Cluster.restored(tmp_path / "copy", old, backup, cluster) as copy:
+        copy.start(old, *NODES)
+        copy.wait_until_whole()
+        assert copy.sql(ROWS) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("fate", ["returns", "is removed"])
+def test_a_projection_that_is_down_holds_the_version(
+    cluster: Cluster, new: Path, fate: str
+) -> None:
+    cluster.replace(new, *NODES[:-1])
+    cluster.kill("proj3")
+    cluster.sql("INSERT INTO rx VALUES (2)")
+    cluster.assert_version_stays(5)
+    assert "stays in version 5 until the newer build runs on proj3." in cluster.status()
+
+    if fate == "returns":
+        cluster.start(new, "proj3")
+    else:
+        succeed(new, "member", "remove", "--config", cluster.folder, "proj3")
+    cluster.wait_until_whole()
+    until(lambda: cluster.version() == 6)
+    assert "version" not in cluster.status()
+    for name in cluster.nodes.keys() & PROJECTIONS:
+        assert cluster.sql(ROWS, name) == [(1,), (2,)]
+
+
+def test_a_transaction_that_is_open_as_the_version_rises_commits(
+    cluster: Cluster, new: Path
+) -> None:
+    cluster.replace(new, *NODES[:-1])
+    with cluster.connect() as db, db.transaction():
+        assert db.execute(ROWS).fetchall() == [(1,)]
+        db.execute("INSERT INTO rx VALUES (2)")
+        cluster.replace(new, "proj3")
+        until(lambda: cluster.version() == 6)
+        db.execute("INSERT INTO rx VALUES (3)")
+    assert cluster.sql(ROWS, "proj3") == [(1,), (2,), (3,)]
+
+
+@pytest.mark.parametrize("name", ["log2", "proj2"])
+@pytest.mark.parametrize("disk", ["empty", "from before"])
+def test_after_the_rise_only_this_build_can_return_on_another_disk(
+    cluster: Cluster, old: Path, new: Path, tmp_path: Path, name: str, disk: str
+) -> None:
+    folder, kept = cluster.folder / name, tmp_path / "kept"
+    cluster.stop(name)
+    shutil.copytree(folder, kept)
+    cluster.start(old, name)
+    cluster.wait_until_whole()
+    rise(cluster, new)
+    cluster.stop(name)
+    shutil.rmtree(folder)
+    if disk == "from before":
+        kept.rename(folder)
+
+    cluster.start(old, name)
+    until(lambda: f"is in version 6, and refuses the older build on {name}." in cluster.status())
+    cluster.sql("INSERT INTO rx VALUES (2)")
+    if name in PROJECTIONS:
+        # It may let a client in on what it has, but cannot pass that off as the present.
+        with pytest.raises(psycopg.Error):
+            cluster.sql(ROWS, name)
+
+    cluster.kill(name)
+    cluster.start(new, name)
+    cluster.wait_until_whole()
+    until(lambda: cluster.is_labelled(6, name))
+    for projection in PROJECTIONS:
+        assert cluster.sql(ROWS, projection) == [(1,), (2,)]
+
+
+def test_the_old_release_opens_no_folder_that_this_build_made(
+    cluster: Cluster, old: Path, new: Path, tmp_path: Path
+) -> None:
+    backup = tmp_path / "backup"
+    succeed(old, "backup", "--config", cluster.folder, "--to", backup)
+    before = cluster.position()
+    with (
+        Cluster.created(tmp_path / "created", new) as created,
+        Cluster.restored(tmp_path / "restored", new, backup, cluster) as restored,
+    ):
+        for made in (created, restored):
+            for name in ["log1", "proj1", "proj3"]:
+                assert "cluster version 6" in refusal(old, *made.node_arguments(name))
+            made.start(new, *NODES[:-1])
+            until(lambda: made.admits("proj1"))  # noqa: B023
+        assert created.version() == 6
+        assert "version" not in created.status()
+
+        assert "stays in version 5 until the newer build runs on proj3." in restored.status()
+        restored.start(new, "proj3")
+        until(lambda: restored.version() == 6)
+        assert restored.sql(ROWS) == [(1,)]
+        assert restored.position() > before
+
+
+def test_a_backup_goes_on_across_the_rise_and_only_this_build_verifies_it(
+    cluster: Cluster, old: Path, new: Path, tmp_path: Path
+) -> None:
+    backup = tmp_path / "backup"
+    backing_up = ["backup", "--config", cluster.folder, "--to", backup]
+    succeed(old, *backing_up)
+    rise(cluster, new)
+    cluster.sql("INSERT INTO rx VALUES (2)")
+    assert "needs cluster version 6" in refusal(old, *backing_up)
+    succeed(new, *backing_up)
+    cluster.stop(*PROJECTIONS, *LOGS)
+
+    log, store = cluster.folder / "log1", cluster.folder / "proj1"
+    for folders in [(log,), (store, "--log", log), (backup,)]:
+        succeed(new, "verify", "--data", *folders)
+    assert "upgrade Daybook" in refusal(old, "verify", "--data", log)
+    refusal(old, "verify", "--data", backup)
+    with Cluster.restored(tmp_path / "copy", new, backup, cluster) as copy:
+        copy.start(new, *NODES)
+        copy.wait_until_whole()
+        assert (copy.version(), copy.sql(ROWS)) == (6, [(1,), (2,)])
+
+    # The next release's folders get the same refusal from this build.
+    for folder in (log, store):
+        label = folder / "label"
+        label.write_text(label.read_text().replace("layout 6", "layout 7"))
+        assert "cluster version 7" in refusal(new, "verify", "--data", folder)
+        assert "cluster version 7" in refusal(new, *cluster.node_arguments(folder.name))
