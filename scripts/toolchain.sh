@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Sourced by the other scripts: moves to the repository's root and makes sure of cargo and a C compiler.
 cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
-PATH="$PATH:${CARGO_HOME:-$HOME/.cargo}/bin"
+PATH="$PATH:${CARGO_HOME:-$HOME/.cargo}/bin:$PWD/.tools/cargo/bin"
 
 # Installs Debian packages that are missing.
 need_packages() {

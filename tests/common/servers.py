@@ -1,11 +1,12 @@
 """Servers on loopback that last as long as a `with` block."""
 
-import fcntl
 import os
 import shutil
 import socket
 import subprocess
+import sys
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -15,6 +16,8 @@ PORTS_PER_CLUSTER = 200
 
 def is_free(port: int) -> bool:
     with socket.socket() as probe:
+        # As a node does, so that a port that was lately used counts as free.
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         try:
             probe.bind(("127.0.0.1", port))
         except OSError:
@@ -23,18 +26,22 @@ def is_free(port: int) -> bool:
 
 
 def reserve_ports() -> int:
-    """The first of 200 free ports, locked against other tests until this process ends."""
-    for base in range(10_000, 32_000, PORTS_PER_CLUSTER):
-        path = Path(tempfile.gettempdir(), f"daybook-{os.geteuid()}-ports-{base}")
-        lock = os.open(path, os.O_CREAT | os.O_WRONLY, 0o644)
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            if all(map(is_free, range(base, base + PORTS_PER_CLUSTER))):
-                return base
-        except BlockingIOError:
-            pass
-        os.close(lock)
-    raise RuntimeError("no free ports from 10000 to 32000")
+    """The first of 200 free ports, kept from other tests until this process ends.
+
+    Cargo's tests and the regression scripts claim theirs by the same named sockets.
+    """
+    while True:
+        for base in range(10_000, 32_000, PORTS_PER_CLUSTER):
+            with socket.socket(socket.AF_UNIX) as claim:
+                try:
+                    claim.bind(f"\0daybook-repro-{base}")
+                except OSError:
+                    continue
+                if all(map(is_free, range(base, base + PORTS_PER_CLUSTER))):
+                    claim.detach()
+                    return base
+        print("waiting for free ports from 10000 to 32000", file=sys.stderr)
+        time.sleep(1)
 
 
 @contextmanager

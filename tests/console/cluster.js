@@ -22,8 +22,9 @@ function isFree(port) {
   });
 }
 
+/** Above the ports that the other suites claim, and below those that the system hands out. */
 async function freePorts() {
-  for (let base = 19400; base < 32000; base += PORTS) {
+  for (let base = 32000; base + PORTS <= 32768; base += PORTS) {
     const ports = Array.from({ length: PORTS }, (_, offset) => isFree(base + offset));
     if ((await Promise.all(ports)).every(Boolean)) {
       return base;

@@ -23,12 +23,6 @@ import releases
 
 HERE = Path(__file__).parent.absolute()
 LIMIT_S = 300
-OLD_RELEASES = {
-    "DAYBOOK_FIRST": "0.1.0",
-    "DAYBOOK_OLD": "0.2.0",
-    "DAYBOOK_THIRD": "0.3.0",
-    "DAYBOOK_FOURTH": "0.4.0",
-}
 
 
 class Outcome(Enum):
@@ -45,6 +39,11 @@ class Script:
     is_timed: bool
     #: It may take gigabytes of memory.
     runs_alone: bool
+
+    def old_releases(self) -> dict[str, str]:
+        """The versions that it uses, by their variables."""
+        variables = {it.variable: version for version, it in releases.RELEASES.items()}
+        return {name: version for name, version in variables.items() if name in self.text}
 
 
 def listed(file: str) -> dict[str, list[str]]:
@@ -76,7 +75,10 @@ def execute(script: Script, env: dict[str, str]) -> tuple[Outcome, str]:
         # A script may run a program as another user.
         os.chmod(scratch, 0o755)
         env = env | {"TMPDIR": scratch}
-        process = subprocess.Popen(command, env=env, stdout=output, stderr=output, process_group=0)
+        # In a session of its own, no process's end brings SIGHUP on the nodes that it has paused.
+        process = subprocess.Popen(
+            command, env=env, stdout=output, stderr=output, start_new_session=True
+        )
         with contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(LIMIT_S)
         with contextlib.suppress(ProcessLookupError):
@@ -91,6 +93,7 @@ def execute(script: Script, env: dict[str, str]) -> tuple[Outcome, str]:
 
 
 def is_as_expected(script: Script, env: dict[str, str], judges_timed: bool) -> bool:
+    env = env | {name: str(releases.build(it)) for name, it in script.old_releases().items()}
     started = time.monotonic()
     outcome, text = execute(script, env)
     expected = Outcome.SHOWS if script.is_open and "CONTROL" not in env else Outcome.PASSES
@@ -101,22 +104,12 @@ def is_as_expected(script: Script, env: dict[str, str], judges_timed: bool) -> b
     return mark != "FAILED"
 
 
-def environment(scripts: list[Script]) -> dict[str, str]:
-    env = os.environ | {"PYTHONPATH": str(HERE)}
-    env.pop("CONTROL", None)
-    for variable, version in OLD_RELEASES.items():
-        is_needed = variable not in env and any(variable in script.text for script in scripts)
-        if is_needed and releases.are_available():
-            env[variable] = str(releases.build(version))
-    return env
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="parts of names, such as history/ or zero_tag")
     parser.add_argument("--all", action="store_true", help="run and judge the timed scripts too")
     parser.add_argument("--controls", action="store_true", help="leave each trigger out")
-    parser.add_argument("--jobs", type=int, default=min(6, os.cpu_count() or 1))
+    parser.add_argument("--jobs", type=int, default=min(6, len(os.sched_getaffinity(0))))
     options = parser.parse_args()
 
     scripts = all_scripts()
@@ -126,11 +119,15 @@ def main() -> int:
         scripts = [it for it in scripts if it.is_open or not it.is_timed]
     if options.controls:
         scripts = [it for it in scripts if "CONTROL" in it.text]
-    env = environment(scripts) | ({"CONTROL": "1"} if options.controls else {})
-    missing = OLD_RELEASES.keys() - env.keys()
-    for script in [it for it in scripts if any(variable in it.text for variable in missing)]:
-        print(f"skipped {script.name}: {releases.NO_HISTORY}")
-        scripts.remove(script)
+    env = os.environ | {"PYTHONPATH": str(HERE), "CONTROL": "1"}
+    if not options.controls:
+        del env["CONTROL"]
+    if not releases.are_available():
+        for script in [it for it in scripts if it.old_releases().keys() - env.keys()]:
+            print(f"skipped {script.name}: {releases.NO_HISTORY}")
+            scripts.remove(script)
+    # The others need not wait while an old release is built.
+    scripts.sort(key=lambda it: bool(it.old_releases()))
 
     judges_timed, results = options.all or bool(options.names), list[bool]()
     for group, jobs in [

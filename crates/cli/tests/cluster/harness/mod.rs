@@ -7,6 +7,8 @@
 //! ```
 
 use std::fs::{self, File};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 use std::time::{Duration, Instant};
@@ -48,7 +50,7 @@ pub struct Cluster {
     children: Vec<Child>,
     scratch: TempDir,
     markers: TempDir,
-    _ports: File,
+    _ports: UnixListener,
 }
 
 impl Cluster {
@@ -267,18 +269,17 @@ fn is_free(port: u16) -> bool {
     socket.bind(([127, 0, 0, 1], port).into()).is_ok()
 }
 
-/// Finds 200 free ports below those that the system hands out, and locks them against other
-/// tests, in this process or another, until the file is dropped.
-fn reserve_ports() -> (u16, File) {
-    let user = rustix::process::geteuid().as_raw();
+/// Finds 200 free ports below those that the system hands out. The socket's name keeps other
+/// tests off them until it is dropped: `tests/common/servers.py` claims ports in the same way.
+fn reserve_ports() -> (u16, UnixListener) {
     let reserve = |base: u16| {
-        let lock = File::create(std::env::temp_dir().join(format!("daybook-{user}-ports-{base}")));
-        let lock = lock.ok().filter(|lock| lock.try_lock().is_ok())?;
-        (base..base + 200).all(is_free).then_some((base, lock))
+        let name = SocketAddr::from_abstract_name(format!("daybook-repro-{base}")).unwrap();
+        let claim = UnixListener::bind_addr(&name).ok()?;
+        (base..base + 200).all(is_free).then_some((base, claim))
     };
     let deadline = Instant::now() + PATIENCE;
     loop {
-        if let Some(reserved) = (10_000..20_000).step_by(200).find_map(reserve) {
+        if let Some(reserved) = (10_000..32_000).step_by(200).find_map(reserve) {
             return reserved;
         }
         assert!(Instant::now() < deadline, "gave up waiting for free ports");
