@@ -5,8 +5,8 @@ use std::sync::Arc;
 use daybook_catalog::Catalog;
 use daybook_format::Position;
 use daybook_memory::Account;
-use daybook_query::{Binder, Bound, Limits, OutputColumn, Parsed, ReadClause, ast};
-use daybook_value::{Result, SqlError, Type};
+use daybook_query::{Binder, Bound, Limits, OutputColumn, Parsed, ReadClause, ReadPoint, ast};
+use daybook_value::{Result, SqlError, Type, Value};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
@@ -144,6 +144,14 @@ impl Sources {
 }
 
 impl Source {
+    /// Whether its text has an `AS OF`.
+    pub fn names_past(&self) -> bool {
+        // Any arguments will do to tell a token.
+        let arguments = vec![Value::Int(0); self.declared_types().len()];
+        let point = self.at.as_ref().map(|it| it.resolve(&arguments, &<_>::default()));
+        point.is_some_and(|it| !matches!(it, Ok(ReadPoint::AtLeast(_))))
+    }
+
     fn parse(sql: &str, declared: &[Type], is_shared: bool, sources: &Sources) -> Result<Self> {
         let Sources(_, limits, keeper) = sources;
         let (Parsed { statement, at }, tree_bytes) = parse_one(sql, *limits)?;
@@ -280,11 +288,14 @@ impl Source {
             let (uses_system, needs) = (names.is_used.get(), Arc::clone(&needs));
             plan = Plan::Read(Box::new(ReadPlan { query, bound, needs, explain, uses_system }));
         }
-        let bound = match &plan {
-            Plan::Read(read) => &read.bound,
-            Plan::Write(write) => write.bound(),
+        let (bound, target) = match &plan {
+            Plan::Read(read) => (&read.bound, None),
+            Plan::Write(write) => (write.bound(), write.target().map(|it| it.table)),
         };
-        self.at.as_ref().map_or(Ok(()), |clause| clause.check_mentions(bound))?;
+        // Any other write is refused for having the clause at all.
+        if let Some(clause) = self.at.as_ref().filter(|_| !self.is_write || self.is_insert) {
+            clause.check_mentions(bound, target)?;
+        }
         let shown = columns.iter().flat_map(|columns| columns.iter().map(|column| &column.ty));
         // A change of schema is bound only as it runs.
         let uses_names = bound.uses_names

@@ -39,7 +39,7 @@ use sqlparser::ast;
 pub use self::call::is_value_word;
 use self::cte::Cte;
 use self::locks::Locked;
-pub(crate) use self::mentions::{Mention, Read};
+pub(crate) use self::mentions::{Mention, Mentions, Part, Read};
 use self::scope::{Clause, Column, Level, Scope};
 pub use self::table::is_catalog_name;
 use crate::expr::slots_of;
@@ -81,12 +81,10 @@ pub struct Binder<'a> {
     uses_names: bool,
     named_tables: BTreeSet<Space>,
     unrecorded_sources: BTreeSet<(Space, Space)>,
-    mentions: BTreeSet<Mention>,
-    mentioned_at: Option<sqlparser::tokenizer::Location>,
-    /// The WITH query of the statement's own text that is being defined.
-    mentioned_within: Option<String>,
+    mentions: Mentions,
     reads_history: bool,
     reads_versions: bool,
+    live_tables: BTreeSet<Space>,
     zoned_views: BTreeSet<Space>,
     /// Whether a collation has been named under which only ASCII letters have case.
     has_ascii_collation: bool,
@@ -142,13 +140,15 @@ pub struct Bound {
     pub reads_history: bool,
     /// The same for `history()` or `diff()`.
     pub reads_versions: bool,
+    /// The tables whose rows it reads as they stand, and not only their versions.
+    pub live_tables: BTreeSet<Space>,
     /// Whether it converts a value to or from an object's name, such as a `regclass`.
     pub uses_names: bool,
     /// The tables whose names its own text gives to system functions, which check their own privileges.
     pub named_tables: BTreeSet<Space>,
     /// Each view that names a table so without having it as a source, and that table.
     pub unrecorded_sources: BTreeSet<(Space, Space)>,
-    pub(crate) mentions: BTreeSet<Mention>,
+    pub(crate) mentions: Mentions,
     /// The views whose own queries may depend on their time zone.
     zoned_views: BTreeSet<Space>,
 }
@@ -259,11 +259,10 @@ impl<'a> Binder<'a> {
             uses_names: false,
             named_tables: BTreeSet::new(),
             unrecorded_sources: BTreeSet::new(),
-            mentions: BTreeSet::new(),
-            mentioned_at: None,
-            mentioned_within: None,
+            mentions: Mentions::default(),
             reads_history: false,
             reads_versions: false,
+            live_tables: BTreeSet::new(),
             zoned_views: BTreeSet::new(),
             has_ascii_collation: false,
             purpose: Purpose::Statement,
@@ -429,6 +428,7 @@ impl<'a> Binder<'a> {
             uses_clock: self.uses_clock,
             reads_history: self.reads_history,
             reads_versions: self.reads_versions,
+            live_tables: self.live_tables,
             uses_names: self.uses_names,
             named_tables: self.named_tables,
             unrecorded_sources: self.unrecorded_sources,
