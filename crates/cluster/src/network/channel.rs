@@ -102,7 +102,7 @@ struct Channel<'a> {
 
 /// Runs a connection, and returns why it ended.
 pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox) -> io::Error {
-    let Connection { version, peer, lane, certificate, stream } = connection;
+    let Connection { version, peer, lane, certificate, stream, .. } = connection;
     let (heard, wrote, stalled, grace) = Default::default();
     let channel = Channel { shared, outbox, peer, lane, heard, wrote, stalled, grace };
     let (reader, writer) = tokio::io::split(stream);
