@@ -6,13 +6,12 @@
 
 **Cause.** Each run read some older parts from a random one on, and remembered nothing.
 
-**Fix.** A run reads every part that was modified after the last was written. It takes the others in turn, by a position in the file `sampled`, which a run that finds damage does not move.
-The turn goes backward, since a backup that grows by a sample each run would never come round going forward.
+**Fix.** Each file has Reed-Solomon parity, so `restore` reads past small decay that no run has seen. Runs read all parts in rounds of at most a week, and none succeeds beside a part
+that has gone unread for 30 days. What they find they mend, from the parity or the log. See [archive-format.md](../archive-format.md).
 
-**What is left.** Damage that leaves the time of modification alone, as a failing disk's does, is found only in its turn: within one run for each 32 MiB or 100 parts.
-Only reading the whole backup finds it at once, which `verify` does. The script `backup_misses_silent_damage` shows this, and is open.
+**What is left.** Damage beyond the parity is found only in its turn, as the proof below says it must be. A second archive covers that.
 
-**The attempt.** With the sample's two limits lifted, each run tests every part, and that script passes. These are seconds for a run with nothing to add: a debug build,
+**An earlier attempt.** 0.4.0 read a sample in turn. With its two limits lifted, each run tests every part, and that script passes. These are seconds for a run with nothing to add: a debug build,
 a local folder dropped from the page cache, 32 shared cores at a load of about 45, three runs each.
 
 | Backup | With the sample | Reading all |
@@ -29,6 +28,4 @@ The run sees exactly what it saw before, so it exits with 0 again, and the resto
 a folder has none to ask for, and S3's are those of the upload. Redundancy only raises the number of unread bytes that must be flipped, unless the bytes that a run reads
 are enough for a restore, which is again the whole log. And even a run that read everything could not vouch for a byte a moment later.
 
-**Cost.** A large backup has one more small file, replaced at each run. Older releases pass over it. After a copy that loses the times, runs read more until one adds a part.
-
-**Tests.** `damage_past_the_sample_is_found_at_once_if_written_and_in_its_turn_if_silent` in `crates/backup/tests/backup/damage.rs`, and the script `backup_misses_damage`.
+**Tests.** `crates/backup/tests/backup/damage.rs`, and the scripts `backup_misses_damage` and `backup_misses_silent_damage`.

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use daybook_format::protocol::Stretch;
-use daybook_format::{BatchBuilder, ClusterId, Hash, Position, Tip};
+use daybook_format::{
+    BatchBuilder, ClusterId, ClusterVersion, Entry, Hash, Position, Tip, Write, key,
+};
 use daybook_proof::{Entries, EntriesError, Frontier, PublicKeys, Walk};
 
 use crate::file::{File, part_name};
@@ -64,6 +66,13 @@ impl End {
         *self = Self::trusting(&part.header);
         Ok(())
     }
+}
+
+/// Whether an entry raises the cluster's version past that of the last release with plain parts.
+fn leaves_plain(entry: &[u8]) -> bool {
+    let raises =
+        |it: Write<'_>| it.key == key::VERSION && it.value >= &[ClusterVersion::SIXTH.0][..];
+    Entry::decode(entry).is_ok_and(|entry| entry.body.writes().any(raises))
 }
 
 /// An answer that has already come.
@@ -259,7 +268,11 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         if !header.is_vouched_for() || header.check_signature(self.log.keys()).is_err() {
             return Err(ArchiveError::Unvouched(tip.position));
         }
-        let bytes = match self.is_plain && end.plain_upto == end.tip.position {
+        // The version may have risen a moment ago. 0.4.0 would call that entry forged.
+        let is_plain = self.is_plain
+            && end.plain_upto == end.tip.position
+            && !blocks.iter().flat_map(|block| block.entries.entries().flatten()).any(leaves_plain);
+        let bytes = match is_plain {
             true => header.encode_plain(&blocks, end.plain_bytes),
             false => header.encode(&blocks, self.keys).ok_or(ArchiveError::Keyless)?,
         };

@@ -10,7 +10,7 @@ use daybook_evidence::LogFolder;
 use daybook_evidence::receipt::{Receipt, ReceiptError};
 use tokio::process::Command;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, until};
 
 const RECORDS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 
@@ -149,6 +149,12 @@ async fn a_stored_backup_goes_on_encrypted_and_its_lost_parts_are_written_again(
     for (record, loses_a_part) in records().iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut cluster = unpack(record).await;
         cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
+        let has_risen = || {
+            cluster.printed().into_iter().any(|(path, text)| {
+                path.ends_with("log1.log") && text.contains("has risen version=6")
+            })
+        };
+        until("the version to rise", async || has_risen().then_some(())).await;
         cluster.sql("proj1", "CREATE TABLE since (id INT); INSERT INTO since VALUES (7)").await;
         if loses_a_part {
             fs::remove_file(cluster.scratch().join("backup/part-00000000000000000001")).unwrap();
