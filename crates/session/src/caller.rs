@@ -14,7 +14,7 @@ use daybook_lock::Mutex;
 use daybook_projection::ReadAt;
 use daybook_store::{Snapshot, View};
 use daybook_value::interrupt::Interrupt;
-use daybook_value::{Result, SqlError, Text};
+use daybook_value::{Result, SqlError};
 use daybook_write::WaitBudget;
 use tokio::sync::Notify;
 
@@ -63,8 +63,6 @@ pub(crate) struct Caller {
     /// For its statements' random values.
     pub seed: [u8; 32],
     pub unsent: Unsent,
-    /// The request id under which it has been given an error, until it sets or resets the id.
-    pub failed_id: Mutex<Text>,
     /// Each thread that is working for the caller holds a clone.
     pub long_work: Arc<()>,
 }
@@ -232,7 +230,6 @@ impl Engine {
                     activity: Mutex::new(Activity::new()),
                     seed: rand::random(),
                     unsent: Unsent::default(),
-                    failed_id: Mutex::default(),
                     long_work: Arc::default(),
                 })))));
             }

@@ -18,7 +18,7 @@ pub fn is_transient(error: &SqlError) -> bool {
 
 /// Whether an error is about the whole transaction, so that no savepoint undoes it.
 pub fn ends_transaction(error: &SqlError) -> bool {
-    error.code.as_str().starts_with("40")
+    error.code.as_str().starts_with("40") || error.code == SqlState::REQUEST_CLOSED
 }
 
 /// `None` for an error that another try would give too.

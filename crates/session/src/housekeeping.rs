@@ -139,7 +139,7 @@ fn delete_some(
         if record.position > expired.through || request::is_permanent(record.key) {
             continue;
         }
-        for key in request::Refusals::expired_with(txn, record.key)? {
+        for key in request::Marks::expired_with(txn, record.key)? {
             if let Some(old) = txn.get(&key)? {
                 txn.delete(key, old.value).map_err(write_error)?;
                 deleted += 1;

@@ -241,6 +241,10 @@ impl Call {
         matches!(self.action(), Action::Planned(source) if source.is_insert_with_clause())
     }
 
+    pub(crate) fn changes_savepoints(&self) -> bool {
+        matches!(self.action(), Action::Command(it) if it.savepoint_verb().is_some())
+    }
+
     pub(crate) fn takes_locks(&self) -> bool {
         self.locks_rows() || matches!(self.action(), Action::Command(Command::Lock(_)))
     }

@@ -20,6 +20,8 @@ impl SqlState {
     pub const BEFORE_HORIZON: Self = Self(*b"YD002");
     /// The wait limit passed. Nothing was written.
     pub const WAIT_LIMIT: Self = Self(*b"YD003");
+    /// The request id is closed. Nothing was or will be written under it. The detail is the next.
+    pub const REQUEST_CLOSED: Self = Self(*b"YD004");
 
     pub const SUCCESSFUL_COMPLETION: Self = Self(*b"00000");
     pub const WARNING: Self = Self(*b"01000");

@@ -1,4 +1,4 @@
-//! Records from before version 3 have each command about a savepoint, but not its name.
+//! Records of versions 1 and 2 have each command about a savepoint, but not its name.
 
 /// Whether two transactions that succeeded with these commands, in this order, can have kept
 /// different writes.

@@ -7,7 +7,6 @@ use daybook_value::{Context, Type, Value, text};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
-use super::effect::StoredEffect;
 use super::put_row;
 use crate::copy::CopyFrom;
 use crate::engine::Shared;
@@ -16,7 +15,6 @@ use crate::plans::Source;
 use crate::statement::Action;
 use crate::syntax::{self, Command, Outline};
 use crate::table_lock::TableLock;
-use crate::transaction::Effect;
 
 /// A hash of a statement and its arguments. It is keyed, since a statement may hold a password
 /// and the log is shown to outsiders.
@@ -24,8 +22,8 @@ use crate::transaction::Effect;
 pub struct Fingerprint([u8; 12]);
 
 impl Fingerprint {
-    /// Stood for the commit, before version 3, in the record of one that failed.
-    pub(super) const COMMIT: Self = Self([0; 12]);
+    /// Of no statement. In versions 1 and 2 it stood for a commit that failed.
+    pub const NONE: Self = Self([0; 12]);
 
     /// Statements are taken apart field by field, so that a new one cannot be left out.
     pub fn of(job: &Job) -> Self {
@@ -93,13 +91,16 @@ impl Fingerprint {
         hash.finish()
     }
 
-    /// Stands for what a statement gave.
-    pub fn of_result(job: &Job, effect: &Effect) -> Self {
+    /// Of the job's role and person, and of the values of these settings.
+    pub(super) fn of_circumstances(job: &Job, settings: &[String]) -> Self {
         let mut hash = Hasher::new(job.shared());
-        hash.part(
-            &postcard::to_extend(&StoredEffect::new(effect), Vec::new())
-                .expect("a result always encodes"),
-        );
+        hash.part(&job.caller.role.0.to_le_bytes());
+        hash.part(job.settings.person.as_bytes());
+        for name in settings {
+            let value = job.settings.get(name).ok().map(|(_, value)| value);
+            hash.part(&[value.is_some().into()]);
+            hash.part(value.unwrap_or_default().as_bytes());
+        }
         hash.finish()
     }
 
@@ -113,7 +114,7 @@ impl Fingerprint {
         Some(Self::shape(job.shared(), &source.outline))
     }
 
-    /// Whether a record from before version 3 could have this for a `COPY` or a `LOCK`. Those hashed
+    /// Whether a record of version 1 or 2 could have this for a `COPY` or a `LOCK`. Those hashed
     /// no options, and nothing of a lock.
     pub(super) fn fits_version_2(self, job: &Job) -> bool {
         let mut hash = Hasher::new(job.shared());

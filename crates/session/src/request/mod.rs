@@ -2,26 +2,29 @@
 //!
 //! The record is written by the transaction's own entry, under the key (role, id), and holds a
 //! fingerprint and the result of each statement. Every attempt reads that key, so at most one
-//! commits, and the others answer from the record. `docs/transactions.md` specifies the bytes.
+//! commits, and the others answer from the record. `docs/formats.md` specifies the bytes.
 
+mod circumstances;
 mod earlier;
 mod effect;
 mod fingerprint;
 mod record;
-mod refusals;
 mod repeat;
+mod reservation;
+pub mod succession;
 
 use std::time::Duration;
 
 use daybook_catalog::{RoleId, spaces};
-use daybook_format::{Position, Space, Timestamp};
-use daybook_store::Reader;
-use daybook_value::{Result, SqlError, Type, Value, binary};
+use daybook_format::{Actor, Position, Space, Timestamp};
+use daybook_store::{Reader, Stamp};
+use daybook_value::{Result, SqlError, SqlState, Type, Value, binary};
 
+pub use self::circumstances::SettingsRead;
 pub use self::fingerprint::Fingerprint;
-pub use self::record::{Identity, Part, Record, Recorded, Relied, Stored};
-pub use self::refusals::{Answer, Refusal, Refusals};
+pub use self::record::{Part, Record, Recorded, Relied};
 pub use self::repeat::Repeat;
+pub use self::reservation::Marks;
 
 /// Where the id starts in its key.
 const ID_OFFSET: usize = Space::PREFIX_BYTES + size_of::<u32>();
@@ -40,32 +43,51 @@ pub fn put_row(out: &mut Vec<u8>, types: impl Iterator<Item = Type>, row: &[Valu
     types.zip(row).for_each(|(ty, value)| binary::write_field(out, ty, value));
 }
 
-/// What is under `key` and its position, unless there is nothing or it has expired.
-pub fn find(
-    reader: &dyn Reader,
-    key: &[u8],
-    lifetime: Duration,
-) -> Result<Option<(Stored, Position)>> {
-    let Some(found) = reader.get(key)? else { return Ok(None) };
-    let now = reader.stamp(reader.position())?.time;
-    if reader.stamp(found.position)?.time < expired_before(now, lifetime) && !is_permanent(key) {
-        return Ok(None);
-    }
-    Ok(Some((Stored::decode(&found.value)?, found.position)))
+/// What earlier tries have left under an id.
+pub enum Found {
+    /// Its outcome: committed, failed or closed.
+    Ended(Box<Repeat>),
+    Open(Marks),
 }
 
-/// What earlier tries have left: a record to answer from, and the refusals, unless the request has
-/// ended. Those are read from the second reader, so that a transaction need not depend on them.
+/// The outcome under `key`, unless there is none or it has expired.
+pub fn find(reader: &dyn Reader, key: &[u8], lifetime: Duration) -> Result<Option<Repeat>> {
+    let Some(found) = reader.get(key)? else { return Ok(None) };
+    let Some(stamp) = stamp_unless_expired(reader, key, found.position, lifetime)? else {
+        return Ok(None);
+    };
+    let person = Actor::decode(&stamp.actor).person.into();
+    Ok(Some(Repeat::new(Record::decode(&found.value)?, found.position, person)))
+}
+
+/// Marks are read from the second reader, so that a transaction need not depend on them.
 pub fn look_up(
     (reader, snapshot): (&dyn Reader, &dyn Reader),
     key: &[u8],
     lifetime: Duration,
-) -> Result<(Option<Repeat>, Refusals)> {
-    if let Some((Stored::Record(record), at)) = find(reader, key, lifetime)? {
-        return Ok((Some(Repeat::new(record, at, true)), Refusals::default()));
+) -> Result<Found> {
+    match find(reader, key, lifetime)? {
+        Some(repeat) => Ok(Found::Ended(Box::new(repeat))),
+        None => Marks::find(snapshot, key, lifetime).map(Found::Open),
     }
-    let (refusals, left_off) = Refusals::find(snapshot, key, lifetime)?;
-    Ok((left_off.map(|(record, at)| Repeat::new(record, at, false)), refusals))
+}
+
+/// Whether an id may be used: it is the first of its series, or `YD004` has given it out.
+pub fn is_due(reader: &dyn Reader, role: RoleId, id: &str, lifetime: Duration) -> Result<bool> {
+    let Some(previous) = succession::previous(id) else { return Ok(true) };
+    let outcome = find(reader, &key(role, &previous), lifetime)?;
+    Ok(succession::next(&previous) == id && outcome.is_some_and(|it| it.record.is_closed()))
+}
+
+/// The stamp of the entry that wrote `key` at a position.
+fn stamp_unless_expired(
+    reader: &dyn Reader,
+    key: &[u8],
+    written: Position,
+    lifetime: Duration,
+) -> Result<Option<Stamp>> {
+    let (now, stamp) = (reader.stamp(reader.position())?.time, reader.stamp(written)?);
+    Ok((stamp.time >= expired_before(now, lifetime) || is_permanent(key)).then_some(stamp))
 }
 
 /// Records from before this time are forgotten.
@@ -84,19 +106,42 @@ pub fn reused(id: &str, position: Position) -> SqlError {
     )
 }
 
-/// For a try that would commit without having met a [`Refusal`].
-pub fn passed_by(id: &str, position: Position) -> SqlError {
+/// For the same statement as the record's, in other circumstances.
+pub fn taken(id: &str, position: Position) -> SqlError {
     SqlError::invalid_parameter(format!(
-        "request id \"{id}\" was used for different statements, whose error at position {position} \
-         this try has not met"
+        "request id \"{id}\" was used for another person or with other settings, whose outcome at \
+         position {position} stands"
     ))
-    .with_detail(
-        "The request may have failed with that error, so only a try that meets it commits.",
-    )
     .with_hint(
-        "This try added nothing. Use a new id only once no other try is still open, and \
-         daybook.request_succeeded is not true of this one.",
+        "This try added nothing. A retry needs the first try's daybook.person, and the settings \
+         that it read. Other work needs an id of its own.",
     )
+}
+
+pub fn closed(id: &str) -> SqlError {
+    let message = format!("request id \"{id}\" is closed: nothing was or will be written under it");
+    SqlError::new(SqlState::REQUEST_CLOSED, message).with_detail(succession::next(id)).with_hint(
+        "Send the work again under the id in the detail, unless it has been reported as failed.",
+    )
+}
+
+/// For a try that has met another's reservation, and has yet to close the id. It is true whether
+/// or not that succeeds.
+pub fn contested() -> SqlError {
+    let message = "another try under this request id was under way";
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+        .with_hint("This try added nothing. Send it again under the same request id.")
+}
+
+/// For an id that fails [`is_due`].
+pub fn not_due(id: &str) -> SqlError {
+    SqlError::invalid_parameter(format!(
+        "request id \"{id}\" has the suffix that is reserved for the successor of a closed id"
+    ))
+    .with_hint(format!(
+        "This try added nothing. Send it under \"{}\", and take a later id only from YD004.",
+        succession::split(id).0
+    ))
 }
 
 /// For a try that a [`Record::is_ambiguous`] record can neither vouch for nor rule out.

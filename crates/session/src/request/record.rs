@@ -4,36 +4,30 @@ use daybook_format::{DecodeError, Position};
 use daybook_value::{Result, SqlError, SqlState, Type};
 use serde::{Deserialize, Serialize};
 
+use super::Fingerprint;
+use super::circumstances::Circumstances;
 use super::effect::{StoredEffect, Wording};
-use super::{Answer, Fingerprint, Refusal};
-use crate::errors::is_transient;
 use crate::job::Job;
 use crate::transaction::Effect;
 
 const VERSION: u8 = 4;
 
-#[derive(Serialize, Deserialize)]
-pub enum Stored {
-    /// The request has ended, with a commit or an error.
-    Record(Record),
-    Refusal(Refusal),
-    /// The refusals before it no longer stand.
-    Withdrawal,
-    /// A try has rolled back after an error that it may have handled. Later ones are answered from
-    /// this, but it is no outcome: they may go on from its end.
-    LeftOff(Record),
-    /// One has done so. The refusals before it still stand.
-    Resumption,
+/// The byte after the version. 0.4.0 also reserved an id with 1 and 4.
+#[derive(Clone, Copy)]
+pub(super) enum Kind {
+    Outcome = 0,
+    Release = 2,
+    Reservation = 3,
 }
 
-/// What version 4 puts after the bytes of version 3.
+/// What follows a record.
 #[derive(Default, Serialize, Deserialize)]
 struct Additions {
     read_at: Option<Position>,
-    /// For each step of a record.
+    /// For each step.
     relations: Vec<Option<Vec<Relied>>>,
-    answers: Vec<Answer>,
-    shape: Option<Fingerprint>,
+    /// Always zero.
+    unused: [u8; 2],
 }
 
 /// A table or a view that a statement read.
@@ -52,12 +46,12 @@ pub struct Record {
     pub error: Option<SqlError>,
     /// Its acknowledgement waited for more than its entry, so a repeat's must too.
     pub has_follow_up: bool,
-    /// The table and the index of each build that it left. Versions before 3 did not say.
+    /// The table and the index of each build that it left. Versions 1 and 2 did not say.
     pub builds: Option<Vec<(u32, u32)>>,
     /// Where its results are true, if its entry was committed without checking them.
     #[serde(skip)]
     pub read_at: Option<Position>,
-    /// It is from before version 3, and does not say which of its writes `ROLLBACK TO` undid.
+    /// It is of version 1 or 2, and does not say which of its writes `ROLLBACK TO` undid.
     #[serde(skip)]
     pub is_ambiguous: bool,
 }
@@ -74,8 +68,8 @@ pub struct Identity {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Recorded {
     pub statement: Identity,
-    /// For a statement that succeeded, so that it is known without its arguments. Versions before 4
-    /// had it only if it gave rows. For one that failed before it had any, its text.
+    /// For a statement that succeeded, so that it is known without its arguments. For one that
+    /// failed before it had any, its text.
     pub shape: Option<Fingerprint>,
     pub part: Part,
     pub result: Result<StoredEffect>,
@@ -83,13 +77,15 @@ pub struct Recorded {
     /// All that it may show, if that is known.
     #[serde(skip)]
     pub relations: Option<Vec<Relied>>,
+    /// `None` before 0.5.0.
+    #[serde(skip)]
+    pub(super) circumstances: Option<Circumstances>,
     #[serde(skip, default = "version")]
     pub(super) version: u8,
 }
 
-/// Until its [`Additions`] have been read.
 fn version() -> u8 {
-    3
+    VERSION
 }
 
 /// What a statement is to its transaction. Two tries are the same if they keep the same.
@@ -98,7 +94,7 @@ pub enum Part {
     Kept,
     /// By `ROLLBACK TO`.
     Undone,
-    /// One of the two, or a command about a savepoint. Versions before 3 did not say what
+    /// One of the two, or a command about a savepoint. Versions 1 and 2 did not say what
     /// `ROLLBACK TO` undid, so a repeat must then send the same such commands too.
     Either,
     /// A driver's own query, or an error that is no outcome. A repeat need not send it.
@@ -146,6 +142,7 @@ impl Recorded {
             result: result.map(StoredEffect::new).map_err(Clone::clone),
             wording: result.map(|effect| Wording::of(&effect.outcome)).unwrap_or_default(),
             relations: None,
+            circumstances: Some(Circumstances::of(job)),
             version: VERSION,
         }
     }
@@ -153,17 +150,6 @@ impl Recorded {
     /// For a statement that failed before it had arguments.
     pub fn unprepared(text: Fingerprint, error: SqlError) -> Self {
         Self { shape: Some(text), ..Self::bare(text, Part::Aside, Err(error), VERSION) }
-    }
-
-    /// Whether its try went on without its result, which another may get.
-    pub fn was_skipped(&self) -> bool {
-        self.result.as_ref().is_err_and(is_transient)
-    }
-
-    /// Whether that was for a lock or a timeout.
-    pub fn was_held_up(&self) -> bool {
-        let codes = [SqlState::LOCK_NOT_AVAILABLE, SqlState::QUERY_CANCELED, SqlState::WAIT_LIMIT];
-        self.result.as_ref().is_err_and(|it| codes.contains(&it.code))
     }
 
     pub fn is_unprepared(&self, text: Fingerprint) -> bool {
@@ -184,6 +170,7 @@ impl Recorded {
             result,
             wording: Wording::default(),
             relations: None,
+            circumstances: None,
             version,
         }
     }
@@ -205,6 +192,22 @@ impl Recorded {
 }
 
 impl Record {
+    /// One that gives an error to this statement and to a commit, and admits no write.
+    pub fn refusing(first: Fingerprint, error: SqlError) -> Self {
+        Self {
+            steps: vec![Recorded::bare(first, Part::Aside, Err(error.clone()), VERSION)],
+            error: Some(error),
+            has_follow_up: false,
+            builds: Some(Vec::new()),
+            read_at: None,
+            is_ambiguous: false,
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.error.as_ref().is_some_and(|error| error.code == SqlState::REQUEST_CLOSED)
+    }
+
     /// Whether the request's writes were saved.
     pub fn has_succeeded(&self) -> bool {
         let is_fatal = |step: &Recorded| step.part == Part::Kept && step.result.is_err();
@@ -216,7 +219,7 @@ impl Record {
         (mut earlier, has_follow_up): (Vec<(Fingerprint, Result<StoredEffect>)>, bool),
         version: u8,
     ) -> Self {
-        let commit = earlier.pop_if(|(fingerprint, _)| *fingerprint == Fingerprint::COMMIT);
+        let commit = earlier.pop_if(|(fingerprint, _)| *fingerprint == Fingerprint::NONE);
         let is_about_savepoint =
             |error: &SqlError| error.code == SqlState::INVALID_SAVEPOINT_SPECIFICATION;
         let ending = commit
@@ -248,98 +251,56 @@ impl Record {
             is_ambiguous,
         }
     }
-}
 
-impl Stored {
     pub fn encode(&self) -> Vec<u8> {
-        let bytes = postcard::to_extend(&(self, self.additions()), vec![VERSION]);
-        match self {
-            // 0.4.0 ignores bytes past the end.
-            Self::Refusal(Refusal { skips, has_skips: true, .. }) => {
-                bytes.and_then(|bytes| postcard::to_extend(skips, bytes))
-            }
-            _ => bytes,
-        }
-        .expect("a record always encodes")
+        self.encode_as(Kind::Outcome)
     }
 
-    fn additions(&self) -> Additions {
-        match self {
-            Self::Record(Record { read_at, steps, .. })
-            | Self::LeftOff(Record { read_at, steps, .. }) => {
-                let relations = steps.iter().map(|step| step.relations.clone()).collect();
-                Additions { read_at: *read_at, relations, ..Additions::default() }
-            }
-            Self::Refusal(Refusal { read_at, answers, shape, .. }) => Additions {
-                read_at: *read_at,
-                relations: Vec::new(),
-                answers: answers.clone(),
-                shape: *shape,
-            },
-            Self::Withdrawal | Self::Resumption => Additions::default(),
-        }
-    }
-
-    fn with(mut self, Additions { read_at, relations, answers, shape }: Additions) -> Self {
-        match &mut self {
-            Self::Record(record) | Self::LeftOff(record) => {
-                record.read_at = read_at;
-                for (step, relations) in record.steps.iter_mut().zip(relations) {
-                    (step.relations, step.version) = (relations, VERSION);
-                }
-            }
-            Self::Refusal(refusal) => {
-                (refusal.read_at, refusal.answers, refusal.shape) = (read_at, answers, shape)
-            }
-            Self::Withdrawal | Self::Resumption => {}
-        }
-        self
+    /// 0.4.0 reads no further than the additions.
+    pub(super) fn encode_as(&self, kind: Kind) -> Vec<u8> {
+        let relations = self.steps.iter().map(|step| step.relations.clone()).collect();
+        let additions = Additions { read_at: self.read_at, relations, ..Additions::default() };
+        let circumstances: Vec<_> = self.steps.iter().map(|step| &step.circumstances).collect();
+        encode(kind, &(self, additions, circumstances))
     }
 
     fn from_version_4(bytes: &[u8]) -> postcard::Result<Self> {
-        let ((mut stored, more), rest) = postcard::take_from_bytes::<(Self, _)>(bytes)?;
-        if let (Self::Refusal(refusal), [_, ..]) = (&mut stored, rest) {
-            (refusal.skips, refusal.has_skips) = (postcard::from_bytes(rest)?, true);
+        let ((mut record, additions), rest) =
+            postcard::take_from_bytes::<(Self, Additions)>(bytes)?;
+        let circumstances: Vec<Option<Circumstances>> =
+            if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+        let mut circumstances = circumstances.into_iter();
+        record.read_at = additions.read_at;
+        for (step, relations) in record.steps.iter_mut().zip(additions.relations) {
+            (step.relations, step.circumstances) = (relations, circumstances.next().flatten());
         }
-        Ok(stored.with(more))
+        Ok(record)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let decoded = match bytes.split_first().ok_or(DecodeError::Truncated)? {
-            (&VERSION, rest) => Self::from_version_4(rest),
-            (3, rest) => postcard::from_bytes(rest),
-            (&version @ (1 | 2), rest) => postcard::from_bytes(rest)
-                .map(|earlier| Self::Record(Record::from_earlier(earlier, version))),
-            (&version, _) => return Err(DecodeError::UnknownVersion(version)),
+        let invalid = DecodeError::Invalid("request record");
+        let decoded = match bytes {
+            [VERSION, kind, rest @ ..] if *kind == Kind::Outcome as u8 => {
+                Self::from_version_4(rest)
+            }
+            [version @ (1 | 2), rest @ ..] => {
+                postcard::from_bytes(rest).map(|earlier| Self::from_earlier(earlier, *version))
+            }
+            [] | [VERSION, ..] => return Err(invalid),
+            [version, ..] => return Err(DecodeError::UnknownVersion(*version)),
         };
-        decoded.map_err(|_| DecodeError::Invalid("request record"))
+        decoded.map_err(|_| invalid)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+pub(super) fn encode_release() -> Vec<u8> {
+    encode(Kind::Release, &Additions::default())
+}
 
-    #[test]
-    fn a_refusal_of_0_4_0_does_not_say_that_its_try_skipped_nothing() {
-        let fingerprint = postcard::from_bytes(&[0; 12]).unwrap();
-        let refusal = Refusal {
-            place: 1,
-            statement: Identity { fingerprint, as_given: None, argument_types: Vec::new() },
-            error: SqlError::invalid_parameter("refused"),
-            shape: None,
-            read_at: Some(Position::ORIGIN),
-            answers: Vec::new(),
-            skips: Vec::new(),
-            has_skips: true,
-        };
-        let stored = Stored::Refusal(refusal);
-        let old = postcard::to_extend(&(&stored, stored.additions()), vec![VERSION]).unwrap();
-        let has_skips = |bytes: &[u8]| match Stored::decode(bytes).unwrap() {
-            Stored::Refusal(refusal) => refusal.has_skips,
-            _ => panic!("it is no refusal"),
-        };
-        assert!(has_skips(&stored.encode()));
-        assert!(!has_skips(&old));
-    }
+pub(super) fn is_release(mark: &[u8]) -> bool {
+    mark.get(1) == Some(&(Kind::Release as u8))
+}
+
+fn encode(kind: Kind, contents: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(contents, vec![VERSION, kind as u8]).expect("a record always encodes")
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use daybook_format::Position;
-use daybook_value::{Result, SqlError};
+use daybook_value::{Result, SqlError, Text};
 
 use super::{Fingerprint, Part, Record, Recorded, Relied};
 use crate::TrueAt;
@@ -19,10 +19,8 @@ use crate::transaction::Effect;
 pub struct Repeat {
     pub record: Record,
     pub position: Position,
-    /// The record is the request's outcome, so no try can go past its end.
-    is_outcome: bool,
-    /// It has been given the record's last step.
-    has_reached_end: bool,
+    /// That of the record's entry.
+    person: Text,
     /// The step that it was last given.
     given: Option<usize>,
     /// The first step that it has not passed.
@@ -37,13 +35,12 @@ pub struct Repeat {
 }
 
 impl Repeat {
-    pub fn new(record: Record, position: Position, is_outcome: bool) -> Self {
+    pub fn new(record: Record, position: Position, person: Text) -> Self {
         let (kept, given_asides) = Default::default();
         Self {
             record,
             position,
-            is_outcome,
-            has_reached_end: false,
+            person,
             given: None,
             next: 0,
             kept,
@@ -69,6 +66,9 @@ impl Repeat {
         let (place, step) = self.within_reach().find(|(place, step)| {
             !self.given_asides.contains(place) && !is_passed(step) && step.fits(job, as_given)
         })?;
+        if !self.has_same_circumstances(step, job) {
+            return Some(Err(super::taken(&job.settings.request_id, self.position)));
+        }
         if let Ok(stored) = &step.result
             && let Err(error) = job.call.expected.check(stored.columns())
         {
@@ -91,16 +91,20 @@ impl Repeat {
             _ => {
                 self.kept.push(place);
                 self.next = place + 1;
-                self.has_reached_end |= self.next == self.record.steps.len();
             }
         }
         self.has_answered = true;
         Some(answer)
     }
 
-    /// Whether it has had every answer of a try that left off.
-    pub fn may_go_on(&self) -> bool {
-        !self.is_outcome && self.has_reached_end
+    fn has_same_circumstances(&self, step: &Recorded, job: &Job) -> bool {
+        match &step.circumstances {
+            // Drivers send their own queries at any point.
+            _ if step.part == Part::Aside => true,
+            Some(circumstances) => circumstances.hold_for(job),
+            // All that is known is the person of its writes.
+            None => !job.call.is_write() || job.settings.person == self.person,
+        }
     }
 
     /// Whether its first try may have passed a lock in `ACCESS SHARE` mode that left no step.

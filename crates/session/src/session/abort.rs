@@ -14,12 +14,9 @@ impl Session {
     /// statement can turn out to have failed first.
     pub async fn abort(&mut self, mut error: SqlError) -> SqlError {
         self.is_in_script = false;
-        self.batches.end();
+        self.usage.note_error();
         let (mut refused, context) = (self.at_fault.take(), self.context());
         let (person, ending) = (self.settings().person.clone(), self.ending.take());
-        if let Some(Refused::Text(script)) = &refused {
-            self.has_tried_to_write |= self.may_write(script);
-        }
         let mut is_in_block = self.status != TransactionStatus::Idle;
         let (mut has_lost_end, mut is_outcome) = (false, false);
         if let Some(work) = &mut self.work {
@@ -52,8 +49,6 @@ impl Session {
         if std::mem::take(&mut self.has_committed_early) {
             error = self.qualify(error, Replaces::Request);
         }
-        self.await_retry(&error);
-        self.skip_rest(&error);
         if is_in_block {
             self.status = TransactionStatus::Failed;
             if self.has_lost_savepoint && self.work.as_ref().is_some_and(Work::has_answered) {

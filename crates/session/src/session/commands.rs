@@ -46,6 +46,7 @@ impl Session {
             _ => return Box::pin(self.rare_command(command, &call, then)).await,
         };
         if then == Then::Sync {
+            self.usage.check_locals_were_used()?;
             self.warn_of_lost_settings(&mut outcome);
         }
         Ok(Reply::Done(outcome))
@@ -102,6 +103,7 @@ impl Session {
         if self.status == TransactionStatus::Idle && !self.is_in_script {
             return Err(needs_block("LOCK TABLE"));
         }
+        self.usage.note_statement(false);
         let as_of = self.settings().as_of;
         if lock.mode != LockMode::Nothing {
             self.check_writable(as_of.is_some())?;
@@ -154,6 +156,7 @@ impl Session {
             return Ok(self.warning(tag, SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.status = TransactionStatus::Open;
+        self.usage.note_block();
         self.now();
         Ok(Outcome::of(tag))
     }

@@ -8,10 +8,11 @@ use super::{Session, TransactionStatus};
 use crate::errors::is_transient;
 use crate::plans::Source;
 use crate::request::{self, Fingerprint, Record, Recorded, Repeat};
+use crate::statement::Action;
 use crate::syntax::{self, Outline};
 use crate::table_lock::TableLock;
 use crate::transaction::Work;
-use crate::{Call, Outcome, Reply};
+use crate::{Call, Outcome, Reply, Statement};
 
 impl Session {
     /// The record of the session's request id and its position, if there is one.
@@ -23,7 +24,7 @@ impl Session {
         let (latest, key) =
             (shared.projection.view().latest(), request::key(self.caller().role, id));
         let lifetime = shared.options.request_id_lifetime;
-        let (repeat, _) = request::look_up((&latest, &latest), &key, lifetime)?;
+        let repeat = request::find(&latest, &key, lifetime)?;
         Ok(repeat.map(|repeat| (repeat.record, repeat.position)))
     }
 
@@ -87,6 +88,15 @@ impl Session {
             true => Ok(Outcome::of("LOCK TABLE")),
             false => Err(error),
         })
+    }
+
+    /// Call when a statement fails before it can run, as at Bind.
+    pub fn note_failure_of(&mut self, statement: &Statement) {
+        if let (Action::Planned(source), Err(error)) =
+            (&statement.0.action, &statement.0.description)
+        {
+            self.note_unprepared(&source.sql, error);
+        }
     }
 
     /// Call when text in a block could not be prepared. By a repeat's time, it may be possible.

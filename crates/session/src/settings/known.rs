@@ -7,7 +7,8 @@ use daybook_format::Position;
 use daybook_value::setting::{boolean, invalid, is_utf8, letters};
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
-use super::Settings;
+use super::{Settings, Spent};
+use crate::request::succession;
 
 pub const POSITION: &str = "daybook.position";
 pub const REQUEST_ID: &str = "daybook.request_id";
@@ -136,16 +137,16 @@ fn on_or_off(is_on: bool) -> Text {
 }
 
 fn request_id(settings: &mut Settings, value: &str) -> Result<Text> {
-    if value.len() > MAX_REQUEST_ID_BYTES {
+    if succession::split(value).0.len() > MAX_REQUEST_ID_BYTES {
         let message = format!("a request id may have at most {MAX_REQUEST_ID_BYTES} bytes");
         return Err(SqlError::limit(message));
     }
-    settings.request_id = value.into();
+    (settings.request_id, settings.spent_id) = (value.into(), Spent::No);
     Ok(settings.request_id.clone())
 }
 
 fn reason(settings: &mut Settings, value: &str) -> Result<Text> {
-    settings.reason = value.into();
+    (settings.reason, settings.spent_reason) = (value.into(), Spent::No);
     Ok(settings.reason.clone())
 }
 

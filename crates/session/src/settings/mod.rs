@@ -1,6 +1,7 @@
 //! A session's settings, and how transactions undo changes to them.
 
 mod known;
+mod label;
 mod size;
 
 use std::collections::BTreeMap;
@@ -11,8 +12,10 @@ use daybook_catalog::ReadLogMode;
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
-use self::known::{KNOWN, Known, REASON, Rule};
-pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, REQUEST_ID, SERVER_VERSION};
+use self::known::{KNOWN, Known, REASON, REQUEST_ID, Rule};
+use self::label::Spent;
+pub use self::label::Usage;
+pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, SERVER_VERSION};
 
 const MAX_CUSTOM_SETTINGS: usize = 1000;
 const MAX_SETTING_BYTES: usize = 8192;
@@ -30,6 +33,9 @@ pub struct Settings {
     pub zone: TimeZone,
     pub request_id: Text,
     pub reason: Text,
+    /// Invariant: each is `No` unless its setting is empty.
+    spent_id: Spent,
+    spent_reason: Spent,
     pub person: Text,
     pub as_of: Option<Position>,
     pub floor: Option<Position>,
@@ -56,6 +62,8 @@ impl Default for Settings {
             zone: TimeZone::default(),
             request_id: Text::default(),
             reason: Text::default(),
+            spent_id: Spent::No,
+            spent_reason: Spent::No,
             person: Text::default(),
             as_of: None,
             floor: None,
@@ -145,10 +153,15 @@ impl Settings {
         Arc::make_mut(&mut self.texts)[place] = value.into();
     }
 
+    /// Whether a name in lower case is one that the application may have for itself. A misspelt
+    /// `daybook.request_id` must not pass for one.
+    pub fn is_custom(name: &str) -> bool {
+        name.contains('.') && !name.starts_with("daybook.")
+    }
+
     fn set_custom(&mut self, name: &str, value: &str) -> Result<()> {
         let name = name.to_ascii_lowercase();
-        // A misspelt `daybook.request_id` must not pass for an application's setting.
-        if !name.contains('.') || name.starts_with("daybook.") {
+        if !Self::is_custom(&name) {
             return Err(unrecognized(&name));
         }
         if self.custom.len() >= MAX_CUSTOM_SETTINGS && !self.custom.contains_key(&name) {
@@ -168,17 +181,6 @@ impl Settings {
             wait_limit: today.wait_limit,
             statement_timeout: today.statement_timeout,
             ..self.clone()
-        }
-    }
-
-    pub fn has_label(&self) -> bool {
-        !self.request_id.is_empty() || !self.reason.is_empty()
-    }
-
-    /// Clears what applies to one write transaction only.
-    fn clear_label(&mut self) {
-        for name in [REQUEST_ID, REASON] {
-            self.set(name, "").expect("an empty label is valid");
         }
     }
 }
@@ -290,19 +292,5 @@ impl Scopes {
         if let Some(ends) = self.ends.take() {
             self.current = ends.rolled_back;
         }
-    }
-
-    /// Uses up the request id and the reason. Call it after the transaction has ended.
-    pub fn clear_label(&mut self) {
-        if self.current.has_label() {
-            Arc::make_mut(&mut self.current).clear_label();
-        }
-    }
-
-    /// The current settings without a request id or a reason, for RESET to return to.
-    pub fn baseline(&self) -> Arc<Settings> {
-        let mut baseline = self.clone();
-        baseline.clear_label();
-        baseline.current
     }
 }

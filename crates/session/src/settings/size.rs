@@ -15,7 +15,7 @@ impl Settings {
 
     /// The same, once `name` has this value.
     pub fn custom_bytes_with(&self, name: &str, value: &str) -> usize {
-        if !name.contains('.') || name.starts_with("daybook.") {
+        if !Self::is_custom(name) {
             return self.custom_bytes;
         }
         match self.custom.get(&name.to_ascii_lowercase()) {

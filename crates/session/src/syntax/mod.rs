@@ -24,20 +24,6 @@ pub fn is_shareable(sql: &str) -> bool {
     lexer::Lexer::new(sql).next().is_some_and(|first| verbs.iter().any(|verb| first.is(verb)))
 }
 
-/// Whether two writes start with the same verb and table. Unlike the rest of their text, that
-/// cannot depend on how their values are spelt.
-pub fn start_alike(one: &str, other: &str) -> bool {
-    let start = |sql| {
-        let mut follows_dot = false;
-        let texts = lexer::Lexer::new(sql).map(|token| token.text).enumerate();
-        // The table's name may have more parts.
-        texts.take_while(move |&(place, text)| {
-            std::mem::replace(&mut follows_dot, text == ".") || text == "." || place < 3
-        })
-    };
-    start(one).eq(start(other))
-}
-
 /// Anything but one query or change of rows may hold one, however it is misspelt. A stray quote can
 /// make a script look like one statement.
 pub fn may_hold_password(sql: &str) -> bool {
@@ -85,18 +71,6 @@ pub fn without_secrets(sql: &str, max_bytes: usize) -> Cow<'_, str> {
         }
     }
     kept.into()
-}
-
-/// Whether text that may not parse is meant as a query.
-pub fn starts_as_query(sql: &str) -> bool {
-    let mut tokens = lexer::Lexer::new(sql);
-    let is_any = |token: lexer::Token<'_>, words: &[&str]| words.iter().any(|word| token.is(word));
-    match tokens.next() {
-        Some(first) if first.is("with") => {
-            !tokens.any(|token| is_any(token, &["insert", "update", "delete"]))
-        }
-        first => first.is_none_or(|it| is_any(it, &["select", "values", "table", "explain", "("])),
-    }
 }
 
 /// The highest `$n` in a statement.

@@ -9,7 +9,7 @@ use daybook_value::{Result, SqlError, SqlState};
 use super::{Logged, Order, Work, run};
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
-use crate::request::{Fingerprint, Part, Recorded};
+use crate::request::{self, Fingerprint, Part, Recorded};
 use crate::{Call, Outcome};
 
 pub struct Aborted {
@@ -73,11 +73,11 @@ impl Work {
         });
         // A repeat is given the same error, so that it goes on in the same way.
         let held = self.steps.get(self.seen).map(|step| step.order.clone());
-        let taken_back = self.taken_back.take();
+        let taken_back = self.request.taken_back.take();
         let failed = held
             .or(taken_back)
             .filter(|it| is_transient(&error) && !it.job.settings.request_id.is_empty());
-        self.asides.forget_after(self.seen);
+        self.request.asides.forget_after(self.seen);
         self.schema_errors.forget_after(self.seen);
         if is_at_fault {
             self.seen += 1;
@@ -86,19 +86,16 @@ impl Work {
         }
         self.steps.truncate(self.seen);
         self.forget_unseen_stream();
-        self.is_ending = false;
         if let Some(Order { job, .. }) = &failed {
             self.note_aside(Recorded::new(job, Fingerprint::of(job), Part::Aside, Err(&error)));
         }
-        if error.code != SqlState::IN_FAILED_SQL_TRANSACTION {
-            self.has_gone_on = !is_at_fault;
+        let was_ending = std::mem::take(&mut self.is_ending);
+        if error == request::contested() {
+            error = self.close_id().await.unwrap_or(error);
+        } else if was_ending && error.code == SqlState::SERIALIZATION_FAILURE {
+            self.free_id().await;
         }
-        if std::mem::take(&mut self.is_committing) && error.code == SqlState::SERIALIZATION_FAILURE
-        {
-            self.take_refusals_back().await;
-        }
-        self.refused.take_if(|it| it.step >= self.seen);
-        Aborted { error, replaced, is_outcome: self.logged.take() == Some(Logged::AsOutcome) }
+        Aborted { error, replaced, is_outcome: self.request.logged.take() == Some(Logged::AsOutcome) }
     }
 
     /// Call when the error under way has no statement of its own. It then takes the place of a held

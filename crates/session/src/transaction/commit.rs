@@ -14,7 +14,7 @@ use tokio::task::JoinError;
 
 use super::{LARGE_BYTES, Logged, Step, Work};
 use crate::fate::Fate;
-use crate::request::{self, Stored};
+use crate::request;
 use crate::settings::Settings;
 use crate::{Outcome, TrueAt};
 
@@ -25,7 +25,7 @@ impl Work {
     /// Writes the record of the first `steps` and any error of the commit, and nothing else.
     /// Returns false if the run has gone stale.
     pub(super) async fn record_only(&mut self, steps: usize) -> Result<bool> {
-        if self.request_id.is_empty() {
+        if self.request.id.is_empty() {
             return Ok(true);
         }
         self.current().txn.discard_writes();
@@ -33,7 +33,7 @@ impl Work {
         // Without its writes, the run no longer matches the steps.
         self.run = None;
         let Finish::Committed(position) = finish? else { return Ok(false) };
-        (self.position, self.logged) = (Some(position), Some(Logged::AsOutcome));
+        (self.position, self.request.logged) = (Some(position), Some(Logged::AsOutcome));
         Ok(true)
     }
 
@@ -46,12 +46,10 @@ impl Work {
         let is_brief = !self.is_long && self.steps.len() <= MAX_SPECULATIVE_STEPS;
         let may_speculate = is_brief && self.seen == 0 && self.failure.is_none();
         self.attempts.set_speculation(may_speculate.then_some(spaces::FIRST_USER));
-        self.check_not_overtaken()?;
-        self.check_answers_are_true()?;
-        let record = (!self.request_id.is_empty()).then(|| {
-            let key = request::key(self.caller.role, &self.request_id);
-            self.depend_on_refusals(&key);
-            (key, Stored::Record(self.record(steps)))
+        let record = (!self.request.id.is_empty()).then(|| {
+            let key = self.request_key();
+            self.depend_on_marks(&key);
+            (key, self.record(steps))
         });
         let run = self.run.as_mut().expect("a run has begun");
         let has_own_schema = run.catalog.version() == Position::UNCOMMITTED;
@@ -67,7 +65,7 @@ impl Work {
         } else {
             let settings = &self.settings;
             let (actor, reason) = (&self.caller.actor(&settings.person), &settings.reason);
-            let label = Label { actor, request_id: &self.request_id, reason };
+            let label = Label { actor, request_id: &self.request.id, reason };
             self.attempts.finish(&run.txn, label).await.map_err(commit_error)
         };
         self.caller.waits.set_left(*self.attempts.wait_left());
@@ -87,7 +85,7 @@ impl Work {
     /// Lets a lone statement take its result from the commit, if nobody has that result yet and
     /// no request's record needs it.
     fn choose_late_row(&mut self) {
-        let may_wait = self.steps.len() == 1 && self.seen == 0 && self.request_id.is_empty();
+        let may_wait = self.steps.len() == 1 && self.seen == 0 && self.request.id.is_empty();
         let txn = &mut self.run.as_mut().expect("a run has begun").txn;
         for effect in self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok()) {
             effect.late.take_if(|late| !(may_wait && late.accept(txn)));
@@ -99,7 +97,7 @@ impl Work {
         let stand_in = self.caller.engine.0.projection.attempts(Duration::ZERO);
         let mut attempts = std::mem::replace(&mut self.attempts, stand_in);
         let run = self.run.take().expect("a run has begun");
-        let (caller, request_id) = (Arc::clone(&self.caller), self.request_id.clone());
+        let (caller, request_id) = (Arc::clone(&self.caller), self.request.id.clone());
         // Its connection looks for this only when its own task is polled.
         let _long_work = Arc::clone(&caller.long_work);
         let proposed = tokio::task::spawn_blocking(move || {
@@ -122,13 +120,6 @@ impl Work {
     /// Gives the last statement the error that a commit would get now.
     pub(super) async fn foresee_commit(&mut self) -> Result<()> {
         self.fresh_run().await?;
-        if self.is_on_way_to_refusal() || self.may_be_on_detour() {
-            // Its client did not commit before that error.
-            self.may_commit_unheard = false;
-            return Ok(());
-        }
-        self.note_committing();
-        self.try_today().await?;
         let Self { caller, attempts, run, .. } = self;
         let txn = &run.as_ref().expect("a run has begun").txn;
         *attempts.wait_left() = caller.waits.left();
@@ -146,9 +137,7 @@ impl Work {
             self.run_again().await?;
             self.settle().await?;
         }
-        self.check_answers_are_true()?;
-        self.check_is_same_request()?;
-        (self.may_commit_unheard, self.is_committing) = (false, false);
+        self.may_commit_unheard = false;
         Ok(())
     }
 
@@ -160,10 +149,6 @@ impl Work {
     ) -> Result<()> {
         self.attempts.set_wait_limit(settings.wait_limit);
         (self.settings, self.is_ending) = (Arc::clone(settings), true);
-        self.note_committing();
-        if self.is_following {
-            Box::pin(self.try_today()).await?;
-        }
         if !self.streams.is_empty() && self.note_rows_taken() {
             Box::pin(self.run_again()).await?;
             Box::pin(self.settle()).await?;
@@ -194,7 +179,6 @@ impl Work {
     /// A transaction that only read takes its place at its snapshot, once that is fresh.
     async fn commit_reads(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
         self.confirm().await?;
-        self.check_answers_are_true()?;
         let has_looked = self.attempts.is_locking()
             || self.schema_errors.has_any()
             || self.has_met_lock
@@ -213,7 +197,7 @@ impl Work {
         match self.repeat() {
             // Its reads were answered from the record of a transaction that went on to write.
             Some(repeat) if repeat.has_answered => {
-                Err(request::reused(&self.request_id, repeat.position))
+                Err(request::reused(&self.request.id, repeat.position))
             }
             _ => Ok(()),
         }
@@ -264,7 +248,7 @@ impl Work {
     /// Does what must come between the commit and its acknowledgement, such as filling an index.
     async fn follow_up(&mut self, mut position: Position, settings: &Arc<Settings>) -> Result<()> {
         // Only then does undoing a statement leave nothing of its transaction.
-        let is_alone = self.steps.len() == 1 && self.request_id.is_empty();
+        let is_alone = self.steps.len() == 1 && self.request.id.is_empty();
         let effects = self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok());
         let mut follow_ups: Vec<_> = effects.filter_map(|effect| effect.follow_up.take()).collect();
         let committed = position;
@@ -299,7 +283,7 @@ impl Work {
             position = position.max(reached);
         }
         // A repeat can only know the first position, so a request with an id is told that one.
-        if self.request_id.is_empty() {
+        if self.request.id.is_empty() {
             self.position = Some(position);
         }
         Ok(())

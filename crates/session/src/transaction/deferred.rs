@@ -29,7 +29,7 @@ impl Work {
         if let Some(last) = self.steps.last().filter(|last| !last.order.is_in_block) {
             last.order.job.witness_late(self.run.as_ref().map(Attempt::position), true);
         }
-        self.commit_error = Some(error.clone());
+        self.request.commit_error = Some(error.clone());
         match self.record_only(self.steps.len()).await? {
             true => Err(self.fail_commit(error)),
             false => Ok(false),

@@ -17,7 +17,7 @@ impl Work {
         let newest = self.caller.engine.0.projection.view();
         // Past the horizon, such a transaction reads no more until it has left its snapshot.
         let only_reads = !self.tried_to_write
-            && self.request_id.is_empty()
+            && self.request.id.is_empty()
             && self.attempts.is_fresh()
             && self.seen == self.steps.len();
         self.drop_spent_rechecks();

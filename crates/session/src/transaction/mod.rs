@@ -4,18 +4,16 @@ mod abort;
 mod binding;
 mod commit;
 mod deferred;
-mod following;
 mod idle;
 mod own_writes;
 mod recheck;
 mod recording;
-mod refusal;
 mod release;
 mod run;
-mod sameness;
 mod schema_errors;
 mod script;
 mod streaming;
+mod tries;
 mod vouching;
 
 use std::sync::Arc;
@@ -23,24 +21,23 @@ use std::sync::Arc;
 use daybook_catalog::Catalog;
 use daybook_format::Position;
 use daybook_projection::{Attempts, LastWrite, ReadAt, ReadError, Script, Transaction};
-use daybook_value::{Result, SqlError, SqlState, Text};
+use daybook_value::{Result, SqlError, SqlState};
 use daybook_write::{Drawn, read_error};
 
 pub use self::binding::Binding;
-use self::recording::Asides;
-use self::refusal::{Logged, Refused};
 use self::run::Attempt;
 pub use self::run::{Effect, Order};
 pub use self::schema_errors::Question;
 use self::schema_errors::SchemaErrors;
 use self::streaming::Streaming;
+use self::tries::{Logged, Try};
 use crate::caller::Caller;
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
 use crate::job::{Job, Pace};
 use crate::pins::Pin;
 use crate::pool::Share;
-use crate::request::Fingerprint;
+use crate::request;
 use crate::settings::{Scopes, Settings};
 use crate::statement::Action;
 use crate::{RowStream, TrueAt};
@@ -69,16 +66,12 @@ pub struct Work {
     seen: usize,
     /// The step, not yet seen, at which the run stopped with an error.
     failure: Option<usize>,
-    /// The broken constraint that the next record must end with.
-    commit_error: Option<SqlError>,
     /// Those that label its entry.
     settings: Arc<Settings>,
     /// A statement has needed a thread of its own.
     is_long: bool,
-    /// No run on today's state may be older.
+    /// No run may be older.
     floor: Position,
-    /// The client's token: no run at all may be older. Invariant: `token <= floor`.
-    token: Position,
     /// The client's last write, which the first run does not wait for unless it has to.
     last_write: Option<LastWrite>,
     /// Where its entry, or the record of its error, landed.
@@ -92,31 +85,9 @@ pub struct Work {
     /// The catalog, if this transaction has changed it, and the one that it began with.
     own_catalog: Option<(Arc<Catalog>, Arc<Catalog>)>,
     drawn: Arc<Drawn>,
-    request_id: Text,
-    /// The id is still set from a transaction that failed before it wrote. A retry sets it again.
-    is_id_left_over: bool,
-    /// Under such an id, a query has had today's answer and not that try's. It follows no try then.
-    is_other_work: bool,
+    request: Try,
     tried_to_write: bool,
-    asides: Asides,
     schema_errors: SchemaErrors,
-    /// The statement that has just failed with a transient error, if its request has an id.
-    taken_back: Option<Order>,
-    refused: Option<Refused>,
-    /// Set if the error under way has been committed.
-    logged: Option<Logged>,
-    /// Its client may have been given an earlier try's answers, which today's state does not give.
-    is_following: bool,
-    /// That has been so at some time, or some try has had other answers than this one.
-    has_followed: bool,
-    /// Its commit has been asked for, or is being foreseen.
-    is_committing: bool,
-    /// By then it was not the same request as the tries that have failed.
-    has_strayed: bool,
-    /// Since the last error of a step, its client has been given an answer that is no step.
-    has_gone_on: bool,
-    /// Once a result of its request has left: a refusal with this number or a later one overtakes it.
-    fence: Option<u32>,
     /// See [`Work::note_held_cursor`]. Its next write that succeeds clears this.
     may_commit_unheard: bool,
     /// See [`Work::note_failed_output`].
@@ -157,11 +128,9 @@ impl Work {
             steps: Vec::new(),
             seen: 0,
             failure: None,
-            commit_error: None,
             settings: Arc::clone(settings),
             is_long: false,
             floor: Position::ORIGIN,
-            token: Position::ORIGIN,
             last_write,
             position: None,
             last_read: None,
@@ -169,21 +138,9 @@ impl Work {
             has_met_lock: false,
             own_catalog: None,
             drawn: Arc::default(),
-            request_id: Text::default(),
-            is_id_left_over: false,
-            is_other_work: false,
+            request: Try::default(),
             tried_to_write: false,
-            asides: Asides::default(),
             schema_errors: SchemaErrors::default(),
-            taken_back: None,
-            refused: None,
-            logged: None,
-            is_following: false,
-            has_followed: false,
-            is_committing: false,
-            has_strayed: false,
-            has_gone_on: false,
-            fence: None,
             may_commit_unheard: false,
             has_failed_output: false,
             is_ending: false,
@@ -248,7 +205,7 @@ impl Work {
         let is_recorded = order.is_in_block && !order.job.settings.request_id.is_empty();
         let copy = (is_recorded && !order.changes_savepoints()).then(|| order.clone());
         let added = self.add_step(order, floor).await;
-        self.taken_back = copy.filter(|_| added.as_ref().is_err_and(is_transient));
+        self.request.taken_back = copy.filter(|_| added.as_ref().is_err_and(is_transient));
         self.has_met_lock |=
             added.as_ref().is_err_and(|error| error.code == SqlState::LOCK_NOT_AVAILABLE);
         added
@@ -264,11 +221,10 @@ impl Work {
             Box::pin(self.caller.snapshot(ReadAt::AtLeast(floor))).await?;
             self.floor = floor;
         }
-        self.token = self.token.max(floor);
         let earlier = self.steps.last().map_or(&self.settings, |step| &step.order.job.settings);
         let settings_bytes = job.settings.bytes_beside(earlier);
         self.charge(size_of::<Step>() + job.call.memory_bytes() + settings_bytes)?;
-        order.fingerprint = (!self.request_id.is_empty()).then(|| Fingerprint::of(job));
+        order.fingerprint = (!self.request.id.is_empty()).then(|| self.fingerprint(job));
         // A record cannot speak for what follows the commit, so no constraint may be checked then.
         order.is_alone &= order.fingerprint.is_none();
         self.reclaim();
@@ -281,7 +237,7 @@ impl Work {
         }
         if self.steps.is_empty() && !self.attempts.is_fresh() {
             let txn = self.begin(false).await?;
-            self.run = Some(Attempt::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
+            self.run = Some(self.new_run(txn)?);
         } else if order.changes_savepoints() && self.run.is_some() {
             // It reads nothing, and drivers count on its success.
         } else if self.attempts.is_fresh()
@@ -299,7 +255,7 @@ impl Work {
             Box::pin(self.fresh_run()).await?;
             brief = self.current().perform(&order, Pace::Brief);
         }
-        let mut result = match brief.transpose() {
+        let result = match brief.transpose() {
             Some(result) => result,
             None => match Box::pin(self.perform_long(&order)).await {
                 Ok((effect, None)) => Ok(effect),
@@ -312,7 +268,6 @@ impl Work {
                 Err(error) => Err(error),
             },
         };
-        let has_footing = self.follow(&order, self.steps.len(), &mut result);
         self.transcript_bytes += job.call.arguments.read_bytes();
         match &result {
             Ok(effect) => self.charge(effect.outcome.memory_bytes())?,
@@ -321,7 +276,7 @@ impl Work {
         }
         let (takes_locks, is_write) = (order.job.call.takes_locks(), order.job.call.is_write());
         self.steps.push(Step { order, result });
-        match self.follow_step(has_footing, takes_locks, is_write).await {
+        match self.follow_step(takes_locks, is_write).await {
             Err(error) if is_transient(&error) => {
                 self.take_back_step();
                 Err(error)
@@ -330,18 +285,8 @@ impl Work {
         }
     }
 
-    /// Waits for what the last step needs: another footing, the client's last write, locks, or a
-    /// final error.
-    async fn follow_step(
-        &mut self,
-        has_footing: bool,
-        takes_locks: bool,
-        is_write: bool,
-    ) -> Result<()> {
-        if !has_footing {
-            self.run = None;
-            Box::pin(self.run_again()).await?;
-        }
+    /// Waits for what the last step needs: the client's last write, locks, or a final error.
+    async fn follow_step(&mut self, takes_locks: bool, is_write: bool) -> Result<()> {
         if let Some(run) = &self.run
             && let Some(missed) = self.last_write.take_if(|write| run.txn.has_missed(write))
         {
@@ -385,6 +330,12 @@ impl Work {
         txn
     }
 
+    fn new_run(&self, txn: Transaction) -> Result<Attempt> {
+        let mut run = Attempt::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?;
+        run.reservation = self.request.reservation;
+        Ok(run)
+    }
+
     fn current(&mut self) -> &mut Attempt {
         self.run.as_mut().expect("a run has begun")
     }
@@ -403,21 +354,6 @@ impl Work {
         let Attempt { catalog, committed, .. } = self.current();
         let is_own = catalog.version() == Position::UNCOMMITTED;
         self.own_catalog = is_own.then(|| (Arc::clone(catalog), Arc::clone(committed)));
-    }
-
-    /// A request covers the statements from the one after its id was set.
-    fn name_request(&mut self, settings: &Settings) -> Result<()> {
-        if self.request_id == settings.request_id {
-            return Ok(());
-        }
-        if self.tried_to_write || !self.request_id.is_empty() {
-            let message =
-                "daybook.request_id can be set only once in a transaction, before it writes";
-            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
-        }
-        self.request_id = settings.request_id.clone();
-        self.is_id_left_over = *self.caller.failed_id.lock() == self.request_id;
-        Ok(())
     }
 
     fn held_bytes(&self) -> usize {
@@ -442,8 +378,7 @@ impl Work {
         let today = self.caller.snapshot(ReadAt::AtLeast(self.floor)).await?;
         let schema_changed = today.view().schema_changed();
         // A write must be made under the newest schema. A read needs only its privileges.
-        let oldest = self.oldest_run();
-        let needed = if self.tried_to_write { oldest.max(schema_changed) } else { oldest };
+        let needed = if self.tried_to_write { self.floor.max(schema_changed) } else { self.floor };
         if self.run.as_ref().is_none_or(|run| run.position() < needed) {
             self.run_again().await?;
             self.settle().await?;
@@ -536,7 +471,7 @@ impl Drop for Work {
 
 /// Whether a transient error depends on the snapshot, so that it may not leave a stale run.
 fn may_be_outdated(error: &SqlError) -> bool {
-    error.code == SqlState::BEYOND_COMMIT || error.code.as_str().starts_with("54")
+    error.code == SqlState::BEYOND_COMMIT || error.code.as_str().starts_with("54") || *error == request::contested()
 }
 
 fn perform_patiently(run: &mut Attempt, order: &Order) -> Result<Effect> {

@@ -1,15 +1,14 @@
 //! Making a request's record: what its client was told, and what became of each statement.
 
-use daybook_format::Position;
 use daybook_value::{Result, SqlError};
 
 use super::run::Earlier;
-use super::{Effect, Order, Step, Work};
+use super::{Effect, Step, Work};
 use crate::job::Job;
 use crate::request::{Fingerprint, Part, Record, Recorded, Repeat};
 use crate::statement::Action;
 use crate::syntax::Command;
-use crate::{Call, Outcome};
+use crate::Outcome;
 
 /// Past this, results of the past are left for a repeat to read again.
 const MAX_PAST_BYTES: usize = 1 << 20;
@@ -24,11 +23,6 @@ pub struct Asides {
 }
 
 impl Asides {
-    /// Whether a query of the past has read a later position.
-    pub fn has_read_after(&self, at: Position) -> bool {
-        self.told.iter().any(|(_, aside)| matches!(aside.part, Part::Past(read) if read > at))
-    }
-
     pub fn forget_after(&mut self, steps: usize) {
         self.told.retain(|(place, _)| *place <= steps);
     }
@@ -37,7 +31,7 @@ impl Asides {
 impl Work {
     /// The record of the first `steps`.
     pub(super) fn record(&mut self, steps: usize) -> Record {
-        let (steps, mut asides) = (&self.steps[..steps], self.asides.told.iter().peekable());
+        let (steps, mut asides) = (&self.steps[..steps], self.request.asides.told.iter().peekable());
         let mut recorded = Vec::new();
         for (place, (step, is_kept)) in steps.iter().zip(kept(steps)).enumerate() {
             while let Some((_, aside)) = asides.next_if(|(before, _)| *before <= place) {
@@ -63,7 +57,7 @@ impl Work {
         let follow_ups = steps.iter().flat_map(|it| &it.result).flat_map(|it| &it.follow_up);
         Record {
             steps: recorded,
-            error: self.commit_error.take().or_else(|| last?.result.as_ref().err().cloned()),
+            error: self.request.commit_error.take().or_else(|| last?.result.as_ref().err().cloned()),
             has_follow_up: follow_ups.clone().next().is_some(),
             builds: Some(follow_ups.flat_map(|it| it.builds()).collect()),
             read_at: None,
@@ -71,35 +65,8 @@ impl Work {
         }
     }
 
-    /// See [`Refusal::skips`](crate::request::Refusal::skips). `next` follows the first `steps`.
-    pub(super) fn skips(&self, steps: usize, next: Option<&Order>) -> Vec<usize> {
-        self.skips_where(steps, next, Recorded::was_skipped)
-    }
-
-    pub(super) fn skips_where(
-        &self,
-        steps: usize,
-        next: Option<&Order>,
-        counts: fn(&Recorded) -> bool,
-    ) -> Vec<usize> {
-        let mut skipped = self.asides.told.iter().filter(|(_, it)| counts(it)).peekable();
-        let own = self.steps[..steps].iter().enumerate().filter(|(_, step)| step.is_own());
-        let own = own.map(|(place, step)| (place, Some(&step.order))).chain([(steps, next)]);
-        let mut skips = Vec::new();
-        for (ordinal, (place, order)) in own.enumerate() {
-            while let Some((_, aside)) = skipped.next_if(|(before, _)| *before <= place) {
-                let is_sent_again = order.is_some_and(|order| {
-                    order.fingerprint.is_some_and(|given| aside.fits(&order.job, given))
-                });
-                skips.extend((!is_sent_again).then_some(ordinal));
-            }
-        }
-        skips
-    }
-
     pub fn note_aside(&mut self, aside: Recorded) {
-        self.has_gone_on = true;
-        self.asides.told.push((self.steps.len(), aside));
+        self.request.asides.told.push((self.steps.len(), aside));
     }
 
     /// Call when text has failed before it had arguments.
@@ -114,8 +81,8 @@ impl Work {
     pub fn note_past(&mut self, job: &Job, result: Result<&Outcome, &SqlError>) {
         let at = result.ok().and_then(|outcome| outcome.at);
         let part = at.map_or(Part::Aside, |at| Part::Past(at.position));
-        self.asides.past_bytes += result.map_or(0, Outcome::memory_bytes) + size_of::<Recorded>();
-        if self.asides.past_bytes <= MAX_PAST_BYTES {
+        self.request.asides.past_bytes += result.map_or(0, Outcome::memory_bytes) + size_of::<Recorded>();
+        if self.request.asides.past_bytes <= MAX_PAST_BYTES {
             let effect = result.map(|outcome| Effect::from(outcome.clone()));
             let result = effect.as_ref().map_err(|error| *error);
             self.note_aside(Recorded::new(job, Fingerprint::of(job), part, result));
@@ -126,10 +93,11 @@ impl Work {
     pub async fn recall(&mut self, job: &Job) -> Result<Option<Outcome>> {
         self.attempts.set_wait_limit(job.settings.wait_limit);
         self.name_request(&job.settings)?;
+        let fingerprint = self.fingerprint(job);
         let run = self.fresh_run().await?;
         run.look_up(job)?;
         let Earlier::Repeat(repeat) = &mut run.earlier else { return Ok(None) };
-        let answer = repeat.answer(job, Fingerprint::of(job), (false, true));
+        let answer = repeat.answer(job, fingerprint, (false, true));
         let answer = answer.map(|answer| job.witness_repeat(repeat, answer)).transpose()?;
         Ok(answer.map(|effect| effect.outcome))
     }
@@ -138,14 +106,10 @@ impl Work {
     pub fn repeat(&self) -> Option<&Repeat> {
         self.run.as_ref()?.repeat()
     }
-
-    pub fn calls(&self) -> impl Iterator<Item = &Call> {
-        self.steps.iter().map(|step| &step.order.job.call)
-    }
 }
 
 /// For each step, whether no `ROLLBACK TO` has undone it.
-pub(super) fn kept(steps: &[Step]) -> Vec<bool> {
+fn kept(steps: &[Step]) -> Vec<bool> {
     let (mut savepoints, mut live) = (Vec::new(), Vec::new());
     for (place, step) in steps.iter().enumerate() {
         let newest = |name| savepoints.iter().rposition(|&(open, _)| open == name);

@@ -45,7 +45,7 @@ impl Work {
         }
         match self.fate {
             // A cancel would say that the request's id is as it was.
-            Fate::Unwritten if has_results && self.logged.is_some() => {
+            Fate::Unwritten if has_results && self.request.logged.is_some() => {
                 self.caller.wait_to_release_uncanceled().await?;
             }
             Fate::Unwritten if has_results => self.caller.wait_to_release().await?,
@@ -73,9 +73,6 @@ impl Work {
             {
                 self.last_read = Some((at, step.order.job.number));
                 self.has_given_position |= at.basis != Basis::Catalog && step.result.is_ok();
-            }
-            if step.order.fingerprint.is_some() && self.fence.is_none() {
-                self.fence = self.run.as_ref().map(|run| run.refusals.next);
             }
             let Ok(effect) = &step.result else { break };
             let outcome = || {

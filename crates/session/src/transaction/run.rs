@@ -12,7 +12,6 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{DeferredModes, Drawn, FollowUp, LateRow, Stamp};
 
 use super::Binding;
-use super::following::Footing;
 use super::recheck::Recheck;
 use crate::engine::Shared;
 use crate::host::{HostReads, is_drivers_query};
@@ -20,7 +19,7 @@ use crate::job::{Job, Pace, Sight, Target};
 use crate::past_insert::Past;
 use crate::permit::Needs;
 use crate::plans::{Plan, Planned, ReadPlan, Source};
-use crate::request::{self, Fingerprint, Refusals, Repeat};
+use crate::request::{self, Fingerprint, Found, Marks, Repeat};
 use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::stream::Prefix;
@@ -100,7 +99,7 @@ impl Order {
     }
 
     pub fn changes_savepoints(&self) -> bool {
-        matches!(self.job.call.action(), Action::Command(it) if it.savepoint_verb().is_some())
+        self.job.call.changes_savepoints()
     }
 }
 
@@ -109,8 +108,11 @@ impl Order {
 pub enum Earlier {
     #[default]
     NotLookedUp,
-    Nothing,
+    /// The id is free, or reserved for this try.
+    Nothing(Marks),
     Repeat(Box<Repeat>),
+    /// This try cannot use the id. Its statements and its commit get this error.
+    Barred(SqlError),
 }
 
 /// What a savepoint returns to.
@@ -140,14 +142,12 @@ pub struct Attempt {
     /// How many locks had been asked for before the last statement.
     pub earlier_locks: usize,
     pub earlier: Earlier,
-    pub refusals: Refusals,
-    pub footing: Footing,
+    /// The mark by which its try had reserved the id when the run began.
+    pub reservation: Option<u32>,
     /// What each of a request's statements reads, by the number of its job.
     pub needs: BTreeMap<u64, Arc<Needs>>,
     /// It is performing statements that an earlier run has.
     pub is_again: bool,
-    /// A statement that succeeded was given the error of an earlier try instead.
-    pub has_borrowed_error: bool,
     /// For each unfinished query that reads an earlier snapshot.
     pub rechecks: Vec<Arc<Recheck>>,
 }
@@ -166,11 +166,9 @@ impl Attempt {
             savepoints: Vec::new(),
             earlier_locks: 0,
             earlier: Earlier::default(),
-            refusals: Refusals::default(),
-            footing: Footing::default(),
+            reservation: None,
             needs: BTreeMap::new(),
             is_again: false,
-            has_borrowed_error: false,
             rechecks: Vec::new(),
         })
     }
@@ -296,11 +294,9 @@ impl Attempt {
             earlier_locks: self.earlier_locks,
             // A request with an id streams nothing.
             earlier: Earlier::default(),
-            refusals: Refusals::default(),
-            footing: self.footing,
+            reservation: self.reservation,
             needs: BTreeMap::new(),
             is_again: false,
-            has_borrowed_error: false,
             rechecks: self.rechecks.clone(),
         }
     }
@@ -439,28 +435,44 @@ impl Attempt {
         })
     }
 
+    /// Finds what is under the job's request id, and refuses the job if that bars it.
     pub fn look_up(&mut self, job: &Job) -> Result<()> {
         if let Earlier::NotLookedUp = self.earlier {
-            let key = request::key(job.caller.role, &job.settings.request_id);
-            let lifetime = job.shared().options.request_id_lifetime;
-            let (repeat, mut refusals) = if self.txn.snapshot().view().expired_at().is_some() {
-                // Its own snapshot has been let go of, and it will leave that before it writes.
-                self.txn.depend_on(&KeyRange::single(&key));
-                let today = job.shared().projection.view().latest();
-                request::look_up((&today, &today), &key, lifetime)?
-            } else {
-                request::look_up((&self.txn, self.txn.snapshot()), &key, lifetime)?
-            };
-            self.earlier = repeat.map_or(Earlier::Nothing, |it| Earlier::Repeat(Box::new(it)));
-            refusals.standing.iter_mut().try_for_each(|it| job.withhold_quoted_rows(it))?;
-            self.refusals = refusals;
+            self.earlier = self.find_earlier(job)?;
         }
-        Ok(())
+        // A `READ ONLY` transaction is no try, and drivers count on a savepoint's success.
+        let is_exempt = job.settings.is_read_only() || job.call.changes_savepoints();
+        match &self.earlier {
+            Earlier::Barred(error) if !is_exempt => Err(error.clone()),
+            _ => Ok(()),
+        }
     }
 
-    /// For a run on a snapshot that is older than these.
-    pub fn take_as_found(&mut self, refusals: Refusals) {
-        (self.earlier, self.refusals) = (Earlier::Nothing, refusals);
+    fn find_earlier(&self, job: &Job) -> Result<Earlier> {
+        let (role, id) = (job.caller.role, &job.settings.request_id);
+        let (key, lifetime) = (request::key(role, id), job.shared().options.request_id_lifetime);
+        let today;
+        let (reader, snapshot): (&dyn Reader, _) =
+            if self.txn.snapshot().view().expired_at().is_some() {
+                // Its own snapshot has been let go of, and it will leave that before it writes.
+                self.txn.depend_on(&KeyRange::single(&key));
+                today = job.shared().projection.view().latest();
+                (&today, &today)
+            } else {
+                (&self.txn, self.txn.snapshot())
+            };
+        let is_own = |marks: &Marks| self.reservation.is_some_and(|own| marks.count <= own + 1);
+        Ok(match request::look_up((reader, snapshot), &key, lifetime)? {
+            Found::Ended(ended) if ended.record.is_closed() => Earlier::Barred(request::closed(id)),
+            Found::Ended(repeat) => Earlier::Repeat(repeat),
+            Found::Open(marks) if marks.is_reserved && !is_own(&marks) => {
+                Earlier::Barred(request::contested())
+            }
+            Found::Open(marks) if request::is_due(snapshot, role, id, lifetime)? => {
+                Earlier::Nothing(marks)
+            }
+            Found::Open(_) => Earlier::Barred(request::not_due(id)),
+        })
     }
 
     /// Refuses a statement that the request's record lacks, unless it may run all the same.

@@ -1,14 +1,11 @@
 //! A transaction's statements, as the loop in [`daybook_projection::Script`] runs them.
 
-use std::sync::Arc;
-
 use daybook_format::Position;
 use daybook_projection::{Attempts, CommitError, Finish, Script, Transaction};
 use daybook_value::{Result, SqlError};
 use daybook_write::{FollowUp, commit_error};
 
-use super::following::Reached;
-use super::run::Attempt;
+use super::run::{Attempt, Earlier};
 use super::{Effect, Order, Work, perform_patiently};
 use crate::errors::is_transient;
 use crate::fate::Fate;
@@ -32,9 +29,8 @@ impl Script for Work {
     }
 
     async fn replay(&mut self, txn: Transaction) -> Result<()> {
-        let today = txn.snapshot().clone();
         self.run = Some(self.next_run(txn)?);
-        self.perform_on_footing(today).await.inspect_err(|_| self.run = None)
+        self.perform_steps().await.inspect_err(|_| self.run = None)
     }
 
     async fn replay_briefly(&mut self, txn: Transaction) -> Result<bool> {
@@ -45,7 +41,6 @@ impl Script for Work {
         let effects = self.steps.iter().map(|step| run.perform(&step.order, Pace::Brief).ok()?);
         let effects: Option<Vec<Effect>> = effects.collect();
         let is_plain = run.repeat().is_none()
-            && run.refusals.standing.is_empty()
             && !self.drawn.deferred.is_pending()
             // The snapshot lacks the uncommitted rows that this run has read.
             && !run.host_reads.has_used_snapshot();
@@ -69,14 +64,15 @@ impl Script for Work {
     }
 
     async fn finish(&mut self) -> Result<Finish> {
-        if self.repeat().is_some() && Box::pin(self.resume()).await? {
-            return Ok(Finish::RunAgain);
+        if let Earlier::Barred(error) = &self.current().earlier {
+            let error = error.clone();
+            return Err(self.fail_commit(error));
         }
         if let Some(repeat) = self.run.as_ref().and_then(Attempt::repeat) {
             match repeat.commit() {
                 None => {
                     return Err(
-                        self.fail_commit(request::reused(&self.request_id, repeat.position))
+                        self.fail_commit(request::reused(&self.request.id, repeat.position))
                     );
                 }
                 Some(Err(error)) => return Err(self.fail_commit(error.clone())),
@@ -84,7 +80,7 @@ impl Script for Work {
                     if repeat.record.is_ambiguous
                         && !Box::pin(self.would_write_entry(repeat.position)).await? =>
                 {
-                    let error = request::ambiguous(&self.request_id, repeat.position);
+                    let error = request::ambiguous(&self.request.id, repeat.position);
                     return Err(self.fail_commit(error));
                 }
                 Some(Ok(())) => {}
@@ -97,8 +93,6 @@ impl Script for Work {
             self.fate = Fate::Committed(repeat.position);
             return Ok(Finish::Held(repeat.position));
         }
-        self.check_not_overtaken()?;
-        self.check_is_same_request().map_err(|error| self.fail_commit(error))?;
         if self.drawn.deferred.is_pending() && !Box::pin(self.check_deferred()).await? {
             return Ok(Finish::RunAgain);
         }
@@ -135,10 +129,11 @@ impl Work {
         assert_eq!(self.fate, Fate::Unwritten, "what may have committed is never run again");
         self.run = None;
         self.caller.witness(Event::RunAgain);
-        Attempt::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))
+        self.new_run(txn)
     }
 
-    pub(super) async fn perform_steps(&mut self) -> Result<Reached> {
+    /// Performs every step, up to an error that the client has not seen.
+    async fn perform_steps(&mut self) -> Result<()> {
         self.failure = None;
         self.current().is_again = true;
         for place in 0..self.steps.len() {
@@ -147,14 +142,9 @@ impl Work {
             }
             self.check_schema_errors(place).await?;
             let mark = self.caller.unsent.mark();
-            let mut result = self.perform_again(place).await;
+            let result = self.perform_again(place).await;
             if place < self.seen {
                 self.caller.unsent.forget_since(mark);
-            }
-            if self.run.as_ref().is_some_and(|run| !run.refusals.standing.is_empty())
-                && !self.follow(&self.steps[place].order.clone(), place, &mut result)
-            {
-                return Ok(Reached::OtherAnswer);
             }
             let step = &mut self.steps[place];
             let is_same = match (&step.result, &result) {
@@ -163,7 +153,7 @@ impl Work {
                 (before, now) => before.as_ref().err() == now.as_ref().err(),
             };
             if place < self.seen && !is_same {
-                return Ok(Reached::Change);
+                return Err(commit_error(CommitError::Changed));
             }
             step.result = result;
             if place >= self.seen && step.result.is_err() {
@@ -176,7 +166,7 @@ impl Work {
         }
         self.current().is_again = false;
         self.note_catalog();
-        Ok(Reached::End)
+        Ok(())
     }
 
     async fn perform_again(&mut self, place: usize) -> Result<Effect> {

@@ -1,4 +1,4 @@
-//! A record from before version 3 may not say which writes `ROLLBACK TO` undid. Its entry does.
+//! A record of version 1 or 2 may not say which writes `ROLLBACK TO` undid. Its entry does.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,10 +9,10 @@ use daybook_projection::Transaction;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::Result;
 
-use super::run::Attempt;
+use super::run::{Attempt, Earlier};
 use super::{Order, Work};
 use crate::job::Pace;
-use crate::request::Refusals;
+use crate::request::Marks;
 use crate::statement::Action;
 use crate::syntax::Command;
 
@@ -33,7 +33,7 @@ impl Work {
         let compare = move || {
             let before = Transaction::new(latest.snapshot_at(entry.previous())?);
             let mut run = Attempt::new(&caller.engine.0, before, Arc::default())?;
-            run.take_as_found(Refusals::default());
+            run.earlier = Earlier::Nothing(Marks::default());
             let touched = rehearse(&mut run, &steps);
             // A statement that was stopped says nothing about the entry.
             daybook_value::interrupt::check()?;

@@ -13,7 +13,7 @@ use super::writes::may_be_of_value;
 use crate::job::Job;
 use crate::permit::{Beyond, Needs, check_nothing_lost};
 use crate::plans::Source;
-use crate::request::{Refusal, Repeat};
+use crate::request::Repeat;
 use crate::statement::Action;
 use crate::transaction::Effect;
 
@@ -52,32 +52,6 @@ impl Job {
             self.witness_late(Some(at), false);
         }
         answer
-    }
-
-    /// Takes what may be a row's values out of an earlier try's error, unless the role can still read
-    /// all that it could then. A refusal does not say which relations its statement read.
-    pub fn withhold_quoted_rows(&self, Refusal { error, read_at, .. }: &mut Refusal) -> Result<()> {
-        let may_quote = may_quote_rows(error.code.as_str()) || may_be_of_value(error);
-        let Some(at) = read_at.filter(|_| may_quote) else { return Ok(()) };
-        let today = self.shared().catalogs.of(&self.shared().projection.view().latest())?;
-        let role = self.caller.role;
-        let has_lost_nothing = |then: Arc<Catalog>| {
-            check_nothing_lost((&then, &today), role, Beyond::Anything).is_ok()
-        };
-        if today.version() <= at
-            || today.is_superuser(role)
-            || self.catalog_at(at)?.is_some_and(has_lost_nothing)
-        {
-            return Ok(());
-        }
-        // A constraint's error has values only in its detail.
-        if !error.code.as_str().starts_with("23") {
-            *error = SqlError::new(error.code, "an earlier try of this request failed here");
-        }
-        *error = error
-            .clone()
-            .with_detail("Values are withheld, since this role may have lost a privilege.");
-        Ok(())
     }
 
     /// The catalog at a position, unless it has expired. That at the horizon may date from before it.

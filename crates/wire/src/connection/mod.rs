@@ -330,10 +330,7 @@ impl Connection {
             }
             (Mode::Normal, _) => {}
             (Mode::SkippingToSync, tag::SYNC) => self.mode = Mode::Normal,
-            (Mode::SkippingToSync, _) => {
-                self.skip(tag, fields);
-                return Ok(());
-            }
+            (Mode::SkippingToSync, _) => return Ok(()),
             (Mode::CopyingIn(_), _) => return Box::pin(self.copy_in(tag, fields, input)).await,
         }
         self.is_ready = false;

@@ -1,0 +1,53 @@
+//! What a statement's result depends on besides its text, its values and the data.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use daybook_lock::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::Fingerprint;
+use crate::job::Job;
+use crate::settings::Settings;
+
+/// `daybook import` reads such a setting back from a repeat, to learn what the first try had.
+const IMPORT_SETTINGS: &str = "daybook_import.";
+
+/// The names of the application's settings that any run of a statement has read.
+#[derive(Clone)]
+pub struct SettingsRead(Option<Arc<Mutex<BTreeSet<String>>>>);
+
+impl SettingsRead {
+    /// Only a request with an id needs them.
+    pub fn under(settings: &Settings) -> Self {
+        Self((!settings.request_id.is_empty()).then(Arc::default))
+    }
+
+    pub fn note(&self, name: &str) {
+        let Some(names) = &self.0 else { return };
+        let name = name.to_ascii_lowercase();
+        if Settings::is_custom(&name) && !name.starts_with(IMPORT_SETTINGS) {
+            names.lock().insert(name);
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Circumstances {
+    settings: Vec<String>,
+    /// Of the role, the person and the values of those settings.
+    digest: Fingerprint,
+}
+
+impl Circumstances {
+    /// Call it once the job has run.
+    pub fn of(job: &Job) -> Self {
+        let names = job.settings_read.0.as_ref();
+        let settings = names.map_or_else(Vec::new, |it| it.lock().iter().cloned().collect());
+        Self { digest: Fingerprint::of_circumstances(job, &settings), settings }
+    }
+
+    pub fn hold_for(&self, job: &Job) -> bool {
+        self.digest == Fingerprint::of_circumstances(job, &self.settings)
+    }
+}

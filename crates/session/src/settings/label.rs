@@ -1,0 +1,138 @@
+//! The request id and the reason are each for one transaction.
+//!
+//! Whoever sends several under one of them would lose it silently from the second on, and a repeat
+//! would save those again. So the writes that follow are refused, until the client says otherwise.
+
+use std::sync::Arc;
+
+use daybook_value::{Result, SqlError, SqlState};
+
+use super::known::{REASON, REQUEST_ID};
+use super::{Scopes, Settings};
+
+/// Which writes are refused for want of an id, or of a reason. Setting or resetting it ends that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Spent {
+    #[default]
+    No,
+    /// A local id has been used outside `BEGIN`.
+    OutsideBlocks,
+    Everywhere,
+}
+
+/// What a transaction has done with the `daybook.*` settings. Nothing rolls this back.
+#[derive(Default)]
+pub struct Usage {
+    has_plain_id: bool,
+    has_plain_reason: bool,
+    has_local_id: bool,
+    has_local_label: bool,
+    /// It has made another one local since its last query or write.
+    has_unused_local: bool,
+    has_begun_block: bool,
+    has_written: bool,
+    has_failed: bool,
+}
+
+impl Usage {
+    /// Call when a setting has been changed, which has left these.
+    pub fn note_set(&mut self, name: &str, is_local: bool, now: &Settings) {
+        let name = name.to_ascii_lowercase();
+        match (&*name, is_local) {
+            (REQUEST_ID, false) => self.has_plain_id = !now.request_id.is_empty(),
+            (REASON, false) => self.has_plain_reason = !now.reason.is_empty(),
+            (REQUEST_ID | REASON, true) => {
+                self.has_local_id |= name == REQUEST_ID && !now.request_id.is_empty();
+                self.has_local_label = now.has_label();
+            }
+            (_, true) => self.has_unused_local |= name.starts_with("daybook."),
+            (_, false) => {}
+        }
+    }
+
+    pub fn note_reset_all(&mut self) {
+        (self.has_plain_id, self.has_plain_reason) = (false, false);
+    }
+
+    pub fn note_block(&mut self) {
+        self.has_begun_block = true;
+    }
+
+    /// Call before a query or a write runs.
+    pub fn note_statement(&mut self, is_write: bool) {
+        self.has_unused_local = false;
+        self.has_written |= is_write;
+    }
+
+    pub fn note_error(&mut self) {
+        self.has_failed = true;
+    }
+
+    /// Call before the transaction ends without an error. With autocommit on, a client would
+    /// otherwise go on to write without its id, or to read another position than it has named.
+    pub fn check_locals_were_used(&self) -> Result<()> {
+        if self.has_begun_block
+            || !(self.has_unused_local || self.has_local_label && !self.has_written)
+        {
+            return Ok(());
+        }
+        let message = "a local daybook setting outside BEGIN would end before anything used it";
+        Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message)
+            .with_hint("Turn autocommit off, or send BEGIN first."))
+    }
+}
+
+impl Settings {
+    pub fn has_label(&self) -> bool {
+        !self.request_id.is_empty() || !self.reason.is_empty()
+    }
+
+    /// Call before a write.
+    pub fn check_label_is_not_spent(&self, is_in_block: bool) -> Result<()> {
+        let least = if is_in_block { Spent::Everywhere } else { Spent::OutsideBlocks };
+        let name = match (self.spent_id >= least, self.spent_reason >= least) {
+            (true, _) => REQUEST_ID,
+            (false, true) => REASON,
+            (false, false) => return Ok(()),
+        };
+        let message = format!("this write has no {name}: an earlier transaction has used that up");
+        Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(format!(
+            "Put writes that belong together inside BEGIN. Otherwise set it again before each \
+             transaction, or send RESET {name} to write without one."
+        )))
+    }
+}
+
+impl Scopes {
+    /// Call after a transaction has ended. One that has written or failed uses up both.
+    pub fn spend_label(&mut self, usage: &Usage) {
+        if !usage.has_written && !usage.has_failed {
+            return;
+        }
+        let was = &self.current;
+        let id = match usage.has_plain_id || !was.request_id.is_empty() {
+            true => Spent::Everywhere,
+            false if usage.has_local_id && !usage.has_begun_block => {
+                was.spent_id.max(Spent::OutsideBlocks)
+            }
+            false => was.spent_id,
+        };
+        let has_reason = usage.has_plain_reason || !was.reason.is_empty();
+        let reason = if has_reason { Spent::Everywhere } else { was.spent_reason };
+        if was.has_label() || (id, reason) != (was.spent_id, was.spent_reason) {
+            let settings = Arc::make_mut(&mut self.current);
+            (settings.request_id, settings.reason) = Default::default();
+            (settings.spent_id, settings.spent_reason) = (id, reason);
+        }
+    }
+
+    /// The current settings without a request id or a reason, for RESET to return to.
+    pub fn baseline(&self) -> Arc<Settings> {
+        let mut baseline = Arc::clone(&self.current);
+        if baseline.has_label() {
+            let settings = Arc::make_mut(&mut baseline);
+            (settings.request_id, settings.reason) = Default::default();
+        }
+        baseline
+    }
+}
