@@ -21,6 +21,7 @@ use crate::errors::is_transient;
 use crate::host::{HostNames, HostReads, HostView, SessionHost};
 use crate::past_insert::Past;
 use crate::plans::{Explain, Planned, ReadPlan, Source};
+use crate::request::SettingsRead;
 use crate::settings::Settings;
 use crate::{Call, CopyEncoder, Layout};
 
@@ -30,6 +31,7 @@ pub struct Job {
     pub caller: Arc<Caller>,
     pub call: Call,
     pub settings: Arc<Settings>,
+    pub settings_read: SettingsRead,
     pub now: Timestamp,
     /// No other job of the session has it.
     pub number: u64,

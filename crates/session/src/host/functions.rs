@@ -106,6 +106,7 @@ fn table_id(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
 
 fn current_setting(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let Some(name) = args[0].as_str() else { return Ok(Value::Null) };
+    host.job.settings_read.note(name);
     match host.job.settings.get(name) {
         // Within a query, that is the position which the query itself reads.
         Ok((POSITION, _)) => {

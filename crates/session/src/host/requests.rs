@@ -8,7 +8,7 @@ use daybook_store::{Cursor, Reader};
 use daybook_value::{Result, Type, Value};
 
 use super::{SessionFunction, SessionHost};
-use crate::request::{self, Stored};
+use crate::request::{self, Repeat};
 
 pub(super) const SUCCEEDED: SessionFunction = SessionFunction {
     schema: "daybook",
@@ -17,8 +17,7 @@ pub(super) const SUCCEEDED: SessionFunction = SessionFunction {
     result: Type::Bool,
     may_block: false,
     call: |host, args| {
-        let is_sound = |stored| matches!(stored, Stored::Record(record) if record.has_succeeded());
-        Ok(find(host, &args[0])?.map_or(Value::Null, |(stored, _)| is_sound(stored).into()))
+        Ok(find(host, &args[0])?.map_or(Value::Null, |ended| ended.record.has_succeeded().into()))
     },
 };
 
@@ -31,7 +30,7 @@ pub(super) const ROWS: SessionFunction = SessionFunction {
     call: rows,
 };
 
-fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<(Stored, Position)>> {
+fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<Repeat>> {
     let Some(id) = id.as_str() else { return Ok(None) };
     let lifetime = host.job.shared().options.request_id_lifetime;
     let key = request::key(host.job.caller.role, id);
@@ -46,7 +45,7 @@ fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<(Stored, Position)>
 fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let catalog = host.job.shared().catalogs.definitions(host.view.snapshot())?;
     let table = args[1].as_str().and_then(|name| catalog.table(name));
-    let (Some(table), Some((_, at))) = (table, find(host, &args[0])?) else {
+    let (Some(table), Some(Repeat { position: at, .. })) = (table, find(host, &args[0])?) else {
         return Ok(Value::Null);
     };
     host.today.check(host.job.caller.role, table.id, &table.name, Privileges::INSERT)?;

@@ -65,8 +65,19 @@ impl Session {
     pub fn is_lone_write(&self, call: &Call) -> bool {
         self.status == TransactionStatus::Idle
             && self.work.is_none()
-            && !matches!(call.action(), Action::Command(Command::CopyFrom(_)))
             && self.names_write(&call.statement)
+    }
+
+    fn names_write(&self, statement: &Statement) -> bool {
+        match &statement.0.action {
+            Action::Planned(source) => source.is_write,
+            Action::Load { .. } => true,
+            Action::Command(Command::Execute { name, .. }) => {
+                let action = self.statements.get(name.as_str()).map(|named| &named.0.action);
+                matches!(action, Some(Action::Planned(source)) if source.is_write)
+            }
+            Action::Command(_) => false,
+        }
     }
 
     /// Call when such a write has committed before its request's end, so that its rows could leave.

@@ -5,21 +5,18 @@
 //! the code around it, call [`Session::abort`] before anything else.
 
 mod abort;
-mod batches;
 mod bind;
 mod browse;
 mod commands;
 mod copy_in;
 mod cursors;
 mod early;
-mod label;
 mod named;
 mod odbc;
 mod pooled;
 mod prepare;
 mod read;
 mod requests;
-mod retry;
 mod savepoints;
 mod set_show;
 mod simple;
@@ -45,7 +42,8 @@ use crate::fate::{Replaces, Untold};
 use crate::job::Job;
 use crate::past_insert::Past;
 use crate::position::{Positions, Reported};
-use crate::settings::{POSITION, Scopes, Settings};
+use crate::request::SettingsRead;
+use crate::settings::{POSITION, Scopes, Settings, Usage};
 use crate::statement::Action;
 use crate::syntax::Command;
 use crate::transaction::{Added, Order, Work};
@@ -85,9 +83,7 @@ pub struct Session {
     /// An error has kept a command about a savepoint from taking effect. Drivers send those unasked
     /// and hide their errors, so every later statement gets the `doom` too.
     has_lost_savepoint: bool,
-    /// The transaction uses up the request id and the reason.
-    has_tried_to_write: bool,
-    skipped: label::Skipped,
+    usage: Usage,
     untold: Untold,
     /// What the next error is about, unless that is a statement whose result is held.
     at_fault: Option<Refused>,
@@ -119,8 +115,6 @@ pub struct Session {
     /// That commit had a request id or a reason.
     has_spent_label_early: bool,
     opening: odbc::Opening,
-    retry: retry::Retry,
-    batches: batches::Batches,
 }
 
 impl Session {
@@ -135,8 +129,7 @@ impl Session {
             ending: None,
             doom: None,
             has_lost_savepoint: false,
-            has_tried_to_write: false,
-            skipped: Default::default(),
+            usage: Usage::default(),
             untold: Untold::default(),
             at_fault: None,
             released: Vec::new(),
@@ -157,8 +150,6 @@ impl Session {
             has_committed_early: false,
             has_spent_label_early: false,
             opening: Default::default(),
-            retry: Default::default(),
-            batches: Default::default(),
         }
     }
 
@@ -256,17 +247,12 @@ impl Session {
         if !call.is_query() || call.locks_rows() {
             self.caller().check_role_now()?;
         }
-        self.batches.note(&call);
         self.note_opening(&call);
-        if self.may_be_retry(&call) {
-            self.refuse_retry(&call)?;
-        }
         // A commit that a held result depends on is part of that statement's wait.
         if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
             self.renew_wait_limit();
         }
         self.caller().set_timeouts(self.settings());
-        self.note_try_of(&call);
         let reply = match call.action() {
             Action::Command(_) => Box::pin(self.command(call, then)).await?,
             _ => self.run(call, then).await?,
@@ -313,8 +299,12 @@ impl Session {
         self.resume()?;
         self.caller().check_canceled()?;
         self.has_queried = true;
+        self.usage.note_statement(call.is_write());
         let point = self.read_point(&call)?;
         let is_last = then == Then::Sync && self.status == TransactionStatus::Idle;
+        if is_last {
+            self.usage.check_locals_were_used()?;
+        }
         let is_alone = is_last && self.work.is_none();
         let floor = match point {
             Some(ReadPoint::AtLeast(floor)) => Some(floor),
@@ -323,7 +313,7 @@ impl Session {
         let is_past = point.is_some() && floor.is_none();
         if call.is_write() {
             self.check_label_not_spent()?;
-            self.check_not_rest_of_batch(&call)?;
+            self.settings().check_label_is_not_spent(self.status != TransactionStatus::Idle)?;
         }
         if self.may_be_drivers_block() {
             Box::pin(self.check_not_beside_result(&call, point)).await?;
@@ -399,12 +389,13 @@ impl Session {
         self.at_fault = None;
         match (self.status, &self.work) {
             (TransactionStatus::Idle, Some(_)) => Box::pin(self.commit()).await?,
-            (TransactionStatus::Idle, None) => self.end_committed(),
+            (TransactionStatus::Idle, None) => {
+                self.usage.check_locals_were_used()?;
+                self.end_committed();
+            }
             _ => {}
         }
         (self.is_in_script, self.has_committed_early) = (false, false);
-        self.batches.end();
-        self.skipped = Default::default();
         if self.work.is_none() || !self.is_last_held {
             self.renew_wait_limit();
         }
@@ -442,6 +433,7 @@ impl Session {
     }
 
     async fn commit(&mut self) -> Result<()> {
+        self.usage.check_locals_were_used()?;
         // A commit that fails still ends the block.
         let status = std::mem::replace(&mut self.status, TransactionStatus::Idle);
         if let Some(work) = &mut self.work {
@@ -450,9 +442,6 @@ impl Session {
             self.untold.note(work.fate());
             committed?;
             self.last_write = work.as_last_write();
-            if status == TransactionStatus::Idle {
-                self.notice_repeated_batch();
-            }
         }
         self.end_committed();
         Ok(())
@@ -467,11 +456,8 @@ impl Session {
         self.take_position();
         end_scopes(&mut self.scopes);
         self.work = None;
-        self.retry.forget_first();
         self.opening = Default::default();
-        if std::mem::take(&mut self.has_tried_to_write) {
-            self.scopes.clear_label();
-        }
+        self.scopes.spend_label(&std::mem::take(&mut self.usage));
         (self.status, self.began) = (TransactionStatus::Idle, None);
         (self.ending, self.doom) = (None, None);
         (self.has_lost_savepoint, self.has_queried) = (false, false);
@@ -501,6 +487,7 @@ impl Session {
         Job {
             caller: Arc::clone(&self.seat.0),
             call,
+            settings_read: SettingsRead::under(&settings),
             settings,
             now,
             number: self.jobs,

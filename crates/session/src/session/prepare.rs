@@ -331,7 +331,7 @@ impl Session {
         let parsed = parsed.await.inspect_err(|_| self.at_fault = Some(Refused::text(script)));
         let (calls, share) = parsed?;
         self.statements.script = share;
-        self.note_script(&calls);
+        self.is_in_script = calls.len() > 1;
         Ok(calls)
     }
 

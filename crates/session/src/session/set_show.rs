@@ -1,10 +1,12 @@
 //! SET, RESET and SHOW, and the functions that do the same.
 
+use std::sync::Arc;
+
 use daybook_value::setting::boolean;
 use daybook_value::{Result, SqlError, SqlState, Value, text};
 
 use super::{Session, TransactionStatus};
-use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, REQUEST_ID, Settings};
+use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, Settings};
 use crate::syntax::{Command, Operand, SettingCall, SettingUse};
 use crate::transaction::Work;
 use crate::{Call, Layout, Notice, Outcome, Rows, Tag};
@@ -23,14 +25,32 @@ impl Session {
             return Ok(Outcome::of(tag));
         }
         self.make_room_for_setting(name, value.unwrap_or_default())?;
-        self.scopes.change(is_local, |settings| match value {
+        let baseline = Arc::clone(&self.baseline);
+        self.change(is_local, |settings| match value {
             Some(value) => settings.set(name, value),
-            None => settings.reset(name, &self.baseline),
+            None => settings.reset(name, &baseline),
         })?;
-        if name.eq_ignore_ascii_case(REQUEST_ID) {
-            self.note_id_set();
-        }
+        self.usage.note_set(name, is_local, &self.scopes.current);
         Ok(Outcome::of(tag))
+    }
+
+    /// An entry has one person, who must be that of each of its writes. `ROLLBACK TO` can bring
+    /// back another only by undoing them all.
+    fn change(
+        &mut self,
+        is_local: bool,
+        change: impl Fn(&mut Settings) -> Result<()>,
+    ) -> Result<()> {
+        let has_written = self.work.as_ref().is_some_and(Work::tried_to_write);
+        let before = has_written.then(|| self.scopes.clone());
+        self.scopes.change(is_local, change)?;
+        let Some(before) = before.filter(|it| it.current.person != self.settings().person) else {
+            return Ok(());
+        };
+        self.scopes = before;
+        let message = "daybook.person cannot change between a write and its commit";
+        Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message)
+            .with_hint("Set it before the first write. Commit each person's writes separately."))
     }
 
     /// Sets the transaction's mode if `is_local`, and otherwise that of later ones.
@@ -54,8 +74,7 @@ impl Session {
         Ok(())
     }
 
-    /// For a command that ends its request. A request id that vanished unnoticed would leave a
-    /// retry unprotected.
+    /// For a command that ends its request.
     pub(super) fn warn_of_lost_settings(&self, outcome: &mut Outcome) {
         if self.status == TransactionStatus::Idle && self.work.is_none() && self.scopes.has_local()
         {
@@ -74,18 +93,13 @@ impl Session {
         outcome
     }
 
-    /// Call when the request id is set or reset.
-    fn note_id_set(&mut self) {
-        self.batches.forget();
-        *self.caller().failed_id.lock() = Default::default();
-    }
-
     pub(super) fn reset_all(&mut self, tag: &'static str) -> Result<Outcome> {
-        self.scopes.change(false, |settings| {
-            settings.clone_from(&self.baseline);
+        let baseline = Arc::clone(&self.baseline);
+        self.change(false, |settings| {
+            settings.clone_from(&baseline);
             Ok(())
         })?;
-        self.note_id_set();
+        self.usage.note_reset_all();
         Ok(Outcome::of(tag))
     }
 

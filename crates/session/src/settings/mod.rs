@@ -13,9 +13,9 @@ use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
 use self::known::{KNOWN, Known, REASON, REQUEST_ID, Rule};
+pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, SERVER_VERSION};
 use self::label::Spent;
 pub use self::label::Usage;
-pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, SERVER_VERSION};
 
 const MAX_CUSTOM_SETTINGS: usize = 1000;
 const MAX_SETTING_BYTES: usize = 8192;

@@ -95,7 +95,11 @@ impl Work {
         } else if was_ending && error.code == SqlState::SERIALIZATION_FAILURE {
             self.free_id().await;
         }
-        Aborted { error, replaced, is_outcome: self.request.logged.take() == Some(Logged::AsOutcome) }
+        Aborted {
+            error,
+            replaced,
+            is_outcome: self.request.logged.take() == Some(Logged::AsOutcome),
+        }
     }
 
     /// Call when the error under way has no statement of its own. It then takes the place of a held

@@ -471,7 +471,9 @@ impl Drop for Work {
 
 /// Whether a transient error depends on the snapshot, so that it may not leave a stale run.
 fn may_be_outdated(error: &SqlError) -> bool {
-    error.code == SqlState::BEYOND_COMMIT || error.code.as_str().starts_with("54") || *error == request::contested()
+    error.code == SqlState::BEYOND_COMMIT
+        || error.code.as_str().starts_with("54")
+        || *error == request::contested()
 }
 
 fn perform_patiently(run: &mut Attempt, order: &Order) -> Result<Effect> {

@@ -4,11 +4,11 @@ use daybook_value::{Result, SqlError};
 
 use super::run::Earlier;
 use super::{Effect, Step, Work};
+use crate::Outcome;
 use crate::job::Job;
 use crate::request::{Fingerprint, Part, Record, Recorded, Repeat};
 use crate::statement::Action;
 use crate::syntax::Command;
-use crate::Outcome;
 
 /// Past this, results of the past are left for a repeat to read again.
 const MAX_PAST_BYTES: usize = 1 << 20;
@@ -31,7 +31,8 @@ impl Asides {
 impl Work {
     /// The record of the first `steps`.
     pub(super) fn record(&mut self, steps: usize) -> Record {
-        let (steps, mut asides) = (&self.steps[..steps], self.request.asides.told.iter().peekable());
+        let (steps, mut asides) =
+            (&self.steps[..steps], self.request.asides.told.iter().peekable());
         let mut recorded = Vec::new();
         for (place, (step, is_kept)) in steps.iter().zip(kept(steps)).enumerate() {
             while let Some((_, aside)) = asides.next_if(|(before, _)| *before <= place) {
@@ -57,7 +58,11 @@ impl Work {
         let follow_ups = steps.iter().flat_map(|it| &it.result).flat_map(|it| &it.follow_up);
         Record {
             steps: recorded,
-            error: self.request.commit_error.take().or_else(|| last?.result.as_ref().err().cloned()),
+            error: self
+                .request
+                .commit_error
+                .take()
+                .or_else(|| last?.result.as_ref().err().cloned()),
             has_follow_up: follow_ups.clone().next().is_some(),
             builds: Some(follow_ups.flat_map(|it| it.builds()).collect()),
             read_at: None,
@@ -81,7 +86,8 @@ impl Work {
     pub fn note_past(&mut self, job: &Job, result: Result<&Outcome, &SqlError>) {
         let at = result.ok().and_then(|outcome| outcome.at);
         let part = at.map_or(Part::Aside, |at| Part::Past(at.position));
-        self.request.asides.past_bytes += result.map_or(0, Outcome::memory_bytes) + size_of::<Recorded>();
+        self.request.asides.past_bytes +=
+            result.map_or(0, Outcome::memory_bytes) + size_of::<Recorded>();
         if self.request.asides.past_bytes <= MAX_PAST_BYTES {
             let effect = result.map(|outcome| Effect::from(outcome.clone()));
             let result = effect.as_ref().map_err(|error| *error);

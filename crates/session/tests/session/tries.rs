@@ -1,24 +1,24 @@
-//! Random programs, each tried many times under one request id while the data changes.
+//! Random programs, each sent many times as one request while the data changes.
 //!
-//! Tries handle errors or give up, roll back, are canceled, lose their connection, and stall before
-//! their commit. Between them, readers start as they do, under their id. Whatever they do:
+//! Tries handle errors or give up, roll back, are canceled, lose their connection, are overtaken by
+//! other tries, and stall before their commit. Each takes any id that `YD004` has given out so far.
+//! Between them, readers start as they do, under their id. Whatever they do:
 //!
-//! 1. The writes of one try are saved, once, if any try is told so, and none otherwise.
-//! 2. A request that a try has given up for an error is never saved.
+//! 1. Over all the ids, the writes of one try are saved, once, if any try is told so, and none otherwise.
+//! 2. Nothing is ever saved under an id that is closed, or that a try has given up for an error.
 //! 3. What `request_succeeded` has said stays so.
-//! 4. A try's answers are all true of one state, up to any that would be a new error there. Those of
-//!    the one that commits are true then.
+//! 4. A try's answers are all true of one state. Those of the one that commits are true then.
 //! 5. Once nothing changes, the program ends with a commit or an error of its own.
 //!
-//! Some programs branch on a lock that they may be refused. If that has sent tries different ways,
-//! and one has had an error, the program may also end with `22023`, and a try that cannot commit
-//! may be given the errors of two states.
+//! Some programs branch on a lock that they may be refused, which sends tries different ways.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_session::{Session, Then};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Cluster, say};
+use crate::{Cluster, lines, say};
 
 const SLOTS: usize = 3;
 const TABLES: &str = "CREATE TABLE slot (k INT PRIMARY KEY, taken INT);
@@ -89,18 +89,16 @@ impl Seen {
 enum End {
     Committed,
     Failed,
-    /// By `22023`.
-    Refused,
-    /// By `40001`, or by a mishap.
+    /// By `40001` or `YD004`, or by a mishap.
     Cut,
 }
 
 struct Try {
     session: Session,
+    id: String,
     seen: Vec<Seen>,
     written: Vec<String>,
     has_lock: bool,
-    tried_to_write: bool,
 }
 
 struct Request<'a> {
@@ -108,22 +106,18 @@ struct Request<'a> {
     other: &'a mut Session,
     /// Holds the lock of [`Op::TryLock`] now and then, if the program asks for it.
     rival: Option<Session>,
-    /// Whether any try has been refused that lock, and whether any has got it.
-    lock_answers: [bool; 2],
-    has_had_error: bool,
     rng: ChaCha8Rng,
-    id: String,
+    /// Invariant: all but the last are closed.
+    ids: Vec<String>,
     program: Vec<Op>,
-    /// An earlier try's state is out of reach after that, so its errors are mixed with today's.
     changes_schema: bool,
     is_quiet: bool,
     states: Vec<State>,
     stalled: Vec<Try>,
     committed: Option<(Vec<Seen>, Vec<String>)>,
-    has_failed: bool,
-    /// A try that had written has ended at an error, which may have left a record.
-    has_ended_at_error: bool,
-    said: Option<String>,
+    /// The ids that a try has given up for an error.
+    failed: BTreeSet<String>,
+    said: BTreeMap<String, String>,
     story: Vec<String>,
 }
 
@@ -161,11 +155,13 @@ fn add_branches(program: &mut Vec<Op>, rng: &mut ChaCha8Rng) {
 impl Request<'_> {
     #[track_caller]
     fn check(&self, holds: bool, invariant: &str) {
-        assert!(holds, "{}: {invariant}\n{:?}\n{}", self.id, self.program, self.story.join("\n"));
-    }
-
-    fn has_forked(&self) -> bool {
-        self.has_had_error && self.lock_answers == [true; 2]
+        assert!(
+            holds,
+            "{:?}: {invariant}\n{:?}\n{}",
+            self.ids,
+            self.program,
+            self.story.join("\n")
+        );
     }
 
     fn happens(&mut self, chance: f64) -> bool {
@@ -194,21 +190,39 @@ impl Request<'_> {
         self.story.push(format!("        {sql}"));
     }
 
-    /// The answer's last line, unless that is `40001`.
+    /// The answer's last line. After `YD004`, the next id is known.
+    async fn ask(&mut self, it: &mut Try, sql: &str) -> String {
+        let answer = match it.session.query(sql).await {
+            Ok(outcomes) => outcomes.iter().flat_map(lines).next_back().unwrap(),
+            Err(error) if error.code.as_str() == "YD004" => {
+                let place = self.ids.iter().position(|id| *id == it.id).unwrap();
+                let next = format!("{}#try-{}", self.ids[0], place + 2);
+                self.check(error.detail.as_deref() == Some(&next), "another id is the next");
+                if place + 1 == self.ids.len() {
+                    self.ids.push(next);
+                }
+                "error YD004".into()
+            }
+            Err(error) => format!("error {}", error.code),
+        };
+        self.story.push(format!("{}> {sql}: {answer}", it.session.cancel_key().session % 1000));
+        answer
+    }
+
+    /// The answer's last line, unless that ends the transaction.
     async fn send(&mut self, it: &mut Try, sql: &str) -> Result<String, End> {
         if self.happens(0.12) {
             self.change(it.has_lock).await;
         }
-        let answer = say(&mut it.session, sql).await.pop().unwrap();
-        self.story.push(format!("{}> {sql}: {answer}", it.session.cancel_key().session % 1000));
-        if answer == "error 22023" && self.has_forked() {
-            return Err(End::Refused);
+        let answer = self.ask(it, sql).await;
+        match answer.strip_prefix("error ") {
+            Some("40001" | "YD004") => return Err(End::Cut),
+            None | Some("22012") => {}
+            Some(code) => {
+                self.check(sql == LOCK_EXTRA && code == "55P03", "an error that is not its own");
+            }
         }
-        let is_known = !answer.starts_with("error")
-            || ["22012", "40001"].contains(&&answer[6..])
-            || sql == LOCK_EXTRA && answer == "error 55P03";
-        self.check(is_known, "an error that is not the program's");
-        if answer == "error 40001" { Err(End::Cut) } else { Ok(answer) }
+        Ok(answer)
     }
 
     async fn read_clock(&mut self, it: &mut Try, locks: bool) -> Result<usize, End> {
@@ -233,13 +247,16 @@ impl Request<'_> {
             say(rival, "ROLLBACK").await;
         }
         let has_lock = answer? != "error 55P03";
-        self.lock_answers[usize::from(has_lock)] = true;
         it.has_lock |= has_lock;
         self.send(it, if has_lock { "RELEASE s" } else { "ROLLBACK TO s; RELEASE s" }).await?;
         Ok(has_lock)
     }
 
     async fn mishap(&mut self, it: &mut Try) -> Result<(), End> {
+        if !it.has_lock && self.happens(0.08) {
+            self.story.push("overtaken:".into());
+            Box::pin(self.attempt()).await;
+        }
         if self.happens(0.03) {
             let call = it.session.parse_script("SELECT n FROM clock").await.unwrap().remove(0);
             it.session.interrupter().cancel();
@@ -252,7 +269,7 @@ impl Request<'_> {
 
     /// Runs the program up to its commit.
     async fn run(&mut self, it: &mut Try) -> Result<(), End> {
-        let (id, mut clock, mut serial) = (self.id.clone(), 0, "0".to_owned());
+        let (id, mut clock, mut serial) = (it.id.clone(), 0, "0".to_owned());
         self.send(it, &format!("BEGIN; SET LOCAL daybook.request_id = '{id}'")).await?;
         let (mut steps, mut has_extra) = (self.program.clone().into_iter().enumerate(), false);
         while let Some((step, op)) = steps.next() {
@@ -278,17 +295,17 @@ impl Request<'_> {
             if on_error != OnError::FailWithoutSavepoint {
                 self.send(it, "SAVEPOINT s").await?;
             }
-            it.tried_to_write |= kind != Claim::Query;
             let answer = self.send(it, &sql).await?;
             let is_taken = answer == "error 22012";
             if kind == Claim::InsertWithSerial && !is_taken {
                 serial = answer[2..].into();
             }
             it.seen.push(Seen::Slot(slot, is_taken));
-            self.has_had_error |= is_taken;
-            self.has_failed |= is_taken && on_error != OnError::GoOn;
+            if is_taken && on_error != OnError::GoOn {
+                self.failed.insert(id.clone());
+            }
             if !is_taken {
-                it.written.extend((kind != Claim::Query).then(|| format!("| {step}")));
+                it.written.extend((kind != Claim::Query).then(|| format!("| {id} | {step}")));
                 if on_error != OnError::FailWithoutSavepoint {
                     self.send(it, "RELEASE s").await?;
                 }
@@ -308,7 +325,7 @@ impl Request<'_> {
         let last = self.program.len().max(9);
         self.send(it, &format!("INSERT INTO saved (request, step) VALUES ('{id}', {last})"))
             .await?;
-        it.written.push(format!("| {last}"));
+        it.written.push(format!("| {id} | {last}"));
         self.mishap(it).await
     }
 
@@ -327,28 +344,20 @@ impl Request<'_> {
         end
     }
 
-    async fn attempt(&mut self) -> End {
+    /// Most senders have heard of the last id.
+    async fn begin(&mut self) -> Try {
         let session = self.cluster.session(self.rng.random_range(0..2), "admin").await;
-        let mut it = Try {
-            session,
-            seen: Vec::new(),
-            written: Vec::new(),
-            has_lock: false,
-            tried_to_write: false,
-        };
+        let known = self.ids.len();
+        let place = if self.happens(0.2) { self.rng.random_range(0..known) } else { known - 1 };
+        let id = self.ids[place].clone();
+        Try { session, id, seen: Vec::new(), written: Vec::new(), has_lock: false }
+    }
+
+    async fn attempt(&mut self) -> End {
+        let mut it = self.begin().await;
         let ran = self.run(&mut it).await;
-        let fits = |state| match it.seen.iter().position(|seen| !seen.holds_in(state)) {
-            None => true,
-            Some(first) => {
-                matches!(it.seen[first], Seen::Slot(_, false))
-                    && it.seen[..first].iter().any(|seen| matches!(seen, Seen::Slot(_, true)))
-            }
-        };
-        let may_mix = self.changes_schema || self.has_forked();
-        self.check(may_mix || self.states.iter().any(fits), "4: no state gives these");
-        self.has_ended_at_error |= ran.is_err()
-            && it.tried_to_write
-            && matches!(it.seen.last(), Some(Seen::Slot(_, true)));
+        let fits = |state| it.seen.iter().all(|seen| seen.holds_in(state));
+        self.check(self.states.iter().any(fits), "4: no state gives these");
         match ran {
             Ok(()) if !it.has_lock && self.happens(0.4) => self.stalled.push(it),
             Ok(()) => return self.commit(it).await,
@@ -360,36 +369,39 @@ impl Request<'_> {
 
     /// Other work that finds the id set. It starts with the program's lookup, and commits.
     async fn read_under_id(&mut self) {
-        let session = &mut self.cluster.session(self.rng.random_range(0..2), "admin").await;
+        let it = &mut self.begin().await;
         let mode = if self.rng.random() { "READ ONLY" } else { "" };
-        let start = format!("SET daybook.request_id = '{}'; BEGIN {mode}", self.id);
-        say(session, &start).await;
-        let clock = say(session, "SELECT n FROM clock").await;
-        let end = say(session, "COMMIT").await;
-        self.story.push(format!("reader {mode}: {clock:?} {end:?}"));
-        // A record answers it as a repeat, and then refuses its commit.
-        let is_fresh = clock == [format!("| {}", self.states.last().unwrap().clock)];
-        let may_be_repeat = self.committed.is_some() || self.has_ended_at_error;
-        let is_right = match end == ["error 22023"] {
-            // Any other reader may yet write, so it follows a try that has failed.
-            true => may_be_repeat || mode != "READ ONLY",
-            false => end == ["COMMIT"] && is_fresh,
+        self.ask(it, &format!("SET daybook.request_id = '{}'; BEGIN {mode}", it.id)).await;
+        let clock = self.ask(it, "SELECT n FROM clock").await;
+        let end = self.ask(it, "COMMIT").await;
+        let is_right = match &*end {
+            "COMMIT" => clock == format!("| {}", self.states.last().unwrap().clock),
+            // It may yet have written, so it is a try.
+            "error YD004" => mode.is_empty(),
+            // A record answers it as a repeat, and then refuses its commit.
+            "error 22023" => self.committed.is_some() || self.failed.contains(&it.id),
+            _ => false,
         };
-        self.check(is_right, "a reader was taken for a try");
+        self.check(is_right, "a reader was given an old answer");
     }
 
     async fn check_outcome(&mut self) {
-        let id = &self.id;
-        let rows = format!("SELECT step FROM saved WHERE request = '{id}' ORDER BY step");
-        let succeeded = format!("SELECT daybook.request_succeeded('{id}')");
-        let (rows, said) =
-            (say(self.other, &rows).await, say(self.other, &succeeded).await.remove(0));
+        let rows = say(self.other, "SELECT request, step FROM saved ORDER BY step").await;
         let written = self.committed.as_ref().map_or(&[][..], |(_, written)| written);
         self.check(rows == written, "1: other rows are saved than a try was told");
-        self.check(!self.has_failed || rows.is_empty(), "2: it has failed, and is saved");
-        self.check((said == "| t") == self.committed.is_some(), "3: it is wrong about success");
-        self.check(self.said.as_ref().is_none_or(|it| *it == said), "3: the outcome has changed");
-        self.said = Some(said).filter(|it| it != "| NULL");
+        for (place, id) in self.ids.clone().into_iter().enumerate() {
+            let succeeded = format!("SELECT daybook.request_succeeded('{id}')");
+            let said = say(self.other, &succeeded).await.remove(0);
+            let is_saved = rows.iter().any(|row| row.starts_with(&format!("| {id} |")));
+            let is_closed = place + 1 < self.ids.len();
+            self.check(!is_closed || said == "| f", "2: a closed id has no such outcome");
+            self.check(!self.failed.contains(&id) || !is_saved, "2: it has failed, and is saved");
+            self.check((said == "| t") == is_saved, "3: it is wrong about success");
+            self.check(self.said.get(&id).is_none_or(|it| *it == said), "3: it has changed");
+            if said != "| NULL" {
+                self.said.insert(id, said);
+            }
+        }
     }
 
     async fn live(&mut self) {
@@ -436,7 +448,7 @@ async fn try_programs(has_branches: bool) {
     let cluster = &Cluster::start();
     let other = &mut cluster.session(0, "admin").await;
     other.query(TABLES).await.unwrap();
-    let (mut committed, mut failed) = (0, 0);
+    let (mut committed, mut failed, mut moved_on) = (0, 0, 0);
     for seed in 0..seeds {
         other
             .query("UPDATE slot SET taken = 0; UPDATE clock SET n = 0; DELETE FROM saved")
@@ -452,19 +464,16 @@ async fn try_programs(has_branches: bool) {
             cluster,
             other,
             rival,
-            lock_answers: [false; 2],
-            has_had_error: false,
             program,
             rng,
-            id: format!("seed {seed}"),
+            ids: vec![format!("seed {seed}")],
             changes_schema,
             is_quiet: false,
             states: vec![State::default()],
             stalled: Vec::new(),
             committed: None,
-            has_failed: false,
-            has_ended_at_error: false,
-            said: None,
+            failed: BTreeSet::new(),
+            said: BTreeMap::new(),
             story: Vec::new(),
         };
         for _ in 0..3 {
@@ -472,7 +481,9 @@ async fn try_programs(has_branches: bool) {
         }
         request.live().await;
         committed += u64::from(request.committed.is_some());
-        failed += u64::from(request.has_failed);
+        failed += u64::from(!request.failed.is_empty());
+        moved_on += u64::from(request.committed.is_some() && request.ids.len() > 1);
     }
-    assert!(committed > seeds / 10 && failed > seeds / 10, "{committed} and {failed} of {seeds}");
+    let counts = [committed, failed, moved_on];
+    assert!(counts.iter().all(|&count| count > seeds / 10), "{counts:?} of {seeds}");
 }

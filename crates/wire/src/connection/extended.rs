@@ -56,16 +56,6 @@ impl Connection {
         Ok(())
     }
 
-    /// Passes over a message that follows an error.
-    pub(super) fn skip(&mut self, tag: u8, mut fields: Fields<'_>) {
-        let mut second = || fields.text().and_then(|_| fields.text()).ok();
-        match tag {
-            tag::PARSE => second().into_iter().for_each(|sql| self.session.note_skipped_text(sql)),
-            tag::BIND => second().into_iter().for_each(|name| self.session.note_skipped_use(name)),
-            _ => {}
-        }
-    }
-
     pub(super) fn replace_statement(&mut self, name: &str, statement: Option<Statement>) {
         let before = self.session.replace_statement(name, statement);
         self.held.note_replaced(name, before);
