@@ -47,7 +47,7 @@ async fn an_expired_request_id_is_free_again_and_then_deleted() {
     let session = &mut cluster.session(0, "admin").await;
     say(session, "CREATE TABLE t (k INT)").await;
     for _ in 0..2 {
-        say(session, "SET daybook.request_id = 'x'; INSERT INTO t VALUES (1)").await;
+        say(session, "BEGIN; SET LOCAL daybook.request_id = 'x'; INSERT INTO t VALUES (1); COMMIT").await;
         pass_time(session).await;
     }
     assert_eq!(say(session, "SELECT count(*) FROM t WHERE k = 1").await, ["| 2"]);
@@ -57,30 +57,30 @@ async fn an_expired_request_id_is_free_again_and_then_deleted() {
     for id in ["a", "x", "z"] {
         say(session, &format!("SET daybook.request_id = '{id}'; INSERT INTO t VALUES (3)")).await;
     }
+    say(session, "RESET daybook.request_id").await;
     pass_time(session).await;
     assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(3));
 }
 
 #[tokio::test]
-async fn an_expired_refusal_does_not_take_a_later_one_with_it() {
+async fn an_expired_reservation_does_not_take_a_later_one_with_it() {
     let lifetime = Duration::from_secs(3600);
     let cluster = Cluster::with(Options { request_id_lifetime: lifetime, ..Options::default() });
     let session = &mut cluster.session(0, "admin").await;
     say(session, "CREATE TABLE t (k INT)").await;
-    let start = "BEGIN; SET LOCAL daybook.request_id = 'x'";
-    say(session, &format!("{start}; SELECT 1 / 0")).await;
-    say(session, "ROLLBACK").await;
-    cluster.running.set_clock_ahead(lifetime * 2);
-    pass_time(session).await;
-    let guard = format!("{start}; SELECT 1 / count(*) FROM t WHERE k = 7");
-    assert_eq!(say(session, &guard).await, ["error 22012"]);
-    say(session, "ROLLBACK; INSERT INTO t VALUES (7)").await;
+    let guard = "BEGIN; SET LOCAL daybook.request_id = 'x'; SAVEPOINT s; SELECT 1 / 0";
+    for lifetimes in [0, 2] {
+        cluster.running.set_clock_ahead(lifetime * lifetimes);
+        pass_time(session).await;
+        assert_eq!(say(session, guard).await, ["error 22012"]);
+        say(session, "ROLLBACK TO s; ROLLBACK").await;
+    }
     cluster.engines[0].delete_expired_requests().await.unwrap();
-    assert_eq!(say(session, &guard).await, ["error 22012"]);
+    assert_eq!(say(session, guard).await, ["error YD004"]);
     say(session, "ROLLBACK").await;
     cluster.running.set_clock_ahead(lifetime * 4);
     pass_time(session).await;
-    assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(2));
+    assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(3));
 }
 
 #[tokio::test]

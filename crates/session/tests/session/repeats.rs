@@ -145,77 +145,20 @@ async fn a_repeat_is_described_as_its_first_try_was() {
 }
 
 #[tokio::test]
-async fn the_rest_of_a_repeated_batch_is_refused() {
-    let (cluster, mut admin) = start().await;
-    for (is_repeat, session) in [(false, 0), (true, 1)] {
-        let session = &mut cluster.session(session, "admin").await;
-        session.query("SET daybook.request_id = 'r'").await.unwrap();
-        let add = session.prepare(ADD, &[], Freshness::Local).await.unwrap();
-        for then in [Then::More, Then::Sync] {
-            session.execute(Call::new(add.clone(), Vec::new()), then).await.unwrap();
-        }
-        assert_eq!(say(session, ADD).await, [if is_repeat { "error 55000" } else { "| 3" }]);
-        let reset = say(session, "RESET daybook.request_id; DELETE FROM held WHERE k = 2").await;
-        assert_eq!(reset, ["RESET", "DELETE 0"]);
-    }
-    assert_eq!(say(&mut admin, "SELECT v FROM t").await, ["| 3"]);
-}
-
-#[tokio::test]
-async fn an_unreadable_argument_leaves_the_id_free() {
-    let (cluster, _) = start().await;
-    assert_eq!(attempt(&cluster, &["?INSERT INTO t VALUES ($1)"]).await[0], ["error 22P02"]);
-    assert_eq!(ending(&attempt(&cluster, &[ADD]).await), "COMMIT");
-}
-
-#[tokio::test]
-async fn so_is_the_rest_of_a_batch_that_commits_row_by_row() {
-    let (cluster, _) = start().await;
-    for (session, second) in [(0, "| 2"), (1, "error 55000")] {
-        let session = &mut cluster.session(session, "admin").await;
-        session.query("SET daybook.request_id = 'r'").await.unwrap();
-        let add = format!("?{ADD}");
-        assert_eq!(ask(session, &add).await, ["| 1"]);
-        assert_eq!(ask(session, &add).await, [second]);
-        assert_eq!(say(session, "DELETE FROM held WHERE k = 2").await, ["DELETE 0"]);
-    }
-}
-
-#[tokio::test]
-async fn a_write_inside_begin_is_not_the_next_row_of_a_batch() {
-    let (cluster, _) = start().await;
-    let add = format!("?{ADD}");
-    for (session, sum) in [(0, "| 2"), (1, "| 3")] {
-        let session = &mut cluster.session(session, "admin").await;
-        session.query("SET daybook.request_id = 'r'").await.unwrap();
-        assert_eq!(ask(session, &add).await, ["| 1"]);
-        session.query("BEGIN").await.unwrap();
-        assert_eq!(ask(session, &add).await, [sum]);
-        assert_eq!(say(session, "COMMIT").await, ["COMMIT"]);
-    }
-}
-
-#[tokio::test]
-async fn nothing_that_a_batch_may_hold_lets_its_rest_through() {
-    const OTHER: &str = "DELETE FROM held WHERE k = 2";
-    for (statements, between, next, is_refused) in [
-        (2, None, ADD, true),
-        (2, Some(LOOKUP), ADD, true),
-        (200, None, OTHER, true),
-        (2, None, "DELETE FROM held WHERE k = 2 RETURNING k", true),
-        (2, Some("SET daybook.reason = 'other'"), ADD, true),
-        (2, None, OTHER, true),
-        (2, Some("BEGIN"), ADD, true),
-        (200, Some("SELECT 1"), ADD, true),
-        (200, Some("BEGIN"), ADD, true),
-        (200, Some("SET daybook.reason = 'other'"), ADD, true),
-        (200, Some("RESET daybook.request_id"), ADD, false),
-        (200, Some("SET daybook.request_id = 'next'"), ADD, false),
-        (200, Some("RESET ALL"), ADD, false),
+async fn the_rest_of_a_batch_is_refused_on_its_first_run_and_on_every_repeat() {
+    const OTHER: &str = "?DELETE FROM held";
+    for (statements, between, is_refused) in [
+        (1, "", true),
+        (2, LOOKUP, true),
+        (200, "BEGIN", true),
+        (2, "SET daybook.reason = 'other'", true),
+        (2, "RESET daybook.request_id", false),
+        (2, "SET daybook.request_id = 'next'", false),
+        (2, "RESET ALL", false),
     ] {
-        let (cluster, mut session) = start().await;
-        for _ in 0..2 {
-            session = cluster.session(1, "admin").await;
+        let (cluster, mut admin) = start().await;
+        for projection in 0..2 {
+            let session = &mut cluster.session(projection, "admin").await;
             session.query("SET daybook.request_id = 'r'").await.unwrap();
             let add = session.prepare(ADD, &[], Freshness::Local).await.unwrap();
             for _ in 0..statements {
@@ -223,37 +166,20 @@ async fn nothing_that_a_batch_may_hold_lets_its_rest_through() {
             }
             session.sync().await.unwrap();
             assert_eq!(session.take_released().len(), statements);
+            session.query(between).await.unwrap();
+            let answer = ask(session, OTHER).await;
+            assert_eq!(answer == ["error 55000"], is_refused, "{between}: {answer:?}");
         }
-        session.query(between.unwrap_or_default()).await.unwrap();
-        let answer = ask(&mut session, &format!("?{next}")).await;
-        assert_eq!(answer == ["error 55000"], is_refused, "{statements} {between:?} {answer:?}");
+        let saved = say(&mut admin, "SELECT v FROM t; SELECT count(*) FROM held").await;
+        assert_eq!(saved, [format!("| {statements}"), format!("| {}", u8::from(is_refused))]);
     }
 }
 
 #[tokio::test]
-async fn commands_and_earlier_transactions_count_toward_the_length_of_a_batch() {
-    const OTHER: &str = "DELETE FROM held WHERE k = 2";
-    for (commands, answer) in [(1, "DELETE 0"), (254, "error 55000")] {
-        for is_script in [false, true] {
-            let (cluster, mut session) = start().await;
-            let sets = vec!["SET daybook.reason = 'why'"; commands];
-            let batch = [&sets[..], &["COMMIT", "SET daybook.request_id = 'r'", ADD]].concat();
-            for _ in 0..2 {
-                session = cluster.session(1, "admin").await;
-                if is_script {
-                    session.query(&batch.join(";")).await.unwrap();
-                    continue;
-                }
-                for sql in &batch {
-                    let statement = session.prepare(sql, &[], Freshness::Local).await.unwrap();
-                    session.execute(Call::new(statement, Vec::new()), Then::More).await.unwrap();
-                }
-                session.sync().await.unwrap();
-                assert_eq!(session.take_released().len(), 1);
-            }
-            assert_eq!(say(&mut session, OTHER).await, [answer]);
-        }
-    }
+async fn an_unreadable_argument_leaves_the_id_free() {
+    let (cluster, _) = start().await;
+    assert_eq!(attempt(&cluster, &["?INSERT INTO t VALUES ($1)"]).await[0], ["error 22P02"]);
+    assert_eq!(ending(&attempt(&cluster, &[ADD]).await), "COMMIT");
 }
 
 #[tokio::test]
@@ -353,30 +279,40 @@ async fn a_record_of_version_2_never_vouches_for_what_it_undid() {
     assert_eq!(say(&mut admin, "SELECT * FROM t").await, ["| 1 | 0"]);
 }
 
-/// What version 3 stored for [`HANDLED`]: its refusal, and then its record.
-const VERSION_3: [&[u8]; 2] = [
-    b"\x03\x01\0)\xe1\xc2\xb4\x83=\xafd&\xe7\x05<\0\x0023505:duplicate key value violates unique \
-    constraint \"held_pkey\"\x01\x1bKey (k)=(1) already exists.\0\0\x01\x04held\0\x01\theld_pkey\0",
-    b"\x03\0\x02)\xe1\xc2\xb4\x83=\xafd&\xe7\x05<\0\0\0\x01\x0123505:duplicate key value violates \
+/// [`HANDLED`] in the format of 0.4.0: its handled error, and then its record.
+const OF_0_4_0: [&[u8]; 2] = [
+    b"\x04\x01\0)\xe1\xc2\xb4\x83=\xafd&\xe7\x05<\0\x0023505:duplicate key value violates unique \
+    constraint \"held_pkey\"\x01\x1bKey (k)=(1) already exists.\0\0\x01\x04held\0\x01\theld_pkey\0\
+    \0\0\0\0\0",
+    b"\x04\0\x02)\xe1\xc2\xb4\x83=\xafd&\xe7\x05<\0\0\0\x01\x0123505:duplicate key value violates \
     unique constraint \"held_pkey\"\x01\x1bKey (k)=(1) already exists.\0\0\x01\x04held\0\x01\t\
     held_pkey\0\0\0\x951q9\xcb\x8eX%\xdaY:\xf6\0\0\x01v\x86\xee3\x8c,`\xf6d\xd2\xc2\xc8\0\0\x01\x06\
-    UPDATE\x01\x01\x01\x01\x01v\x17\x01\0\0\x01\x08\0\0\0\x04\0\0\0\x01\0\0\0\0\x01\0",
+    UPDATE\x01\x01\x01\x01\x01v\x17\x01\0\0\x01\x08\0\0\0\x04\0\0\0\x01\0\0\0\0\x01\0\
+    \0\x02\0\0\0\0",
 ];
 const HANDLED: &[&str] = &["SAVEPOINT s", "INSERT INTO held VALUES (1)", "ROLLBACK TO s", ADD];
 
 #[tokio::test]
-async fn what_version_3_stored_still_stands() {
-    let (cluster, mut admin) = start().await;
-    admin.query("DELETE FROM held").await.unwrap();
+async fn what_0_4_0_stored_still_stands() {
     let key = [&spaces::REQUESTS.prefix()[..], &1u32.to_be_bytes(), b"r"].concat();
     let keys = [[&key[..], &[0; 5]].concat(), key];
-    for ((key, value), end) in keys.into_iter().zip(VERSION_3).zip(["error 40001", "COMMIT"]) {
+    for (count, expected) in [
+        (1, ["error YD004", "error YD004", "error 25P02", "error YD004"]),
+        (2, ["error 23505", "ROLLBACK", "| 1", "COMMIT"]),
+    ] {
+        let (cluster, mut admin) = start().await;
+        admin.query("DELETE FROM held").await.unwrap();
         let mut attempts = cluster.running.projection(0).attempts(Duration::from_secs(60));
         let mut txn = attempts.begin_fresh(Position::ORIGIN).await.unwrap();
-        txn.put(key, value).unwrap();
+        for (key, value) in keys.iter().zip(OF_0_4_0).take(count) {
+            txn.put(key.clone(), value).unwrap();
+        }
         attempts.finish(&txn, Label::default()).await.unwrap();
-        let answers = attempt(&cluster, HANDLED).await;
-        assert_eq!(answers[1..5].concat(), ["error 23505", "ROLLBACK", "| 1", end]);
+        assert_eq!(attempt(&cluster, HANDLED).await[1..5].concat(), expected);
+        if count == 2 {
+            let as_another = [&["SET LOCAL daybook.person = 'bo'"], HANDLED].concat();
+            assert_eq!(ending(&attempt(&cluster, &as_another).await), "error 22023");
+        }
         assert_eq!(say(&mut admin, "SELECT * FROM t").await, ["| 1 | 0"]);
     }
 }

@@ -54,6 +54,7 @@ async fn a_retry_is_recognised_however_it_is_sent_and_whatever_became_of_its_tab
     for (number, way) in WAYS.into_iter().enumerate() {
         dispense(a, &number.to_string(), way).await;
     }
+    a.query("RESET daybook.request_id").await.unwrap();
     for change in ["SELECT", "ALTER TABLE st RENAME TO old", "DROP TABLE old", "expire"] {
         let expire = format!("CALL daybook.advance_horizon({})", a.position().unwrap());
         a.query(if change == "expire" { &expire } else { change }).await.unwrap();

@@ -117,10 +117,15 @@ async fn a_repeat_with_fewer_statements_is_refused_at_its_commit() {
 }
 
 #[tokio::test]
-async fn a_request_id_that_ends_unused_draws_a_warning() {
+async fn a_request_id_that_ends_unused_is_refused() {
     let (_cluster, mut a, _) = with_table().await;
     let set = "SELECT set_config('daybook.request_id', 'x', true)";
-    assert_eq!(a.run(set).sync().answer().await, "notice, [x], SELECT 1, ready I");
+    assert_eq!(a.run(set).sync().answer().await, "error 25P01, ready I");
+    // The Sync may come only after the statement has been answered.
+    a.run(set).raw(b'H', &[]).until("SELECT", 1).await;
+    assert_eq!(a.sync().answer().await, "error 25P01, ready I");
+    let own = "SELECT set_config('app.shop', 'x', true)";
+    assert_eq!(a.run(own).sync().answer().await, "notice, [x], SELECT 1, ready I");
     assert_eq!(
         a.run(set).run("DELETE FROM t").sync().answer().await,
         "[x], SELECT 1, DELETE 1, ready I"

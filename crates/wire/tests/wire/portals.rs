@@ -250,6 +250,7 @@ async fn a_write_may_follow_a_cursors_unless_that_had_a_label() {
             assert!(answer.ends_with(end), "{set}: {answer}");
         }
         assert_eq!(saved(client).await, format!("1 columns, [{count}], SELECT 1, ready I"));
+        client.script("RESET ALL").answer().await;
         assert_eq!(
             client.script("DELETE FROM u").answer().await,
             format!("DELETE {count}, ready I")

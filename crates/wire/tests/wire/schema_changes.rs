@@ -197,18 +197,15 @@ async fn a_stale_writes_id_and_reason_are_neither_passed_on_nor_dropped() {
         assert_eq!(scene.answer().await, STALE);
         scene.say(between).await;
         if let Some(key) = next {
-            assert!(send(&mut scene, "3").await.ends_with("INSERT 0 1, ready I"));
-            assert!(send(&mut scene, key).await.ends_with("error 40001, ready I"), "{key}");
-            let saved = scene.say("SELECT k, _reason FROM t; DELETE FROM t").await;
-            assert!(saved.contains("[3 NULL], SELECT 1"), "{saved}");
+            assert!(send(&mut scene, "3").await.ends_with("error 55000, ready I"));
+            assert!(send(&mut scene, key).await.ends_with("error 55000, ready I"), "{key}");
         }
         for _ in 0..2 {
             scene.say(name).await;
             assert!(send(&mut scene, "1").await.ends_with("INSERT 0 1, ready I"));
         }
-        // Straight after a repeat, it could be the next row of a batch.
         assert!(send(&mut scene, "2").await.ends_with("error 55000, ready I"));
-        scene.say("RESET daybook.request_id").await;
+        scene.say("RESET daybook.request_id; RESET daybook.reason").await;
         assert!(send(&mut scene, "2").await.ends_with("INSERT 0 1, ready I"));
         let saved = scene.say("SELECT k, _reason FROM t ORDER BY k").await;
         assert!(saved.contains("[1 why], [2 NULL], SELECT 2"), "{saved}");
