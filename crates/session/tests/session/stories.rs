@@ -69,6 +69,7 @@ stories!(
     lost,
     past,
     past_after_changes,
+    past_beside_present,
     past_inserts,
     positions,
     privileges,
