@@ -70,12 +70,14 @@ impl Usage {
 
     /// Call before the transaction ends without an error. With autocommit on, a client would
     /// otherwise go on to write without its id, or to read another position than it has named.
-    pub fn check_locals_were_used(&self) -> Result<()> {
+    pub fn check_locals_were_used(&mut self) -> Result<()> {
         if self.has_begun_block
             || !(self.has_unused_local || self.has_local_label && !self.has_written)
         {
             return Ok(());
         }
+        // This error is no use of the id.
+        self.has_local_id &= self.has_written;
         let message = "a local daybook setting outside BEGIN would end before anything used it";
         Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message)
             .with_hint("Turn autocommit off, or send BEGIN first."))

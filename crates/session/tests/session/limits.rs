@@ -47,7 +47,8 @@ async fn an_expired_request_id_is_free_again_and_then_deleted() {
     let session = &mut cluster.session(0, "admin").await;
     say(session, "CREATE TABLE t (k INT)").await;
     for _ in 0..2 {
-        say(session, "BEGIN; SET LOCAL daybook.request_id = 'x'; INSERT INTO t VALUES (1); COMMIT").await;
+        say(session, "BEGIN; SET LOCAL daybook.request_id = 'x'; INSERT INTO t VALUES (1); COMMIT")
+            .await;
         pass_time(session).await;
     }
     assert_eq!(say(session, "SELECT count(*) FROM t WHERE k = 1").await, ["| 2"]);

@@ -1,7 +1,8 @@
 //! Whatever a statement is, and however it ends: if a record's marked value reached the client,
 //! `readers()` lists that client, also once the table has been renamed and replaced.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_session::{Session, Then};
 
@@ -74,6 +75,19 @@ async fn listed(cluster: &Cluster, admin: &mut Session, table: &str) -> BTreeSet
     cluster.flush().await;
     let sql = format!("SELECT DISTINCT person FROM daybook.readers('{table}', '1')");
     say(admin, &sql).await.into_iter().map(|line| line.replace("| ", "")).collect()
+}
+
+/// The same for tries of one request, which have one person. `names` has each one's session.
+async fn listed_sessions(
+    cluster: &Cluster,
+    admin: &mut Session,
+    table: &str,
+    names: &RefCell<BTreeMap<String, &'static str>>,
+) -> BTreeSet<&'static str> {
+    cluster.flush().await;
+    let sql = format!("SELECT DISTINCT session FROM daybook.readers('{table}', '1')");
+    let sessions = say(admin, &sql).await;
+    sessions.iter().map(|line| names.borrow().get(line).copied().unwrap_or("another")).collect()
 }
 
 async fn start() -> (Cluster, Session) {
@@ -162,8 +176,10 @@ async fn a_name_that_two_tables_were_staged_under_does_not_join_their_readers() 
 async fn a_repeat_is_a_read_and_needs_todays_privilege() {
     let (cluster, mut admin) = start().await;
     admin.query("CREATE ROLE app LOGIN; GRANT SELECT, UPDATE ON rx TO app").await.unwrap();
+    let names = &RefCell::new(BTreeMap::new());
     let send = async |name| {
-        let mut app = person(&cluster, "app", name).await;
+        let mut app = person(&cluster, "app", "ann").await;
+        names.borrow_mut().insert(format!("| {}", app.cancel_key().session), name);
         app.query("SET daybook.request_id = 'once'").await.unwrap();
         say(&mut app, "UPDATE rx SET n = n + 1 WHERE owner = 1 RETURNING secret, n").await
     };
@@ -172,15 +188,17 @@ async fn a_repeat_is_a_read_and_needs_todays_privilege() {
     assert_eq!(send("second").await, ["| marked | 2"]);
     admin.query("REVOKE SELECT ON b FROM app").await.unwrap();
     assert_eq!(send("third").await, ["error 40003"]);
-    assert_eq!(listed(&cluster, &mut admin, "b").await, ["first".into(), "second".into()].into());
+    assert_eq!(listed_sessions(&cluster, &mut admin, "b", names).await, ["first", "second"].into());
 }
 
 #[tokio::test]
 async fn a_repeated_error_that_quotes_a_value_is_a_read_and_needs_todays_privilege() {
     let (cluster, mut admin) = start().await;
     admin.query("CREATE ROLE app LOGIN; GRANT SELECT, UPDATE ON rx TO app").await.unwrap();
+    let names = &RefCell::new(BTreeMap::new());
     let send = async |name| {
-        let mut app = person(&cluster, "app", name).await;
+        let mut app = person(&cluster, "app", "ann").await;
+        names.borrow_mut().insert(format!("| {}", app.cancel_key().session), name);
         app.query("SET daybook.request_id = 'once'").await.unwrap();
         say(&mut app, "UPDATE rx SET secret = (secret || '(')::regtype::text").await
     };
@@ -188,7 +206,10 @@ async fn a_repeated_error_that_quotes_a_value_is_a_read_and_needs_todays_privile
     assert_eq!(send("second").await, ["error 42601"]);
     admin.query("REVOKE SELECT ON rx FROM app").await.unwrap();
     assert_eq!(send("third").await, ["error 42501"]);
-    assert_eq!(listed(&cluster, &mut admin, "rx").await, ["first".into(), "second".into()].into());
+    assert_eq!(
+        listed_sessions(&cluster, &mut admin, "rx", names).await,
+        ["first", "second"].into()
+    );
 }
 
 #[tokio::test]
