@@ -42,6 +42,15 @@ impl Job {
         {
             return Err(withheld(repeat, denial, shows_rows));
         }
+        // A write needs no `SELECT`, but its broken constraint shows values only to one that has it.
+        if let Err(error) = &mut answer
+            && error.code.as_str().starts_with("23")
+            && error.detail.is_some()
+            && self.may_have_lost_privilege(at)?
+        {
+            let why = "Values are withheld, since this role may have lost a privilege.";
+            *error = error.clone().with_detail(why);
+        }
         // Beside other statements, an update may have been what let them see a row.
         let tag = answer.as_ref().ok().and_then(|effect| effect.outcome.tag.as_ref());
         let matches_rows = tag.is_some_and(|tag| {
@@ -52,6 +61,17 @@ impl Job {
             self.witness_late(Some(at), false);
         }
         answer
+    }
+
+    fn may_have_lost_privilege(&self, since: Position) -> Result<bool> {
+        let today = self.shared().catalogs.of(&self.shared().projection.view().latest())?;
+        let role = self.caller.role;
+        let has_lost = |then: Arc<Catalog>| {
+            check_nothing_lost((&then, &today), role, Beyond::Anything).is_err()
+        };
+        Ok(today.version() > since
+            && !today.is_superuser(role)
+            && self.catalog_at(since)?.is_none_or(has_lost))
     }
 
     /// The catalog at a position, unless it has expired. That at the horizon may date from before it.
