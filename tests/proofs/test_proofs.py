@@ -146,7 +146,7 @@ def test_a_receipt_is_what_the_manual_says(db: Db, keys: Keys, folder: Path) -> 
     note = SignedNote.from_text(receipt["signed"])
     assert len(signers(note, keys)) == 3
     assert note.note.splitlines() == [
-        "daybook receipt 1",
+        "daybook receipt 2",
         f"role {digest([['admin']])}",
         f"statement {digest([[statement]])}",
         f"parameters {digest([['4']])}",
@@ -156,6 +156,7 @@ def test_a_receipt_is_what_the_manual_says(db: Db, keys: Keys, folder: Path) -> 
         f"chain_hash {chain.hex()}",
         f"checkpoint {digest([[receipt['checkpoint']]])}",
         f"answer {answer}",
+        f"now {receipt['time']}",
     ]
     assert receipt["answer_digest"] == answer
     assert open_checkpoint(receipt["checkpoint"], keys) == (position, root_at(db, keys, position))

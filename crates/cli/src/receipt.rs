@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use daybook_client::{Client, ClientError, Rows, Target};
 use daybook_cluster::{Home, Peer};
-use daybook_evidence::receipt::{Question, Receipt, ReceiptError};
+use daybook_evidence::receipt::{Question, Receipt, Reproduced, Today};
 use daybook_format::Position;
 use daybook_proof::{Name, PublicKeys};
 use futures_util::future::try_join_all;
@@ -16,7 +16,7 @@ use crate::output::remark;
 use crate::verify::{Scratch, open_log};
 
 const DEFAULT_SIGNERS: usize = 3;
-/// Projections answer with the horizon that each has then, and it may move between them.
+/// Projections answer with the horizon and the version that each has then, which may move between them.
 const TRIES: usize = 5;
 
 /// Get a query's answer signed by several projections, or check such a receipt
@@ -182,7 +182,7 @@ async fn gather(
         let mut receipts = try_join_all(asked).await?.into_iter();
         let mut receipt = receipts.next().expect("there is at least one signer");
         match receipts.try_for_each(|other| receipt.join(&other)) {
-            Err(ReceiptError::Disagree { field: "horizon", .. }) => {}
+            Err(error) if error.is_of_timing() => {}
             joined => {
                 joined.context(
                     "no receipt was written; check those projections with `daybook verify`",
@@ -195,7 +195,9 @@ async fn gather(
             }
         }
     }
-    bail!("the projections had different retention horizons {TRIES} times; try again")
+    bail!(
+        "the projections had different retention horizons or cluster versions {TRIES} times; try again"
+    )
 }
 
 async fn testify(
@@ -223,9 +225,11 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
     let failed = || format!("{shown} FAILED");
     let receipt = Receipt::from_json(&json).with_context(failed)?;
     let verified = receipt.verify(&keys, args.signers).with_context(failed)?;
+    let mut today = None;
     if let Some(log) = args.log.as_deref().map(open_log).transpose()? {
         let replayed = args.scratch.with(|scratch| receipt.reproduce(&*log, scratch))?;
-        let proved = replayed.with_context(failed)?;
+        let Reproduced { horizon: proved, today: found } = replayed.with_context(failed)?;
+        today = Some(found);
         if proved != receipt.horizon {
             say!(
                 "note        its horizon is not proved, since a restore may have cut that off. \
@@ -234,7 +238,7 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
         }
     }
 
-    let Receipt { role, statement, parameters, position, time, horizon, answer, .. } = receipt;
+    let Receipt { role, statement, parameters, position, time, now, horizon, answer, .. } = receipt;
     let columns = answer.columns.into_iter().map(|column| column.name).collect();
     say!("statement   {statement:?}");
     for (number, parameter) in (1..).zip(parameters) {
@@ -244,6 +248,9 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
         "asked by    {role:?}\nposition    {position} of {}, at {time}",
         verified.checkpoint.origin
     );
+    if let Some(now) = now.filter(|now| *now != time) {
+        say!("now()       {now}, the time asked for");
+    }
     if horizon != Position::ORIGIN {
         say!("horizon     {horizon}, so the answer leaves out what had ended by that position");
     }
@@ -253,8 +260,15 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
     for stranger in verified.strangers {
         say!("not checked: a signature named {stranger:?}, whose key was not given");
     }
-    match args.log {
-        Some(_) => say!("a replay of the log gives the same answer"),
+    const EARLIER: &str = "a replay of the log gives the same answer, by the rules of 0.4.0";
+    match today {
+        Some(Today::Same) => say!("a replay of the log gives the same answer"),
+        Some(Today::Differs) => say!(
+            "{EARLIER}\nnote: today's answer differs. The changelog lists what has been corrected"
+        ),
+        Some(Today::Refused(error)) => {
+            say!("{EARLIER}\nnote: today's answer differs: the statement is now refused: {error}");
+        }
         None => say!("not checked: the answer against a replay of the log; give --log"),
     }
     say!("ok");

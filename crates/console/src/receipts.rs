@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use daybook_evidence::receipt::{Receipt, ReceiptError};
+use daybook_evidence::receipt::Receipt;
 use daybook_session::{Engine, Pass, RowStream};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 use serde::{Deserialize, Serialize};
@@ -47,8 +47,9 @@ pub async fn receipt<S: Surroundings>(
             Err(why) => absences.push(format!("{peer}: {why}")),
             Ok(theirs) => match receipt.join(&parse(&theirs)?) {
                 Ok(()) => {}
-                Err(ReceiptError::Disagree { field: "horizon", .. }) => {
-                    absences.push(format!("{peer}: the retention horizon has moved"));
+                Err(error) if error.is_of_timing() => {
+                    absences
+                        .push(format!("{peer}: the retention horizon or the version has moved"));
                 }
                 Err(dispute) => Err(SqlError::new(SqlState::DATA_CORRUPTED, dispute.to_string())
                     .with_hint("Check those projections with `daybook verify`."))?,

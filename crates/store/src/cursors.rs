@@ -114,6 +114,7 @@ pub struct Diff {
     view: View,
     inserts: Inserts,
     is_same: Box<SameRow>,
+    passes_idle_writes: bool,
     trail: Trail,
     found: Held,
 }
@@ -121,13 +122,18 @@ pub struct Diff {
 impl Diff {
     pub fn new(changes: Latest, view: View, inserts: Inserts) -> Self {
         let is_same = Box::new(|_: &[u8], old: &[u8], new: &[u8]| old == new);
-        Self { changes, view, inserts, is_same, trail: Trail::default(), found: Held::default() }
+        let (passes_idle_writes, trail, found) = Default::default();
+        Self { changes, view, inserts, is_same, passes_idle_writes, trail, found }
     }
 }
 
 impl Cursor for Diff {
     fn compare_rows_by(&mut self, is_same: Box<SameRow>) {
         self.is_same = is_same;
+    }
+
+    fn pass_over_idle_writes(&mut self) {
+        self.passes_idle_writes = true;
     }
 
     fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
@@ -140,8 +146,24 @@ impl Cursor for Diff {
                 && new.op == Op::Insert
                 && new.position == first
                 && !is_tied;
-            let old =
-                if is_new { None } else { self.view.live(new.key, from, Some(&mut self.trail))? };
+            let mut live_at = |at| self.view.live(new.key, at, Some(&mut self.trail));
+            let mut position = new.position;
+            let old = if is_new {
+                None
+            } else if self.passes_idle_writes && new.op != Op::Delete {
+                // A key that was written once in the span takes one lookup, as it does below.
+                loop {
+                    match live_at(position.previous())? {
+                        Some(old) if old.position <= from => break Some(old),
+                        Some(earlier) if (self.is_same)(new.key, &earlier.value, new.value) => {
+                            position = earlier.position;
+                        }
+                        _ => break live_at(from)?,
+                    }
+                }
+            } else {
+                live_at(from)?
+            };
             let (op, value) = match (&old, new.op) {
                 (None, Op::Delete) => continue,
                 (None, _) => (Op::Insert, new.value),
@@ -149,7 +171,7 @@ impl Cursor for Diff {
                 (Some(old), _) if (self.is_same)(new.key, &old.value, new.value) => continue,
                 (Some(_), _) => (Op::Update, new.value),
             };
-            self.found.set(VersionRef { op, value, ..new });
+            self.found.set(VersionRef { op, value, position, ..new });
             return Ok(Some(self.found.get()));
         }
         Ok(None)

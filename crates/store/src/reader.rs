@@ -56,6 +56,10 @@ pub trait Cursor: Send {
 
     /// Tells a diff to leave out the updates that change the stored bytes but not the row.
     fn compare_rows_by(&mut self, _is_same: Box<SameRow>) {}
+
+    /// Tells a diff to give the position of each row's last change, and not of a later write that
+    /// left it the same.
+    fn pass_over_idle_writes(&mut self) {}
 }
 
 /// Takes a key, and two of its values.
@@ -127,7 +131,7 @@ pub trait Reader: Send + Sync {
 
     /// One version for each key whose live row differs between `from` and `to`, in key order.
     ///
-    /// Its position is that of the key's last change up to `to`. An insert or an update has the
+    /// Its position is that of the key's last write up to `to`. An insert or an update has the
     /// row at `to`; a delete has the row at `from`. Refused unless
     /// `horizon <= from <= to <= position`.
     fn diff(&self, range: &KeyRange, from: Position, to: Position) -> Result<Box<dyn Cursor>>;

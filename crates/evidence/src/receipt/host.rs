@@ -1,7 +1,7 @@
 //! All that a receipt's statement can reach outside its snapshot.
 
 use daybook_format::Position;
-use daybook_query::{Bounds, Host};
+use daybook_query::{Bounds, Edition, Host};
 use daybook_value::{Result, Value};
 
 use crate::read_log::ReadLogRows;
@@ -12,6 +12,7 @@ pub type EntryAt<'a> = dyn Fn(Position) -> Result<Vec<u8>> + Sync + 'a;
 pub(super) struct ReceiptHost<'a> {
     pub reads: ReadLogRows<'a>,
     pub entry: &'a EntryAt<'a>,
+    pub edition: Edition,
 }
 
 impl Host for ReceiptHost<'_> {
@@ -31,5 +32,9 @@ impl Host for ReceiptHost<'_> {
 
     fn entry(&self, position: Position) -> Result<Vec<u8>> {
         (self.entry)(position)
+    }
+
+    fn edition(&self) -> Result<Edition> {
+        Ok(self.edition)
     }
 }

@@ -18,15 +18,18 @@ use sha2::{Digest, Sha256};
 
 use crate::ReplayError;
 pub use question::{Answer, Column, MAX_ANSWER_BYTES, Prepared, Question};
+pub use reproduce::{Reproduced, Today};
 
-const VERSION: u32 = 1;
+/// With the answers of 0.4.0. A cluster makes these until its version is 6.
+const FIRST_VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReceiptError {
     #[error("it is not a receipt: {0}")]
     Malformed(#[from] serde_json::Error),
 
-    #[error("its `version` is {0}, and this build reads version {VERSION}")]
+    #[error("its `version` is {0}, and this build reads versions up to {VERSION}")]
     Version(u32),
 
     #[error("its `{field}` cannot be trusted: {cause}")]
@@ -66,6 +69,13 @@ pub enum ReceiptError {
     Replay(#[from] ReplayError),
 }
 
+impl ReceiptError {
+    /// Whether two projections differ only in how far they had got, so that asking again may help.
+    pub fn is_of_timing(&self) -> bool {
+        matches!(self, Self::Disagree { field: "horizon" | "version", .. })
+    }
+}
+
 /// The file, in JSON. Nothing in it means anything until [`Receipt::verify`] has passed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -78,6 +88,9 @@ pub struct Receipt {
     pub position: Position,
     /// Of the entry at `position`.
     pub time: String,
+    /// What `now()` gave. Version 1 has none, and gave `time`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub now: Option<String>,
     /// The retention horizon when it was answered, which bounds what `history()` shows.
     pub horizon: Position,
     pub chain_hash: String,
@@ -140,12 +153,13 @@ impl Receipt {
         let Testimony { role, question, prepared, answer, tip, checkpoint } = testimony;
         assert_eq!(tip.position, prepared.snapshot.position(), "the hash is of another position");
         let mut receipt = Self {
-            version: VERSION,
+            version: if prepared.edition.is_corrected() { VERSION } else { FIRST_VERSION },
             role: role.into(),
             statement: question.statement.clone(),
             parameters: question.parameters.clone(),
             position: tip.position,
             time: prepared.time(),
+            now: prepared.now(),
             horizon: prepared.snapshot.horizon(),
             chain_hash: tip.hash.to_string(),
             checkpoint,
@@ -163,7 +177,7 @@ impl Receipt {
             version: u32,
         }
         match serde_json::from_str(json)? {
-            Versioned { version: VERSION } => Ok(serde_json::from_str(json)?),
+            Versioned { version: FIRST_VERSION..=VERSION } => Ok(serde_json::from_str(json)?),
             Versioned { version } => Err(ReceiptError::Version(version)),
         }
     }
@@ -173,9 +187,9 @@ impl Receipt {
     }
 
     /// Each field that is signed, with its value in the note.
-    fn lines(&self) -> [(&'static str, String); 9] {
+    fn lines(&self) -> Vec<(&'static str, String)> {
         let of_text = |text: &str| digest([[Some(text)]]).to_string();
-        [
+        let mut lines = vec![
             ("role", of_text(&self.role)),
             ("statement", of_text(&self.statement)),
             ("parameters", digest([self.parameters.iter().map(Option::as_deref)]).to_string()),
@@ -185,12 +199,14 @@ impl Receipt {
             ("chain_hash", self.chain_hash.clone()),
             ("checkpoint", of_text(&self.checkpoint)),
             ("answer", self.answer.digest().to_string()),
-        ]
+        ];
+        lines.extend(self.now.clone().map(|now| ("now", now)));
+        lines
     }
 
     fn text(&self) -> String {
-        let lines = self.lines().map(|(field, value)| format!("{field} {value}\n"));
-        format!("daybook receipt {}\n{}", self.version, lines.concat())
+        let lines = self.lines().into_iter().map(|(field, value)| format!("{field} {value}\n"));
+        format!("daybook receipt {}\n{}", self.version, String::from_iter(lines))
     }
 
     fn signature_lines(&self) -> &str {
@@ -204,7 +220,9 @@ impl Receipt {
 
     /// Adds another projection's signature, if it signed the very same.
     pub fn join(&mut self, other: &Self) -> Result<(), ReceiptError> {
-        let mut pairs = self.lines().into_iter().zip(other.lines());
+        let [ours, theirs] = [&*self, other]
+            .map(|it| [("version", it.version.to_string())].into_iter().chain(it.lines()));
+        let mut pairs = ours.zip(theirs);
         if let Some(((field, _), _)) = pairs.find(|(ours, theirs)| ours != theirs) {
             let [first, other] = [self, other].map(|receipt| {
                 let names =
@@ -231,7 +249,10 @@ impl Receipt {
         {
             return Err(ReceiptError::Edited(field));
         }
-        require(signed.text == self.text(), ReceiptError::Edited("version"))?;
+        let heading = |text: &str| text.lines().next().map(str::to_owned);
+        require(heading(&signed.text) == heading(&self.text()), ReceiptError::Edited("version"))?;
+        // Only the last line can be missing, or be one too many.
+        require(signed.text == self.text(), ReceiptError::Edited("now"))?;
         require(
             self.answer_digest == self.answer.digest().to_string(),
             ReceiptError::Edited("answer_digest"),

@@ -1,12 +1,13 @@
 //! A receipt's question, and the one way in which it is answered.
 //!
 //! A projection and the offline replay both come through here. An answer depends on the entries,
-//! the position and the horizon, and on nothing about a session: the time zone is UTC, `now()` is
-//! the time of the position, and there is no `current_user`, and no system table but the read log's.
+//! the position, the horizon and the [`Edition`], and on nothing about a session: the time zone is
+//! UTC, `now()` is the time asked for or else the position's, and there is no `current_user`, and no
+//! system table but the read log's.
 
 use daybook_catalog::{Catalog, CatalogCache};
 use daybook_format::Timestamp;
-use daybook_query::{Binder, Bound, Context, Env, Parsed, Plan, ReadPoint, ast, parse};
+use daybook_query::{Binder, Bound, Context, Edition, Env, Parsed, Plan, ReadPoint, ast, parse};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{self as value, Result, SqlError, Type, Value, text};
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,9 @@ pub struct Answer {
 /// A question bound to one position's catalog.
 pub struct Prepared<'a> {
     pub(super) snapshot: &'a Snapshot,
+    pub(super) edition: Edition,
+    /// Of the entry at the position.
+    time: Timestamp,
     plan: Plan,
     /// What it reads, for the caller to check privileges against.
     pub bound: Bound,
@@ -97,7 +101,12 @@ impl Question {
     }
 
     /// `catalog` is the snapshot's.
-    pub fn prepare<'a>(&self, snapshot: &'a Snapshot, catalog: &Catalog) -> Result<Prepared<'a>> {
+    pub fn prepare<'a>(
+        &self,
+        snapshot: &'a Snapshot,
+        catalog: &Catalog,
+        edition: Edition,
+    ) -> Result<Prepared<'a>> {
         let Parsed { statement: ast::Statement::Query(query), at } = self.parsed()? else {
             return Err(SqlError::unsupported("a receipt for a statement that is not a query"));
         };
@@ -105,10 +114,14 @@ impl Question {
         at.inspect(|clause| clause.declare(&mut declared));
         let mut binder = Binder::new(catalog, &ReadLogNames, declared);
         let (plan, bound) = (binder.query(&query)?, binder.finish()?);
-        let now = snapshot.stamp(snapshot.position())?.time.into();
-        let settings = value::Context { now, ..Default::default() };
+        let time = snapshot.stamp(snapshot.position())?.time;
+        let now = match self.read_point()? {
+            Some(ReadPoint::AsOfTime(asked)) if edition.is_corrected() => asked,
+            _ => time,
+        };
+        let settings = value::Context { now: now.into(), ..Default::default() };
         let arguments = self.arguments(&bound.parameters, &settings)?;
-        Ok(Prepared { snapshot, plan, bound, arguments, settings })
+        Ok(Prepared { snapshot, edition, time, plan, bound, arguments, settings })
     }
 }
 
@@ -122,7 +135,7 @@ impl Prepared<'_> {
         let (catalogs, watch) = (&CatalogCache::default(), Env::new(self.snapshot, &[], within));
         let check = &|| watch.check();
         let reads = ReadLogRows { snapshot: self.snapshot, catalogs, check };
-        let host = &ReceiptHost { reads, entry };
+        let host = &ReceiptHost { reads, entry, edition: self.edition };
         let context = Context { settings: &self.settings, host, ..*within };
         let (columns, mut rows, mut bytes) = (self.plan.columns(), Vec::new(), 0);
         self.plan.execute(&Env::new(self.snapshot, &self.arguments, &context), &mut |row| {
@@ -146,6 +159,14 @@ impl Prepared<'_> {
 
     /// The time of the position, as a receipt writes it.
     pub fn time(&self) -> String {
-        text::to_string(Type::TIMESTAMPTZ, &Value::TimestampTz(self.settings.now), &self.settings)
+        text::to_string(Type::TIMESTAMPTZ, &self.time.into(), &self.settings)
+    }
+
+    /// The same for what `now()` gave. Version 1 has no such field.
+    pub fn now(&self) -> Option<String> {
+        let now = Value::TimestampTz(self.settings.now);
+        self.edition
+            .is_corrected()
+            .then(|| text::to_string(Type::TIMESTAMPTZ, &now, &self.settings))
     }
 }

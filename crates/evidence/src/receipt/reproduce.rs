@@ -6,23 +6,38 @@ use daybook_catalog::{Catalog, CatalogCache};
 use daybook_disk::Disk;
 use daybook_format::{ClusterVersion, DecodeError, Entry, Header, Kind, Position, Timestamp, key};
 use daybook_proof::{Checkpoint, EntriesError, Walk};
-use daybook_query::{Context, ReadPoint};
+use daybook_query::{Context, Edition, ReadPoint};
 use daybook_store::{Reader, Snapshot, View};
 use daybook_value::SqlError;
 
 use super::ReceiptError::{Refuted, Statement};
-use super::{Column, Receipt, ReceiptError, require};
+use super::{Column, FIRST_VERSION, Prepared, Receipt, ReceiptError, require};
 use crate::{LogCopy, Replay, ReplayError};
+
+/// What a replay that bears a receipt out has also found.
+#[derive(Debug)]
+pub struct Reproduced {
+    /// The one that is proved. After a restore it may be below the receipt's, with the same answer.
+    pub horizon: Position,
+    pub today: Today,
+}
+
+/// What this release makes of a receipt's question, at its position and under its horizon.
+#[derive(Debug)]
+pub enum Today {
+    Same,
+    Differs,
+    Refused(SqlError),
+}
 
 impl Receipt {
     /// Replays `log` up to the receipt's position, and runs the statement there. The log is never
-    /// trimmed, so this works however far the horizon has moved since. It returns the horizon that
-    /// is proved, which after a restore may be below the receipt's, with the same answer.
+    /// trimmed, so this works however far the horizon has moved since.
     pub fn reproduce(
         &self,
         log: &dyn LogCopy,
         scratch: Arc<dyn Disk>,
-    ) -> Result<Position, ReceiptError> {
+    ) -> Result<Reproduced, ReceiptError> {
         let Replay { view, root } = Replay::run(log, self.position, scratch.clone())?;
         if view.tip().hash.to_string() != self.chain_hash {
             ReplayError::require_committed(log, self.position)?;
@@ -33,33 +48,55 @@ impl Receipt {
         require(self.is_position_asked(log, &view)?, Refuted("position"))?;
 
         let snapshot = view.with_horizon(self.horizon).map_err(|_| Refuted("horizon"))?.latest();
+        let edition =
+            if self.version == FIRST_VERSION { Edition::Replayed } else { Edition::Current };
+        // No honest projection gives the earlier answers once it has applied the rise to version 6.
+        let has_risen = Edition::in_force(&snapshot)?.is_corrected();
+        require(edition.is_corrected() || !has_risen, Refuted("version"))?;
         let proved = self.proved_horizon(log, &view)?;
         let catalog = CatalogCache::default().of(&snapshot)?;
-        let may_be_corrected = !is_corrected(&snapshot);
+        let may_be_corrected = !edition.is_corrected() && !is_corrected(&snapshot);
         let explained = |cause| match cause {
             Refuted("answer") | Statement(_) if may_be_corrected => {
                 ReceiptError::MaybeCorrected(Box::new(cause))
             }
             other => other,
         };
-        let refusal = match self.answer_again(log, &snapshot, &catalog) {
+        let refusal = match self.answer_again(log, &snapshot, &catalog, edition) {
             Err(cause @ Statement(_)) if self.horizon != Position::ORIGIN => Some(cause),
             outcome => outcome.map(|()| None).map_err(explained)?,
         };
         // A horizon that cannot be proved does no harm if the answer does not depend on it.
         if proved != self.horizon {
             let earlier = view.with_horizon(proved).map_err(|_| Refuted("horizon"))?.latest();
-            if self.answer_again(log, &earlier, &catalog).is_err() {
+            if self.answer_again(log, &earlier, &catalog, edition).is_err() {
                 return Err(self.unproven(proved));
             }
         }
+        let today = match edition {
+            Edition::Current => Today::Same,
+            _ => self.today(log, &snapshot, &catalog),
+        };
         // An earlier release answered some questions, and rightly, that a horizon now refuses.
         if let Some(cause) = refusal {
             drop((snapshot, view));
             let whole = Replay::again_with_all_history(log, self.position, scratch)?.view;
-            self.answer_again(log, &whole.latest(), &catalog).map_err(|_| explained(cause))?;
+            self.answer_again(log, &whole.latest(), &catalog, edition)
+                .map_err(|_| explained(cause))?;
         }
-        Ok(proved)
+        Ok(Reproduced { horizon: proved, today })
+    }
+
+    fn today(&self, log: &dyn LogCopy, snapshot: &Snapshot, catalog: &Catalog) -> Today {
+        let question = self.question();
+        let is_same = question.prepare(snapshot, catalog, Edition::Current).and_then(|prepared| {
+            question.check_new(&prepared.bound)?;
+            self.is_answer_of(&prepared, log)
+        });
+        is_same.map_or_else(
+            Today::Refused,
+            |is_same| if is_same { Today::Same } else { Today::Differs },
+        )
     }
 
     fn answer_again(
@@ -67,20 +104,28 @@ impl Receipt {
         log: &dyn LogCopy,
         snapshot: &Snapshot,
         catalog: &Catalog,
+        edition: Edition,
     ) -> Result<(), ReceiptError> {
-        let prepared = self.question().prepare(snapshot, catalog)?;
+        let prepared = self.question().prepare(snapshot, catalog, edition)?;
         require(prepared.time() == self.time, Refuted("time"))?;
+        require(prepared.now() == self.now, Refuted("now"))?;
+        require(self.is_answer_of(&prepared, log)?, Refuted("answer"))
+    }
+
+    fn is_answer_of(&self, prepared: &Prepared<'_>, log: &dyn LogCopy) -> Result<bool, SqlError> {
         let entry = |position| {
             entry_at(log, position).map_err(|cause| SqlError::internal(cause.to_string()))
         };
         let answer = prepared.answer_from(&entry, &Context::new(&prepared.settings))?;
-        let may_lack_length = !is_corrected(snapshot) && prepared.bound.reads_versions;
+        let may_lack_length = self.version == FIRST_VERSION
+            && !is_corrected(prepared.snapshot)
+            && prepared.bound.reads_versions;
         let is_same = |(given, found): (&Column, &Column)| {
             given == found || may_lack_length && has_lost_length(given, found)
         };
         let has_same_columns = answer.columns.len() == self.answer.columns.len()
             && self.answer.columns.iter().zip(&answer.columns).all(is_same);
-        require(has_same_columns && answer.rows == self.answer.rows, Refuted("answer"))
+        Ok(has_same_columns && answer.rows == self.answer.rows)
     }
 
     /// The receipt's horizon, which the log must have had at the receipt's position or since. If a
@@ -122,7 +167,7 @@ impl Receipt {
     }
 }
 
-/// Whether only a release with today's answers can have answered at this position.
+/// Whether only 0.4.0 or a later release can have answered at this position.
 fn is_corrected(snapshot: &Snapshot) -> bool {
     let stored = snapshot.get(key::VERSION).ok().flatten();
     stored.and_then(|it| ClusterVersion::decode(&it.value).ok()) >= Some(ClusterVersion::CORRECTED)

@@ -13,7 +13,7 @@ use daybook_evidence::{LogCopy, LogFolder, Replay};
 use daybook_format::protocol::Stretch;
 use daybook_format::{ClusterId, Position, ProjectionId};
 use daybook_proof::{Checkpoint, Entries, EntriesError, Name, NoteKey, PublicKeys};
-use daybook_query::Context;
+use daybook_query::{Context, Edition};
 use serde_json::{Value, json};
 
 use crate::forge::{History, at};
@@ -112,7 +112,7 @@ fn testimony(true_one: &Receipt, signer: u16, lie: fn(&mut Testimony<'_>)) -> Re
         Replay::run(&log(), true_one.position, Arc::new(SimDisk::new(1))).unwrap();
     let (snapshot, question) = (view.latest(), &true_one.question());
     let catalog = CatalogCache::default().of(&snapshot).unwrap();
-    let prepared = &question.prepare(&snapshot, &catalog).unwrap();
+    let prepared = &question.prepare(&snapshot, &catalog, Edition::Interim).unwrap();
     let answer = prepared.answer(&Context::new(&prepared.settings)).unwrap();
     let (tip, checkpoint) = (view.tip(), true_one.checkpoint.clone());
     let mut testimony =

@@ -162,13 +162,23 @@ impl SplicedDiff {
 impl Cursor for SplicedDiff {
     fn next(&mut self) -> daybook_store::Result<Option<VersionRef<'_>>> {
         while let Some(mut new) = self.next.take() {
-            let mut old = None;
+            let (mut old, mut position) = (None, new.position);
             loop {
                 if new.position <= self.ends.from {
                     old = (new.op != Op::Delete).then(|| new.clone());
                 }
                 match self.history.next()? {
-                    Some(version) if version.key == new.get().key => new.set(&version),
+                    Some(version) if version.key == new.get().key => {
+                        let is_idle = self.ends.passes_idle_writes
+                            && ![new.op, version.op].contains(&Op::Delete)
+                            && self.ends.table.is_same_row(
+                                version.key,
+                                new.get().value,
+                                version.value,
+                            );
+                        position = if is_idle { position } else { version.position };
+                        new.set(&version);
+                    }
                     other => break self.next = other.map(|version| Held::of(&version)),
                 }
             }
@@ -180,7 +190,7 @@ impl Cursor for SplicedDiff {
                 (Some(old), _) if self.ends.table.is_same_row(new.key, old, new.value) => continue,
                 (Some(_), _) => (Op::Update, new.value),
             };
-            self.found.set(&VersionRef { op, value, ..new });
+            self.found.set(&VersionRef { op, value, position, ..new });
             return Ok(Some(self.found.get()));
         }
         Ok(None)

@@ -168,6 +168,8 @@ pub(super) struct Ends {
     pub to: Position,
     /// The table at `to`. A column that has been dropped since still tells rows apart.
     pub table: Arc<Table>,
+    /// 0.4.0 named a row's last write, even one that changed nothing.
+    pub passes_idle_writes: bool,
 }
 
 impl Ends {
@@ -180,19 +182,25 @@ impl Ends {
         }
         let past = Past::of(&scan.table, env)?;
         past.check_diff(scan, from, to, env)?;
-        Ok(Self { from, to, table: Arc::clone(past.lineage.at(to).unwrap_or(&scan.table)) })
+        let table = Arc::clone(past.lineage.at(to).unwrap_or(&scan.table));
+        Ok(Self { from, to, table, passes_idle_writes: env.edition()?.is_corrected() })
     }
 
     /// The changes in a range of the scan's table.
     pub fn changes(self, scan: &Scan, range: &KeyRange, env: &Env) -> Result<Box<dyn Cursor>> {
         let lineage = &Past::of(&scan.table, env)?.lineage;
-        if lineage.at(self.from).is_some_and(|first| first.space() != self.table.space()) {
+        let created = lineage.definitions().first().filter(|(since, _)| *since <= self.to);
+        let first = lineage.at(self.from).or(created.map(|(_, table)| table));
+        if first.is_some_and(|first| first.space() != self.table.space()) {
             let (eras, last) = (Era::all(lineage, self.to), env.reader.snapshot_at(self.to)?);
             return Ok(Box::new(SplicedDiff::new(&eras, range, &last, self)?));
         }
-        let Self { from, to, table } = self;
+        let Self { from, to, table, passes_idle_writes } = self;
         let mut diff = env.reader.diff_of_rows(&moved(range, table.space()), from, to)?;
         diff.compare_rows_by(Box::new(move |key, old, new| table.is_same_row(key, old, new)));
+        if passes_idle_writes {
+            diff.pass_over_idle_writes();
+        }
         Ok(diff)
     }
 }

@@ -3,7 +3,7 @@
 use daybook_evidence::receipt::{Question, Receipt, Testimony};
 use daybook_format::Position;
 use daybook_projection::ReadAt;
-use daybook_query::ReadPoint;
+use daybook_query::{Edition, ReadPoint};
 use daybook_store::{Reader, Snapshot};
 use daybook_system::position_from;
 use daybook_value::{Result, SqlError, Type, Value};
@@ -35,7 +35,8 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let snapshot = snapshot_for(host, &question, wanted)?;
     let (at, today) = (snapshot.position(), shared.catalogs.of(&snapshot.view().latest())?);
 
-    let prepared = question.prepare(&snapshot, &*shared.catalogs.of(&snapshot)?)?;
+    let edition = Edition::in_force(&snapshot)?;
+    let prepared = question.prepare(&snapshot, &*shared.catalogs.of(&snapshot)?, edition)?;
     prepared.bound.check(&today, caller.role)?;
     question.check_new(&prepared.bound)?;
     if !prepared.bound.virtual_tables.is_empty() {

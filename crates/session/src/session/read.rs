@@ -6,7 +6,7 @@ use std::time::Duration;
 use daybook_catalog::Catalog;
 use daybook_format::Timestamp;
 use daybook_projection::ReadAt;
-use daybook_query::{ReadPoint, Sink};
+use daybook_query::{Edition, ReadPoint, Sink};
 use daybook_read_log::wall_clock;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError};
@@ -21,8 +21,9 @@ use crate::statement::Action;
 use crate::stream::{self, Start};
 use crate::{Call, CopyEncoder, Outcome, Reply, Rows, TrueAt};
 
-/// `now()` is the time of the position read. If a query about the present asks for it and the
-/// last entry is older than this by the log's clock, the leader is asked for a new one first.
+/// `now()` is the time of the position read, unless the query names a time. If one about the present
+/// asks for it and the last entry is older than this by the log's clock, the leader is asked for a
+/// new one first.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
 /// A query with its position chosen.
@@ -121,6 +122,11 @@ impl Session {
                 let later = Box::pin(self.caller().view_after(oldest)).await?;
                 query = Box::pin(self.query_at(query.job, later.latest())).await?;
             }
+        }
+        if let Some(ReadPoint::AsOfTime(time)) = point
+            && Edition::in_force(&query.snapshot)?.is_corrected()
+        {
+            query.job.now = time.into();
         }
         let (position, layout) = (query.snapshot.position(), query.job.layout(&query.planned));
         let mut rows = Rows::default();

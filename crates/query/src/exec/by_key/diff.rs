@@ -1,5 +1,7 @@
 //! How one key's row differs between two positions.
 
+use std::collections::BTreeMap;
+
 use daybook_format::{Op, Position};
 use daybook_store::VersionRef;
 
@@ -7,7 +9,7 @@ use super::holders::Holder;
 use super::{ByKey, Visit};
 use crate::exec::decode::Held;
 use crate::exec::past::Ends;
-use crate::exec::{Flow, Row};
+use crate::exec::{Flow, Halt, Row};
 
 impl ByKey<'_> {
     /// The key has at most one row at the second end, and at the first too unless it came later.
@@ -21,9 +23,11 @@ impl ByKey<'_> {
     ) -> Flow {
         // Each old row has the position at which it last gave up the key.
         let (mut olds, mut new, mut last_change) = (Vec::new(), None, Position::ORIGIN);
+        let mut writes = 0;
         for holder in holders {
             let (mut old, mut left) = (None, Position::ORIGIN);
             self.versions_of(holder, row, |version, _| {
+                writes += usize::from(version.position > ends.from);
                 match (version.position <= ends.from, version.until) {
                     _ if version.op == Op::Delete => {}
                     (true, None) => {}
@@ -54,6 +58,42 @@ impl ByKey<'_> {
             Some(_) => Op::Update,
             None => Op::Insert,
         };
-        visit(&VersionRef { op, ..new }, None, row)
+        let position = match ends.passes_idle_writes && writes > 1 {
+            true => self.same_since(&new, holders, ends, row)?,
+            false => new.position,
+        };
+        visit(&VersionRef { op, position, ..new }, None, row)
+    }
+
+    /// The entry since which the key has had `new`'s values without a break.
+    fn same_since(
+        &self,
+        new: &VersionRef,
+        holders: &[Holder],
+        ends: &Ends,
+        row: &mut Row,
+    ) -> Result<Position, Halt> {
+        // The start of each stretch with those values, by its end.
+        let mut starts = BTreeMap::new();
+        for holder in holders {
+            self.versions_of(holder, row, |held, _| {
+                let version = held.get();
+                // Until the key was valid, a row was only itself.
+                if let Some(until) =
+                    held.until.filter(|&it| it > self.since || version.key == new.key)
+                    && version.position > ends.from
+                    && ends.table.is_same_row(new.key, version.value, new.value)
+                {
+                    let start = starts.remove(&version.position).unwrap_or(version.position);
+                    starts.insert(until, start);
+                }
+                Ok(())
+            })?;
+        }
+        let mut position = new.position;
+        while let Some(start) = starts.remove(&position) {
+            position = start;
+        }
+        Ok(position)
     }
 }

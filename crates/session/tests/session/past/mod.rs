@@ -211,6 +211,20 @@ impl Trial {
         assert_eq!(Vec::from_iter(found), Vec::from_iter(expected), "{place}");
         self.answers += answer.len();
         self.check_conditions(&sql, table, &answer).await;
+        if self.at(from).table(table.id).is_some() {
+            self.check_last_changes(&sql, table.id, to).await;
+        }
+    }
+
+    /// Each row of a diff names the last position at which `AS OF` shows it change.
+    async fn check_last_changes(&mut self, sql: &str, id: Id, to: u64) {
+        let sql = sql.replace('*', "k, _position");
+        for cells in self.rows(&sql).await {
+            let (key, table) = (cells[0].as_ref().unwrap(), self.at(to).table(id).unwrap());
+            let row_at = |at| self.at(at).rows[&id].get(key).map(|row| in_columns_of(table, row));
+            let last = (1..=to).rev().find(|&at| row_at(at) != row_at(at - 1));
+            assert_eq!(cells[1], last.map(|it| it.to_string()), "{}{sql}: key {key}", self.story);
+        }
     }
 
     /// Keeps a copy from the feed, and compares it after every entry.
