@@ -1,5 +1,5 @@
 """asyncpg has loaded a table, whose column is then widened. A request catches a duplicate in a savepoint and is rolled back.
-Its retry goes on to a binary COPY. Expected: 60 is saved, or 0A000. Got: 0 is saved. CONTROL=1 leaves out the first try.
+Its retry gets YD004, and under the next id goes on to a binary COPY. Expected: 60 is saved, or 0A000, and never 0. CONTROL=1 leaves out the first try.
 """
 
 import asyncio
@@ -32,19 +32,27 @@ async def load(c: Cluster) -> list[str]:
     await db.copy_records_to_table("doses", records=[(1, 30)])
     admin.execute("ALTER TABLE doses ALTER dose TYPE numeric")
 
-    async def begin() -> None:
+    async def begin(request_id: str) -> None:
         await db.execute("BEGIN")
-        await db.execute("SET LOCAL daybook.request_id = 'load-2'")
+        await db.execute(f"SET LOCAL daybook.request_id = '{request_id}'")
         await db.execute("INSERT INTO batches VALUES (2)")
         await db.execute("SAVEPOINT s")
         with contextlib.suppress(asyncpg.UniqueViolationError):
             await db.execute("INSERT INTO batches VALUES (1)")
         await db.execute("ROLLBACK TO s")
 
+    request_id = "load-2"
     if not CONTROL:
-        await begin()
+        await begin(request_id)
         await db.execute("ROLLBACK")
-    await begin()
+        try:
+            await begin(request_id)
+            return ["a second try was let in under a reserved id"]
+        except asyncpg.PostgresError as error:
+            assert error.sqlstate == "YD004", error
+            request_id = error.detail
+        await db.execute("ROLLBACK")
+    await begin(request_id)
     with contextlib.suppress(asyncpg.InvalidCachedStatementError):
         await db.copy_records_to_table("doses", records=[(2, 60)])
         await db.execute("COMMIT")

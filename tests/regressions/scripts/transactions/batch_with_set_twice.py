@@ -1,52 +1,34 @@
-"""A JDBC batch with a SET among its writes is written twice when it is sent again under its request id.
-
-Steps: with JDBC's defaults, set a request id and run a Statement batch of 900 inserts, each after SET daybook.reason (a reason
-is used up by each transaction). Do the same again on a new connection, as after a lost reply.
-Expected: 900 rows; the repeat is refused with 55000 after its first part, as in 0.4.0.
-Got: both runs succeed, and most rows are saved twice, since any SET now ends the guard.
-CONTROL=1 leaves the SETs out.
+"""A JDBC batch of 900 inserts, each after SET daybook.reason, is sent twice under one request id. JDBC commits every 255 statements.
+Expected: in autocommit the first run gets 55000, and its repeat adds nothing. As one transaction, two runs save it once.
+CONTROL=1 leaves out the runs in autocommit.
 """
 
-import os
-import subprocess
-
-from psycopg.conninfo import conninfo_to_dict
 from rig import Cluster, run
+from tries import batch_is_refused_or_whole, java
 
-JAR = os.environ.get("JDBC_JAR", "/usr/share/java/postgresql.jar")
 PROGRAM = """
-import java.sql.*;
-public class Batch {
-  public static void main(String[] args) throws Exception {
-    for (int attempt = 0; attempt < 2; attempt++) {
-      try (Connection db = DriverManager.getConnection(args[0], "admin", System.getenv("PASSWORD"))) {
-        Statement batch = db.createStatement();
-        batch.execute("SET daybook.request_id = 'delivery-17'");
-        for (int rx = 0; rx < 900; rx++) {
-          if (!args[1].equals("1")) batch.addBatch("SET daybook.reason = 'delivery 17'");
-          batch.addBatch("INSERT INTO dispensing VALUES (" + rx + ")");
-        }
-        batch.executeBatch();
-        System.out.println("ok");
-      } catch (BatchUpdateException refused) {
-        System.out.println(refused.getSQLState());
-      }
-    }
-  }
+db.setAutoCommit(%s);
+Statement batch = db.createStatement();
+batch.execute("SET daybook.request_id = '%s'");
+for (int rx = 0; rx < 900; rx++) {
+  batch.addBatch("SET daybook.reason = 'delivery 17'");
+  batch.addBatch("INSERT INTO dispensing VALUES (" + rx + ")");
 }
+batch.executeBatch();
+if (!db.getAutoCommit()) db.commit();
 """
 
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as db:
-        db.execute("CREATE TABLE dispensing (rx INT)")
-        (c.scratch / "Batch.java").write_text(PROGRAM)
-        url = f"jdbc:postgresql://127.0.0.1:{c.ports['proj1']}/daybook?sslmode=require"
-        java = ["java", "-cp", JAR, c.scratch / "Batch.java", url, os.environ.get("CONTROL", "0")]
-        password = str(conninfo_to_dict(c.url)["password"])
-        subprocess.run(java, env={**os.environ, "PASSWORD": password}, check=True, timeout=120)
-        [(rows,)] = db.execute("SELECT count(*) FROM dispensing")
-        return [f"a batch of 900 and its repeat left {rows} rows"] * (rows != 900)
+        db.execute("CREATE TABLE dispensing (k INT)")
+
+        def send(request_id: str, autocommit: bool) -> str:
+            return java(c, PROGRAM % (str(autocommit).lower(), request_id))
+
+        wrong = batch_is_refused_or_whole(c, send, "dispensing", 900)
+        reasons = db.execute("SELECT DISTINCT _reason FROM dispensing").fetchall()
+        return wrong + [f"the reasons are {reasons}"] * (reasons != [("delivery 17",)])
 
 
 run(check)

@@ -1,6 +1,6 @@
-"""A request fails at a query before its write. The session's next, unrelated write is logged with its id and reason,
-and `request_succeeded` then says that the failed request succeeded.
+"""A request fails at a query before its write. Its id and reason came from a plain SET.
 
+Expected: the session's next, unrelated write gets 55000 until both are reset. It then has neither, and the request has not succeeded.
 CONTROL=1 puts the write before the query that fails.
 """
 
@@ -9,6 +9,7 @@ from contextlib import suppress
 
 import psycopg
 from rig import Cluster, run
+from tries import answer, differs
 
 CONTROL = os.environ.get("CONTROL") == "1"
 STEPS = [
@@ -32,7 +33,10 @@ def check() -> list[str]:
         ).fetchone()[0]
         before = succeeded()
         assert not before
-        db.execute("UPDATE stock SET on_hand = 50 WHERE id = 2")
+        unrelated = "UPDATE stock SET on_hand = 50 WHERE id = 2"
+        wrong += differs("before RESET", answer(db, unrelated), "55000")
+        db.execute("RESET daybook.request_id; RESET daybook.reason")
+        db.execute(unrelated)
         [(reason,)] = auditor.execute("SELECT _reason FROM stock WHERE id = 2")
         if reason:
             wrong.append(f"the unrelated write has the reason {reason!r}")

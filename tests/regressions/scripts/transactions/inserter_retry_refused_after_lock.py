@@ -1,29 +1,20 @@
-"""A role that may only insert tags takes a serial, skips a busy lock, handles 23505 and loses its connection. Its retry gets the lock,
-and fails by itself on the same key. Expected: it commits. Got: 22023 for good. CONTROL=1 lets the role read tags.
+"""A role that may only insert tags takes a serial, skips a busy lock, handles 23505 and loses its connection. Its retry gets the lock.
+Expected: the id is closed, and the next one commits, once. CONTROL=1 leaves out the first try.
 """
 
-import os
-from contextlib import closing, suppress
+from contextlib import suppress
 
 import psycopg
 from rig import Cluster, run
+from tries import Db, Request, by_psycopg
 
 
-def attempt(c: Cluster, *, is_lost: bool = False) -> str:
-    with closing(c.connect(user="till", password="pw")) as db:
-        try:
-            db.execute("BEGIN; SET LOCAL daybook.request_id = 'r'")
-            [(sale,)] = db.execute("INSERT INTO sales DEFAULT VALUES RETURNING k")
-            with suppress(psycopg.errors.LockNotAvailable), db.transaction():
-                db.execute("SELECT n FROM tally FOR UPDATE NOWAIT")
-            with suppress(psycopg.errors.UniqueViolation), db.transaction():
-                db.execute("INSERT INTO tags VALUES (1, %s)", [sale])
-            if is_lost:
-                return "lost"
-            db.execute("COMMIT")
-        except psycopg.Error as error:
-            return str(error.sqlstate)
-    return "committed"
+def work(db: Db) -> None:
+    [(sale,)] = db.execute("INSERT INTO sales DEFAULT VALUES RETURNING k")
+    with suppress(psycopg.errors.LockNotAvailable), db.transaction():
+        db.execute("SELECT n FROM tally FOR UPDATE NOWAIT")
+    with suppress(psycopg.errors.UniqueViolation), db.transaction():
+        db.execute("INSERT INTO tags VALUES (1, %s)", [sale])
 
 
 def check() -> list[str]:
@@ -32,16 +23,12 @@ def check() -> list[str]:
         other.execute("CREATE TABLE tally (n INT PRIMARY KEY); INSERT INTO tally VALUES (0)")
         other.execute("CREATE TABLE sales (k SERIAL); CREATE ROLE till LOGIN PASSWORD 'pw'")
         other.execute("GRANT ALL ON sales, tally TO till; GRANT INSERT ON tags TO till")
-        if os.environ.get("CONTROL") == "1":
-            other.execute("GRANT SELECT ON tags TO till")
+        send = by_psycopg(c, work, user="till", password="pw")
+        request = Request(c, send, "SELECT count(*) FROM sales")
         with other.transaction():
             other.execute("SELECT n FROM tally FOR UPDATE")
-            assert attempt(c, is_lost=True) == "lost"
-        outcomes = []
-        while len(outcomes) < 4 and "committed" not in outcomes:
-            outcomes.append(attempt(c))
-        print(outcomes)
-        return [f"no try had failed, but retries got {outcomes}"] * ("committed" not in outcomes)
+            request.leave_unfinished()
+        return request.finish([(1,)])
 
 
 run(check)

@@ -1,36 +1,35 @@
-"""A request has failed and rolled back through its savepoint. Once a later try runs one query after the error, and also rolls back,
-the id takes other statements: they commit under it, and request_succeeded is true.
-
-Expected: 22023. CONTROL=1 leaves out that query.
+"""A try rolls back through its savepoint after an error, and a later one runs a query after the error and also rolls back.
+Expected: the id is closed, to other statements too, and never succeeds. The next id takes them. CONTROL=1 leaves out those tries.
 """
 
-import os
 from contextlib import suppress
 
 import psycopg
 from rig import Cluster, run
+from tries import CONTROL, Db, Request, by_psycopg, differs
 
 
-def attempt(db: psycopg.Connection, looks: bool) -> None:
-    db.execute("BEGIN; SET LOCAL daybook.request_id = 'r'")
+def fail(db: Db) -> None:
     with suppress(psycopg.errors.UniqueViolation), db.transaction():
         db.execute("INSERT INTO rx VALUES (3)")
-    with suppress(psycopg.Error):
-        if looks:
-            db.execute("SELECT count(*) FROM rx")
-    db.execute("ROLLBACK")
+
+
+def fail_and_look(db: Db) -> None:
+    fail(db)
+    db.execute("SELECT count(*) FROM rx")
 
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as db:
         db.execute("CREATE TABLE rx (k INT PRIMARY KEY); INSERT INTO rx VALUES (3)")
-        attempt(db, False)
-        attempt(db, os.environ.get("CONTROL") != "1")
-        db.execute("SET daybook.request_id = 'r'")
-        with suppress(psycopg.errors.InvalidParameterValue):
-            db.execute("INSERT INTO rx VALUES (4)")
+        request = Request(c, by_psycopg(c, fail), "SELECT k FROM rx")
+        request.leave_unfinished("ROLLBACK")
+        request.send = by_psycopg(c, fail_and_look)
+        request.expect_closed()
+        request.send = by_psycopg(c, lambda db: db.execute("INSERT INTO rx VALUES (4)"))
+        wrong = request.finish([(3,), (4,)])
         [(succeeded,)] = db.execute("SELECT daybook.request_succeeded('r')")
-        return ["other statements were saved under the id of a failed request"] * bool(succeeded)
+        return wrong + differs("request_succeeded of the first id", succeeded, CONTROL)
 
 
 run(check)

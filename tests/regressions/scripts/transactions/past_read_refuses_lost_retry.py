@@ -1,33 +1,23 @@
 """A request reads AS OF TIME 'now', handles a 22P02 whose message quotes a value made for that try, and loses its connection.
-Another table is written. Expected: the retry commits, as on the build before. Got: 22023 for good. CONTROL=1 leaves out AS OF.
+Another table is written. Expected: the id is closed, and the next one commits, once. Its repeat has another value, so it gets 22023.
+CONTROL=1 leaves out the first try.
 """
 
-import os
 import time
 import uuid
-from contextlib import closing, suppress
+from contextlib import suppress
 
 import psycopg
 from rig import Cluster, run
+from tries import Db, Request, by_psycopg
 
-CLAUSE = "" if os.environ.get("CONTROL") == "1" else " AS OF TIME 'now'"
 
-
-def attempt(c: Cluster, *, is_lost: bool = False) -> str:
+def work(db: Db) -> None:
     time.sleep(0.3)
-    with closing(c.connect()) as db:
-        try:
-            db.execute("BEGIN; SET LOCAL daybook.request_id = 'r'")
-            assert db.execute("SELECT n FROM stock" + CLAUSE).fetchall() == [(2,)]
-            with suppress(psycopg.errors.InvalidTextRepresentation), db.transaction():
-                db.execute(f"INSERT INTO lines VALUES (('x' || '{uuid.uuid4()}')::int)")
-            db.execute("INSERT INTO sales VALUES (1)")
-            if is_lost:
-                return "lost"
-            db.execute("COMMIT")
-        except psycopg.Error as error:
-            return str(error.sqlstate)
-    return "committed"
+    assert db.execute("SELECT n FROM stock AS OF TIME 'now'").fetchall() == [(2,)]
+    with suppress(psycopg.errors.InvalidTextRepresentation), db.transaction():
+        db.execute(f"INSERT INTO lines VALUES (('x' || '{uuid.uuid4()}')::int)")
+    db.execute("INSERT INTO sales VALUES (1)")
 
 
 def check() -> list[str]:
@@ -35,11 +25,11 @@ def check() -> list[str]:
         for table in "stock", "lines", "sales", "unrelated":
             other.execute(f"CREATE TABLE {table} (n INT)")
         other.execute("INSERT INTO stock VALUES (2)")
-        assert attempt(c, is_lost=True) == "lost"
+        time.sleep(0.3)
+        request = Request(c, by_psycopg(c, work), "SELECT n FROM sales")
+        request.leave_unfinished()
         other.execute("INSERT INTO unrelated VALUES (1)")
-        outcomes = [attempt(c) for _ in range(3)]
-        print(outcomes)
-        return [f"no try had failed, but retries got {outcomes}"] * ("committed" not in outcomes)
+        return request.finish([(1,)], repeat="22023")
 
 
 run(check)

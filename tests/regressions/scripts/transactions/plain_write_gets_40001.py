@@ -1,13 +1,12 @@
-"""A lone INSERT with no id, no lock and no conflict gets 40001, because an earlier write of that text got 0A000.
+"""asyncpg's prepare(), which is never retried unasked, gets 0A000 under a reason from a plain SET. The session goes on to other work.
 
-Steps: asyncpg's prepare(), which is never retried unasked, gets 0A000 under a reason. The session does other work,
-and later inserts another row with the same text, in one piece and with no label.
-Expected (P11): 40001 only if the client had seen a result that changed, or lost a lock.
+Expected: its next write gets 55000. After RESET, none is refused, not even a later one of that text, and none has the reason.
 With CONTROL=1 the failed write has no reason.
 """
 
 import asyncio
 import os
+from contextlib import suppress
 
 import asyncpg
 from psycopg.conninfo import conninfo_to_dict
@@ -36,6 +35,11 @@ async def compare(c: Cluster) -> list[str]:
         raise AssertionError("expected 0A000")
     except asyncpg.FeatureNotSupportedError:
         pass
+    if not CONTROL:
+        with suppress(asyncpg.ObjectNotInPrerequisiteStateError):
+            await db.execute("INSERT INTO t VALUES (99, 'other work')")
+            return ["a write with no reason was taken before RESET"]
+        await db.execute("RESET daybook.reason")
     for n in range(20):
         await db.execute(f"INSERT INTO t VALUES ({100 + n}, 'other work')")
         await db.fetch("SELECT count(*) FROM t")
@@ -44,7 +48,8 @@ async def compare(c: Cluster) -> list[str]:
         await db.fetch(SQL, 11)
     except asyncpg.SerializationError as error:
         return [f"a new lone INSERT, 40 statements and 5 s later, got 40001: {error.message}"]
-    return []
+    saved = tuple(await db.fetchrow("SELECT count(*), count(_reason) FROM t"))
+    return [f"21 writes with no reason left (rows, reasons) = {saved}"] * (saved != (21, 0))
 
 
 def check() -> list[str]:

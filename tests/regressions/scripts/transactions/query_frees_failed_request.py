@@ -1,50 +1,31 @@
-"""A locking query, between a stored error and ROLLBACK, frees a request that has failed."""
-
-import os
+"""A try gets 23505 in a savepoint, locks a row that has changed meanwhile, and rolls back. The cause goes away.
+Expected: no later try is saved under that id. A sender that has not reported the failure commits under the next one, once.
+CONTROL=1 leaves out the first try.
+"""
 
 import psycopg
 from rig import Cluster, run
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def say(db, sql):
-    try:
-        db.execute(sql)
-    except psycopg.Error as error:
-        return error.sqlstate
-    return "ok"
+from tries import Db, Request, by_psycopg
 
 
-def check():
-    wrong = []
-    with Cluster() as c:
-        a, b = c.connect(), c.connect()
-        a.prepare_threshold = None
-        b.execute("CREATE TABLE t (k INT PRIMARY KEY); CREATE TABLE o (k INT PRIMARY KEY, v INT)")
-        b.execute("INSERT INTO o VALUES (1, 0)")
-        for k, query in enumerate(["SELECT v FROM o FOR UPDATE"]):
+def check() -> list[str]:
+    with Cluster() as c, c.connect() as other:
+        other.execute("CREATE TABLE rx (k INT PRIMARY KEY); INSERT INTO rx VALUES (6)")
+        other.execute("CREATE TABLE o (k INT PRIMARY KEY, v INT); INSERT INTO o VALUES (1, 0)")
 
-            def attempt(between, k=k):
-                a.execute(f"BEGIN; SET LOCAL daybook.request_id = 'r{k}'; SAVEPOINT s")
-                first = say(a, f"INSERT INTO t VALUES ({k})")
-                if first == "ok":
-                    return first, say(a, "COMMIT")
-                a.execute("ROLLBACK TO s")
-                b.execute("UPDATE o SET v = v + 1")
-                second = say(a, between)
-                a.execute("ROLLBACK")
-                return first, second
+        def work(db: Db) -> None:
+            try:
+                with db.transaction():
+                    db.execute("INSERT INTO rx VALUES (6)")
+            except psycopg.errors.UniqueViolation:
+                other.execute("UPDATE o SET v = v + 1")
+                db.execute("SELECT v FROM o FOR UPDATE")
+                raise
 
-            query = "SELECT v FROM o" if CONTROL else query
-            b.execute(f"INSERT INTO t VALUES ({k})")
-            tries = [attempt(query)]
-            b.execute(f"DELETE FROM t WHERE k = {k}")
-            tries += [attempt(query), attempt(query)]
-            print(query, tries)
-            if b.execute(f"SELECT 1 FROM t WHERE k = {k}").fetchall():
-                wrong.append(f"{query}: a request that failed and rolled back is saved: {tries}")
-    return wrong
+        request = Request(c, by_psycopg(c, work), "SELECT k FROM rx")
+        request.leave_unfinished(gets="23505")
+        other.execute("DELETE FROM rx")
+        return request.finish([(6,)])
 
 
 run(check)

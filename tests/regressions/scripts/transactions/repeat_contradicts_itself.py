@@ -1,39 +1,32 @@
-"""A second try under a request id sees that a key is free, and then gets 23505 for it.
-
-Steps: look for key 6; insert it in a savepoint, 23505; the connection is lost. Key 6 is deleted. The same statements come again under the id.
-Expected (P9, P13, P14): the first try's answers, or 40001. Got: today's empty result, and then the first try's 23505.
-CONTROL=1 does not delete the key.
+"""A try looks for key 6, gets 23505 for it in a savepoint, and loses its connection. Key 6 is deleted, and the request is sent again.
+Expected: no try finds the key free and then gets 23505 for it. The id is closed, and the next one commits, once.
+CONTROL=1 leaves out the first try.
 """
-
-import os
 
 import psycopg
 from rig import Cluster, run
-
-
-def attempt(c: Cluster) -> tuple[int, str]:
-    db = c.connect()
-    db.execute("BEGIN; SET LOCAL daybook.request_id = 'r'")
-    found = db.execute("SELECT k FROM stock WHERE k = 6").rowcount
-    try:
-        db.execute("SAVEPOINT s")
-        db.execute("INSERT INTO stock VALUES (6)")
-        return found, "inserted"
-    except psycopg.Error as error:
-        return found, str(error.sqlstate)
-    finally:
-        db.close()  # As when the connection is lost
+from tries import Db, Request, by_psycopg, differs
 
 
 def check() -> list[str]:
+    seen = []
+
+    def work(db: Db) -> None:
+        found = db.execute("SELECT k FROM stock WHERE k = 6").rowcount
+        try:
+            with db.transaction():
+                db.execute("INSERT INTO stock VALUES (6)")
+            seen.append((found, "inserted"))
+        except psycopg.errors.UniqueViolation:
+            seen.append((found, "23505"))
+
     with Cluster() as c, c.connect() as other:
         other.execute("CREATE TABLE stock (k INT PRIMARY KEY); INSERT INTO stock VALUES (6)")
-        assert attempt(c) == (1, "23505")
-        if os.environ.get("CONTROL") != "1":
-            other.execute("DELETE FROM stock")
-        return ["one transaction found no key 6, and got 23505 for it"] * (
-            attempt(c) == (0, "23505")
-        )
+        request = Request(c, by_psycopg(c, work), "SELECT k FROM stock")
+        request.leave_unfinished()
+        seen.clear()
+        other.execute("DELETE FROM stock")
+        return request.finish([(6,)]) + differs("what later tries saw", seen, [(0, "inserted")] * 2)
 
 
 run(check)

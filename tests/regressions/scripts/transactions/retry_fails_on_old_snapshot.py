@@ -1,20 +1,22 @@
-"""A try handles an error in a savepoint and loses its connection. Its retry reads that old snapshot, and so fails for good with
-an error that no try would have met on today's state: the parent row was acknowledged before the retry began.
-
-Expected: the request commits, perhaps after one 40001. CONTROL=1 leaves the row that the handled error was about.
+"""A try handles an error in a savepoint and loses its connection. The error's row goes, and a parent row is acknowledged, which the retry needs.
+Expected: the id is closed, and the next one commits, once. CONTROL=1 leaves out the first try.
 """
 
-import os
 from contextlib import suppress
 
 import psycopg
 from rig import Cluster, run
+from tries import Db, Request, by_psycopg
 
 
-def begin(db: psycopg.Connection) -> None:
-    db.execute("BEGIN; SET LOCAL daybook.request_id = 'r'")
+def work(db: Db) -> None:
     with suppress(psycopg.errors.UniqueViolation), db.transaction():
         db.execute("INSERT INTO tags VALUES (1)")
+
+
+def visit(db: Db) -> None:
+    work(db)
+    db.execute("INSERT INTO visits VALUES (5)")
 
 
 def check() -> list[str]:
@@ -22,24 +24,12 @@ def check() -> list[str]:
         other.execute("CREATE TABLE tags (k INT PRIMARY KEY); INSERT INTO tags VALUES (1)")
         other.execute("CREATE TABLE patients (k INT PRIMARY KEY)")
         other.execute("CREATE TABLE visits (k INT REFERENCES patients)")
-        lost = c.connect()
-        begin(lost)
-        lost.close()
+        request = Request(c, by_psycopg(c, work), "SELECT k FROM visits")
+        request.leave_unfinished()
         other.execute("INSERT INTO patients VALUES (5)")
-        if os.environ.get("CONTROL") != "1":
-            other.execute("DELETE FROM tags")
-        outcomes = []
-        for _ in range(4):
-            with c.connect() as db:
-                try:
-                    begin(db)
-                    db.execute("INSERT INTO visits VALUES (5)")
-                    db.execute("COMMIT")
-                    return []
-                except psycopg.Error as error:
-                    outcomes.append(error.sqlstate)
-                    db.execute("ROLLBACK")
-        return [f"patient 5 exists, but the retries got {outcomes}"]
+        other.execute("DELETE FROM tags")
+        request.send = by_psycopg(c, visit)
+        return request.finish([(5,)])
 
 
 run(check)

@@ -1,18 +1,16 @@
-"""A try handles two errors, one of them in a branch, and loses its connection. After an unrelated CREATE TABLE, its retry is given
-today's answer, skips the branch, borrows the other error, and gets 22023 at each commit. CONTROL=1 leaves out the CREATE TABLE.
+"""A try handles two errors, one of them in a branch, and loses its connection. After an unrelated CREATE TABLE, its retry skips the branch,
+and meets neither error.
+Expected: the id is closed, and the next one commits, once. CONTROL=1 leaves out the first try.
 """
 
-import os
-from contextlib import closing, suppress
+from contextlib import suppress
 
 import psycopg
 from rig import Cluster, run
+from tries import Db, Request, by_psycopg
 
-CONTROL = os.environ.get("CONTROL") == "1"
 
-
-def body(db: psycopg.Connection) -> None:
-    db.execute("BEGIN; SET LOCAL daybook.request_id = 'r'")
+def work(db: Db) -> None:
     [(n,)] = db.execute("SELECT n FROM stock")
     if n < 5:
         with suppress(psycopg.errors.UniqueViolation), db.transaction():
@@ -31,21 +29,11 @@ def check() -> list[str]:
         other.execute(
             "CREATE TABLE stock (n INT); INSERT INTO stock VALUES (2); CREATE TABLE sales (k INT)"
         )
-        with closing(c.connect()) as lost:
-            body(lost)
+        request = Request(c, by_psycopg(c, work), "SELECT sales.k, tags.k FROM sales, tags")
+        request.leave_unfinished()
         other.execute("UPDATE stock SET n = 50; DELETE FROM tags")
-        if not CONTROL:
-            other.execute("CREATE TABLE unrelated (k INT)")
-        outcomes = []
-        for _ in range(4):
-            with closing(c.connect()) as db:
-                try:
-                    body(db)
-                    db.execute("COMMIT")
-                    return []
-                except psycopg.Error as error:
-                    outcomes.append(error.sqlstate)
-        return [f"no try had failed, but the true retries got {outcomes}"]
+        other.execute("CREATE TABLE unrelated (k INT)")
+        return request.finish([(1, 1)])
 
 
 run(check)

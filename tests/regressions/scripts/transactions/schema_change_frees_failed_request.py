@@ -1,46 +1,31 @@
-"""A request that failed with 23505 commits on a later try, if anybody changed any schema during a try between.
-
-Each try inserts in a savepoint. On 23505 it returns to the savepoint, runs one plain query and rolls back.
-It never goes on to commit from the error. CONTROL=1 leaves out the unrelated CREATE TABLE.
+"""A try gets 23505 in a savepoint, runs a query after an unrelated change of schema, and rolls back. The cause goes away.
+Expected: no later try is saved under that id. A sender that has not reported the failure commits under the next one, once.
+CONTROL=1 leaves out the first try.
 """
-
-import os
 
 import psycopg
 from rig import Cluster, run
-
-CONTROL = os.environ.get("CONTROL") == "1"
+from tries import Db, Request, by_psycopg
 
 
 def check() -> list[str]:
-    with Cluster() as c, c.connect() as db, c.connect() as other:
-        other.execute(
-            "CREATE TABLE rx (k INT PRIMARY KEY); INSERT INTO rx VALUES (6); CREATE TABLE notes (k INT)"
-        )
+    with Cluster() as c, c.connect() as other:
+        other.execute("CREATE TABLE rx (k INT PRIMARY KEY); INSERT INTO rx VALUES (6)")
+        other.execute("CREATE TABLE notes (k INT)")
 
-        def attempt(meanwhile: str | None = None) -> str:
-            db.execute("BEGIN; SET LOCAL daybook.request_id = 'r'; SAVEPOINT s")
+        def work(db: Db) -> None:
             try:
-                try:
+                with db.transaction():
                     db.execute("INSERT INTO rx VALUES (6)")
-                except psycopg.errors.UniqueViolation:
-                    db.execute("ROLLBACK TO s")
-                    if meanwhile:
-                        other.execute(meanwhile)
-                    db.execute("SELECT count(*) FROM notes")
-                    db.execute("ROLLBACK")
-                    return "23505"
-                db.execute("COMMIT")
-                return "committed"
-            except psycopg.errors.SerializationFailure:
-                db.execute("ROLLBACK")
-                return "40001"
+            except psycopg.errors.UniqueViolation:
+                other.execute("CREATE TABLE IF NOT EXISTS unrelated (k INT)")
+                db.execute("SELECT count(*) FROM notes")
+                raise
 
-        outcomes = [attempt()]
+        request = Request(c, by_psycopg(c, work), "SELECT k FROM rx")
+        request.leave_unfinished(gets="23505")
         other.execute("DELETE FROM rx")
-        outcomes += [attempt(None if CONTROL else "CREATE TABLE unrelated (k INT)"), attempt()]
-        assert outcomes[0] == "23505", outcomes
-        return [f"one request id gave {outcomes}"] if "committed" in outcomes else []
+        return request.finish([(6,)])
 
 
 run(check)

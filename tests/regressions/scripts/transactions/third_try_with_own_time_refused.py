@@ -1,30 +1,21 @@
-"""A request handles 23505, and then 23514 on a row with the client's own time. Two tries lose their connections, and no data, schema or lock
-changes. Expected: the third commits, as on the build before. Got: 22023 for good. CONTROL=1 loses only one try.
+"""A request handles 23505, and then 23514 on a row with the client's own time. Two tries lose their connections.
+Expected: both ids are closed, and the third commits, once. Its repeat has another time, so it gets 22023. CONTROL=1 loses no try.
 """
 
-import os
-from contextlib import closing, suppress
+from contextlib import suppress
 from datetime import UTC, datetime
 
 import psycopg
 from rig import Cluster, run
+from tries import Db, Request, by_psycopg
 
 
-def attempt(c: Cluster, *, is_lost: bool = False) -> str:
-    with closing(c.connect()) as db:
-        try:
-            db.execute("BEGIN; SET LOCAL daybook.request_id = 'r'")
-            with suppress(psycopg.errors.UniqueViolation), db.transaction():
-                db.execute("INSERT INTO tags VALUES (1)")
-            with suppress(psycopg.errors.CheckViolation), db.transaction():
-                db.execute("INSERT INTO lines VALUES (0, %s)", [datetime.now(UTC)])
-            db.execute("INSERT INTO sales VALUES (1)")
-            if is_lost:
-                return "lost"
-            db.execute("COMMIT")
-        except psycopg.Error as error:
-            return str(error.sqlstate)
-    return "committed"
+def work(db: Db) -> None:
+    with suppress(psycopg.errors.UniqueViolation), db.transaction():
+        db.execute("INSERT INTO tags VALUES (1)")
+    with suppress(psycopg.errors.CheckViolation), db.transaction():
+        db.execute("INSERT INTO lines VALUES (0, %s)", [datetime.now(UTC)])
+    db.execute("INSERT INTO sales VALUES (1)")
 
 
 def check() -> list[str]:
@@ -32,13 +23,11 @@ def check() -> list[str]:
         other.execute("CREATE TABLE tags (k INT UNIQUE); INSERT INTO tags VALUES (1)")
         other.execute("CREATE TABLE lines (n INT CHECK (n > 0), made TIMESTAMPTZ)")
         other.execute("CREATE TABLE sales (k INT)")
-        for _ in range(1 if os.environ.get("CONTROL") == "1" else 2):
-            assert attempt(c, is_lost=True) == "lost"
-        outcomes = []
-        while len(outcomes) < 4 and "committed" not in outcomes:
-            outcomes.append(attempt(c))
-        print(outcomes)
-        return [f"no try had failed, but retries got {outcomes}"] * ("committed" not in outcomes)
+        request = Request(c, by_psycopg(c, work), "SELECT k FROM sales")
+        for _ in range(2):
+            request.leave_unfinished()
+            request.expect_closed()
+        return request.finish([(1,)], repeat="22023")
 
 
 run(check)

@@ -1,40 +1,34 @@
-"""After any change of the schema, a later try is told that a key exists, and then that it does not.
-
-Steps: a try catches a duplicate in a savepoint, and loses its connection. The row is deleted, and another table is made.
-The client sends the request again.
-Expected (P9, P13): results shown before COMMIT are those of one committed state.
-Got: 23505, and then a count of 0 for that key. COMMIT does give 40001.
-CONTROL=1 makes no table.
+"""A try catches a duplicate in a savepoint, and loses its connection. The row is deleted, another table is made, and the request is sent again.
+Expected: no try is shown the old error beside today's rows. The id is closed, and the next one commits, once.
+CONTROL=1 leaves out the first try.
 """
-
-import os
 
 import psycopg
 from rig import Cluster, run
-
-
-def attempt(c: Cluster) -> tuple[bool, int]:
-    db = c.connect()
-    db.execute("BEGIN; SET LOCAL daybook.request_id = 'r'")
-    try:
-        with db.transaction():
-            db.execute("INSERT INTO t VALUES (1)")
-        existed = False
-    except psycopg.errors.UniqueViolation:
-        existed = True
-    [(count,)] = db.execute("SELECT count(*) FROM t WHERE k = 1")
-    db.close()  # As when the connection is lost
-    return existed, count
+from tries import Db, Request, by_psycopg, differs
 
 
 def check() -> list[str]:
+    seen = []
+
+    def work(db: Db) -> None:
+        try:
+            with db.transaction():
+                db.execute("INSERT INTO t VALUES (1, 'mine')")
+            existed = False
+        except psycopg.errors.UniqueViolation:
+            existed = True
+        seen.append((existed, db.execute("SELECT v FROM t WHERE k = 1").fetchall()))
+
     with Cluster() as c, c.connect() as other:
-        other.execute("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)")
-        assert attempt(c) == (True, 1)
-        other.execute("DELETE FROM t")
-        if os.environ.get("CONTROL") != "1":
-            other.execute("CREATE TABLE unrelated (k int)")
-        return ["23505 for key 1, and then no row with that key"] * (attempt(c) == (True, 0))
+        other.execute("CREATE TABLE t (k int PRIMARY KEY, v text)")
+        other.execute("INSERT INTO t VALUES (1, 'theirs')")
+        request = Request(c, by_psycopg(c, work), "SELECT k, v FROM t")
+        request.leave_unfinished()
+        seen.clear()
+        other.execute("DELETE FROM t; CREATE TABLE unrelated (k int)")
+        wrong = request.finish([(1, "mine")])
+        return wrong + differs("what later tries saw", seen, [(False, [("mine",)])] * 2)
 
 
 run(check)
