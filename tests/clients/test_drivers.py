@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 import uuid
+from contextlib import closing
 from decimal import Decimal
 from pathlib import Path
 from urllib.parse import urlencode
@@ -55,6 +56,32 @@ def test_a_repeat_through_another_projection_writes_nothing(url: str, db: Db, cl
     query = "SELECT _position, fills FROM history('rx') WHERE rx_id = %s AND _op = 'update'"
     [(position, fills)] = db.execute(query, [client])
     assert (first, fills) == (f"{position}|1\n", 1)
+
+
+@pytest.mark.parametrize("client", EXAMPLES)
+def test_a_closed_id_leads_to_the_next(url: str, db: Db, client: str) -> None:
+    rx = f"closed {client}"
+    db.execute("INSERT INTO rx (rx_id, drug) VALUES (%s, 'warfarin')", [rx])
+
+    def lose_try(request_id: str) -> None:
+        with closing(psycopg.connect(url)) as lost:
+            lost.execute("SELECT set_config('daybook.request_id', %s, true)", [request_id])
+            lost.execute("UPDATE rx SET fills = fills + 1 WHERE rx_id = %s", [rx])
+            with pytest.raises(psycopg.errors.CheckViolation), lost.transaction():
+                lost.execute("UPDATE rx SET fills = -1 WHERE rx_id = %s", [rx])
+
+    # The example finds the first id closed, and closes the second itself.
+    lose_try(rx)
+    with pytest.raises(psycopg.DatabaseError, match="#try-2"):
+        lose_try(rx)
+    lose_try(f"{rx}#try-2")
+    one, other = each_projection(url, client == "jdbc")
+    first = output(*EXAMPLES[client], one, other, rx, rx)
+    assert output(*EXAMPLES[client], other, one, rx, rx) == first
+    [(position, fills)] = db.execute("SELECT _position, fills FROM rx WHERE rx_id = %s", [rx])
+    assert (first, fills) == (f"{position}|1\n", 1)
+    entry = db.execute("SELECT request_id FROM daybook.log WHERE position = %s", [position])
+    assert entry.fetchall() == [(f"{rx}#try-3",)]
 
 
 def test_the_manual_shows_the_code_that_is_tested() -> None:

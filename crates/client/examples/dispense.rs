@@ -13,7 +13,12 @@ fn is_retried(code: &str) -> bool {
     code.starts_with("08") || ["40001", "40003", "57P01", "57P03", "YD003"].contains(&code)
 }
 
+fn next_id(error: &tokio_postgres::Error) -> Option<&str> {
+    error.as_db_error().filter(|error| error.code().code() == "YD004")?.detail()
+}
+
 async fn dispense(target: &Target, request_id: &str, rx_id: &str) -> Result<i64, ClientError> {
+    let mut request_id = request_id.to_owned();
     loop {
         let attempt: Result<i64, ClientError> = async {
             let db = target.connect().await?;
@@ -31,6 +36,9 @@ async fn dispense(target: &Target, request_id: &str, rx_id: &str) -> Result<i64,
         }
         .await;
         match attempt {
+            Err(ClientError::Postgres(ref error)) if let Some(next) = next_id(error) => {
+                request_id = next.to_owned();
+            }
             Err(error) if error.code().is_none_or(is_retried) => {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }

@@ -3,6 +3,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Set;
 import org.postgresql.PGConnection;
+import org.postgresql.util.PSQLException;
 
 /** Usage: WRITER READER REQUEST_ID RX_ID. Prints the write's position and the fills. */
 public class Dispense {
@@ -22,7 +23,11 @@ public class Dispense {
         return Long.parseLong(db.unwrap(PGConnection.class).getParameterStatus("daybook.position"));
       } catch (SQLException error) {
         String state = error.getSQLState(); // Class 08 is a lost connection.
-        if (!RETRY.contains(state) && !state.startsWith("08")) throw error;
+        if (state.equals("YD004")) {
+          requestId = ((PSQLException) error).getServerErrorMessage().getDetail();
+        } else if (!RETRY.contains(state) && !state.startsWith("08")) {
+          throw error;
+        }
         Thread.sleep(100);
       }
     }

@@ -20,7 +20,10 @@ async function dispense(pool, requestId, rxId) {
       return results[1].rows[0]["daybook.position"];
     } catch (error) {
       db?.release(true);
-      if (error instanceof pg.DatabaseError && !RETRY.test(error.code ?? "")) throw error;
+      if (error instanceof pg.DatabaseError) {
+        if (error.code === "YD004") requestId = String(error.detail);
+        else if (!RETRY.test(error.code ?? "")) throw error;
+      }
       await setTimeout(100);
     }
   }

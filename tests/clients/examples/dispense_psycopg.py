@@ -11,13 +11,15 @@ RETRY = ("08", "40001", "40003", "57P01", "57P03", "YD003")  # Class 08 is a los
 def dispense(url: str, request_id: str, rx_id: str) -> int:
     while True:
         try:
-            with psycopg.connect(url) as db:
-                db.execute("SELECT set_config('daybook.request_id', %s, true)", [request_id])
-                db.execute("UPDATE rx SET fills = fills + 1 WHERE rx_id = %s", [rx_id])
-                db.commit()
+            with psycopg.connect(url, autocommit=True) as db:
+                with db.transaction():
+                    db.execute("SELECT set_config('daybook.request_id', %s, true)", [request_id])
+                    db.execute("UPDATE rx SET fills = fills + 1 WHERE rx_id = %s", [rx_id])
                 return int(db.info.parameter_status("daybook.position") or "")
         except psycopg.DatabaseError as error:
-            if error.sqlstate and not error.sqlstate.startswith(RETRY):
+            if error.sqlstate == "YD004":
+                request_id = str(error.diag.message_detail)
+            elif error.sqlstate and not error.sqlstate.startswith(RETRY):
                 raise
             time.sleep(0.1)
 

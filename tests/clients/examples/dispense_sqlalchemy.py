@@ -2,7 +2,9 @@
 
 import sys
 import time
+from typing import cast
 
+import psycopg
 from sqlalchemy import Engine, create_engine, func, select, update
 from sqlalchemy.exc import DBAPIError
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
@@ -23,14 +25,17 @@ class Rx(Base):
 def dispense(engine: Engine, request_id: str, rx_id: str) -> int:
     while True:
         try:
-            with engine.connect() as db:
+            # The level overrides an engine's AUTOCOMMIT.
+            with engine.connect().execution_options(isolation_level="SERIALIZABLE") as db:
                 db.execute(select(func.set_config("daybook.request_id", request_id, True)))
                 db.execute(update(Rx).where(Rx.rx_id == rx_id).values(fills=Rx.fills + 1))
                 db.commit()
                 return int(db.connection.pgconn.parameter_status(b"daybook.position"))
         except DBAPIError as error:
-            code = getattr(error.orig, "sqlstate", None)
-            if code and not code.startswith(RETRY):
+            cause = cast(psycopg.Error, error.orig)
+            if cause.sqlstate == "YD004":
+                request_id = str(cause.diag.message_detail)
+            elif cause.sqlstate and not cause.sqlstate.startswith(RETRY):
                 raise
             time.sleep(0.1)
 
@@ -44,5 +49,5 @@ def fills(engine: Engine, token: int, rx_id: str) -> int:
 if __name__ == "__main__":
     urls = [url.replace("postgresql:", "postgresql+psycopg:") for url in sys.argv[1:3]]
     request, rx = sys.argv[3:]
-    position = dispense(create_engine(urls[0]), request, rx)
+    position = dispense(create_engine(urls[0], isolation_level="AUTOCOMMIT"), request, rx)
     print(position, fills(create_engine(urls[1]), position, rx), sep="|")

@@ -1,8 +1,8 @@
-"""After the upgrade, the exact retry of a request that 0.3.0 committed gets 22023, if its table has a serial.
+"""After the upgrade, the exact retry of a request that 0.3.0 committed cannot be told from another, if its table has a serial.
 
 Steps, with SQLAlchemy: insert three keys, each in begin_nested(), skipping the two that exist. SQLAlchemy sends no RELEASE after
 ROLLBACK TO. Upgrade, and send the same again under the same id.
-Expected (P14): success at the first position, as 0.3.0 and 0.4.0 give. Got: 22023 at COMMIT.
+Expected: 22023 at COMMIT, which says that the work is saved, and where. It offers no next id, and nothing is written again.
 CONTROL=1 has the new build store the id.
 """
 
@@ -13,6 +13,7 @@ import psycopg
 import rig
 import sqlalchemy as sa
 from rig import Cluster, run
+from tries import CONTROL, differs, rows_of
 
 
 def attempt(c: Cluster) -> str:
@@ -28,13 +29,13 @@ def attempt(c: Cluster) -> str:
                 with contextlib.suppress(sa.exc.IntegrityError), db.begin_nested():
                     db.execute(sa.text("INSERT INTO t VALUES (:k)"), {"k": key})
     except sa.exc.DBAPIError as error:
-        return f"{error.orig.sqlstate} {error.orig.diag.message_primary}"
+        return f"{error.orig.sqlstate} {error.orig}"
     return "committed"
 
 
 def check() -> list[str]:
     new = rig.DAYBOOK
-    if os.environ.get("CONTROL") != "1":
+    if not CONTROL:
         rig.DAYBOOK = os.environ["DAYBOOK_THIRD"]
     with Cluster() as c:
         with c.connect() as db:
@@ -46,8 +47,12 @@ def check() -> list[str]:
         rig.DAYBOOK = new
         c.start(*c.ports)
         c.settle()
-        answer = attempt(c)
-        return [f"the exact retry of a committed request got {answer}"] * (answer != "committed")
+        saved = "SELECT k, id, _position FROM t ORDER BY k"
+        before, answer = rows_of(c, saved), attempt(c)
+        says = "22023", f"committed at position {before[1][2]},", "its work is saved"
+        is_told = answer == "committed" if CONTROL else all(part in answer for part in says)
+        wrong = [f"the exact retry of a committed request got {answer}"] * (not is_told)
+        return wrong + differs("after the retry", rows_of(c, saved), before)
 
 
 run(check)
