@@ -26,6 +26,7 @@ def check() -> list[str]:
         db.execute("SET daybook.request_id = 'a'")
         db.execute("INSERT INTO rx VALUES (1, 30), (2, 1)")
         old = position(db)
+        db.execute("RESET daybook.request_id")
         db.execute("UPDATE rx SET n = 31")
         db.execute("DELETE FROM rx WHERE id = 2")
         horizon = position(db)

@@ -1,5 +1,5 @@
 """Two tries go on from a refused lock and roll back after a handled error. A third adds a write before the lock, and commits under the id.
-Expected: 22023. CONTROL=1 leaves the lock free.
+Expected: nothing is saved under it. CONTROL=1 leaves the lock free.
 """
 
 import os

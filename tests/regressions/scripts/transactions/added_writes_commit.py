@@ -1,5 +1,5 @@
 """Two tries roll back after a handled error. A third, with an added write before that error, or after a serial with another write altogether, commits under the id.
-Expected: 22023, since later tries must send the same statements up to the error. CONTROL=1 leaves out the second try.
+Expected: nothing is saved under it. CONTROL=1 leaves out the second try.
 """
 
 import os

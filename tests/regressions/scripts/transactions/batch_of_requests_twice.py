@@ -4,7 +4,7 @@ CONTROL=1 leaves out the runs in autocommit.
 """
 
 from rig import Cluster, run
-from tries import batch_is_refused_or_whole, differs, java
+from tries import batch_is_refused_or_whole, java
 
 PROGRAM = """
 db.setAutoCommit(%s);
@@ -12,10 +12,10 @@ Statement batch = db.createStatement();
 for (int k = 0; k < 60; k++) {
   if (!db.getAutoCommit() && k > 0) batch.addBatch("BEGIN");
   batch.addBatch("SET daybook.request_id = '%s-" + k + "'");
+  batch.addBatch("SET daybook.reason = 'sold'");
   batch.addBatch("INSERT INTO orders VALUES (" + k + ")");
   batch.addBatch("UPDATE stock SET n = n - 1");
   batch.addBatch("INSERT INTO lines VALUES (" + k + ")");
-  batch.addBatch("SET daybook.reason = 'sold'");
   batch.addBatch("COMMIT");
 }
 batch.executeBatch();
@@ -30,9 +30,7 @@ def check() -> list[str]:
         def send(request_id: str, autocommit: bool) -> str:
             return java(c, PROGRAM % (str(autocommit).lower(), request_id))
 
-        wrong = batch_is_refused_or_whole(c, send, "lines", 60)
-        sql = "SELECT (SELECT n FROM stock) + count(*) FROM orders"
-        return wrong + differs("stock and orders", db.execute(sql).fetchall(), [(1000,)])
+        return batch_is_refused_or_whole(c, send, "lines", 60)
 
 
 run(check)

@@ -1,5 +1,5 @@
 """A request asks the catalog whether a table exists, and fails in a savepoint of its fallback. The table is made, and a retry takes the other
-branch and is saved. Expected: 23505 or 22023. CONTROL=1 makes the query read a table of the application too.
+branch and is saved. Expected: nothing is saved under that id. CONTROL=1 makes the query read a table of the application too.
 """
 
 import os

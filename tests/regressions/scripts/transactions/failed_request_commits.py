@@ -3,7 +3,7 @@
 Steps, with the manual's retry loop: insert a row RETURNING its serial id; a second insert gets 23505, which ends the request;
 the cause goes away; the same request comes again. (a) psycopg, with the second insert in a nested block;
 (b) psqlODBC as installed, whose own savepoints do the same to a program that has none.
-Expected (P14): 23505 again and nothing written, as in 0.4.0.
+Expected: 23505 again or YD004, and nothing written.
 Got: 40001, on which the loop tries again, and that try commits.
 CONTROL=1 leaves out the nested block, and turns the driver's savepoints off.
 """

@@ -2,7 +2,7 @@
 
 Steps, with psqlODBC as installed: insert a sale; a second insert gets 23505; the handler looks something up for its message, and rolls
 back. The cause goes away, and the same request comes again in the manual's retry loop. The lookup is (a) of pg_catalog alone, (b) of a table.
-Expected (P14): 23505 again and nothing written, as in 0.4.0. Got: 40001, and then a commit.
+Expected: 23505 again or YD004, and nothing written. Got: 40001, and then a commit.
 CONTROL=1 leaves out the lookup.
 """
 

@@ -1,5 +1,5 @@
 """A try handles an error in a branch, and is lost. After a migration its retries skip the branch, and later go on from YD001, as every try does.
-Expected: a commit, or 22023. Got: 40001 for ever, so the manual's loop never ends. CONTROL=1 leaves out that query.
+Expected: a final answer, such as YD004. Got: 40001 for ever, so the manual's loop never ends. CONTROL=1 leaves out that query.
 """
 
 import os

@@ -1,5 +1,5 @@
 """A request reads the stock AS OF TIME 'now', and fails in a savepoint of the branch for low stock. The stock changes, and a retry takes the
-other branch and is saved. Expected: 23505 or 22023. CONTROL=1 leaves out the AS OF clause.
+other branch and is saved. Expected: nothing is saved under that id. CONTROL=1 leaves out the AS OF clause.
 """
 
 import os

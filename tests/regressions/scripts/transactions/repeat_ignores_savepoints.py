@@ -67,6 +67,7 @@ def check() -> list[str]:
         }
         for case, statements in cases.items():
             with c.connect("proj1") as first:
+                first.execute("SET daybook.person = 'ana'")
                 assert send(first, case, statements) == "COMMIT"
             with c.connect("proj2") as db:
                 db.execute("SET daybook.person = 'ana'")

@@ -29,7 +29,9 @@ UNFINISHED = "SELECT count(*) FROM pg_index WHERE NOT indisvalid"
 
 def request(db: psycopg.Connection[Any], name: str, sql: str) -> object:
     db.execute(f"SET daybook.request_id = '{name}'".encode())
-    return answer(db, sql)
+    outcome = answer(db, sql)
+    db.execute("RESET daybook.request_id")
+    return outcome
 
 
 def leave_unfinished(c: Cluster, db: psycopg.Connection[Any]) -> None:

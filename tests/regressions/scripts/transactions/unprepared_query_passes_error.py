@@ -1,5 +1,5 @@
 """A request's query fails in a savepoint, so it takes a fallback, which fails with 23505. The query's cause is mended, and a retry takes the
-main branch and is saved. Expected: 23505 or 22023. CONTROL=1 makes the first error 22012 in place of 42P01.
+main branch and is saved. Expected: nothing is saved under that id. CONTROL=1 makes the first error 22012 in place of 42P01.
 """
 
 import os
