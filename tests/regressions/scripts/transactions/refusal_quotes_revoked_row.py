@@ -10,12 +10,14 @@ import psycopg
 from rig import Cluster, run
 
 
-def attempt(c: Cluster, request: str) -> str:
+def attempt(c: Cluster, request: str, fails: bool) -> str:
     db = c.connect(user="app", password="pw")
     try:
         db.execute(f"BEGIN; SET LOCAL daybook.request_id = '{request}'; SAVEPOINT s")
         db.execute("UPDATE secret SET n = -1")
     except psycopg.Error as error:
+        if fails:
+            db.execute("ROLLBACK")
         return str(error)
     finally:
         db.close()
@@ -27,10 +29,12 @@ def check() -> list[str]:
         admin.execute("CREATE ROLE app LOGIN PASSWORD 'pw'")
         admin.execute("CREATE TABLE secret (v TEXT, n INT CHECK (n >= 0))")
         admin.execute("INSERT INTO secret VALUES ('marked', 1); GRANT ALL ON secret TO app")
-        assert "marked" in attempt(c, "r")
+        tries = {"lost": False, "failed": True}
+        assert all("marked" in attempt(c, request, fails) for request, fails in tries.items())
         admin.execute("REVOKE SELECT ON secret FROM app")
-        again = attempt(c, "new" if os.environ.get("CONTROL") == "1" else "r")
-        return [f"after REVOKE: {again!r}"] * ("marked" in again)
+        new = "new " * (os.environ.get("CONTROL") == "1")
+        again = [attempt(c, new + request, fails) for request, fails in tries.items()]
+        return [f"after REVOKE: {it!r}" for it in again if "marked" in it]
 
 
 run(check)
