@@ -41,8 +41,9 @@ def check() -> list[str]:
         assert "methadone" in str(send(c.connect(user="clerk", password="pw"), "once", sql))
         db.execute("REVOKE ALL ON rx FROM clerk")
         clerk = c.connect(user="clerk", password="pw")
+        again = [send(clerk, "once", sql)]
         clerk.execute("SET daybook.person = 'second'")
-        again = send(clerk, "once", sql)
+        again.append(send(clerk, "once", sql))
         clerk.execute("SELECT 1")
         listed = ask(db, "SELECT count(*) FROM daybook.readers('rx', '1') WHERE person = 'second'")
         return [f"after the REVOKE: {again}; readers() counts {listed}"] * (

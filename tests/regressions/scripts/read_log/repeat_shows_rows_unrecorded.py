@@ -1,16 +1,16 @@
 """A repeat under a request id shows rows with no record of the read, and after a REVOKE.
 
 Steps: an application's role runs `UPDATE ... RETURNING diagnosis` under a request id, for the person alice. It
-sends the same again for bob. Then every privilege is revoked, and it sends it again for carol.
-Expected: bob is listed by `daybook.readers()`. carol gets no rows (docs/roles.md: after a REVOKE it may read
-none of the table), though she may be told that the write committed.
-Got: all three get the diagnosis, for the 30 days that the id is kept. Only alice is listed.
+sends the same again for her, and for bob. Then every privilege is revoked, and it sends it again for each.
+Expected: bob gets no rows, since the request is not his. `daybook.readers()` lists both of alice's reads. After the REVOKE
+nobody gets rows (docs/roles.md), though alice may be told that the write committed.
 """
 
 import time
 
 import psycopg
 from rig import Cluster, run
+from tries import differs
 
 
 def check() -> list[str]:
@@ -30,17 +30,13 @@ def check() -> list[str]:
                 except psycopg.DatabaseError:
                     return False
 
-        saw = [person for person in ("alice", "bob") if sees(person)]
-        admin.execute("REVOKE ALL ON rx FROM app")
-        wrong = ["after the REVOKE had returned, the role still got the row"] * sees("carol")
+        saw = [sees(person) for person in ("alice", "alice", "bob")]
+        wrong = differs("who got the row, of alice, alice and bob", saw, [True, True, False])
         time.sleep(1)
-        listed = {
-            person
-            for (person,) in admin.execute("SELECT person FROM daybook.readers('rx', '88-4410')")
-        }
-        return wrong + [
-            f"{person} saw the row, and is not listed" for person in saw if person not in listed
-        ]
+        listed = "SELECT count(*) FROM daybook.readers('rx', '88-4410') WHERE person = 'alice'"
+        wrong += differs("alice's listed reads", admin.execute(listed).fetchall(), [(2,)])
+        admin.execute("REVOKE ALL ON rx FROM app")
+        return wrong + differs("after the REVOKE", [sees("alice"), sees("carol")], [False] * 2)
 
 
 run(check)
