@@ -100,6 +100,27 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found damaged files since it started"}
 
+      - alert: DaybookArchiveBehind
+        # Every projection has a figure, and one that cannot reach an archive overstates it.
+        expr: min without (instance) (daybook_archive_lag_seconds and daybook_serving == 1) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "An archive is {{ $value | humanizeDuration }} behind the log"}
+
+      - alert: DaybookArchiveDamaged
+        expr: daybook_archive_damaged == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot mend an archive; see `daybook archive status`"}
+
+      - alert: DaybookArchiveTroubled
+        expr: >-
+          daybook_archive_failing == 1
+          or increase(daybook_archive_mended_total[1d]) > 0
+          or daybook_archive_unchecked_seconds > 30 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot reach or check an archive, or has mended one"}
+
       - alert: DaybookRowsUnchecked
         expr: daybook_comparison_unable == 1 or daybook_comparison_behind == 1 or daybook_comparison_disputed == 1
         for: 10m

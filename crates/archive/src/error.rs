@@ -57,6 +57,12 @@ pub enum ArchiveError {
     )]
     OtherHistory(Position),
 
+    #[error(
+        "it reaches position {archive}, and the cluster has committed only {cluster}. The cluster may \
+         have been rolled back; keep the archive, which has the later entries"
+    )]
+    Ahead { archive: Position, cluster: Position },
+
     #[error("the cluster's log cannot be copied: {0}")]
     Log(#[from] EntriesError),
 

@@ -1,5 +1,7 @@
 //! The file that says how far an archive goes. Without it, losing the last parts would go unnoticed.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use daybook_format::{ClusterId, Position, Tip};
 use serde::{Deserialize, Serialize};
@@ -35,6 +37,10 @@ impl Head {
         }
         let ((cluster, reached), _): ((_, Tip), _) = file.decode(Kind::Head)?;
         Ok(Self { reached, joined: reached.position, ..Self::empty(cluster, true) })
+    }
+
+    pub fn has_small_parts(&self) -> bool {
+        self.joined < self.reached.position
     }
 
     fn encode(&self) -> Bytes {
@@ -93,11 +99,14 @@ impl Head {
 
     /// Makes the stored head say at least what this one does. It never moves back, unless the stored
     /// one cannot be read and `may_be_lost`.
+    ///
+    /// Returns the head as it then stood, and whether this call is known to have made it so.
     pub async fn raise(
         &self,
         objects: &impl Objects,
         may_be_lost: bool,
-    ) -> Result<(), ArchiveError> {
+    ) -> Result<(Self, bool), ArchiveError> {
+        let outcome = Cell::new((*self, true));
         let change = |stored: Option<Bytes>| {
             let file = stored.ok_or(Damage::Missing.of(HEAD)).and_then(|it| File::check(HEAD, it));
             let (old, file) = match file.and_then(|file| Ok((Self::decode(&file)?, file))) {
@@ -112,15 +121,17 @@ impl Head {
             if (self.joined, self.last_part) > (old.joined, old.last_part) {
                 (new.joined, new.last_part) = (self.joined, self.last_part);
             }
+            outcome.set((new, new != old));
             Ok(Some(new.encode()).filter(|new| file.is_decayed || *new != file.bytes))
         };
-        for _ in 1..objects::READ_TRIES {
+        let mut tries = 1;
+        loop {
             match objects.update(HEAD, change).await {
-                Err(error) if error.is_loss() => objects.pause(objects::READ_GAP).await,
-                outcome => return outcome,
+                Err(error) if error.is_loss() && tries < objects::READ_TRIES => tries += 1,
+                updated => return updated.map(|()| outcome.get()),
             }
+            objects.pause(objects::READ_GAP).await;
         }
-        objects.update(HEAD, change).await
     }
 }
 

@@ -3,7 +3,8 @@
 //!
 //! An archive is a `head` file and a chain of parts. A part is named for its first position and is
 //! created whole, only if that name is free. So it is good after every write, and two writers need
-//! no lock: the one that loses a name checks the winner's part and goes on from it.
+//! no lock: the one that loses a name checks the winner's part and goes on from it. The
+//! cluster also writes small parts, which hold the newest entries until a part does.
 //!
 //! What writes and checks an archive has no I/O, clock or thread. It is async code over [`Objects`]
 //! and [`Log`], so a test can interleave several writers, and drop one at any step. [`Place`] is the
@@ -11,6 +12,7 @@
 
 #![allow(async_fn_in_trait, reason = "no future here is sent to another thread")]
 
+mod copies;
 mod error;
 mod file;
 mod head;
@@ -21,9 +23,14 @@ mod part;
 mod place;
 mod read;
 mod scrub;
+mod settings;
+mod small;
 mod stored;
+mod upkeep;
+mod upload;
 mod write;
 
+pub use copies::Copies;
 pub use error::{ArchiveError, Damage};
 pub use head::claim;
 pub use keys::{KeyId, Keyring};
@@ -32,5 +39,8 @@ pub use part::Part;
 pub use place::Place;
 pub use read::Archive;
 pub use scrub::{Checked, Scrub};
+pub use settings::Settings;
 pub use stored::Header;
+pub use upkeep::Upkeep;
+pub use upload::Uploader;
 pub use write::{End, Log, PART_BYTES, Writer};

@@ -49,6 +49,9 @@ pub trait Objects: Display {
         limit: usize,
     ) -> Result<Vec<Listed>, ArchiveError>;
 
+    /// Only small parts are ever deleted. A place may refuse that.
+    async fn delete(&self, names: &[String]) -> Result<(), ArchiveError>;
+
     /// Any file that is in no subfolder.
     async fn any_file(&self) -> Result<Option<String>, ArchiveError>;
 

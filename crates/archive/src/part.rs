@@ -69,6 +69,15 @@ impl Part {
         Some(after)
     }
 
+    /// Leaves out the entries up to `after`, which is short of its end.
+    pub(crate) fn skip_to(&mut self, after: Position) {
+        let first = self.read(after, self.header.after.position);
+        self.leaves.drain(..after.since(self.header.before.position) as usize);
+        self.stretches.retain(|stretch| stretch.before.position > after);
+        self.header.before = first.before;
+        self.stretches.insert(0, first);
+    }
+
     pub(crate) fn entries_bytes(&self) -> usize {
         self.stretches.iter().map(|stretch| stretch.entries.len_bytes()).sum()
     }

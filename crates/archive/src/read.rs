@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::file::{HEAD, part_name};
 use crate::head::Head;
 use crate::objects::{if_there, list_parts};
+use crate::small::Small;
 use crate::stored::{Header, Stored};
 use crate::{
     ArchiveError, Damage, End, Keyring, Objects, PART_BYTES, Part, Place, blocking, objects,
@@ -22,6 +23,8 @@ use crate::{
 const MAX_READERS: usize = 12;
 /// A backup that is run often has millions of small parts.
 const GROUP_BYTES: u64 = 8 << 20;
+/// A writer may join small parts and delete them, between a listing and the reads.
+const END_TRIES: usize = 6;
 
 /// The entries that were there when it was opened. A writer may add more meanwhile.
 pub struct Archive<O = Place> {
@@ -32,6 +35,9 @@ pub struct Archive<O = Place> {
     lost_head: Option<Damage>,
     /// Each listed part's size, by the position that it follows. A listing may leave some out.
     listed: BTreeMap<Position, u64>,
+    /// The small parts that go on from the last part, each by the position from which it is used.
+    /// They may be deleted at any time, so [`Archive::last`] reads them all.
+    small: Mutex<BTreeMap<Position, Stored>>,
     /// The part read last.
     recent: Mutex<Option<Arc<Part>>>,
     /// Moves on whenever the next part is read, so that reading in order is checking too.
@@ -57,6 +63,7 @@ impl<O: Objects + Sync> Archive<O> {
         Ok(Self {
             listed: listed.into_iter().map(|(after, file)| (after, file.bytes)).collect(),
             decayed: Mutex::new(is_decayed.then(|| HEAD.into()).into_iter().collect()),
+            small: Mutex::default(),
             recent: Mutex::default(),
             audited: Mutex::default(),
             objects,
@@ -80,25 +87,71 @@ impl<O: Objects + Sync> Archive<O> {
         self.decayed.lock().iter().cloned().collect()
     }
 
-    /// The last part's header. It goes at least as far as the head says.
+    /// Finds the archive's end, and returns the header that states it. That goes at least as far as
+    /// the head says. Call it before reading: even if it fails, it has found what can be.
     pub fn last(&self) -> Result<Header, ArchiveError> {
         let newest = self.listed.keys().next_back().copied().max(self.head.last_part);
-        let mut last = newest.map(|after| self.stored(after)).transpose()?.map(|it| it.header);
-        loop {
-            let end = last.as_ref().map_or(Position::ORIGIN, |last| last.after.position);
-            match if_there(self.stored(end))? {
-                Some(next) => last = Some(next.header),
-                None if end < self.head.reached.position => {
-                    return Err(Damage::Missing.of(part_name(end)));
-                }
-                None => return last.ok_or_else(|| ArchiveError::Empty(self.objects.to_string())),
+        let mut part = newest.map(|after| self.stored(after)).transpose()?.map(|it| it.header);
+        let end_of =
+            |it: &Option<Header>| it.as_ref().map_or(Position::ORIGIN, |it| it.after.position);
+        let mut fault = None;
+        for _ in 0..END_TRIES {
+            self.small.lock().clear();
+            while let Some(next) = if_there(self.stored(end_of(&part)))? {
+                part = Some(next.header);
             }
+            let (small, damage) = self.read_small(end_of(&part))?;
+            let last = small.values().next_back().map(|it| it.header.clone()).or(part.clone());
+            *self.small.lock() = small;
+            if end_of(&last) >= self.head.reached.position {
+                return last.ok_or_else(|| ArchiveError::Empty(self.objects.to_string()));
+            }
+            let lost = match end_of(&last) < self.head.joined {
+                true => part_name(end_of(&last)),
+                false => format!("in recent/ that has position {}", end_of(&last).next()),
+            };
+            fault = Some(damage.unwrap_or_else(|| Damage::Missing.of(lost)));
         }
+        Err(fault.expect("it has tried"))
     }
 
-    /// Whether the keys open the part that follows `after`.
-    pub fn opens(&self, after: Position) -> Result<bool, ArchiveError> {
-        Ok(self.stored(after)?.opens_with(&self.keys))
+    /// The small parts that go on from `end` with no gap, and the first damage among the others.
+    fn read_small(
+        &self,
+        mut end: Position,
+    ) -> Result<(BTreeMap<Position, Stored>, Option<ArchiveError>), ArchiveError> {
+        let listed = blocking(Small::list(&self.objects, end, usize::MAX))?;
+        let read = |small: &Small| blocking(small.read(&self.objects, self.cluster()));
+        let all: Vec<_> = std::thread::scope(|scope| {
+            let shares = listed.chunks(listed.len().div_ceil(MAX_READERS).max(1));
+            let start = |share| scope.spawn(move || Vec::from_iter(<[_]>::iter(share).map(read)));
+            let readers: Vec<_> = shares.map(start).collect();
+            readers.into_iter().flat_map(|it| it.join().expect("reading does not panic")).collect()
+        });
+        let (mut sound, mut damage, mut used) = (Vec::new(), None, BTreeMap::new());
+        for outcome in all {
+            match outcome {
+                Ok(stored) => sound.push(stored),
+                Err(error @ ArchiveError::Damaged { .. }) => damage = damage.or(Some(error)),
+                Err(error) => return Err(error),
+            }
+        }
+        sound.sort_by_key(|it| it.header.before.position);
+        for stored in sound {
+            if (stored.header.before.position..stored.header.after.position).contains(&end) {
+                self.decayed
+                    .lock()
+                    .extend(stored.file.is_decayed.then(|| stored.file.name.clone()));
+                used.insert(std::mem::replace(&mut end, stored.header.after.position), stored);
+            }
+        }
+        Ok((used, damage))
+    }
+
+    /// Whether the keys open the part whose header [`Archive::last`] gave.
+    pub fn opens(&self, last: &Header) -> Result<bool, ArchiveError> {
+        let small = self.small.lock().keys().next_back().copied();
+        Ok(self.stored(small.unwrap_or(last.before.position))?.opens_with(&self.keys))
     }
 
     /// Reads the part that follows `after`, and then asks again if `open` finds fault with it.
@@ -107,7 +160,10 @@ impl<O: Objects + Sync> Archive<O> {
         after: Position,
         open: impl Fn(Stored) -> Result<T, ArchiveError>,
     ) -> Result<T, ArchiveError> {
-        let name = part_name(after);
+        let (name, small) = (part_name(after), self.small.lock().get(&after).cloned());
+        if let Some(small) = small {
+            return open(small);
+        }
         let (is_decayed, part) = blocking(objects::read(&self.objects, &name, |file| {
             Ok((file.is_decayed, open(Stored::decode(file, Some(self.cluster()), after)?)?))
         }))?;
@@ -120,7 +176,9 @@ impl<O: Objects + Sync> Archive<O> {
     }
 
     fn fetch(&self, after: Position) -> Result<Arc<Part>, ArchiveError> {
-        self.read_part(after, |stored| Part::open(stored, &self.keys)).map(Arc::new)
+        let mut part = self.read_part(after, |stored| Part::open(stored, &self.keys))?;
+        part.skip_to(after);
+        Ok(Arc::new(part))
     }
 
     /// The part whose entries follow `after`.
@@ -206,7 +264,12 @@ impl<O: Objects + Sync> Archive<O> {
     /// The listed parts that start in a range, by the positions that they follow.
     fn groups(&self, range: Range<Position>) -> Vec<Vec<Position>> {
         let (mut groups, mut bytes) = (Vec::<Vec<_>>::new(), GROUP_BYTES);
-        for (&start, &size) in self.listed.range(range) {
+        let small = self.small.lock();
+        let small =
+            small.range(range.clone()).map(|(&start, it)| (start, it.file.bytes.len() as u64));
+        for (start, size) in
+            self.listed.range(range).map(|(&start, &size)| (start, size)).chain(small)
+        {
             bytes = bytes.saturating_add(size);
             match groups.last_mut() {
                 Some(group) if bytes <= GROUP_BYTES => group.push(start),
@@ -240,10 +303,11 @@ impl<O: Objects + Sync> Archive<O> {
         let mut tip = Tip::ORIGIN;
         while tip.position < last {
             let Stored { header, file, .. } = self.stored(tip.position)?;
-            if header.before != tip {
-                return Err(Damage::Unjoined.of(file.name));
+            // A small part may start earlier.
+            if header.before.position == tip.position {
+                (header.before == tip).then_some(()).ok_or(Damage::Unjoined.of(file.name))?;
+                self.check_no_stray(&header)?;
             }
-            self.check_no_stray(&header)?;
             keys.map_or(Ok(()), |keys| header.check_signature(keys))?;
             tip = header.after;
         }
@@ -253,6 +317,7 @@ impl<O: Objects + Sync> Archive<O> {
     /// The part that holds `position`, which must be from 1 to the last.
     pub fn holding(&self, position: Position) -> Result<Arc<Part>, ArchiveError> {
         let listed = self.listed.range(..position).next_back().map(|(&after, _)| after);
+        let listed = listed.max(self.small.lock().range(..position).next_back().map(|it| *it.0));
         let recent = self.recent.lock().as_ref().map(|part| part.header.before.position);
         let mut part =
             self.load(listed.max(recent.filter(|&it| it < position)).unwrap_or_default())?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use daybook_format::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::file::{self, CHECKED, Kind, part_name};
+use crate::file::{self, CHECKED, HEAD, Kind, part_name};
 use crate::head::Head;
 use crate::objects::{self, list_parts};
 use crate::stored::Stored;
@@ -66,12 +66,14 @@ pub struct Checked {
 
 pub struct Scrub<'a, O, L> {
     writer: &'a Writer<'a, O, L>,
+    /// Whether a step leaves the round where it is, unless that is behind its pace.
+    pub(crate) is_glance: bool,
     pub checked: Checked,
 }
 
 impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
     pub fn new(writer: &'a Writer<'a, O, L>) -> Self {
-        Self { writer, checked: Checked::default() }
+        Self { writer, is_glance: false, checked: Checked::default() }
     }
 
     /// Reads the newest parts that have been touched, and the next few of the round. Damage that
@@ -80,18 +82,35 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
     /// The caller has itself just read back the parts after `fresh`.
     pub async fn step(&mut self, now: Duration, fresh: Position) -> Result<(), ArchiveError> {
         let objects = self.writer.objects;
-        let head = Head::open(objects, self.writer.log.cluster()).await?.0;
+        let (head, damage) = Head::open(objects, self.writer.log.cluster()).await?;
+        self.checked.mended.extend(damage.map(|damage| (HEAD.into(), damage)));
         let noted = match objects::read(objects, CHECKED, |it| it.decode(Kind::Checked)).await {
             Err(error) if error.is_loss() => None,
             read => Some(read?.0).filter(|it: &Note| it.began <= now + CLOCK_SLACK),
         };
-        let new_round = |note: Note| {
-            let (goal, cold) = (head.joined, [note.cold[1], 0]);
-            Note { since: note.began, began: now, goal, reached: Position::ORIGIN, cold, ..note }
-        };
         let mut note = noted.clone().filter(|it| it.goal <= head.joined).unwrap_or_default();
         self.glance(&head, &mut note).await?;
+        self.is_glance &= !note.is_behind(now);
+        if !self.is_glance {
+            self.go_on(&head, &mut note, now, fresh).await?;
+        }
+        if noted.as_ref() != Some(&note) {
+            objects.overwrite(CHECKED, file::encode(Kind::Checked, &note, &[])).await?;
+        }
+        let (since, cold_parts) = (note.since, note.cold[0].max(note.cold[1]));
+        let (is_behind, checked) = (note.is_behind(now), std::mem::take(&mut self.checked));
+        self.checked = Checked { since, cold_parts, is_behind, ..checked };
+        Ok(())
+    }
 
+    /// Reads the next few parts of the round.
+    async fn go_on(
+        &mut self,
+        head: &Head,
+        note: &mut Note,
+        now: Duration,
+        fresh: Position,
+    ) -> Result<(), ArchiveError> {
         if note.reached == Position::ORIGIN {
             (note.began, note.goal) = (now, head.joined);
         }
@@ -103,23 +122,18 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
             {
                 break;
             }
-            note.reached = match self.check(&head, note.reached, &mut end).await {
+            note.reached = match self.check(head, note.reached, &mut end).await {
                 Err(ArchiveError::Cold(_)) => {
                     (end, note.cold[1]) = (None, note.cold[1] + 1);
-                    self.end_of(&head, note.reached).await?
+                    self.end_of(head, note.reached).await?
                 }
                 reached => reached?,
             };
         }
         if note.reached >= note.goal.min(fresh) {
-            note = new_round(note);
+            (note.since, note.began, note.cold) = (note.began, now, [note.cold[1], 0]);
+            (note.goal, note.reached) = (head.joined, Position::ORIGIN);
         }
-        if noted.as_ref() != Some(&note) {
-            objects.overwrite(CHECKED, file::encode(Kind::Checked, &note, &[])).await?;
-        }
-        let (since, cold_parts) = (note.since, note.cold[0].max(note.cold[1]));
-        let (is_behind, checked) = (note.is_behind(now), std::mem::take(&mut self.checked));
-        self.checked = Checked { since, cold_parts, is_behind, ..checked };
         Ok(())
     }
 
@@ -156,6 +170,9 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
                     Some(end) => end,
                     None => self.writer.end_at(after).await?,
                 };
+                if start.tip.position > after {
+                    return Ok(end.insert(start).tip.position);
+                }
                 let rewritten = self.rewrite(head, start, damage).await;
                 let rewritten = rewritten.map_err(|cause| ArchiveError::Unmended {
                     file: part_name(after),

@@ -100,6 +100,11 @@ impl Header {
                 .is_ok_and(|it| it == Checkpoint { origin, size, root: self.edge.root() })
     }
 
+    /// Whether this part, or one before it, is not encrypted.
+    pub fn has_plain_parts(&self) -> bool {
+        self.plain_upto > Position::ORIGIN
+    }
+
     pub fn check_signature(&self, keys: &PublicKeys) -> Result<(), ArchiveError> {
         let file = part_name(self.before.position);
         let opened = Checkpoint::open(&self.checkpoint, keys);

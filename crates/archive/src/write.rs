@@ -98,7 +98,7 @@ pub struct Writer<'a, O, L> {
 
 impl<O: Objects, L: Log> Writer<'_, O, L> {
     /// Where the parts end. That may be short of the truth, which [`Writer::add`] then finds.
-    /// Also returns how far the head says that the archive goes.
+    /// Also returns how far the archive is known to go, with its small parts.
     pub async fn resume(&self) -> Result<(End, Tip), ArchiveError> {
         let head = Head::open(self.objects, self.log.cluster()).await?.0;
         let last_part = match head.last_part {
@@ -115,7 +115,9 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
             Some(end) => end,
             None => End { last_part: head.last_part, ..self.end_at(head.joined).await? },
         };
-        Ok((end, head.reached))
+        let furthest =
+            if head.reached.position > end.tip.position { head.reached } else { end.tip };
+        Ok((end, furthest))
     }
 
     /// The end of the part that follows `after`, unless it is lost or cold.
@@ -126,7 +128,8 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         }
     }
 
-    /// The state at a position where a part ends, even if that part cannot be read.
+    /// The state at a position where a part ends, even if that part cannot be read. If it was lost,
+    /// and has been written again together with the next, this is the end of that.
     pub(crate) async fn end_at(&self, position: Position) -> Result<End, ArchiveError> {
         if position == Position::ORIGIN {
             return Ok(End::default());
@@ -135,9 +138,7 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         starts.retain(|&(after, _)| after < position);
         let mut end = End::default();
         for &(after, _) in starts.iter().rev().take(FOOTHOLD_TRIES) {
-            if let Some(found) =
-                self.foothold(after).await?.filter(|it| it.tip.position <= position)
-            {
+            if let Some(found) = self.foothold(after).await? {
                 end = found;
                 break;
             }

@@ -40,9 +40,8 @@ pub fn back_up(
     let mut scrub = Scrub::new(writer);
     let head_damage = blocking(claim(writer.objects, writer.log.cluster(), writer.is_plain))?;
     scrub.checked.mended.extend(head_damage.map(|damage| ("head".into(), damage)));
-    let (mut end, reached) = blocking(writer.resume())?;
+    let (mut end, furthest) = blocking(writer.resume())?;
     let (after, goal) = (end.tip.position, writer.log.commit_point()?);
-    let furthest = if reached.position > after { reached } else { end.tip };
     if goal < furthest.position {
         return Err(BackupError::ClusterBehind { backup: furthest.position, cluster: goal });
     }

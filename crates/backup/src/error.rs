@@ -36,6 +36,23 @@ pub enum BackupError {
     #[error("{0} is not this cluster's, so its own keys would not open the backup")]
     OtherCheckpointKey(PathBuf),
 
+    #[error("{0} is not an archive's key; put it back from a copy")]
+    BadArchiveKey(PathBuf),
+
+    #[error("a cluster may have at most {0} archives")]
+    ManyArchives(usize),
+
+    #[error("{0} is named twice")]
+    SameArchive(String),
+
+    #[error(
+        "{0} holds a backup from before the upgrade, which is not encrypted; name an empty place"
+    )]
+    PlainBackup(String),
+
+    #[error("no projection saved the archive's settings ({0})")]
+    NotSet(String),
+
     #[error("there is no {0}; --keys names a folder with the old cluster.toml and keys/operator/")]
     NoKeys(PathBuf),
 

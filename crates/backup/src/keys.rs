@@ -1,14 +1,34 @@
 //! The keys that open a cluster's backups and archives.
 
 use daybook_archive::Keyring;
-use daybook_cluster::{Home, KeyFile, Peer};
+use daybook_cluster::{Config, Home, KeyFile, Peer};
 
 use crate::BackupError;
 
 /// Those that `keys/operator/` has, with that of the backups first.
 pub fn operators_keys(home: &Home) -> Result<Keyring, BackupError> {
-    if !home.key_path(Peer::Operator, KeyFile::Checkpoint).exists() {
-        return Ok(Keyring::default());
+    let mut keys = Keyring::default();
+    if home.key_path(Peer::Operator, KeyFile::Checkpoint).exists() {
+        keys = Keyring::of_backups(home.secret(Peer::Operator, KeyFile::Checkpoint)?.expose());
     }
-    Ok(Keyring::of_backups(home.secret(Peer::Operator, KeyFile::Checkpoint)?.expose()))
+    Ok(keys.and(archive_keys(home)?.unwrap_or_default()))
+}
+
+/// The key of this very cluster's backups.
+pub(crate) fn backup_keys(home: &Home, config: &Config) -> Result<Keyring, BackupError> {
+    let seed = home.secret(Peer::Operator, KeyFile::Checkpoint)?;
+    let other =
+        || BackupError::OtherCheckpointKey(home.key_path(Peer::Operator, KeyFile::Checkpoint));
+    let is_own = seed.public_key() == config.checkpoint_key;
+    is_own.then(|| Keyring::of_backups(seed.expose())).ok_or_else(other)
+}
+
+/// `None` until `archive set` has made them.
+pub(crate) fn archive_keys(home: &Home) -> Result<Option<Keyring>, BackupError> {
+    let path = home.key_path(Peer::Operator, KeyFile::Archive);
+    if !path.exists() {
+        return Ok(None);
+    }
+    let keys = Keyring::parse(&home.key_text(Peer::Operator, KeyFile::Archive)?);
+    keys.map(Some).ok_or(BackupError::BadArchiveKey(path))
 }

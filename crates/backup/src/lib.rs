@@ -3,6 +3,7 @@
 //!
 //! Everything here blocks, and must be called outside an async runtime.
 
+mod archiving;
 mod back_up;
 mod copy;
 mod error;
@@ -11,6 +12,7 @@ mod live;
 mod restore;
 mod saved;
 
+pub use archiving::Archiving;
 pub use back_up::{Added, Source, back_up};
 pub use error::BackupError;
 pub use keys::operators_keys;

@@ -13,6 +13,7 @@ use daybook_proof::{EntriesError, Evidence, Heard, Inquiry, Name, PublicKeys};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
+use crate::keys::backup_keys;
 use crate::{BackupError, Source, operators_keys};
 
 /// How long one question goes round the replicas. It outlasts a restart or an election.
@@ -81,6 +82,11 @@ impl Replica {
     }
 }
 
+pub(crate) fn runtime() -> Result<Runtime, ArchiveError> {
+    let built = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    built.map_err(ArchiveError::failed("start", "a runtime"))
+}
+
 pub(crate) fn checkpoint_keys(config: &Config) -> PublicKeys {
     let mut keys = PublicKeys::default();
     keys.add(Name::of_log(config.cluster), config.checkpoint_key.0);
@@ -91,13 +97,12 @@ impl LiveLog {
     /// Needs the operator's TLS key in `home`.
     pub fn open(home: &Home) -> Result<Self, BackupError> {
         let operator = Membership::load(home, Peer::Operator)?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let replica = |id| Replica { name: Peer::Log(id), control: None, refusal: None };
         Ok(Self {
             keys: checkpoint_keys(operator.first_config()),
             replicas: Mutex::new(operator.roster().logs().map(replica).collect()),
             is_current: Mutex::new(false),
-            runtime: runtime.map_err(ArchiveError::failed("start", "a runtime"))?,
+            runtime: runtime()?,
             operator,
         })
     }
@@ -132,11 +137,7 @@ impl LiveLog {
         let (own, path) =
             (operators_keys(home)?, home.key_path(Peer::Operator, KeyFile::Checkpoint));
         if path.exists() {
-            let seed = home.secret(Peer::Operator, KeyFile::Checkpoint)?;
-            return match seed.public_key() == self.operator.first_config().checkpoint_key {
-                true => Ok(own),
-                false => Err(BackupError::OtherCheckpointKey(path)),
-            };
+            return Ok(backup_keys(home, self.operator.first_config())?.and(own));
         }
         if self.may_go_back()? {
             return Ok(own);

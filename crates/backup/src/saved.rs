@@ -38,7 +38,7 @@ impl Saved {
 
     /// Whether its last entries can be read with the keys that it was opened with.
     pub fn is_open(&self) -> Result<bool, ArchiveError> {
-        self.archive.opens(self.last.before.position)
+        self.archive.opens(&self.last)
     }
 
     /// Reads and checks whatever has not been yet.

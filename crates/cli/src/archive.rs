@@ -1,11 +1,25 @@
 //! `daybook archive`.
 
-use anyhow::ensure;
-use daybook_backup::operators_keys;
+use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime};
 
-use crate::common::{ConfigArg, say};
+use anyhow::{bail, ensure};
+use daybook_backup::{Archiving, operators_keys};
+use daybook_cluster::{Home, KeyFile, Peer};
+use daybook_node::Survey;
+use daybook_node::advice::{self, Advice};
+use daybook_node::report::ArchiveState;
 
-/// Manage the encrypted copies of the log
+use crate::backup::S3_HELP;
+use crate::common::{ConfigArg, block_on, say};
+use crate::operator::lock_keys;
+use crate::status::tell;
+
+/// How long `set` waits to see each archive added to.
+const START_LIMIT: Duration = Duration::from_secs(30);
+const POLL_GAP: Duration = Duration::from_millis(100);
+
+/// Copy the log to folders or S3 as it grows, encrypted, to survive the loss of every node
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -16,6 +30,26 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Archive to each of these places from now on, and to no other
+    ///
+    /// The first run makes keys/operator/archive.key. Nothing can be restored without it, so copy
+    /// that folder off the site again. This command and every projection must reach each place by
+    /// the same name.
+    #[command(after_help = format!("Example:\n  daybook archive set /mnt/archive s3://records/pharmacy\n\n{S3_HELP} \
+                                    The projections need them too."))]
+    Set {
+        /// A folder or s3://BUCKET/PREFIX: empty, or this cluster's archive
+        #[arg(required = true, value_name = "URL")]
+        urls: Vec<PathBuf>,
+    },
+    /// Show how far each archive reaches, and what is wrong
+    Status {
+        /// Print {"archived_position": ..., "snapshot_position": ..., "archives": [...], "advice": [...]}
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stop archiving, and leave what has been archived
+    Stop,
     /// Print the keys that open this cluster's backups and archives, for an auditor
     ///
     /// `verify` and `receipt verify` take them as --archive-key. They show every record, but sign
@@ -26,11 +60,104 @@ enum Command {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let home = args.config.home()?;
     match args.command {
+        Command::Set { urls } => {
+            let names = set(&home, &urls)?;
+            let key = home.key_path(Peer::Operator, KeyFile::Archive);
+            say!("Nothing can be restored from an archive without {}.", key.display());
+            say!("Keep a copy of keys/operator/ and cluster.toml off the site, and apart from it.");
+            block_on(await_start(&home, &names))?;
+            names.iter().for_each(|name| say!("archiving to {name}"));
+        }
+        Command::Status { json } => status(&home, json)?,
+        Command::Stop => {
+            let _lock = lock_keys(&home)?;
+            Archiving::open(&home)?.stop()?;
+            say!("Archiving has stopped.");
+        }
         Command::Key => {
             let keys = operators_keys(&home)?.expose();
             ensure!(!keys.is_empty(), "{} lacks the operator's keys", home.folder().display());
             say!("{}", keys.trim_end());
-            Ok(())
         }
     }
+    Ok(())
+}
+
+/// Returns the archives' full names. It blocks.
+pub fn set(home: &Home, urls: &[PathBuf]) -> anyhow::Result<Vec<String>> {
+    let _lock = lock_keys(home)?;
+    Ok(Archiving::open(home)?.set(urls)?)
+}
+
+async fn survey(home: &Home) -> anyhow::Result<Survey> {
+    let config = home.config()?;
+    Ok(Survey::take(config.cluster, &config.roster).await)
+}
+
+/// That the operator reaches a place does not show that a projection does.
+async fn await_start(home: &Home, names: &[String]) -> anyhow::Result<()> {
+    let deadline = Instant::now() + START_LIMIT;
+    loop {
+        let survey = survey(home).await?;
+        let archives = survey.archives();
+        let has_begun =
+            |it: &ArchiveState| it.whole.archived_position > 0 && !it.working.is_empty();
+        if archives.iter().filter(|it| has_begun(it)).map(|it| &it.whole.url).eq(names) {
+            return Ok(());
+        }
+        if Instant::now() >= deadline {
+            tell(&advice::archives(&survey));
+            bail!(
+                "the settings are saved, but not every archive has been written to after \
+                 {START_LIMIT:?}. The projections keep trying; see `daybook archive status`"
+            );
+        }
+        tokio::time::sleep(POLL_GAP).await;
+    }
+}
+
+fn status(home: &Home, json: bool) -> anyhow::Result<()> {
+    let survey = block_on(survey(home))?;
+    let (archives, advice): (_, Vec<Advice>) = (survey.archives(), advice::archives(&survey));
+    ensure!(
+        !archives.is_empty() || survey.nodes.iter().any(|it| !it.name.is_log() && it.is_serving()),
+        "no projection is serving, and only they know of the archives; see `daybook status`"
+    );
+    if json {
+        let page = serde_json::json!({
+            // What every archive holds.
+            "archived_position": archives.iter().map(|it| it.whole.archived_position).min().unwrap_or(0),
+            "snapshot_position": 0,
+            "commit_position": survey.commit_position(),
+            "archives": archives,
+            "advice": advice,
+        });
+        say!("{page:#}");
+        return Ok(());
+    }
+    if archives.is_empty() {
+        say!("This cluster has no archive. `daybook archive set` starts one.");
+    }
+    for archive in &archives {
+        say!("{}", summary(archive));
+        let report = &archive.whole;
+        if let Some(since) = report.checked_since {
+            let seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().saturating_sub(since);
+            say!("  Its parts have been read again within {} h.", seconds.div_ceil(3600).max(1));
+        }
+        if report.cold_parts > 0 {
+            say!("  {} parts are in cold storage, and were not read.", report.cold_parts);
+        }
+        if report.mended_files > 0 {
+            let (count, last) = (report.mended_files, report.mended.join("; "));
+            say!("  {count} files have been mended, so check its storage. Last found: {last}.");
+        }
+    }
+    tell(&advice);
+    Ok(())
+}
+
+pub fn summary(ArchiveState { whole, .. }: &ArchiveState) -> String {
+    let (url, position, lag) = (&whole.url, whole.archived_position, whole.lag_ms as f64 / 1000.0);
+    format!("The archive {url} reaches position {position}, and is {lag:.1} s behind.")
 }

@@ -20,7 +20,7 @@ const POLL_GAP: Duration = Duration::from_millis(100);
 pub struct Args {
     #[command(flatten)]
     config: ConfigArg,
-    /// Print {"nodes": [...], "advice": [...], "caution": ...}
+    /// Print {"nodes": [...], "archives": [...], "advice": [...], "caution": ...}
     #[arg(long)]
     json: bool,
     /// First wait up to this long for writes to be taken and for every node to be sound, and fail otherwise
@@ -35,11 +35,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let advice = advise(&survey, config.roster.generation);
     let caution = caution(&survey);
     if args.json {
-        let page =
-            serde_json::json!({ "nodes": survey.nodes, "advice": advice, "caution": caution });
+        let page = serde_json::json!({ "nodes": survey.nodes, "archives": survey.archives(), "advice": advice, "caution": caution });
         say!("{page:#}");
     } else {
         say!("{}", crate::table::render(&rows(&survey, &config)));
+        survey.archives().iter().for_each(|archive| say!("{}", crate::archive::summary(archive)));
         if let Some(caution) = caution {
             say!("{caution}");
         }

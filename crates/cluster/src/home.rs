@@ -42,6 +42,8 @@ pub enum KeyFile {
     Authority,
     /// The administrator's first password. Only the operator holds it.
     AdminPassword,
+    /// Encrypts the archives. The operator holds it, once there is one. Nodes get it from the log.
+    Archive,
 }
 
 impl KeyFile {
@@ -54,6 +56,7 @@ impl KeyFile {
             Self::Checkpoint => "checkpoint.key",
             Self::Authority => "ca.key",
             Self::AdminPassword => "admin.password",
+            Self::Archive => "archive.key",
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
-use daybook_archive::Keyring;
+use daybook_archive::{Keyring, Settings};
 use daybook_cluster::frame::{self, MAX_FRAME_BYTES};
 use daybook_cluster::handshake::{self, HandshakeError, Stream};
 use daybook_cluster::{ClusterError, KeyFile, Lane, Membership, Peer, Roster};
@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
 
-use crate::Node;
 use crate::node::Role;
+use crate::{Node, archiver};
 
 /// A reply may take any time, so long as its bytes keep coming.
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
@@ -30,6 +30,7 @@ enum Request {
     Leave(Roster),
     AskRosters,
     AskBackupKey,
+    SetArchives(Settings),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -123,6 +124,11 @@ impl Control {
         Ok(if let Outcome::Keys(Exposed(text)) = outcome { Keyring::parse(&text) } else { None })
     }
 
+    /// Has a projection commit them to the log.
+    pub async fn set_archives(&mut self, settings: Settings) -> Result<(), ControlError> {
+        self.ask(Request::SetArchives(settings)).await.map(drop)
+    }
+
     /// Asks the leader to pass the lead to `heir`. The reply does not wait for the outcome.
     pub async fn hand_over(&mut self, heir: LogId) -> Result<(), ControlError> {
         self.ask(Request::HandOver(heir)).await.map(drop)
@@ -193,6 +199,14 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                 let keys = seed.map(|seed| Keyring::of_backups(seed.expose()));
                 keys.map(|it| Outcome::Keys(Exposed(it.expose()))).map_err(|it| it.to_string())
             }
+            Request::SetArchives(settings) => match &node.role {
+                Role::Projection(handle) => {
+                    let storing =
+                        archiver::store(&handle.projection, &node.membership, &settings, None);
+                    storing.await.map(|()| Outcome::Nothing)
+                }
+                Role::Log(_) => Err("it is not a projection".into()),
+            },
             Request::HandOver(heir) => match &node.role {
                 Role::Log(log) => {
                     log.hand_over_to(heir);

@@ -4,6 +4,7 @@
 //! operators what they are doing. [`run`] is one node's whole life.
 
 pub mod advice;
+mod archiver;
 pub mod bundle;
 mod client_threads;
 pub mod clock;
@@ -30,6 +31,7 @@ pub mod report;
 pub mod survey;
 mod upgrade;
 
+pub use archiver::wrapped_for;
 pub use control::{Control, ControlError};
 pub use create::{Founder, HeldHome, create, found};
 pub use error::NodeError;

@@ -10,7 +10,7 @@ use daybook_wire::{WAIT_BUCKETS_MS, Waits};
 use crate::Node;
 use crate::node::Role;
 use crate::projection_driver::ProjectionHandle;
-use crate::report::NodeState;
+use crate::report::{ArchiveReport, NodeState};
 
 #[derive(Default)]
 struct Page(String);
@@ -52,6 +52,7 @@ pub(crate) fn render(node: &Node) -> String {
             projection(&mut page, handle);
             store(&mut page, handle);
             comparison(&mut page, handle);
+            archives(&mut page, &handle.archiver.reports(), node.process().clock);
             clients(&mut page, handle.engine.stats());
         }
     }
@@ -148,6 +149,21 @@ fn comparison(page: &mut Page, handle: &ProjectionHandle) {
     page.flag("comparison_unable", matches!(progress.finding, Finding::Unable { .. }), "Whether it cannot compare its rows.");
     page.flag("comparison_behind", matches!(progress.finding, Finding::Behind { .. }), "Whether an entry has waited over a minute to be compared.");
     page.flag("comparison_disputed", matches!(progress.finding, Finding::Disputed { .. }), "Whether its rows and a peer's differ.");
+}
+
+#[rustfmt::skip]
+fn archives(page: &mut Page, reports: &[ArchiveReport], clock: u64) {
+    let each = |value: fn(&ArchiveReport) -> u64| reports.iter().map(value);
+    page.add("archives", reports.len(), "Archives that the cluster writes to.");
+    page.add("archive_position", each(|it| it.archived_position).min().unwrap_or(0), "The last entry that every archive holds.");
+    page.add("archive_lag_seconds", each(|it| it.lag_ms).max().unwrap_or(0) as f64 / 1000.0, "How long the oldest entry that some archive lacks has waited.");
+    page.flag("archive_failing", reports.iter().any(|it| it.problem.is_some()), "Whether it cannot add to an archive, or check one.");
+    page.flag("archive_damaged", reports.iter().any(|it| it.damage.is_some()), "Whether it has found damage in an archive, and could not mend it.");
+    page.add("archive_mended_total", each(|it| it.mended_files).sum::<u64>(), "Files of archives that it has mended.");
+    page.add("archive_cold_parts", each(|it| it.cold_parts).sum::<u64>(), "Parts that it could not check, since they are in cold storage.");
+    let since = reports.iter().filter_map(|it| it.checked_since).min();
+    let age = since.map(|since| clock.saturating_sub(since));
+    page.add("archive_unchecked_seconds", age.unwrap_or(0), "The longest that a part may have gone unread, if it is the projection that checks them.");
 }
 
 #[rustfmt::skip]

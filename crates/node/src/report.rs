@@ -7,6 +7,8 @@ use daybook_evidence::compare::Finding;
 use daybook_proof::TreeStatus;
 use serde::{Deserialize, Serialize};
 
+pub use crate::archiver::state::{ArchiveReport, ArchiveState};
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub name: Peer,
@@ -147,6 +149,8 @@ pub struct ProjectionReport {
     pub sheds_clients: bool,
     /// Of its rows with its peers'.
     pub comparison: Option<Finding>,
+    #[serde(default)]
+    pub archives: Vec<ArchiveReport>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

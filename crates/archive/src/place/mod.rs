@@ -12,7 +12,7 @@ use std::{fmt, fs, future};
 
 use bytes::Bytes;
 use daybook_disk::RealDisk;
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
@@ -85,6 +85,13 @@ impl Place {
             RealDisk::new(place).map_err(ArchiveError::failed("create", place.display()))?;
         }
         Self::open(place)
+    }
+
+    /// One name for each place, by which any process with the same mounts finds it.
+    pub fn full_name(&self) -> Result<String, ArchiveError> {
+        let Some(folder) = &self.folder else { return Ok(self.name.trim_end_matches('/').into()) };
+        let folder = folder.canonicalize().map_err(self.failed("find", ""))?;
+        folder.to_str().map(Into::into).ok_or_else(|| ArchiveError::BadPlace(self.name.clone()))
     }
 
     fn get_tagged(&self, file: &str) -> Result<Option<(Bytes, UpdateVersion)>, ArchiveError> {
@@ -203,6 +210,17 @@ impl Objects for Place {
         let files = self.store.list_with_offset(None, &Key::from(after)).map_ok(describe);
         let files = files.try_take_while(|file| future::ready(Ok(file.name.starts_with(prefix))));
         self.runtime.block_on(files.take(limit).try_collect()).map_err(self.failed("list", prefix))
+    }
+
+    async fn delete(&self, names: &[String]) -> Result<(), ArchiveError> {
+        let keys: Vec<_> = names.iter().map(|name| Ok(Key::from(&**name))).collect();
+        let deleted = self.store.delete_stream(stream::iter(keys).boxed()).map(|it| match it {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            outcome => outcome.map(drop),
+        });
+        self.runtime
+            .block_on(deleted.try_collect())
+            .map_err(ArchiveError::failed("delete in", self))
     }
 
     async fn any_file(&self) -> Result<Option<String>, ArchiveError> {

@@ -12,6 +12,8 @@ mod tour;
 
 /// Marks a folder as the demo's, so that made-up records never enter a real log.
 const FLAG: &str = "demo";
+/// A real one belongs at another site.
+const ARCHIVE: &str = "archive";
 const SCHEMA: &str = include_str!("schema.sql");
 
 /// Start a cluster with a pharmacy's tables and a live load, and take a short tour
@@ -42,6 +44,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         for statement in SCHEMA.split_terminator(";\n") {
             daybook_client::run(&client, statement).await?;
         }
+        let (home, archive) = (cluster.home.clone(), [cluster.home.folder().join(ARCHIVE)]);
+        tokio::task::spawn_blocking(move || crate::archive::set(&home, &archive)).await??;
         cluster.announce().await;
         let load = load::Load::start(&projections).await?;
         tour::lead(cluster, &projections, &load).await?;
@@ -51,6 +55,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         say!("\nThe cluster and its pharmacies keep running. Try your own SQL, or Ctrl-C to stop:");
         say!("  psql \"$(cat {})\"", cluster.home.admin_url_path().display());
         say!("Or open the console: {}", cluster.console());
+        say!(
+            "Or see its archive: daybook archive status --config {}",
+            cluster.home.folder().display()
+        );
         cluster.watch().await
     }))
 }

@@ -23,7 +23,11 @@ async fn back_up(cluster: &Cluster, acknowledged: &Record) -> u64 {
     reached
 }
 
-async fn answers_at(cluster: &Cluster, name: &str, position: u64) -> Vec<Vec<Vec<Option<String>>>> {
+pub async fn answers_at(
+    cluster: &Cluster,
+    name: &str,
+    position: u64,
+) -> Vec<Vec<Vec<Option<String>>>> {
     let mut answers = Vec::new();
     for sql in [
         format!("SELECT *, _position, _time, _actor FROM ledger AS OF POSITION {position}"),

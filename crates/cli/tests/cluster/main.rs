@@ -1,5 +1,6 @@
 //! Tests that run the real binary: every node a process, on real sockets and disks.
 
+mod archives;
 mod backups;
 mod busy_rows;
 mod commands;

@@ -4,10 +4,12 @@ use daybook_cluster::Peer;
 use daybook_evidence::compare::Finding;
 use serde::Serialize;
 
+pub use self::archive::archives;
 use self::version::{is_older_build, older_builds, unfinished_upgrade};
 use crate::Survey;
 use crate::report::{LogReport, NodeState, Process, Report};
 
+mod archive;
 mod version;
 
 const DAY: u64 = 24 * 60 * 60;
@@ -49,6 +51,7 @@ pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
     for node in &survey.nodes {
         found.extend(node.process.iter().flat_map(|process| links(node.name, process, survey)));
     }
+    found.extend(archives(survey));
     found.extend(survey.nodes.iter().filter_map(stuck_files));
     found.extend(unfinished_upgrade(survey));
     found.extend(upkeep(survey, generation));

@@ -27,6 +27,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
+use crate::archiver::Archiver;
 use crate::client_threads::ClientThreads;
 use crate::descriptors::{Descriptors, Slot};
 use crate::driver::{Condition, Driver};
@@ -57,6 +58,7 @@ pub(crate) struct ProjectionHandle {
     pub health: Arc<StoreHealth>,
     pub comparison: Comparison,
     pub shedding: Shedding,
+    pub archiver: Archiver,
     threads: Arc<ClientThreads>,
 }
 
@@ -136,9 +138,10 @@ impl ProjectionHandle {
             comparison: comparison.clone(),
             shedding: shedding.clone(),
         };
+        let archiver = Archiver::start(&projection, membership, network)?;
         let threads = ClientThreads::start(most_threads)?;
         Ok((
-            Self { projection, engine, server, health, comparison, shedding, threads },
+            Self { projection, engine, server, health, comparison, shedding, archiver, threads },
             tokio::spawn(driver.run(events, waker)),
         ))
     }
@@ -170,6 +173,7 @@ impl ProjectionHandle {
             apply_rate: Some(status.apply_rate),
             source: Some(Peer::Log(status.source)),
             comparison: Some(self.comparison.progress().finding),
+            archives: self.archiver.reports(),
             sheds_clients: self.shedding.strain().is_shedding,
             rebuild: status.rebuild.map(|copy| Rebuild {
                 donor: Peer::Projection(copy.donor),

@@ -1,0 +1,78 @@
+//! What one projection does for an archive besides uploading: checking it, and deleting small parts.
+
+use std::time::Duration;
+
+use daybook_format::Position;
+
+use crate::head::Head;
+use crate::small::Small;
+use crate::{ArchiveError, Checked, Log, Objects, Scrub, Writer};
+
+const STEP_GAP: Duration = Duration::from_secs(5);
+/// Reading is paid for, so a round that is ahead of its pace reads no faster than this.
+const SPARE_BYTES_A_SECOND: u64 = 100 << 10;
+/// Before a joined small part is deleted, so that a reader that has listed it can finish.
+const DELETE_DELAY: Duration = Duration::from_secs(15);
+/// A write that arrives late can bring a small part back, after it was deleted.
+const SWEEP_GAP: Duration = Duration::from_secs(600);
+const SWEEP_PARTS: usize = 1000;
+
+/// Times are since 1970.
+#[derive(Default)]
+pub struct Upkeep {
+    stepped_at: Duration,
+    /// Until then, it reads old parts only to keep the round's pace.
+    paid_at: Duration,
+    /// Where the head said that the parts end, and since when.
+    joined: (Position, Duration),
+    swept: (Position, Duration),
+    /// The caller may take what is `mended` out of it.
+    pub checked: Checked,
+    /// Why small parts were last left in place. That costs only room.
+    pub undeleted: Option<String>,
+}
+
+impl Upkeep {
+    pub fn is_due(&self, now: Duration) -> bool {
+        self.checked.is_behind || now.abs_diff(self.stepped_at) >= STEP_GAP
+    }
+
+    pub async fn step(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        now: Duration,
+    ) -> Result<(), ArchiveError> {
+        let is_behind = std::mem::take(&mut self.checked.is_behind);
+        self.stepped_at = now;
+        let mut scrub = Scrub::new(writer);
+        scrub.checked = Checked { read_bytes: 0, ..self.checked.clone() };
+        scrub.is_glance = !is_behind && now < self.paid_at;
+        let outcome = scrub.step(now, Position::UNCOMMITTED).await;
+        self.checked = scrub.checked;
+        if outcome.is_ok() && !scrub.is_glance {
+            self.paid_at =
+                now + Duration::from_secs(self.checked.read_bytes / SPARE_BYTES_A_SECOND);
+        }
+        // Nothing is deleted from an archive that may be damaged.
+        outcome?;
+
+        let (joined, since) = self.joined;
+        if now.abs_diff(since) >= DELETE_DELAY {
+            if joined > self.swept.0 || now.abs_diff(self.swept.1) >= SWEEP_GAP {
+                let swept = sweep(writer.objects, joined).await;
+                self.undeleted = swept.as_ref().err().map(ToString::to_string);
+                self.swept = (if swept.unwrap_or(true) { joined } else { self.swept.0 }, now);
+            }
+            self.joined = (Head::open(writer.objects, writer.log.cluster()).await?.0.joined, now);
+        }
+        Ok(())
+    }
+}
+
+/// Deletes small parts up to `joined`, which a head has stated. So a writer has read back parts
+/// that hold their entries. Returns whether that was all of them.
+async fn sweep(objects: &impl Objects, joined: Position) -> Result<bool, ArchiveError> {
+    let listed = Small::list(objects, Position::ORIGIN, SWEEP_PARTS).await?.into_iter();
+    let names: Vec<_> = listed.filter(|it| it.last <= joined).map(|it| it.name).collect();
+    objects.delete(&names).await.map(|()| names.len() < SWEEP_PARTS)
+}

@@ -1,0 +1,235 @@
+//! Keeping an archive within seconds of the log.
+//!
+//! Every projection runs an [`Uploader`]. The one that last raised the head goes on, and the others
+//! step in if the head stands still. That only saves work: any number may write at once.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use daybook_format::Position;
+
+use crate::file::HEAD;
+use crate::head::Head;
+use crate::small::Small;
+use crate::{ArchiveError, Damage, End, Log, Objects, Part, Writer, objects};
+
+/// Between small parts, and so about what the loss of the whole site loses.
+const UPLOAD_GAP: Duration = Duration::from_secs(1);
+/// Between looks at the head, while there is nothing to add.
+const IDLE_GAP: Duration = Duration::from_secs(5);
+/// How long the head may stand still before the first in line steps in, and then each other.
+const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE_BY_RANK: Duration = Duration::from_secs(1);
+/// Small parts are joined once they fill a part, or are this old.
+const JOIN_AGE: Duration = Duration::from_secs(300);
+/// Until then, a few of them are read again this often.
+const REREAD_GAP: Duration = Duration::from_secs(4);
+const REREAD_PARTS: usize = 4;
+/// An archive that is ahead of the log for this long is not merely better informed.
+const AHEAD_LIMIT: Duration = Duration::from_secs(60);
+
+/// What an uploader has itself read back. It relies on no other's small parts.
+struct Own {
+    joined: End,
+    /// Invariant: at or after `joined`, and `small` covers the entries between.
+    reached: End,
+    /// In the order in which they are to be read again.
+    small: VecDeque<Small>,
+    /// The size of their entries.
+    small_bytes: usize,
+    reread_at: Duration,
+    /// Whether to write parts until they reach the commit point.
+    is_catching_up: bool,
+}
+
+/// Times are from any fixed start.
+#[derive(Default)]
+pub struct Uploader {
+    /// As last seen.
+    head: Option<Head>,
+    looked_at: Option<Duration>,
+    /// Since when the head has stood still, although there was work or the log was behind it.
+    still_since: Duration,
+    was_level: bool,
+    /// Since when it has said that there are small parts after the same part.
+    unjoined_since: Duration,
+    /// `Some` while the head is as this uploader left it.
+    own: Option<Own>,
+    /// The files that were found damaged, and are no longer needed or are sound again.
+    pub mended: Vec<(String, Damage)>,
+}
+
+impl Uploader {
+    /// Every entry up to here is in the archive. `None` until the head has been read.
+    pub fn reached(&self) -> Option<Position> {
+        self.head.map(|head| head.reached.position)
+    }
+
+    pub fn is_uploading(&self) -> bool {
+        self.own.is_some()
+    }
+
+    /// Whether [`Uploader::step`] should be called now.
+    pub fn is_due(&self, now: Duration, commit: Position) -> bool {
+        let gap = match &self.own {
+            Some(own) if own.is_catching_up => Duration::ZERO,
+            _ if self.reached() == Some(commit) => IDLE_GAP,
+            _ => UPLOAD_GAP,
+        };
+        self.looked_at.is_none_or(|then| now >= then + gap)
+    }
+
+    /// Looks at the head, and adds one file if it is this uploader's turn. `rank` is its place in
+    /// the line. After an error it starts again from what the archive holds.
+    pub async fn step(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        now: Duration,
+        (commit, rank): (Position, u32),
+    ) -> Result<(), ArchiveError> {
+        let own = self.own.take();
+        self.looked_at = Some(now);
+        let (head, damage) = Head::open(writer.objects, writer.log.cluster()).await?;
+        self.mended.extend(damage.map(|damage| (HEAD.into(), damage)));
+        let is_same = self.head == Some(head);
+        self.see(head, now);
+
+        let is_join_due = now >= self.unjoined_since + JOIN_AGE;
+        let mut own = own.filter(|_| is_same);
+        let has_work = commit > head.reached.position || is_join_due;
+        let is_level = commit == head.reached.position && !has_work;
+        // Time in which there was nothing to do is not held against whoever should do it.
+        if std::mem::replace(&mut self.was_level, is_level) {
+            self.still_since = now;
+        }
+        if commit < head.reached.position {
+            let (archive, cluster) = (head.reached.position, commit);
+            let is_stuck = now >= self.still_since + AHEAD_LIMIT;
+            return if is_stuck { Err(ArchiveError::Ahead { archive, cluster }) } else { Ok(()) };
+        }
+        if own.is_none() {
+            let is_new = head.reached.position == Position::ORIGIN;
+            let patience = if is_new { Duration::ZERO } else { PATIENCE } + PATIENCE_BY_RANK * rank;
+            if !has_work || now < self.still_since + patience {
+                return Ok(());
+            }
+            own = Self::take_over(writer, commit).await?;
+        }
+        let Some(mut own) = own else { return Ok(()) };
+
+        if own.is_catching_up || is_join_due || own.small_bytes >= writer.part_bytes {
+            own.join(writer, commit).await?;
+        } else if own.reached.tip.position < commit {
+            own.add_small(writer, commit).await?;
+        }
+        let wanted = writer.head_at(&own.joined, own.reached.tip);
+        if wanted.reached.position > head.reached.position || wanted.joined > head.joined {
+            let (raised, is_ours) = wanted.raise(writer.objects, false).await?;
+            self.see(raised, now);
+            if !is_ours || raised.joined != wanted.joined {
+                return Ok(());
+            }
+        }
+        if now >= own.reread_at + REREAD_GAP {
+            own.reread_at = now;
+            self.reread(writer, &mut own).await?;
+        }
+        self.own = Some(own);
+        Ok(())
+    }
+
+    fn see(&mut self, head: Head, now: Duration) {
+        let before = self.head.replace(head);
+        if before != Some(head) {
+            self.still_since = now;
+        }
+        let had_small = before.is_some_and(|it| it.joined == head.joined && it.has_small_parts());
+        if !had_small || !head.has_small_parts() {
+            self.unjoined_since = now;
+        }
+    }
+
+    /// `None` if the parts already go past `commit`.
+    async fn take_over(
+        writer: &Writer<'_, impl Objects, impl Log>,
+        commit: Position,
+    ) -> Result<Option<Own>, ArchiveError> {
+        let (joined, furthest) = writer.resume().await?;
+        if furthest.position > commit {
+            return Ok(None);
+        }
+        writer.check_history(furthest).await?;
+        let (reached, small) = (joined.clone(), VecDeque::new());
+        Ok(Some(Own {
+            joined,
+            reached,
+            small,
+            small_bytes: 0,
+            reread_at: Duration::ZERO,
+            is_catching_up: true,
+        }))
+    }
+
+    /// A small part is not mended. It is joined at once, from the log.
+    async fn reread(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        own: &mut Own,
+    ) -> Result<(), ArchiveError> {
+        for _ in 0..own.small.len().min(REREAD_PARTS) {
+            if own.is_catching_up {
+                break;
+            }
+            let damage = match own.small[0].read(writer.objects, writer.log.cluster()).await {
+                Ok(stored) => stored.file.is_decayed.then_some(Damage::Decayed),
+                // Another uploader may have joined it, while this one was paused.
+                Err(ArchiveError::Damaged { damage, .. }) => {
+                    let joined = Head::read(writer.objects).await?.0.joined;
+                    (joined < own.small[0].last).then_some(damage)
+                }
+                Err(error) => return Err(error),
+            };
+            self.mended.extend(damage.map(|damage| (own.small[0].name.clone(), damage)));
+            own.is_catching_up = damage.is_some();
+            own.small.rotate_left(1);
+        }
+        Ok(())
+    }
+}
+
+impl Own {
+    async fn add_small(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        commit: Position,
+    ) -> Result<(), ArchiveError> {
+        let (header, bytes) = writer.gather(&self.reached, commit).await?;
+        let small = Small::of(&header, &bytes);
+        let open = |file| Part::open(small.decode(file, header.cluster)?, writer.keys);
+        let part = objects::store(writer.objects, &small.name, &bytes, open).await?;
+        self.reached.pass(&part)?;
+        self.small_bytes += part.entries_bytes();
+        self.is_catching_up = small.last < commit;
+        self.small.push_back(small);
+        Ok(())
+    }
+
+    /// The part is made from the log, like any other.
+    async fn join(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        commit: Position,
+    ) -> Result<(), ArchiveError> {
+        if self.joined.tip.position < commit {
+            writer.add(&mut self.joined, commit).await?;
+        }
+        let joined = self.joined.tip.position;
+        self.small.retain(|small| small.last > joined);
+        self.small_bytes = self.small_bytes.saturating_sub(writer.part_bytes);
+        if self.small.is_empty() {
+            (self.reached, self.small_bytes) = (self.joined.clone(), 0);
+        }
+        self.is_catching_up &= joined < commit;
+        Ok(())
+    }
+}

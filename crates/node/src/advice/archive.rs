@@ -1,0 +1,47 @@
+//! What is wrong with the archives.
+
+use super::{Advice, advice, list};
+use crate::Survey;
+use crate::archiver::state::ArchiveState;
+
+const LAGGING_MS: u64 = 30_000;
+
+pub fn archives(survey: &Survey) -> Vec<Advice> {
+    survey
+        .archives()
+        .iter()
+        .flat_map(|archive| [damage(archive), hold_up(archive)])
+        .flatten()
+        .collect()
+}
+
+fn damage(ArchiveState { whole, .. }: &ArchiveState) -> Option<Advice> {
+    Some(advice(
+        format!("The archive {} is damaged: {}.", whole.url, whole.damage.as_ref()?),
+        "A restore from it may stop there. Keep that file as evidence and move it away, and it is \
+         written again. Or add another archive with `daybook archive set`.",
+    ))
+}
+
+fn hold_up(ArchiveState { whole, failing, working }: &ArchiveState) -> Option<Advice> {
+    let (url, position, seconds) = (&whole.url, whole.archived_position, whole.lag_ms / 1000);
+    let is_lagging = whole.lag_ms >= LAGGING_MS;
+    let lag = format!("It reaches position {position}, and is {seconds} s behind.");
+    match &whole.problem {
+        Some(problem) => Some(advice(
+            match working.is_empty() || is_lagging {
+                true => format!("The archive {url} fails on {}: {problem}. {lag}", list(failing)),
+                false => format!("The archive {url} goes on without {}: {problem}.", list(failing)),
+            },
+            "No write is held up. Every projection needs that folder, or the AWS_ settings in its \
+             environment. If the archive is gone, `daybook archive set` starts it again.",
+        )),
+        None => is_lagging.then(|| {
+            advice(
+                format!("The archive {url} lags. {lag}"),
+                "Losing every node now would lose the later writes. Unless it is new or catching \
+                 up, check the link to it, and the projections' output.",
+            )
+        }),
+    }
+}

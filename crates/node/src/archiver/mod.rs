@@ -1,0 +1,77 @@
+//! A projection's part in archiving. It follows the settings in the log, and has threads for each
+//! archive. Nothing waits for those, so no fault of an archive holds up a client, or another archive.
+
+mod settings;
+pub mod state;
+mod workers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use daybook_archive::Settings;
+use daybook_cluster::{KeyFile, Membership, Network};
+use daybook_lock::Mutex;
+use daybook_projection::Projection;
+
+pub(crate) use settings::store;
+pub use settings::wrapped_for;
+use state::{ArchiveReport, Gauges};
+use workers::Surroundings;
+
+use crate::NodeError;
+
+const LOOK_GAP: Duration = Duration::from_millis(250);
+
+/// One for each archive. Its threads end once it has been dropped from here.
+#[derive(Clone, Default)]
+pub(crate) struct Archiver(Arc<Mutex<Vec<Arc<Gauges>>>>);
+
+impl Archiver {
+    pub fn start(
+        projection: &Projection,
+        membership: &Arc<Membership>,
+        network: &Network,
+    ) -> Result<Self, NodeError> {
+        let seed = membership.home().secret(membership.me(), KeyFile::Signing)?.expose();
+        let archiver = Self::default();
+        let around = Arc::new(Surroundings::new(projection, membership, network));
+        tokio::spawn(archiver.clone().follow(around, seed));
+        Ok(archiver)
+    }
+
+    pub fn reports(&self) -> Vec<ArchiveReport> {
+        self.0.lock().iter().map(|gauges| gauges.report()).collect()
+    }
+
+    async fn follow(self, around: Arc<Surroundings>, seed: [u8; 32]) {
+        let (projection, membership) = (&around.projection, &around.membership);
+        let (mut seen, mut running) = (None::<Settings>, None);
+        loop {
+            tokio::time::sleep(LOOK_GAP).await;
+            // While it replays, it would meet settings that have since been replaced.
+            let Some(commit) = around.commit() else { continue };
+            self.0.lock().iter().for_each(|gauges| gauges.note_commit(commit));
+            let Ok(Some(found)) = settings::read(&projection.view().latest(), membership) else {
+                continue;
+            };
+            if seen.as_ref() != Some(&found) {
+                let wanted = Some((found.places.clone(), found.keys_for(seed)));
+                if let Some((places, keys)) = wanted.as_ref().filter(|_| wanted != running) {
+                    tracing::info!(?places, "archiving");
+                    let start = |place| workers::start(&around, place, places, keys.as_ref());
+                    *self.0.lock() = places.iter().map(start).collect();
+                }
+                (seen, running) = (Some(found.clone()), wanted);
+            }
+            // A member that has been added, or given a new key, gets the archive's from the others.
+            if let Some((places, Some(keys))) = &running
+                && found.generation < membership.roster().generation
+            {
+                let new = wrapped_for(membership, places.clone(), keys);
+                if let Err(error) = store(projection, membership, &new, Some(&found)).await {
+                    tracing::debug!(error, "the archive's keys were not wrapped for new members");
+                }
+            }
+        }
+    }
+}

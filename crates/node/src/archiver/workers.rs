@@ -1,0 +1,215 @@
+//! The two threads of one archive. They block on its storage, and on the log's answers.
+
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant, SystemTime};
+
+use daybook_archive::{
+    Archive, ArchiveError, Copies, Keyring, Log, PART_BYTES, Place, Upkeep, Uploader, Writer,
+    blocking,
+};
+use daybook_cluster::{Membership, Network, Peer};
+use daybook_format::protocol::{Answer, Claim, Query, Stretch};
+use daybook_format::{ClusterId, Hash, Position};
+use daybook_projection::{Projection, State};
+use daybook_proof::{EntriesError, Evidence, Name, PublicKeys};
+use tokio::runtime::Handle;
+
+use super::state::{Failure, Gauges};
+use crate::process::{Priority, spawn_worker};
+
+const LOOK_GAP: Duration = Duration::from_millis(50);
+/// For one answer of the log, which may hold the largest entry.
+const ANSWER_LIMIT: Duration = Duration::from_secs(60);
+/// Before a place that could not be opened is tried again.
+const OPEN_GAP: Duration = Duration::from_secs(1);
+const UPLOADER: usize = 0;
+const UPKEEP: usize = 1;
+
+pub struct Surroundings {
+    pub projection: Projection,
+    pub membership: Arc<Membership>,
+    network: Network,
+    signers: PublicKeys,
+    runtime: Handle,
+}
+
+impl Surroundings {
+    /// Call it inside the runtime.
+    pub fn new(projection: &Projection, membership: &Arc<Membership>, network: &Network) -> Self {
+        let mut signers = PublicKeys::default();
+        signers.add(Name::of_log(membership.cluster()), membership.first_config().checkpoint_key.0);
+        let (projection, membership) = (projection.clone(), membership.clone());
+        Self {
+            projection,
+            membership,
+            network: network.clone(),
+            signers,
+            runtime: Handle::current(),
+        }
+    }
+
+    /// The highest commit point that it has heard of, if it is in touch with the log.
+    pub fn commit(&self) -> Option<Position> {
+        let status = self.projection.status();
+        (status.state == State::Serving && !status.is_cut_off).then_some(status.commit)
+    }
+
+    /// How many of the projections that it can reach come before it.
+    fn rank(&self) -> u32 {
+        let is_before =
+            |peer: &Peer| matches!(peer, Peer::Projection(_)) && *peer < self.membership.me();
+        self.network.connected().into_iter().filter(is_before).count() as u32
+    }
+}
+
+fn unanswered(cause: impl ToString) -> EntriesError {
+    EntriesError::Unreadable(cause.to_string())
+}
+
+impl Log for Surroundings {
+    fn cluster(&self) -> ClusterId {
+        self.membership.cluster()
+    }
+
+    fn keys(&self) -> &PublicKeys {
+        &self.signers
+    }
+
+    async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
+        let asking = self.projection.ask_log(Query::Entries { after, last }, ANSWER_LIMIT);
+        match self.runtime.block_on(asking).map_err(unanswered)? {
+            Answer::Entries(stretch) => Ok(stretch),
+            _ => Err(unanswered("a log replica answered another question")),
+        }
+    }
+
+    async fn checkpoint(&self, size: Position, _: Hash) -> Result<String, EntriesError> {
+        let asking = self.projection.prove(size, Claim::Checkpoint, ANSWER_LIMIT);
+        match self.runtime.block_on(asking).map_err(unanswered)? {
+            Evidence::Checkpoint(note) => Ok(note),
+            Evidence::Proof(_) => Err(unanswered("a log replica answered another question")),
+        }
+    }
+}
+
+/// The threads run for as long as what is returned is kept.
+pub fn start(
+    around: &Arc<Surroundings>,
+    url: &String,
+    all: &[String],
+    keys: Option<&Keyring>,
+) -> Arc<Gauges> {
+    let gauges = Arc::new(Gauges::default());
+    gauges.change(|state| state.report.url.clone_from(url));
+    let Some(keys) = keys else {
+        let text = "the archive's key has not been wrapped for this member; run `daybook archive \
+                    set` again if this lasts";
+        let failure = Failure { text: text.into(), is_damage: false };
+        gauges.change(|state| state.failures[UPLOADER] = Some(failure));
+        return gauges;
+    };
+    let worker = || Worker {
+        around: around.clone(),
+        url: url.clone(),
+        others: all.iter().filter(|other| *other != url).cloned().collect(),
+        keys: keys.clone(),
+        gauges: Arc::downgrade(&gauges),
+    };
+    let (uploading, keeping) = (worker(), worker());
+    // What the loss of the site loses must not grow with the clients' load.
+    spawn_worker("upload", Priority::Normal, move || uploading.upload());
+    spawn_worker("upkeep", Priority::Background, move || keeping.keep_up());
+    gauges
+}
+
+struct Worker {
+    around: Arc<Surroundings>,
+    url: String,
+    others: Vec<String>,
+    keys: Keyring,
+    gauges: Weak<Gauges>,
+}
+
+impl Worker {
+    /// Calls `step` again and again. It returns `None` if nothing was due.
+    fn run(
+        &self,
+        which: usize,
+        mut step: impl FnMut(&Place, Position, &Gauges) -> Option<Result<(), ArchiveError>>,
+    ) {
+        let mut place = None;
+        while let Some(gauges) = self.gauges.upgrade() {
+            let (outcome, gap) = match &place {
+                Some(place) => {
+                    let outcome = self.around.commit().and_then(|it| step(place, it, &gauges));
+                    let gap =
+                        if matches!(outcome, Some(Ok(()))) { Duration::ZERO } else { LOOK_GAP };
+                    (outcome, gap)
+                }
+                None => match Place::open(Path::new(&self.url)) {
+                    Ok(opened) => {
+                        place = Some(opened);
+                        (Some(Ok(())), Duration::ZERO)
+                    }
+                    Err(error) => (Some(Err(error)), OPEN_GAP),
+                },
+            };
+            if let Some(failure) = outcome.map(|it| it.err().map(Failure::from)) {
+                let before =
+                    gauges.change(|it| std::mem::replace(&mut it.failures[which], failure.clone()));
+                if let (None, Some(Failure { text, .. })) = (before, failure) {
+                    tracing::warn!(archive = self.url, problem = text, "archiving is held up");
+                }
+            }
+            drop(gauges);
+            std::thread::sleep(gap);
+        }
+    }
+
+    fn writer<'a, L>(&'a self, objects: &'a Place, log: &'a L) -> Writer<'a, Place, L> {
+        Writer { objects, log, keys: &self.keys, part_bytes: PART_BYTES, is_plain: false }
+    }
+
+    fn upload(&self) {
+        let (mut uploader, started) = (Uploader::default(), Instant::now());
+        self.run(UPLOADER, |place, commit, gauges| {
+            let now = Some(started.elapsed()).filter(|&now| uploader.is_due(now, commit))?;
+            let writer = self.writer(place, &*self.around);
+            let outcome = blocking(uploader.step(&writer, now, (commit, self.around.rank())));
+            gauges.change(|state| {
+                state.report.archived_position = uploader.reached().unwrap_or_default().get();
+                state.report.is_uploading = uploader.is_uploading();
+                state.note_mended(uploader.mended.drain(..));
+            });
+            Some(outcome)
+        });
+    }
+
+    fn keep_up(&self) {
+        let mut upkeep = Upkeep::default();
+        self.run(UPKEEP, |place, _, gauges| {
+            let now = SystemTime::UNIX_EPOCH.elapsed().ok().filter(|&now| upkeep.is_due(now))?;
+            // It falls to the uploader, which has shown that it can reach the archive. While there
+            // is nothing to upload there may be none, so the first in line does it too.
+            if !gauges.change(|state| state.report.is_uploading) && self.around.rank() > 0 {
+                gauges.change(|it| (it.failures[UPKEEP], it.report.checked_since) = (None, None));
+                return None;
+            }
+            let open = |url| Archive::open(Place::open(Path::new(url))?, self.keys.clone());
+            let log = Copies::new(&*self.around, self.others.iter().flat_map(open));
+            let had_deleted = upkeep.undeleted.is_none();
+            let outcome = blocking(upkeep.step(&self.writer(place, &log), now));
+            if let Some(problem) = upkeep.undeleted.as_ref().filter(|_| had_deleted) {
+                tracing::info!(archive = self.url, problem, "joined small parts are left in place");
+            }
+            gauges.change(|state| {
+                let checked = &mut upkeep.checked;
+                state.report.checked_since = Some(checked.since.as_secs()).filter(|&it| it > 0);
+                state.report.cold_parts = checked.cold_parts;
+                state.note_mended(checked.mended.drain(..));
+            });
+            Some(outcome)
+        });
+    }
+}
