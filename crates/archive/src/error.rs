@@ -120,7 +120,7 @@ pub enum Damage {
     Unjoined,
     #[error("has entries that its checkpoint does not vouch for")]
     Unvouched,
-    #[error("starts inside another part")]
+    #[error("starts inside another part, and is not a sound one; no restore needs it")]
     Stray,
 }
 

@@ -37,6 +37,7 @@ pub enum Kind {
     Head = 1,
     Part = 2,
     Checked = 3,
+    Small = 4,
 }
 
 pub fn encode(kind: Kind, header: &impl Serialize, body: &[Vec<u8>]) -> Bytes {

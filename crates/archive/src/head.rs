@@ -57,11 +57,17 @@ impl Head {
 
     /// A head that claims nothing, for an archive whose own is lost. `None` if it has no part.
     pub async fn make_up(objects: &impl Objects) -> Result<Option<Self>, ArchiveError> {
-        let Some(&(after, _)) = list_parts(objects, Position::ORIGIN, 1).await?.first() else {
-            return Ok(None);
-        };
-        let first = Stored::read(objects, None, after).await?;
-        Ok(Some(Self::empty(first.header.cluster, first.file.is_plain())))
+        let mut outcome = Ok(None);
+        for (after, _) in list_parts(objects, Position::ORIGIN, usize::MAX).await?.into_iter().rev()
+        {
+            match Stored::read(objects, None, after).await {
+                Err(error) if error.is_loss() => outcome = Err(error),
+                part => {
+                    return part.map(|it| Some(Self::empty(it.header.cluster, it.file.is_plain())));
+                }
+            }
+        }
+        outcome
     }
 
     /// The head of this cluster's archive. One that is lost or has decayed is written again, and
@@ -124,14 +130,14 @@ impl Head {
             outcome.set((new, new != old));
             Ok(Some(new.encode()).filter(|new| file.is_decayed || *new != file.bytes))
         };
-        let mut tries = 1;
-        loop {
+        for _ in 0..objects::READ_TRIES {
             match objects.update(HEAD, change).await {
-                Err(error) if error.is_loss() && tries < objects::READ_TRIES => tries += 1,
+                // That was one answer. This fails if they all agree.
+                Err(error) if error.is_loss() => _ = Self::read(objects).await?,
                 updated => return updated.map(|()| outcome.get()),
             }
-            objects.pause(objects::READ_GAP).await;
         }
+        Err(objects::differing(objects, HEAD))
     }
 }
 

@@ -10,8 +10,9 @@ use futures_util::FutureExt;
 use crate::file::{File, PART_PREFIX, part_after, part_name};
 use crate::{ArchiveError, Damage};
 
-/// A file is called missing or damaged only if this many reads in a row say so.
+/// A file is called missing or damaged only if this many reads in a row give the same answer.
 pub(crate) const READ_TRIES: usize = 3;
+const MOST_READS: usize = 12;
 pub(crate) const READ_GAP: Duration = Duration::from_millis(200);
 /// S3 may call a name taken while another write to it is under way, and that write may fail.
 const PUT_TRIES: usize = 10;
@@ -70,22 +71,25 @@ pub(crate) async fn read<T>(
     name: &str,
     decode: impl Fn(File) -> Result<T, ArchiveError>,
 ) -> Result<T, ArchiveError> {
-    let mut best = Err(Damage::Missing.of(name));
-    for tries in 1..=READ_TRIES {
-        if let Some(bytes) = objects.get(name).await? {
-            let file = File::check(name, bytes);
-            let is_sound = file.as_ref().is_ok_and(|file| !file.is_decayed);
-            match file.and_then(&decode) {
-                Ok(found) if is_sound => return Ok(found),
-                Err(_) if best.is_ok() => {}
-                outcome => best = outcome,
-            }
+    let (mut last, mut times) = (None, 0);
+    for _ in 0..MOST_READS {
+        let answer = objects.get(name).await?;
+        times = if answer == last { times + 1 } else { 1 };
+        last.clone_from(&answer);
+        let file =
+            answer.ok_or_else(|| Damage::Missing.of(name)).and_then(|it| File::check(name, it));
+        let is_sound = file.as_ref().is_ok_and(|file| !file.is_decayed);
+        let outcome = file.and_then(&decode);
+        if is_sound && outcome.is_ok() || times == READ_TRIES {
+            return outcome;
         }
-        if tries < READ_TRIES {
-            objects.pause(READ_GAP).await;
-        }
+        objects.pause(READ_GAP).await;
     }
-    best
+    Err(differing(objects, name))
+}
+
+pub(crate) fn differing(objects: &impl Objects, name: &str) -> ArchiveError {
+    ArchiveError::failed("read", format!("{name} in {objects}"))("the answers differ")
 }
 
 /// `None` in place of the error that a file is missing.

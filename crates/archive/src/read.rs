@@ -1,4 +1,7 @@
 //! Reading an archive. Nothing leaves a part before the whole of it has been checked.
+//!
+//! Parts overlap only if one was lost, and a writer that did not know its end has taken its name.
+//! Every sound part is a stretch of the one log, so any that has the next entry will do.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -10,7 +13,7 @@ use daybook_format::{ClusterId, Position, Tip};
 use daybook_proof::{Entries, EntriesError, PublicKeys};
 use parking_lot::Mutex;
 
-use crate::file::{HEAD, part_name};
+use crate::file::{HEAD, Kind, part_name};
 use crate::head::Head;
 use crate::objects::{if_there, list_parts};
 use crate::small::Small;
@@ -25,6 +28,8 @@ const MAX_READERS: usize = 12;
 const GROUP_BYTES: u64 = 8 << 20;
 /// A writer may join small parts and delete them, between a listing and the reads.
 const END_TRIES: usize = 6;
+/// How many earlier parts may overlap a position.
+const OVERLAP_TRIES: usize = 3;
 
 /// The entries that were there when it was opened. A writer may add more meanwhile.
 pub struct Archive<O = Place> {
@@ -42,6 +47,8 @@ pub struct Archive<O = Place> {
     recent: Mutex<Option<Arc<Part>>>,
     /// Moves on whenever the next part is read, so that reading in order is checking too.
     audited: Mutex<End>,
+    /// The listed parts that start inside those which have been checked.
+    strays: Mutex<BTreeSet<Position>>,
     /// The files that have been read by their parity.
     decayed: Mutex<BTreeSet<String>>,
 }
@@ -64,6 +71,7 @@ impl<O: Objects + Sync> Archive<O> {
             listed: listed.into_iter().map(|(after, file)| (after, file.bytes)).collect(),
             decayed: Mutex::new(is_decayed.then(|| HEAD.into()).into_iter().collect()),
             small: Mutex::default(),
+            strays: Mutex::default(),
             recent: Mutex::default(),
             audited: Mutex::default(),
             objects,
@@ -90,10 +98,14 @@ impl<O: Objects + Sync> Archive<O> {
     /// Finds the archive's end, and returns the header that states it. That goes at least as far as
     /// the head says. Call it before reading: even if it fails, it has found what can be.
     pub fn last(&self) -> Result<Header, ArchiveError> {
-        let newest = self.listed.keys().next_back().copied().max(self.head.last_part);
-        let mut part = newest.map(|after| self.stored(after)).transpose()?.map(|it| it.header);
         let end_of =
             |it: &Option<Header>| it.as_ref().map_or(Position::ORIGIN, |it| it.after.position);
+        let starts = self.listed.keys().next_back().into_iter().chain(&self.head.last_part);
+        let mut part = None;
+        for after in starts.copied().collect::<BTreeSet<_>>() {
+            let found = Some(self.stored(after)?.header);
+            part = if end_of(&found) > end_of(&part) { found } else { part };
+        }
         let mut fault = None;
         for _ in 0..END_TRIES {
             self.small.lock().clear();
@@ -165,7 +177,10 @@ impl<O: Objects + Sync> Archive<O> {
             return open(small);
         }
         let (is_decayed, part) = blocking(objects::read(&self.objects, &name, |file| {
-            Ok((file.is_decayed, open(Stored::decode(file, Some(self.cluster()), after)?)?))
+            Ok((
+                file.is_decayed,
+                open(Stored::decode(file, Kind::Part, Some(self.cluster()), after)?)?,
+            ))
         }))?;
         self.decayed.lock().extend(is_decayed.then_some(name));
         Ok(part)
@@ -175,8 +190,28 @@ impl<O: Objects + Sync> Archive<O> {
         self.read_part(after, Ok)
     }
 
+    /// The part that follows `after`, or failing that, one that overlaps there.
+    fn covering<T>(
+        &self,
+        after: Position,
+        open: impl Fn(Stored) -> Result<T, ArchiveError>,
+    ) -> Result<T, ArchiveError> {
+        let error = match self.read_part(after, &open) {
+            Err(error) if error.is_loss() => error,
+            outcome => return outcome,
+        };
+        for (&start, _) in self.listed.range(..after).rev().take(OVERLAP_TRIES) {
+            match self.stored(start) {
+                Ok(stored) if stored.header.after.position > after => return open(stored),
+                Ok(_) | Err(ArchiveError::Damaged { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Err(error)
+    }
+
     fn fetch(&self, after: Position) -> Result<Arc<Part>, ArchiveError> {
-        let mut part = self.read_part(after, |stored| Part::open(stored, &self.keys))?;
+        let mut part = self.covering(after, |stored| Part::open(stored, &self.keys))?;
         part.skip_to(after);
         Ok(Arc::new(part))
     }
@@ -196,7 +231,7 @@ impl<O: Objects + Sync> Archive<O> {
     fn admit(&self, part: &Part) -> Result<(), ArchiveError> {
         let mut audited = self.audited.lock();
         if audited.tip.position == part.header.before.position {
-            self.check_no_stray(&part.header)?;
+            self.note_strays(part.header.before.position, &part.header);
             let reached = self.head.reached.position;
             if part.spans(reached) && part.read(reached, reached).after != self.head.reached {
                 return Err(Damage::Unjoined.of(HEAD));
@@ -282,9 +317,18 @@ impl<O: Objects + Sync> Archive<O> {
         groups
     }
 
-    fn check_no_stray(&self, header: &Header) -> Result<(), ArchiveError> {
-        let stray = self.listed.range(header.before.position.next()..header.after.position).next();
-        stray.map_or(Ok(()), |(&after, _)| Err(Damage::Stray.of(part_name(after))))
+    fn note_strays(&self, after: Position, header: &Header) {
+        let inside = self.listed.range(after.next()..header.after.position);
+        self.strays.lock().extend(inside.map(|(&after, _)| after));
+    }
+
+    /// Checks the files that start inside the parts read so far. No restore needs them.
+    pub fn check_strays(&self) -> Result<(), ArchiveError> {
+        let strays = self.strays.lock().clone();
+        strays.into_iter().try_for_each(|after| match self.stored(after) {
+            Err(ArchiveError::Damaged { file, .. }) => Err(Damage::Stray.of(file)),
+            stored => stored.map(drop),
+        })
     }
 
     /// Checks, in order, every part that is still unchecked up to `last`.
@@ -302,12 +346,11 @@ impl<O: Objects + Sync> Archive<O> {
     ) -> Result<(), ArchiveError> {
         let mut tip = Tip::ORIGIN;
         while tip.position < last {
-            let Stored { header, file, .. } = self.stored(tip.position)?;
-            // A small part may start earlier.
-            if header.before.position == tip.position {
-                (header.before == tip).then_some(()).ok_or(Damage::Unjoined.of(file.name))?;
-                self.check_no_stray(&header)?;
+            let Stored { header, file, .. } = self.covering(tip.position, Ok)?;
+            if header.before.position == tip.position && header.before != tip {
+                return Err(Damage::Unjoined.of(file.name));
             }
+            self.note_strays(tip.position, &header);
             keys.map_or(Ok(()), |keys| header.check_signature(keys))?;
             tip = header.after;
         }
@@ -318,9 +361,12 @@ impl<O: Objects + Sync> Archive<O> {
     pub fn holding(&self, position: Position) -> Result<Arc<Part>, ArchiveError> {
         let listed = self.listed.range(..position).next_back().map(|(&after, _)| after);
         let listed = listed.max(self.small.lock().range(..position).next_back().map(|it| *it.0));
-        let recent = self.recent.lock().as_ref().map(|part| part.header.before.position);
-        let mut part =
-            self.load(listed.max(recent.filter(|&it| it < position)).unwrap_or_default())?;
+        let start = match self.recent.lock().as_ref().map(|part| &part.header) {
+            Some(it) if it.after.position < position => listed.max(Some(it.after.position)),
+            Some(it) if it.before.position < position => Some(it.before.position),
+            _ => listed,
+        };
+        let mut part = self.load(start.unwrap_or_default())?;
         while part.header.after.position < position {
             part = self.load(part.header.after.position)?;
         }

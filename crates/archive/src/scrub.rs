@@ -202,7 +202,7 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
         let (writer, name) = (self.writer, part_name(end.tip.position));
         let last = self.end_of(head, end.tip.position).await?;
         if damage != Damage::Missing {
-            writer.replace(&name, &writer.gather(&end, last).await?.1).await?;
+            writer.replace(&name, &writer.gather(Kind::Part, &end, last).await?.1).await?;
         }
         while end.tip.position < last {
             self.checked.read_bytes += writer.add(&mut end, last).await?;

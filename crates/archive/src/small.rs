@@ -6,7 +6,7 @@
 use daybook_format::{ClusterId, Position};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::file::File;
+use crate::file::{File, Kind};
 use crate::stored::{Header, Stored};
 use crate::{ArchiveError, Damage, Objects, objects};
 
@@ -46,7 +46,7 @@ impl Small {
     }
 
     pub fn decode(&self, file: File, cluster: ClusterId) -> Result<Stored, ArchiveError> {
-        let stored = Stored::decode(file, Some(cluster), self.after)?;
+        let stored = Stored::decode(file, Kind::Small, Some(cluster), self.after)?;
         let is_named_so = Self::of(&stored.header, &stored.file.bytes) == *self;
         is_named_so.then_some(stored).ok_or_else(|| Damage::Altered.of(&self.name))
     }

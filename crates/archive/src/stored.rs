@@ -60,7 +60,7 @@ const BLOCK: u8 = 0;
 
 impl Header {
     /// The file that holds `blocks`, which go from `before` to `after`. It needs a key.
-    pub(crate) fn encode(&self, blocks: &[Stretch], keys: &Keyring) -> Option<Bytes> {
+    pub(crate) fn encode(&self, kind: Kind, blocks: &[Stretch], keys: &Keyring) -> Option<Bytes> {
         let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("it is a level");
         let pack = |block: &Stretch| compressor.compress(block.entries.bytes());
         let mut body: Vec<_> =
@@ -74,7 +74,7 @@ impl Header {
         let (lock, cipher) =
             keys.lock([&digest.0[..]].into_iter().chain(body.iter().map(|it| &it[..])))?;
         body.iter_mut().enumerate().for_each(|(at, bytes)| cipher.encrypt(at, &digest.0, bytes));
-        Some(file::encode(Kind::Part, &(self, sections, lock), &body))
+        Some(file::encode(kind, &(self, sections, lock), &body))
     }
 
     /// The same as 0.4.0 would write it, after plain parts of `earlier_bytes`.
@@ -129,17 +129,21 @@ impl Stored {
         cluster: Option<ClusterId>,
         after: Position,
     ) -> Result<Self, ArchiveError> {
-        objects::read(objects, &part_name(after), |file| Self::decode(file, cluster, after)).await
+        objects::read(objects, &part_name(after), |file| {
+            Self::decode(file, Kind::Part, cluster, after)
+        })
+        .await
     }
 
     pub fn decode(
         file: File,
+        kind: Kind,
         cluster: Option<ClusterId>,
         after: Position,
     ) -> Result<Self, ArchiveError> {
         let (header, index, body) = if file.is_plain() {
             let (PlainHeader { cluster, before, after, earlier_bytes, checkpoint, edge }, body) =
-                file.decode(Kind::Part)?;
+                file.decode(kind)?;
             let (previous, plain_upto) = (None, after.position);
             let plain_bytes = earlier_bytes.saturating_add(file.bytes.len() as u64);
             (
@@ -157,7 +161,7 @@ impl Stored {
                 body,
             )
         } else {
-            let ((header, sections, lock), body) = file.decode(Kind::Part)?;
+            let ((header, sections, lock), body) = file.decode(kind)?;
             (header, Some((sections, lock)), body)
         };
         let (start, end) = (header.before.position, header.after.position);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use daybook_format::Position;
 
-use crate::file::HEAD;
+use crate::file::{HEAD, Kind};
 use crate::head::Head;
 use crate::small::Small;
 use crate::{ArchiveError, Damage, End, Log, Objects, Part, Writer, objects};
@@ -119,6 +119,8 @@ impl Uploader {
 
         if own.is_catching_up || is_join_due || own.small_bytes >= writer.part_bytes {
             own.join(writer, commit).await?;
+            // The newest entries have waited for that.
+            self.looked_at.take_if(|_| own.reached.tip.position < commit);
         } else if own.reached.tip.position < commit {
             own.add_small(writer, commit).await?;
         }
@@ -203,7 +205,7 @@ impl Own {
         writer: &Writer<'_, impl Objects, impl Log>,
         commit: Position,
     ) -> Result<(), ArchiveError> {
-        let (header, bytes) = writer.gather(&self.reached, commit).await?;
+        let (header, bytes) = writer.gather(Kind::Small, &self.reached, commit).await?;
         let small = Small::of(&header, &bytes);
         let open = |file| Part::open(small.decode(file, header.cluster)?, writer.keys);
         let part = objects::store(writer.objects, &small.name, &bytes, open).await?;

@@ -7,7 +7,7 @@ use daybook_format::{
 };
 use daybook_proof::{Entries, EntriesError, Frontier, PublicKeys, Walk};
 
-use crate::file::{File, part_name};
+use crate::file::{File, Kind, part_name};
 use crate::head::Head;
 use crate::objects::{self, list_parts};
 use crate::part::{BLOCK_BYTES, Part};
@@ -166,9 +166,17 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
     /// writer has come first. Returns the part's size, once it has been read back.
     pub async fn add(&self, end: &mut End, goal: Position) -> Result<u64, ArchiveError> {
         let after = end.tip.position;
-        let (header, bytes) = self.gather(end, goal).await?;
+        let (header, bytes) = self.gather(Kind::Part, end, goal).await?;
         let decode = |file| self.open(file, after);
-        let part = objects::store(self.objects, &part_name(after), &bytes, decode).await?;
+        let name = part_name(after);
+        let part = match objects::store(self.objects, &name, &bytes, decode).await {
+            // It may lie beyond the head, where no round of checks would reach it.
+            Err(error) if error.is_loss() => {
+                self.replace(&name, &bytes).await?;
+                self.load(after).await?
+            }
+            part => part?,
+        };
         if part.header.after != header.after {
             self.check_history(part.header.after).await?;
         }
@@ -207,7 +215,7 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
     }
 
     pub(crate) fn open(&self, file: File, after: Position) -> Result<Part, ArchiveError> {
-        let stored = Stored::decode(file, Some(self.log.cluster()), after)?;
+        let stored = Stored::decode(file, Kind::Part, Some(self.log.cluster()), after)?;
         stored.header.check_signature(self.log.keys())?;
         Part::open(stored, self.keys)
     }
@@ -233,6 +241,7 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
     /// The part that follows `end`. Its bytes do not depend on how the log cuts its answers.
     pub(crate) async fn gather(
         &self,
+        kind: Kind,
         end: &End,
         goal: Position,
     ) -> Result<(Header, Bytes), ArchiveError> {
@@ -275,7 +284,7 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
             && !blocks.iter().flat_map(|block| block.entries.entries().flatten()).any(leaves_plain);
         let bytes = match is_plain {
             true => header.encode_plain(&blocks, end.plain_bytes),
-            false => header.encode(&blocks, self.keys).ok_or(ArchiveError::Keyless)?,
+            false => header.encode(kind, &blocks, self.keys).ok_or(ArchiveError::Keyless)?,
         };
         Ok((header, bytes))
     }

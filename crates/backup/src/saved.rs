@@ -43,15 +43,16 @@ impl Saved {
 
     /// Reads and checks whatever has not been yet.
     pub fn check(&self) -> Result<(), ArchiveError> {
-        self.archive.check_to(self.last()).and_then(|()| self.check_decay())
+        self.archive.check_to(self.last()).and_then(|()| self.check_rest())
     }
 
     /// See [`Archive::check_unopened`].
     pub fn check_unopened(&self, signers: Option<&PublicKeys>) -> Result<(), ArchiveError> {
-        self.archive.check_unopened(self.last(), signers).and_then(|()| self.check_decay())
+        self.archive.check_unopened(self.last(), signers).and_then(|()| self.check_rest())
     }
 
-    fn check_decay(&self) -> Result<(), ArchiveError> {
+    fn check_rest(&self) -> Result<(), ArchiveError> {
+        self.archive.check_strays()?;
         self.archive.decayed().first().map_or(Ok(()), |file| Err(Damage::Decayed.of(file)))
     }
 }

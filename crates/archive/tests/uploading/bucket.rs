@@ -173,7 +173,8 @@ impl Bucket {
                 Some(2) => found.map(|(bytes, version)| (bytes.slice(..bytes.len() / 2), version)),
                 Some(3) => found.map(|(bytes, version)| {
                     let mut bytes = bytes.to_vec();
-                    bytes[40] ^= 1;
+                    let at = random.random_range(0..bytes.len());
+                    bytes[at] ^= 1;
                     (bytes.into(), version)
                 }),
                 Some(4) => contents.files.values().choose(random).cloned(),

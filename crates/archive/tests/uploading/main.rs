@@ -75,7 +75,10 @@ fn a_reader_that_gets_wrong_answers_fails_or_is_right() {
                     assert!(last.position.get() >= world.promised.get());
                     right.set(right.get() + 1);
                 }
-                Err(error) => assert!(error.to_string().contains("no reply"), "{error}"),
+                Err(error) => assert!(
+                    ["no reply", "answers differ"].iter().any(|it| error.to_string().contains(it)),
+                    "{error}"
+                ),
             }
         }
     });
@@ -182,9 +185,11 @@ fn one_of_several_uploads_and_lists_nothing_and_another_steps_in() {
         world.log.commit.get() - world.promised.get()
     };
     second(&mut processes);
-    assert!((0..40).all(|_| second(&mut processes) <= 1));
+    let lags: Vec<_> = (0..40).map(|_| second(&mut processes)).collect();
+    assert!(lags.iter().all(|&lag| lag <= 1), "{lags:?}");
     let contents = world.bucket.contents.lock();
-    assert!(contents.listed_names == 0 && contents.written.len() <= 43);
+    let small_parts = contents.written.keys().filter(|it| it.starts_with("recent/")).count();
+    assert!(contents.listed_names == 0 && small_parts <= 40, "{small_parts}");
     drop(contents);
     assert!((0..40).all(|_| second(&mut processes[1..]) <= 5));
     assert!(second(&mut processes[1..]) <= 1);

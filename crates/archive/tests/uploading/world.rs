@@ -165,7 +165,7 @@ impl World {
     pub fn settle(&self, processes: &mut [Process<'_>], after_each: impl FnMut() + Copy) {
         self.commit(LENGTH);
         self.run(processes, 30, after_each);
-        assert_eq!(self.promised.get(), LENGTH);
+        assert_eq!(self.promised.get(), LENGTH, "{:?}", self.errors.borrow().last());
         for _ in 0..3 {
             self.pass(600_000);
             self.run(processes, 30, after_each);
