@@ -78,7 +78,8 @@ pub static FUNCTIONS: &[Function] = &[
     .last_optional(),
     function("pg_get_viewdef", &[RegClass, Bool], Text, |schema, args| {
         let view = schema.relation(int(&args[0])).and_then(|relation| relation.as_view());
-        Ok(view.map(|view| format!(" {};", view.sql)).into())
+        let text = view.zip(schema.views).map(|(view, texts)| texts.text_of(view)).transpose()?;
+        Ok(text.flatten().map(|text| format!(" {text};")).into())
     })
     .last_optional(),
     function("pg_get_serial_sequence", &[Text, Text], Text, serial_sequence),

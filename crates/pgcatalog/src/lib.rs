@@ -78,6 +78,13 @@ pub struct Schema<'a> {
     /// The catalog whose privileges apply.
     pub today: &'a Catalog,
     pub role: RoleId,
+    /// `None` where only names are asked for.
+    pub views: Option<&'a dyn ViewTexts>,
+}
+
+/// A view may name whatever its host has, so only the host can work out its definition.
+pub trait ViewTexts: Sync {
+    fn text_of(&self, view: &daybook_catalog::View) -> Result<Option<String>>;
 }
 
 impl Host for Schema<'_> {

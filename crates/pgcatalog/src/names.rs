@@ -24,7 +24,7 @@ pub struct Names {
 
 impl Names {
     fn schema(&self) -> Schema<'_> {
-        Schema { catalog: &self.catalog, today: &self.today, role: self.role }
+        Schema { catalog: &self.catalog, today: &self.today, role: self.role, views: None }
     }
 }
 

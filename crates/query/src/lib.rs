@@ -34,7 +34,7 @@ mod tree;
 
 pub use bind::{
     Binder, Bound, ColumnUse, Purpose, RelationUse, Typed, is_catalog_name, is_value_word,
-    type_from,
+    shown_definition, type_from,
 };
 pub use edition::Edition;
 pub use env::{Context, Env};

@@ -62,7 +62,7 @@ impl Binder<'_> {
             };
             let (right, names) = self.beside(&mut scope, |binder| binder.factor(relation))?;
             let on;
-            (scope, on) = self.join_condition(scope, names, side, constraint)?;
+            (scope, on) = self.join_condition(scope, (relation, names), side, constraint)?;
             node = self.join(node, right, side, on, &scope)?;
             check_depth(node.depth())?;
         }
@@ -72,7 +72,7 @@ impl Binder<'_> {
     fn join_condition(
         &mut self,
         mut left: Scope,
-        right: Scope,
+        (written, right): (&ast::TableFactor, Scope),
         side: Side,
         constraint: Option<&ast::JoinConstraint>,
     ) -> Result<(Scope, Vec<Expr>)> {
@@ -95,7 +95,8 @@ impl Binder<'_> {
                 let shared = left
                     .visible()
                     .filter(|column| right.visible().any(|other| other.name == column.name));
-                let names = shared.map(|column| column.name.clone()).unique().collect();
+                let names = shared.map(|column| column.name.clone()).unique().collect_vec();
+                self.note_natural_meant(written, &names);
                 self.using(left, right, side, names)
             }
             Some(C::UsingAlias(..)) => Err(SqlError::unsupported("an alias for USING")),

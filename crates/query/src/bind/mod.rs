@@ -22,6 +22,7 @@ mod operators;
 mod query;
 mod scope;
 mod select;
+mod shown;
 mod spans;
 mod subquery;
 mod summaries;
@@ -41,6 +42,8 @@ use self::cte::Cte;
 use self::locks::Locked;
 pub(crate) use self::mentions::{Mention, Mentions, Part, Read};
 use self::scope::{Clause, Column, Level, Scope};
+use self::shown::Meanings;
+pub use self::shown::shown_definition;
 pub use self::table::is_catalog_name;
 use crate::expr::slots_of;
 use crate::limits::{MAX_SLOTS, MAX_STAGES, MAX_TERMS};
@@ -82,6 +85,8 @@ pub struct Binder<'a> {
     named_tables: BTreeSet<Space>,
     unrecorded_sources: BTreeSet<(Space, Space)>,
     mentions: Mentions,
+    /// Kept only while a view's definition is being worked out.
+    meanings: Option<Box<Meanings>>,
     reads_history: bool,
     reads_versions: bool,
     live_tables: BTreeSet<Space>,
@@ -260,6 +265,7 @@ impl<'a> Binder<'a> {
             named_tables: BTreeSet::new(),
             unrecorded_sources: BTreeSet::new(),
             mentions: Mentions::default(),
+            meanings: None,
             reads_history: false,
             reads_versions: false,
             live_tables: BTreeSet::new(),

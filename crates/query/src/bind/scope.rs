@@ -1,5 +1,6 @@
 //! Which names mean which values.
 
+use daybook_format::Space;
 use daybook_value::{Result, SetFunction, SqlError, SqlState, Type};
 use sqlparser::ast;
 
@@ -38,6 +39,8 @@ impl Column {
 pub(super) struct NamedTable {
     pub name: String,
     pub columns: Vec<Column>,
+    /// Set if its rows are a table's, or its versions.
+    pub table: Option<Space>,
     /// Set if its rows are a table's live ones.
     pub slots: Option<TableSlots>,
     /// A table's slots, and those of its primary key, which decide all the others.
@@ -66,6 +69,7 @@ impl Scope {
         let table = (!name.is_empty()).then(|| NamedTable {
             name,
             columns: columns.clone(),
+            table: None,
             slots: None,
             key: None,
         });
@@ -286,7 +290,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn column(&mut self, parts: &[ast::Ident]) -> Result<Typed> {
-        self.find_column(parts).inspect(|value| self.note_use(value))
+        let value = self.find_column(parts)?;
+        self.note_use(&value);
+        self.note_column_meant(parts, &value);
+        Ok(value)
     }
 
     fn find_column(&self, parts: &[ast::Ident]) -> Result<Typed> {

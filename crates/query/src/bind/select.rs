@@ -258,6 +258,7 @@ impl Binder<'_> {
                     columns.push(Column::new(identifier(alias), self.bind_expr(expr)?))
                 }
                 ast::SelectItem::Wildcard(options) if options.to_string().is_empty() => {
+                    self.note_star_meant(&[], options);
                     let scope = &self.level().scope;
                     if scope.tables.is_empty() && scope.columns.is_empty() {
                         return Err(SqlError::syntax(
@@ -272,6 +273,7 @@ impl Binder<'_> {
                 ) if options.to_string().is_empty() => {
                     let qualifier: Vec<_> =
                         name.0.iter().filter_map(ast::ObjectNamePart::as_ident).cloned().collect();
+                    self.note_star_meant(&qualifier, options);
                     columns.extend(
                         self.named_table(&qualifier)?
                             .columns
@@ -329,7 +331,7 @@ pub(super) fn output_named(
 }
 
 /// The name that PostgreSQL gives a column without an alias.
-fn implied_name(expr: &ast::Expr) -> Option<String> {
+pub(super) fn implied_name(expr: &ast::Expr) -> Option<String> {
     use ast::Expr as E;
     own_name(expr).or_else(|| match expr {
         E::Nested(inner) | E::Collate { expr: inner, .. } => implied_name(inner),

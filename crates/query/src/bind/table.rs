@@ -87,6 +87,7 @@ impl Binder<'_> {
             }
             return self.derived(query, &name, alias);
         }
+        self.note_relation_meant(written);
         // `pg_catalog` comes first. A stored view keeps what its names meant.
         let is_catalog =
             schema.is_none() && self.views.is_empty() && is_catalog_name(self.extensions, &name);
@@ -220,6 +221,7 @@ impl Binder<'_> {
             );
         }
         let mut scope = Scope::of(name, columns, None)?;
+        scope.tables.iter_mut().for_each(|named| named.table = Some(table.id));
         scope.tables.iter_mut().for_each(|named| named.slots = (!changes).then_some(slots));
         if let (Some((_, _, places)), Some(named), false) =
             (table.primary_key(), scope.tables.first_mut(), changes)

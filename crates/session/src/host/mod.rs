@@ -9,11 +9,13 @@ mod sessions;
 
 use std::cell::Cell;
 
-use daybook_catalog::{Catalog, Privileges, spaces};
+use daybook_catalog::{Catalog, Privileges, View, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
 use daybook_format::{Position, Space};
-use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema};
-use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, VirtualTable};
+use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema, ViewTexts};
+use daybook_query::{
+    Bounds, Edition, Extensions, Host, HostFunction, VirtualTable, shown_definition,
+};
 use daybook_system::{System, SystemNames};
 use daybook_value::{Result, Type, Value, interrupt};
 
@@ -166,7 +168,12 @@ pub struct SessionHost<'a> {
 
 impl SessionHost<'_> {
     fn schema(&self) -> Schema<'_> {
-        Schema { catalog: self.catalog, today: self.today, role: self.job.caller.role }
+        Schema {
+            catalog: self.catalog,
+            today: self.today,
+            role: self.job.caller.role,
+            views: Some(self),
+        }
     }
 
     fn with_log<T>(&self, work: impl FnOnce(&System<'_>) -> Result<T>) -> Result<T> {
@@ -188,6 +195,15 @@ impl SessionHost<'_> {
 
     fn check_may_read_reads(&self, today: &Catalog) -> Result<()> {
         today.check(self.job.caller.role, spaces::READ_LOG, "daybook.reads", Privileges::SELECT)
+    }
+}
+
+impl ViewTexts for SessionHost<'_> {
+    fn text_of(&self, view: &View) -> Result<Option<String>> {
+        if !self.edition()?.is_corrected() {
+            return Ok(Some(view.sql.clone()));
+        }
+        shown_definition(view, self.catalog, &HostNames)
     }
 }
 

@@ -5,6 +5,7 @@ mod catalogs;
 mod concurrency;
 mod copy;
 mod cursors;
+mod definitions;
 mod early_reads;
 mod gaps;
 mod groups;

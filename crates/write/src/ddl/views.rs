@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use daybook_catalog::{Relation, Source, View, ViewColumn};
 use daybook_format::Space;
-use daybook_query::{Binder, identifier, is_catalog_name, parse_query};
+use daybook_query::{Binder, identifier, is_catalog_name, parse_query, shown_definition};
 use daybook_value::{Reading, Result, SqlError, SqlState, quote_identifier};
 use sqlparser::ast;
 
@@ -49,7 +49,17 @@ impl Editor<'_, '_> {
         let sql = stored_text(query, parse_query)?;
         // A definition that is only given again keeps its meaning, and so its types.
         let same = replaced.as_ref().and_then(Relation::as_view).filter(|old| old.sql == sql);
-        let reading = same.map_or(Reading::LATEST, |old| old.reading);
+        let mut reading = same.map_or(Reading::LATEST, |old| old.reading);
+        if let Some(relation @ Relation::View(old)) = &replaced
+            && same.is_none()
+            && renames.is_empty()
+            && shown_definition(old, &self.catalog, self.run.extensions)?.as_ref() == Some(&sql)
+        {
+            if old.zone == self.zone() {
+                return self.save_unchanged(relation, old);
+            }
+            reading = old.reading;
+        }
         let (mut columns, read) = self.bind_view(query, reading)?;
         rename_columns(&mut columns, renames)?;
         let was_replaced = replaced.is_some();
@@ -104,6 +114,15 @@ impl Editor<'_, '_> {
             view.lineage.iter_mut().zip(&same.lineage).for_each(|(new, stored)| *new = *stored);
         }
         self.catalog.put_relation(view);
+        Ok(())
+    }
+
+    /// It keeps its stored text, so that its grants go on covering its past.
+    fn save_unchanged(&mut self, relation: &Relation, view: &View) -> Result<()> {
+        self.check_replacement(relation, &view.columns, &BTreeSet::new())?;
+        self.follow_up().everywhere = true;
+        self.catalog.access_mut(view.id).reads_as = None;
+        self.catalog.put_relation(View { was_replaced: true, ..view.clone() });
         Ok(())
     }
 

@@ -1,0 +1,82 @@
+//! A view's definition, as text that means today what the stored text meant when it was written.
+//!
+//! The stored text is bound against the tables of its day, and is then respelt from what its names
+//! were found to mean. A spelling is shown only if today's tables give it the same lineage.
+
+mod meanings;
+mod respell;
+
+use daybook_catalog::{Catalog, View};
+use daybook_value::{Result, SqlError, TimeZone, quote_identifier};
+use itertools::Itertools;
+use sqlparser::ast;
+
+pub(super) use self::meanings::Meanings;
+use self::respell::{Naming, Respelling, name_outputs, spell_out_tables};
+use super::cte::copy_syntax;
+use super::{Binder, OpenView};
+use crate::{Extensions, lineage, parse_query};
+
+/// What a text comes to as a view's query.
+struct Trial {
+    lineage: Vec<u64>,
+    names: Vec<String>,
+    meanings: Meanings,
+}
+
+/// It has no `*`, `TABLE` or `NATURAL`, unless for columns that share a name and cannot be told
+/// apart. `None` if such a text would now mean something else.
+pub fn shown_definition(
+    view: &View,
+    catalog: &Catalog,
+    extensions: &dyn Extensions,
+) -> Result<Option<String>> {
+    let bind =
+        |sql: &str, seen| Binder::new(catalog, extensions, Vec::new()).trial(view, sql, seen);
+    let stored = spell_out_tables(&view.sql)?;
+    let Some(then) = bind(&stored, Some(catalog.seen_by(view)))? else {
+        // It cannot be read either.
+        return Ok(Some(view.sql.clone()));
+    };
+    let (syntax, own) = (parse_query(&stored)?, view.columns.iter().map(|it| &it.name));
+    for naming in [Naming::Todays, Naming::ByAlias] {
+        let mut query = copy_syntax(&syntax);
+        Respelling::new(view, catalog, &then.meanings, naming).apply(&mut query);
+        let plain = query.to_string();
+        name_outputs(&mut query, then.names.iter().zip(own.clone()));
+        for sql in [query.to_string(), plain].into_iter().dedup() {
+            match bind(&sql, None)? {
+                Some(now) if now.lineage != then.lineage => {}
+                Some(now) if now.names.iter().eq(own.clone()) => return Ok(Some(sql)),
+                // A `VALUES` takes no names, and an `ORDER BY` may need the query's own.
+                Some(_) => {
+                    let list = own.map(|name| quote_identifier(name)).join(", ");
+                    return Ok(Some(format!("SELECT {list} FROM ({sql}) AS query ({list})")));
+                }
+                None => {}
+            }
+        }
+    }
+    Ok(None)
+}
+
+impl Binder<'_> {
+    /// `None` if the text does not fit the tables: `seen`, or else today's.
+    fn trial(mut self, view: &View, sql: &str, seen: Option<Catalog>) -> Result<Option<Trial>> {
+        let zone = Some(TimeZone::parse(view.zone_name())?);
+        self.views.push(OpenView { id: Some(view.id), catalog: seen, zone });
+        self.meanings = Some(Box::default());
+        let bound =
+            parse_query(sql).and_then(|syntax: Box<ast::Query>| self.settled_query(&syntax));
+        let is_misfit = |error: &SqlError| ["42", "0A", "22"].contains(&&error.code.as_str()[..2]);
+        let query = match bound {
+            Err(error) if is_misfit(&error) => return Ok(None),
+            bound => bound?,
+        };
+        Ok(Some(Trial {
+            names: query.columns.iter().map(|column| column.name.clone()).collect(),
+            lineage: lineage::digests(&query.into_branch()),
+            meanings: *self.meanings.unwrap_or_default(),
+        }))
+    }
+}
