@@ -166,9 +166,10 @@ def _tally(query: str) -> Statement:
 
 def _history(table: str, column: str) -> Statement:
     columns = f"id, {column}, _position, _until, _op, _reason"
+    op = "CASE WHEN _position <= horizon() THEN 'initial' ELSE _op END"
     return Statement(
-        f"SELECT {columns} FROM history('{table}') {{at}} WHERE id = $1",
-        f"SELECT {columns} FROM {table}_history WHERE id = $1"
+        f"SELECT {columns} FROM history('{table}', daybook.horizon()) {{at}} WHERE id = $1",
+        f"SELECT {columns.replace('_op', op)} FROM {table}_history WHERE id = $1"
         " AND _position >= coalesce((SELECT max(_position) FROM"
         f" {table}_history WHERE id = $1 AND _position <= horizon()), 0)"
         " AND (_position > horizon() OR _op <> 'delete') ORDER BY _position",

@@ -49,6 +49,12 @@ pub(crate) fn definition_key(table: Space) -> Vec<u8> {
     [&relations_range().start[..], &table.prefix()].concat()
 }
 
+/// Whether a table that exists at the reader's position was created by an earlier entry.
+pub fn existed_before(reader: &dyn Reader, table: Space) -> Result<bool> {
+    let definition = reader.get(&definition_key(table))?;
+    Ok(definition.is_some_and(|it| it.op != Op::Insert || it.position < reader.position()))
+}
+
 /// The definition that an entry gave a table, if it gave one.
 pub fn defined_by(entry: &Body<'_>, table: Space) -> Result<Option<Arc<Table>>> {
     let key = definition_key(table);

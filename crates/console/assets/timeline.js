@@ -21,6 +21,7 @@ import { historyOf } from "./search.js";
 /** @typedef {{events: Event[], total: number, newer: number}} Timeline */
 
 const VERBS = new Map([
+  ["initial", "Saved"],
   ["insert", "Created"],
   ["update", "Changed"],
   ["delete", "Deleted"],

@@ -93,7 +93,8 @@ pub async fn timeline<S: Surroundings>(
     let (total, newer) = if is_cut || before <= record.now.position {
         record.count(before).await?
     } else {
-        let is_version = |event: &&Event| ["insert", "update", "delete"].contains(&&*event.op);
+        let is_version =
+            |event: &&Event| ["initial", "insert", "update", "delete"].contains(&&*event.op);
         (events.iter().filter(is_version).count() as u64, 0)
     };
     Ok(Json(Timeline { events, total, newer }))
@@ -150,7 +151,7 @@ impl<'a> Record<'a> {
             position.as_deref().is_some_and(|it| parse_position(it).is_ok_and(|it| it <= since))
         };
         let changed = page.rows.iter().filter(|row| match row[3].as_deref() {
-            Some("insert") => is_early(&row[2]),
+            Some("initial" | "insert") => is_early(&row[2]),
             op => op == Some("update") && is_early(&row[1]),
         });
         let rows: BTreeSet<_> = changed.filter_map(|row| row[0].clone()).collect();
@@ -175,7 +176,7 @@ impl<'a> Record<'a> {
             let lived_through = |at: Position| {
                 let then = versions.iter().find(|version| version.position <= at);
                 then.is_some_and(|it| {
-                    it.op() == "update" || it.op() == "insert" && it.position < at
+                    it.op() == "update" || it.op() != "delete" && it.position < at
                 })
             };
             let changes = self.schema_changes(oldest, before).await?.into_iter();
@@ -362,7 +363,7 @@ impl<'a> Record<'a> {
 }
 
 fn history_of(table: &Table) -> String {
-    format!("history({})", quote_literal(&quote_identifier(&table.name)))
+    format!("history({}, daybook.horizon())", quote_literal(&quote_identifier(&table.name)))
 }
 
 fn shows_stored_rows(table: &Table) -> bool {

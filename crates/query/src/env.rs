@@ -1,15 +1,13 @@
 //! One execution's surroundings, and how it notices that it must stop.
 
-use std::collections::BTreeSet;
-use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value, interrupt};
 
-use crate::exec::{PastCache, StampCache, SubqueryCache};
-use crate::{Edition, Host, Limits, NoExtensions, Slots};
+use crate::exec::{PastCache, StampCache, StartCache, SubqueryCache};
+use crate::{Edition, Host, Limits, NoExtensions};
 
 /// What a session gives each of its statements.
 #[derive(Clone, Copy)]
@@ -37,9 +35,7 @@ pub struct Env<'a> {
     pub(crate) subqueries: SubqueryCache,
     pub(crate) stamps: StampCache,
     pub(crate) pasts: PastCache,
-    pub(crate) passed_probes: Mutex<BTreeSet<u64>>,
-    /// The ids of the covers that have been checked, each with the columns that were.
-    pub(crate) passed_views: Mutex<BTreeSet<(u64, Slots)>>,
+    pub(crate) starts: StartCache,
     checks: AtomicUsize,
 }
 
@@ -70,8 +66,7 @@ impl<'a> Env<'a> {
             subqueries: SubqueryCache::default(),
             stamps: StampCache::default(),
             pasts: PastCache::default(),
-            passed_probes: Mutex::default(),
-            passed_views: Mutex::default(),
+            starts: StartCache::default(),
             checks: AtomicUsize::new(0),
         }
     }

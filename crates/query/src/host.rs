@@ -3,7 +3,7 @@
 
 use std::ops::RangeInclusive;
 
-use daybook_format::{Position, Space};
+use daybook_format::Position;
 use daybook_value::{Result, SqlError, Type, Value};
 
 use crate::Edition;
@@ -80,11 +80,6 @@ pub trait Host: Sync {
     /// The bytes of a committed entry. It may wait for the log.
     fn entry(&self, _position: Position) -> Result<Vec<u8>> {
         Err(SqlError::unsupported("reading the log here"))
-    }
-
-    /// Whether the caller could read the table itself, so that no view hides its rows.
-    fn may_read(&self, _table: Space) -> bool {
-        false
     }
 
     /// The same throughout one execution. It may read the store, so it is not for every row.

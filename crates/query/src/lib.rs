@@ -21,7 +21,7 @@ mod edition;
 mod env;
 mod exec;
 mod expr;
-mod horizon;
+mod history;
 mod host;
 pub mod limits;
 mod lineage;
@@ -40,7 +40,7 @@ pub use edition::Edition;
 pub use env::{Context, Env};
 pub use exec::{label_values, map_in_parallel};
 pub use expr::{Comparison, Constant, Expr, Slot, Slots, Subquery, Test};
-pub use horizon::Floor;
+pub use history::{Cut, HistoryUses};
 pub use host::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
 pub use limits::Limits;
 pub use parse::{

@@ -7,7 +7,6 @@ use daybook_value::{Result, Text, Type, Value};
 
 use crate::env::Mode;
 use crate::exec::{self, Halt, Row};
-use crate::horizon::Contents;
 use crate::plan::{self, Planner, Step};
 use crate::tree::{Branch, Generator, Node, Source};
 use crate::{Env, Expr};
@@ -190,7 +189,6 @@ fn is_simple(query: &Branch) -> bool {
     let is_plain = |node: &Node| match node {
         Node::Generate(Generator { source, .. }) => matches!(source, Source::Values),
         Node::Append { .. } | Node::Recursive { .. } => false,
-        Node::Fence(input, Some(_)) => Contents::of(input).checks().next().is_none(),
         _ => true,
     };
     let mut exprs = query.node.nodes().flat_map(Node::exprs).chain(&query.outputs);

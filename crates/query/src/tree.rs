@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{RoleId, Table};
+use daybook_catalog::Table;
 use daybook_value::{Aggregate, Function, SetFunction, Text};
 
 use crate::expr::slots_of;
@@ -34,8 +34,8 @@ pub(crate) enum Node {
     /// Numbers the rows from 1, keeping their order.
     Number { input: Box<Node>, slot: Slot },
     /// The same rows. No error from below quotes a value. Around a join, no condition from above
-    /// that can fail is tried below it. It has a [`Cover`] if `history()` is read below it.
-    Fence(Box<Node>, Option<Cover>),
+    /// that can fail is tried below it.
+    Fence(Box<Node>),
     /// One branch after another.
     Append { slots: Vec<Slot>, branches: Vec<Branch> },
     /// The seed's rows, then each round's. A round finds the last one's rows in `work`.
@@ -46,17 +46,6 @@ pub(crate) enum Node {
         work: Slot,
         distinct: bool,
     },
-}
-
-/// What it takes to check a view's rows against the horizon apart from its reader's statement.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Cover {
-    /// Unique in the process.
-    pub id: u64,
-    /// The role that the view reads as.
-    pub owner: RoleId,
-    /// A row of this many slots holds all that is filled below the fence.
-    pub width: usize,
 }
 
 /// A query and the values that it gives.
@@ -73,16 +62,20 @@ pub(crate) struct Scan {
     pub undisguised: Arc<Table>,
     pub slots: TableSlots,
     pub versions: Versions,
-    /// For `history()`, the conditions anywhere above it on its positions and times. A new list
-    /// starts at each step that looks across rows, and the nearest to the scan is last.
-    pub asked: Vec<Vec<Expr>>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Versions {
     Live,
-    History,
+    /// With its start, if it has one, which is the same for every row.
+    History(Option<Box<Expr>>),
     Diff(Box<[Expr; 2]>),
+}
+
+impl Versions {
+    pub fn is_history(&self) -> bool {
+        matches!(self, Self::History(_))
+    }
 }
 
 /// Where a table's columns are in a row: its own in order, then the hidden ones.
@@ -144,11 +137,6 @@ impl TableSlots {
         [self.actor(), self.person(), self.reason()]
     }
 
-    /// The slots that say when a version was.
-    pub(crate) fn stamps(self) -> [Slot; 3] {
-        [self.position(), self.time(), self.until()]
-    }
-
     /// How many slots the table takes.
     pub fn width(self) -> usize {
         self.columns + Self::HIDDEN.len()
@@ -177,9 +165,8 @@ pub(crate) enum Source {
         name: Text,
         table: VirtualTable,
     },
-    /// The items of the one argument, an array, row after row. If those are a shared query's rows,
-    /// this has its scans of `history()`, with what this use of it asks.
-    Work(Vec<Scan>),
+    /// The items of the one argument, an array, row after row.
+    Work,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -358,7 +345,7 @@ impl Node {
             | Self::Sort { input, .. }
             | Self::Limit { input, .. }
             | Self::Number { input, .. }
-            | Self::Fence(input, _) => vec![input],
+            | Self::Fence(input) => vec![input],
             Self::Append { branches, .. } => branches.iter().map(|branch| &branch.node).collect(),
             Self::Recursive { seed, round, .. } => vec![&seed.node, &round.node],
         }
@@ -374,7 +361,7 @@ impl Node {
             | Self::Sort { input, .. }
             | Self::Limit { input, .. }
             | Self::Number { input, .. }
-            | Self::Fence(input, _) => vec![input],
+            | Self::Fence(input) => vec![input],
             Self::Append { branches, .. } => branches.iter_mut().map(|it| &mut it.node).collect(),
             Self::Recursive { seed, round, .. } => vec![&mut seed.node, &mut round.node],
         }
@@ -384,6 +371,7 @@ impl Node {
     pub fn exprs(&self) -> Vec<&Expr> {
         match self {
             Self::Scan(Scan { versions: Versions::Diff(ends), .. }) => ends.iter().collect(),
+            Self::Scan(Scan { versions: Versions::History(Some(start)), .. }) => vec![start],
             Self::Scan(_) | Self::Number { .. } | Self::Fence(..) => Vec::new(),
             Self::Generate(generator) => generator.args.iter().collect(),
             Self::Join(join) => {
@@ -401,42 +389,6 @@ impl Node {
             }
             Self::Recursive { seed, round, .. } => {
                 seed.outputs.iter().chain(&round.outputs).collect()
-            }
-        }
-    }
-
-    /// The same, but for a frame's distances.
-    pub fn exprs_mut<'n>(&'n mut self) -> Vec<&'n mut Expr> {
-        let sorted = |keys: &'n mut Vec<SortKey>| keys.iter_mut().map(|key| &mut key.expr);
-        match self {
-            Self::Scan(Scan { versions: Versions::Diff(ends), .. }) => ends.iter_mut().collect(),
-            Self::Scan(_) | Self::Number { .. } | Self::Fence(..) => Vec::new(),
-            Self::Generate(generator) => generator.args.iter_mut().collect(),
-            Self::Join(Join { members, filter }) => {
-                members.iter_mut().flat_map(|it| &mut it.on).chain(filter).collect()
-            }
-            Self::Compute { assignments, .. } => {
-                assignments.iter_mut().map(|it| &mut it.1).collect()
-            }
-            Self::Group { grouping, .. } => (grouping.calls.iter_mut())
-                .flat_map(|(_, it)| {
-                    it.args.iter_mut().chain(&mut it.filter).chain(sorted(&mut it.order))
-                })
-                .collect(),
-            Self::Window { window: Window { partition, order, calls }, .. } => (calls.iter_mut())
-                .flat_map(|(_, it)| it.args.iter_mut().chain(&mut it.filter))
-                .chain(partition)
-                .chain(sorted(order))
-                .collect(),
-            Self::Sort { keys, .. } => sorted(keys).collect(),
-            Self::Limit { offset, count, ties, .. } => {
-                [offset, count].into_iter().chain(sorted(ties)).collect()
-            }
-            Self::Append { branches, .. } => {
-                branches.iter_mut().flat_map(|it| &mut it.outputs).collect()
-            }
-            Self::Recursive { seed, round, .. } => {
-                seed.outputs.iter_mut().chain(&mut round.outputs).collect()
             }
         }
     }

@@ -259,6 +259,11 @@ impl CopyOut {
         Self { rows, encoder, packed: Vec::new() }
     }
 
+    /// See [`RowStream::notices`].
+    pub fn notices(&self) -> &[crate::Notice] {
+        &self.rows.notices
+    }
+
     /// The number of columns.
     pub fn width(&self) -> usize {
         self.rows.layout().columns.len()

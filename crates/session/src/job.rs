@@ -7,7 +7,7 @@ use daybook_catalog::Catalog;
 use daybook_format::Position;
 use daybook_pgcatalog::Names;
 use daybook_projection::Transaction;
-use daybook_query::{Env, Sink};
+use daybook_query::{Env, ReadClause, Sink};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, Timestamp, Value};
 use daybook_write::{Drawn, Execution};
@@ -22,7 +22,7 @@ use crate::host::{HostNames, HostReads, HostView, SessionHost};
 use crate::past_insert::Past;
 use crate::plans::{Explain, Planned, ReadPlan, Source};
 use crate::settings::Settings;
-use crate::{Call, CopyEncoder, Layout};
+use crate::{Call, CopyEncoder, Layout, Notice};
 
 /// A call, with all else that its result may depend on besides the data.
 #[derive(Clone)]
@@ -228,6 +228,10 @@ impl Job {
                 return Ok(false);
             };
             let env = Env::new(sight.reader, arguments, context);
+            let check_history = || {
+                let is_past = source.at.as_ref().is_some_and(ReadClause::is_past);
+                plan.bound.history.check(&env, !is_past && self.settings.as_of.is_none())
+            };
             let record = |may_block| match sight.is_recorded_apart {
                 true => Ok(()),
                 false => {
@@ -237,11 +241,13 @@ impl Job {
             };
             if pace == Pace::Brief {
                 // One that turns out to be long is recorded when it runs again.
-                let result = budget.attempt(|| plan.query.try_direct(&env, sink));
+                let result = budget
+                    .attempt(|| check_history().and_then(|()| plan.query.try_direct(&env, sink)));
                 let Some(result) = result.and_then(Result::transpose) else { return Ok(false) };
                 return record(false).and(result).map(|_| true);
             }
             record(true)?;
+            check_history()?;
             context.limits.account().charge(|| match plan.explain {
                 None if let Some(packer) = sight.packer => {
                     let sink = &mut |bytes: &[u8]| sink(&[Value::bytes(bytes)]);
@@ -256,6 +262,12 @@ impl Job {
                 }
             })
         })
+    }
+
+    /// What the reader of a query's rows at `snapshot` is told besides.
+    pub fn notices(&self, plan: &ReadPlan, snapshot: &Snapshot) -> Result<Vec<Notice>> {
+        let note = plan.bound.history.notice(snapshot)?.filter(|_| self.settings.shows_notes);
+        Ok(Vec::from_iter(note.map(Notice::Note)))
     }
 
     /// Gives `work` what a writing statement needs. It checks privileges itself.

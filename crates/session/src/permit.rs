@@ -107,7 +107,7 @@ impl Needs {
 
     /// Whether it reads history, the feed or a log, which have only what has committed.
     pub(crate) fn reads_committed_past(&self) -> bool {
-        self.bound.reads_history || self.beyond != Beyond::Nothing
+        !self.bound.history.is_empty() || self.beyond != Beyond::Nothing
     }
 
     pub(crate) fn reads_system_tables(&self) -> bool {

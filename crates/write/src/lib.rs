@@ -23,6 +23,7 @@ mod plan;
 mod retention;
 mod run;
 mod setval;
+mod stranded;
 mod sweep;
 mod wait_budget;
 mod writer;

@@ -168,6 +168,9 @@ impl Plan {
     /// of its writes, and must discard them.
     pub fn execute(&self, run: &mut Execution<'_>) -> Result<Outcome> {
         self.check(run.role)?;
+        if !self.bound.history.is_empty() {
+            self.bound.history.check(run.past.unwrap_or(&run.env()), false)?;
+        }
         match &self.work {
             Work::Rows(dml) => dml.execute(&self.catalog, run),
             Work::Setval(setval) => setval.execute(&self.catalog, run),

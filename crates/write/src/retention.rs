@@ -15,7 +15,7 @@ use daybook_value::{Result, SqlError, SqlState, Type, Value};
 use sqlparser::ast;
 
 use crate::period::{cutoff, expiry, is_paused, period, set_period};
-use crate::{Execution, FollowUp, Outcome, Writer, keys, limits, names, read_error};
+use crate::{Execution, FollowUp, Outcome, Writer, keys, limits, names, read_error, stranded};
 
 /// The periodic step moves the horizon about a hundred times a period, within these bounds.
 const PACE_MICROS: (i64, i64) = (1_000_000, 60_000_000);
@@ -60,9 +60,12 @@ impl Procedure {
         let mut outcome = Outcome::of("CALL");
         match (self.kind, &args.collect::<Result<Vec<_>>>()?[..]) {
             (Kind::SetRetention, [Value::Null]) => set_period(run.txn, None)?,
-            (Kind::SetRetention, [Value::Interval(period)]) => set_period(run.txn, Some(*period))?,
+            (Kind::SetRetention, [Value::Interval(period)]) => {
+                set_period(run.txn, Some(*period))?;
+                outcome.notices = stranded::under(*period, catalog, run)?;
+            }
             (Kind::AdvanceHorizon, [Value::Int(to)]) => {
-                advance(run, *to)?;
+                outcome.notices = stranded::at(&advance(run, *to)?, catalog, run)?;
                 outcome.follow_up = Some(FollowUp { everywhere: true, ..FollowUp::default() });
             }
             (Kind::PlaceHold, [Value::Text(name), Value::Int(at)]) => place_hold(run, name, *at)?,
@@ -101,7 +104,8 @@ fn committed(run: &Execution<'_>, position: i64) -> Result<(Position, Snapshot)>
     Ok((position, pollster::block_on(read)?))
 }
 
-fn advance(run: &mut Execution<'_>, to: i64) -> Result<()> {
+/// Gives the state at the new horizon.
+fn advance(run: &mut Execution<'_>, to: i64) -> Result<Snapshot> {
     let (to, latest) = committed(run, to)?;
     let refusal = |message| SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
     let horizon = horizon(run.txn)?;
@@ -120,7 +124,8 @@ fn advance(run: &mut Execution<'_>, to: i64) -> Result<()> {
             }
         }
     }
-    set_horizon(run.txn, to.max(horizon))
+    set_horizon(run.txn, to.max(horizon))?;
+    Ok(latest.snapshot_at(to.max(horizon).max(latest.horizon()))?)
 }
 
 fn place_hold(run: &mut Execution<'_>, name: &str, at: i64) -> Result<()> {

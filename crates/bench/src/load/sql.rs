@@ -231,7 +231,11 @@ impl Write {
     /// to tell it from another. A `floor` that the horizon may have passed must be left out.
     pub fn trace_query(&self, dialect: Dialect, rows: &Rows, floor: Option<Position>) -> String {
         let id = rows.rx_id(self.rx);
-        let (id, history) = (Cell::Text(&id), dialect.history());
+        let history = match (dialect, floor) {
+            (Dialect::Daybook, None) => "history('prescriptions', daybook.horizon())",
+            _ => dialect.history(),
+        };
+        let id = Cell::Text(&id);
         let later = floor.map_or_else(String::new, |floor| format!(" AND _position > {floor}"));
         let versions = |condition: String| {
             format!(

@@ -185,6 +185,7 @@ impl Binder<'_> {
             });
         }
         match (schema, name, args.as_slice()) {
+            (Some("daybook"), "horizon", []) => Ok(self.horizon()),
             (Some(schema), ..) if !is_builtin_schema(Some(schema)) => {
                 let message = format!("function {schema}.{name} does not exist");
                 Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message))

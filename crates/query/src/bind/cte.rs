@@ -90,11 +90,8 @@ impl Binder<'_> {
     /// The rows whose values are in `array`, in new slots.
     pub(super) fn rows_in(&mut self, array: Expr, like: &[Column]) -> Result<Query> {
         let columns = self.fresh_columns(like)?;
-        let generator = Generator {
-            source: Source::Work(Vec::new()),
-            args: vec![array],
-            slots: slots_in(&columns),
-        };
+        let generator =
+            Generator { source: Source::Work, args: vec![array], slots: slots_in(&columns) };
         Ok(Query { node: Node::Generate(generator), columns })
     }
 

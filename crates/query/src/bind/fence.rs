@@ -4,17 +4,13 @@
 //! view leaves out, an error could quote that row, or just by happening tell that it exists.
 //! The view's own columns are therefore computed only for the rows that it keeps.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-
-use daybook_catalog::RoleId;
 use daybook_value::Result;
 
 use super::group::compute;
 use super::{Binder, Query};
 use crate::expr::slots_of;
-use crate::horizon::Contents;
-use crate::tree::{Cover, Join, JoinKind, Member, Node};
-use crate::{Expr, Slot, Slots, Subquery};
+use crate::tree::{Join, JoinKind, Member, Node};
+use crate::{Expr, Slot, Slots};
 
 /// Columns that were taken out of a node, in the order in which they must be computed.
 type Lifted = Vec<Vec<(Slot, Expr)>>;
@@ -29,30 +25,15 @@ struct Uses {
 }
 
 impl Binder<'_> {
-    /// For the query of a view that reads as `owner`.
-    pub(super) fn fence_view(&mut self, mut query: Query, owner: RoleId) -> Result<Query> {
-        self.put_up_fences(&mut query.node, owner, false)?;
+    pub(super) fn fence_view(&mut self, mut query: Query) -> Result<Query> {
+        self.put_up_fences(&mut query.node, false)?;
         self.hides_rows |= query.columns.iter().any(|it| it.value.expr.has_subquery());
-        if self.reads_history && has_column_over_hidden_rows(&query) {
-            query = self.materialize(query)?;
-            query.node = self.fenced(take(&mut query.node), owner);
-        }
         Ok(query)
-    }
-
-    fn fenced(&self, node: Node, owner: RoleId) -> Node {
-        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let cover = (self.reads_history && Contents::of(&node).reads_history()).then(|| Cover {
-            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
-            owner,
-            width: self.width(),
-        });
-        Node::Fence(Box::new(node), cover)
     }
 
     /// Fences each join in a view's query that may leave rows out. A join within a join needs no
     /// fence of its own. A step that merges or picks rows gets one too, for its errors.
-    fn put_up_fences(&mut self, node: &mut Node, owner: RoleId, is_in_join: bool) -> Result<()> {
+    fn put_up_fences(&mut self, node: &mut Node, is_in_join: bool) -> Result<()> {
         self.hides_rows |= match &*node {
             Node::Fence(..) => return Ok(()),
             Node::Join(join) if hides_rows(join) => true,
@@ -64,15 +45,13 @@ impl Binder<'_> {
             _ => (false, false),
         };
         for input in node.inputs_mut() {
-            crate::with_stack(|| {
-                self.put_up_fences(input, owner, is_join && (is_in_join || hides_rows))
-            })?;
+            crate::with_stack(|| self.put_up_fences(input, is_join && (is_in_join || hides_rows)))?;
         }
         if hides_rows && !is_in_join {
             let lifted = self.lift(node, Uses::default())?;
-            *node = lifted.into_iter().fold(self.fenced(take(node), owner), compute);
+            *node = lifted.into_iter().fold(Node::Fence(Box::new(take(node))), compute);
         } else if merges_or_picks(node) {
-            *node = self.fenced(take(node), owner);
+            *node = Node::Fence(Box::new(take(node)));
         }
         Ok(())
     }
@@ -81,7 +60,7 @@ impl Binder<'_> {
     fn lift(&mut self, node: &mut Node, mut uses: Uses) -> Result<Lifted> {
         crate::with_stack(|| match node {
             Node::Join(join) => self.lift_from_join(join, uses),
-            Node::Fence(input, _) if merges_or_picks(input) => self.lift(input, uses),
+            Node::Fence(input) if merges_or_picks(input) => self.lift(input, uses),
             Node::Sort { input, keys, .. } => {
                 uses.pinned.extend(slots_of(keys.iter().map(|key| &key.expr)));
                 self.lift(input, uses)
@@ -135,31 +114,6 @@ impl Binder<'_> {
         }
         Ok(lifted)
     }
-}
-
-/// Whether a subquery above the fences has rows of its own that decide a check against the horizon.
-/// Those may be rows that it leaves out, and the reader would pick them by picking the outer row.
-fn has_column_over_hidden_rows(query: &Query) -> bool {
-    let mut exprs = Vec::from_iter(query.columns.iter().map(|it| &it.value.expr));
-    let mut pending = vec![&query.node];
-    while let Some(node) = pending.pop() {
-        if !matches!(node, Node::Fence(..)) {
-            exprs.extend(node.exprs());
-            pending.extend(node.inputs());
-        }
-    }
-    exprs.into_iter().flat_map(Expr::terms).any(|term| {
-        matches!(term, Expr::Subquery { query, .. } if !query.free.is_empty() && own_rows_decide(query))
-    })
-}
-
-/// They may give the value that is checked, or decide whether the check is reached at all.
-fn own_rows_decide(query: &Subquery) -> bool {
-    let contents = Contents::with_outputs(&query.node, &query.outputs);
-    let asks =
-        contents.checks().next().is_some() || contents.scans().any(|it| !it.asked.is_empty());
-    asks && contents.scans().nth(1).is_some()
-        || contents.checks().any(|it| !it.slots().is_subset(&query.free))
 }
 
 fn take(node: &mut Node) -> Node {

@@ -107,6 +107,6 @@ impl Binder<'_> {
             input: Box::new(input),
             assignments: vec![step],
         }));
-        Ok(Generator { source: Source::Work(Vec::new()), args: vec![Expr::Slot(rows)], slots })
+        Ok(Generator { source: Source::Work, args: vec![Expr::Slot(rows)], slots })
     }
 }

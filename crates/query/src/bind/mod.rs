@@ -14,17 +14,14 @@ mod fence;
 mod from;
 mod full_join;
 mod group;
-mod guards;
-mod latest;
+mod history;
 mod locks;
 mod mentions;
 mod operators;
 mod query;
 mod scope;
 mod select;
-mod spans;
 mod subquery;
-mod summaries;
 mod table;
 mod window;
 
@@ -45,7 +42,10 @@ pub use self::table::is_catalog_name;
 use crate::expr::slots_of;
 use crate::limits::{MAX_SLOTS, MAX_STAGES, MAX_TERMS};
 use crate::tree::{Branch, Join, JoinKind, Member, Node, STAGE_DEPTH, Scan, Versions};
-use crate::{Expr, Extensions, OutputColumn, Plan, Slot, TableSlots, Target, identifier};
+use crate::{
+    Edition, Expr, Extensions, HistoryUses, OutputColumn, Plan, Slot, TableSlots, Target,
+    identifier,
+};
 
 /// Binds the parts of one statement, which share their parameters and one row of slots.
 /// After an error it must not be used again.
@@ -82,7 +82,8 @@ pub struct Binder<'a> {
     named_tables: BTreeSet<Space>,
     unrecorded_sources: BTreeSet<(Space, Space)>,
     mentions: Mentions,
-    reads_history: bool,
+    history: HistoryUses,
+    new_form: Option<&'static str>,
     reads_versions: bool,
     live_tables: BTreeSet<Space>,
     zoned_views: BTreeSet<Space>,
@@ -136,9 +137,11 @@ pub struct Bound {
     pub virtual_tables: Vec<(u32, Option<Space>)>,
     /// Whether it, or a view beneath it, may ask what time it is.
     pub uses_clock: bool,
-    /// Whether it, or a view beneath it, reads `history()`.
-    pub reads_history: bool,
-    /// The same for `history()` or `diff()`.
+    /// The caller checks these against the horizon before each execution.
+    pub history: HistoryUses,
+    /// Something in it that 0.4.0 cannot read.
+    new_form: Option<&'static str>,
+    /// Whether it, or a view beneath it, reads `history()` or `diff()`.
     pub reads_versions: bool,
     /// The tables whose rows it reads as they stand, and not only their versions.
     pub live_tables: BTreeSet<Space>,
@@ -216,6 +219,13 @@ impl Bound {
         Ok(())
     }
 
+    /// Refuses to keep it in `what` while a member of the cluster may be unable to read it.
+    pub fn check_storable(&self, edition: Edition, what: &str) -> Result<()> {
+        let Some(form) = self.new_form.filter(|_| !edition.is_corrected()) else { return Ok(()) };
+        Err(SqlError::unsupported(format_args!("{form} in {what}, before cluster version 6,"))
+            .with_hint("Finish the upgrade of every member. A query can have it already."))
+    }
+
     /// Whether `role` may also see the plan, whose counts include rows that a view leaves out.
     pub fn check_explain(&self, today: &Catalog, role: RoleId) -> Result<()> {
         let mut behind = self.relations.iter().filter(|_| self.hides_rows);
@@ -260,7 +270,8 @@ impl<'a> Binder<'a> {
             named_tables: BTreeSet::new(),
             unrecorded_sources: BTreeSet::new(),
             mentions: Mentions::default(),
-            reads_history: false,
+            history: HistoryUses::default(),
+            new_form: None,
             reads_versions: false,
             live_tables: BTreeSet::new(),
             zoned_views: BTreeSet::new(),
@@ -309,8 +320,8 @@ impl<'a> Binder<'a> {
         for (column, &ty) in query.columns.iter_mut().zip(types) {
             column.value = Typed { expr: self.assign(column.value.clone(), ty)?, ty };
         }
-        let mut query = self.settle_query(query)?;
-        self.note_spans(&mut query.node, query.columns.iter_mut().map(|it| &mut it.value.expr));
+        let query = self.settle_query(query)?;
+        self.note_listing(&query);
         let columns = query.columns.iter().map(Column::output).collect();
         Plan::new(columns, query.into_branch(), self.names.clone(), self.is_volatile)
     }
@@ -382,6 +393,7 @@ impl<'a> Binder<'a> {
     ) -> Result<Target> {
         let scan = self.tables.iter().find(|scan| scan.slots == table).cloned();
         let scan = scan.ok_or_else(|| SqlError::internal("the target was never added"))?;
+        let mark = self.history_mark();
         let (others, scope) = self.apart(0, |binder| binder.bind_from(from))?;
         let needed = slots_of(scope.visible().map(|column| &column.value.expr));
         self.level().scope.extend(scope)?;
@@ -393,10 +405,10 @@ impl<'a> Binder<'a> {
         join.members.extend(others.members);
         if let Some(selection) = selection {
             join.filter.extend(self.condition(selection)?.conjuncts());
+            self.note_floors(mark, &join.filter);
         }
-        let mut node = Node::Join(join);
+        let node = Node::Join(join);
         check_depth(node.depth())?;
-        self.note_spans(&mut node, []);
         Target::new(node, table, needed, self.width())
     }
 
@@ -426,7 +438,8 @@ impl<'a> Binder<'a> {
             hides_rows: self.hides_rows,
             virtual_tables: self.virtual_tables,
             uses_clock: self.uses_clock,
-            reads_history: self.reads_history,
+            history: self.history,
+            new_form: self.new_form,
             reads_versions: self.reads_versions,
             live_tables: self.live_tables,
             uses_names: self.uses_names,

@@ -61,7 +61,7 @@ impl Binder<'_> {
         let is_bare = with.is_none() && limit_clause.is_none() && fetch.is_none();
         let expected = if is_bare { expected } else { &[] };
         with_stack(|| {
-            let outer_ctes = self.ctes.len();
+            let (outer_ctes, mark) = (self.ctes.len(), self.history_mark());
             with.iter().try_for_each(|with| self.bind_with(with))?;
             let (mut query, keys) = self.ordered_body(body, order_by, locks, expected)?;
             let is_sorted = matches!(&**body, ast::SetExpr::Select(select) if matches!(select.distinct, Some(ast::Distinct::On(_))));
@@ -74,6 +74,7 @@ impl Binder<'_> {
             }
             query.node = self.limit(query.node, limit_clause.as_ref(), fetch.as_ref(), keys)?;
             self.ctes.truncate(outer_ctes);
+            self.leave_query(mark);
             let outputs = query.columns.iter().map(|column| column.value.expr.depth());
             check_depth(outputs.fold(query.node.depth(), usize::max)).map(|()| query)
         })

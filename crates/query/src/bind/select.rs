@@ -50,6 +50,7 @@ impl Binder<'_> {
         locks: &[ast::LockClause],
     ) -> Result<(Query, Vec<SortKey>)> {
         refuse_foreign_clauses(select)?;
+        let mark = self.history_mark();
         let (mut join, scope) =
             self.without_tables("FROM", |binder| binder.bind_from(&select.from))?;
         let level = Level::new(scope, Clause::SELECT);
@@ -60,6 +61,7 @@ impl Binder<'_> {
                 let condition =
                     binder.in_clause(Clause::plain("WHERE"), |b| b.boolean(selection, "WHERE"))?;
                 join.filter.extend(condition.conjuncts());
+                binder.note_floors(mark, &join.filter);
             }
             let keys = binder.group_keys(&select.group_by, &mut columns)?;
             let mut upper = binder.upper(select, order_by, columns)?;

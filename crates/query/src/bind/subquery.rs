@@ -10,7 +10,6 @@ use super::compare::{comparable_types, fields};
 use super::expr::array_type;
 use super::{Binder, Typed, check_depth, refuse};
 use crate::expr::SubqueryKind;
-use crate::horizon::{is_from_stamps, stamp_slots};
 use crate::tree::{Branch, STAGE_DEPTH};
 use crate::{Comparison, Expr, Subquery};
 
@@ -62,29 +61,16 @@ impl Binder<'_> {
         operands: Vec<Expr>,
     ) -> Result<Expr> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let Branch { mut node, outputs } = query;
+        let Branch { node, outputs } = query;
         let depth = STAGE_DEPTH + outputs.iter().map(Expr::depth).fold(node.depth(), usize::max);
         check_depth(depth)?;
-        self.note_spans(&mut node, []);
         // The planner may make the subquery a member of a join, which needs a spare slot.
         let width = self.new_slot("row")?.0 + 1;
         let (id, free) = (NEXT_ID.fetch_add(1, Ordering::Relaxed), node.free(&outputs));
-        let stamps = stamp_slots(&node);
-        let has_stamps = outputs.iter().any(|output| is_from_stamps(output, &stamps));
         let is_of_view = self.stored_view().is_some();
         let draws = node.draws() || outputs.iter().any(Expr::is_volatile);
-        let query = Arc::new(Subquery {
-            id,
-            kind,
-            node,
-            outputs,
-            free,
-            width,
-            depth,
-            has_stamps,
-            draws,
-            is_of_view,
-        });
+        let query =
+            Arc::new(Subquery { id, kind, node, outputs, free, width, depth, draws, is_of_view });
         Ok(Expr::Subquery { query, operands })
     }
 }

@@ -98,8 +98,10 @@ impl Binder<'_> {
                 let zone = TimeZone::parse(view.zone_name())?;
                 let catalog = Some(self.catalog().seen_by(&view));
                 let open = OpenView { id: Some(view.id), catalog, zone: Some(zone) };
+                let mark = self.history_mark();
                 let query = self.view(open, &view.sql)?;
-                let mut query = self.fence_view(query, self.catalog.reader(view.id))?;
+                self.expand_view(mark, &query.node);
+                let mut query = self.fence_view(query)?;
                 // Its query may have gained columns since the view that reads it was written.
                 query.columns.truncate(view.columns.len());
                 for (column, declared) in query.columns.iter_mut().zip(&view.columns) {
@@ -202,7 +204,7 @@ impl Binder<'_> {
             .map(|(place, it)| Column::in_slot(&it.name, slots.column(place), type_shown(it.ty)))
             .collect();
         // For each extra column: whether it exists, and whether `*` shows it.
-        let (history, changes) = (versions == Versions::History, versions != Versions::Live);
+        let (history, changes) = (versions.is_history(), versions != Versions::Live);
         let extras = [
             ("_position", slots.position(), Type::Int8, true, history),
             ("_until", slots.until(), Type::Int8, history, true),
@@ -226,14 +228,12 @@ impl Binder<'_> {
         {
             named.key = Some((slots, places.iter().map(|&place| slots.column(place)).collect()));
         }
-        self.reads_history |= history;
         self.reads_versions |= changes;
         self.live_tables.extend((!changes).then_some(table.id));
         let undisguised = Arc::clone(self.catalog.table_by_id(table.id).unwrap_or(table));
-        Ok((
-            Scan { table: Arc::clone(table), undisguised, slots, versions, asked: Vec::new() },
-            scope,
-        ))
+        let scan = Scan { table: Arc::clone(table), undisguised, slots, versions };
+        self.note_history(&scan);
+        Ok((scan, scope))
     }
 
     pub(super) fn function_in_from(
@@ -266,7 +266,7 @@ impl Binder<'_> {
         self.derived(query, &name, alias)
     }
 
-    /// The arguments of `history(table)` or `diff(table, from, to)`.
+    /// The arguments of `history(table [, start])` or `diff(table, from, to)`.
     fn changes(
         &mut self,
         written: &ast::ObjectName,
@@ -274,7 +274,10 @@ impl Binder<'_> {
         args: &[&ast::Expr],
     ) -> Result<(Arc<Table>, Versions)> {
         let (table, versions) = match (function, args) {
-            ("history", [table]) => (table, Versions::History),
+            ("history", [table]) => (table, Versions::History(None)),
+            ("history", [table, start]) => {
+                (table, Versions::History(Some(Box::new(self.history_start(start)?))))
+            }
             ("diff", [table, from, to]) => {
                 let [from, to] = [from, to]
                     .map(|end| self.argument_of("diff", end, Type::Int8, Coercion::Implicit));
@@ -282,8 +285,9 @@ impl Binder<'_> {
             }
             _ => {
                 let message = format!("function {function} does not take {} arguments", args.len());
-                return Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message)
-                    .with_hint("Write history('table') or diff('table', from, to)."));
+                return Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message).with_hint(
+                    "Write history('table'), history('table', start) or diff('table', from, to).",
+                ));
             }
         };
         let text = string_literal(table).ok_or_else(|| {
@@ -297,7 +301,7 @@ impl Binder<'_> {
             _ => (None, text.to_ascii_lowercase()),
         };
         // A diff names its own positions.
-        self.start_mention((versions == Versions::History).then_some(written));
+        self.start_mention(versions.is_history().then_some(written));
         match self.relation(schema.as_deref(), &name) {
             Some(Relation::Table(table)) => Ok((table, versions)),
             Some(_) => Err(SqlError::new(

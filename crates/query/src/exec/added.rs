@@ -55,7 +55,8 @@ impl Added {
     }
 
     /// Releases before 0.3.0 left a row without the cell even in the entry that added the column.
-    /// Once that definition has expired, only the log knows which entry it was.
+    /// Once that definition has expired, only the log knows which entry it was. An `initial` row has
+    /// the column either way, so this serves only 0.4.0's answers, as in its receipts.
     fn was_added_at(
         &self,
         position: Position,

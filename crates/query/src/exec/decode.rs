@@ -212,6 +212,7 @@ impl Decoder {
         }
         if self.op {
             let name = match version.op {
+                _ if version.position <= scan.start(env)? => "initial",
                 Op::Insert => "insert",
                 Op::Update => "update",
                 Op::Delete => "delete",

@@ -23,17 +23,18 @@ mod simple;
 mod sliding;
 mod sort;
 mod stamps;
+mod start;
 mod subquery;
 mod top;
 mod watch;
 mod window;
 
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, PoisonError};
 use std::time::{Duration, Instant};
 
-use daybook_value::{Result, SqlError, SqlState, Value};
+use daybook_value::{Result, SqlError, Value};
 
 pub(crate) use decode::Decoder;
 pub(crate) use fence::without_values;
@@ -43,12 +44,13 @@ pub(crate) use rescan::Rescan;
 pub(crate) use scan::ScanPlan;
 pub(crate) use stamps::StampCache;
 pub use stamps::label_values;
+pub(crate) use start::StartCache;
 pub(crate) use subquery::SubqueryCache;
 
 use self::decode::Held;
 use self::subquery::run_ahead;
 use crate::env::{Mode, ROWS_PER_CHECK};
-use crate::plan::{Op, Probe, Step, cost};
+use crate::plan::{Op, Step, cost};
 use crate::{Env, Expr, with_stack};
 
 /// One thread's slots.
@@ -221,10 +223,6 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
                 simple::recurse(slots, [seed, round], *work, *distinct, row, env, out)
             }))
         }
-        Op::Probed { input, probes } => {
-            probes.iter().try_for_each(|probe| run_probe(probe, row, env))?;
-            open_for(input, work, row, env)
-        }
         Op::Join(join) => join::open(join, work, row, env),
         Op::Group { input, grouping, carried } => {
             group::open(open_for(input, step.cost, row, env)?, grouping, carried, row, env)
@@ -266,29 +264,6 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
         step.seen.fetch_add(seen, Relaxed);
         flow
     }))
-}
-
-/// A value that fails in another way is the join's own error, if a row reaches it.
-fn run_probe(
-    Probe { step, checked, only_if, once }: &Probe,
-    row: &mut Row,
-    env: &Env,
-) -> Result<()> {
-    let passed = || env.passed_probes.lock().unwrap_or_else(PoisonError::into_inner);
-    if once.is_some_and(|id| passed().contains(&id)) {
-        return Ok(());
-    }
-    for condition in only_if {
-        if condition.eval(row, env)?.as_bool() != Some(true) {
-            return Ok(());
-        }
-    }
-    Halt::finish(open(step, row, env)?.drain(row, &mut |row| match checked.eval(row, env) {
-        Err(error) if error.code == SqlState::BEFORE_HORIZON => Err(error.into()),
-        _ => Ok(()),
-    }))?;
-    passed().extend(*once);
-    Ok(())
 }
 
 /// Enough parts to keep the threads evenly busy, and each short enough to hold its rows.

@@ -68,12 +68,15 @@ impl Past {
         values: &mut [Value],
         env: &Env,
     ) -> Result<()> {
-        let past = Self::of(&scan.table, env)?;
+        let (past, start) = (Self::of(&scan.table, env)?, scan.start(env)?);
         for added in &past.defaulted {
             let is_later = match &scan.versions {
                 Versions::Live => false,
                 Versions::Diff(ends) => position(&ends[1], values, env)? < added.by,
-                Versions::History => added.is_after(version, (&past.table, &past.lineage), env)?,
+                Versions::History(_) if start >= version.position => start < added.by,
+                Versions::History(_) => {
+                    added.is_after(version, (&past.table, &past.lineage), env)?
+                }
             };
             if is_later {
                 values[scan.slots.column(added.place).0] = Value::Null;

@@ -10,6 +10,7 @@ use super::eras::Spliced;
 use super::past::{Ends, Past};
 use super::rescan::Rescan;
 use super::row_keys::RowKeys;
+use super::start::FromStart;
 use super::watch::ScanWatch;
 use super::{Flow, Out, Row, Stream, parts_for};
 use crate::env::Mode;
@@ -84,14 +85,14 @@ impl ScanPlan {
         }
     }
 
-    /// Refuses a question about the past that has no true answer. Every plan asks this before it
+    /// Refuses a diff that has no true answer. Every plan asks this before it
     /// reads anything, so that the refusal does not depend on which scans come to be run.
     pub fn check_question(&self, env: &Env) -> Result<()> {
         match &self.scan.versions {
             Versions::Diff(ends) if ends.iter().all(|end| end.as_const().is_some()) => {
                 Ends::of(&self.scan, ends, &[], env).map(drop)
             }
-            _ => crate::horizon::check(&self.scan, env),
+            _ => Ok(()),
         }
     }
 
@@ -333,18 +334,30 @@ impl ScanPlan {
                 let watch = || ScanWatch::of(self, &self.used, only, env);
                 env.reader.scan_watched(range, &watch)?
             }
-            Versions::History if self.scan.table.moved_to.is_some() => {
-                let eras = Past::of(&self.scan.table, env)?.eras(env.reader.position());
-                Box::new(Spliced::new(&eras, range, env.reader)?)
-            }
-            Versions::History if let Some(span) = self.path.span => {
-                let through = if self.wants_until { env.reader.position() } else { span.through };
-                env.reader.history_within(range, span.after, through)?
-            }
-            Versions::History => env.reader.history(range)?,
+            Versions::History(_) => self.history(range, env)?,
             Versions::Diff(ends) => {
                 Ends::of(&self.scan, ends, row, env)?.changes(&self.scan, range, env)?
             }
+        })
+    }
+
+    fn history(&self, range: &KeyRange, env: &Env) -> Result<Box<dyn Cursor>> {
+        let (reader, start) = (env.reader, self.scan.start(env)?);
+        let retained = if self.scan.table.moved_to.is_some() {
+            let eras = Past::of(&self.scan.table, env)?.eras(reader.position());
+            Box::new(Spliced::new(&eras, range, reader)?)
+        } else if let Some(span) = self.path.span {
+            // Only the versions up to the start can tell which of them was live at it.
+            let through =
+                if self.wants_until { reader.position() } else { span.through.max(start) };
+            reader.history_within(range, span.after, through)?
+        } else {
+            reader.history(range)?
+        };
+        Ok(if start > reader.horizon() {
+            Box::new(FromStart::new(retained, start)?)
+        } else {
+            retained
         })
     }
 

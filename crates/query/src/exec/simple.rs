@@ -172,7 +172,7 @@ pub(super) fn generate(
         Source::Values => args
             .chunks(slots.len())
             .try_for_each(|exprs| give(&Expr::eval_all(exprs, row, env)?, row)),
-        Source::Work(_) => {
+        Source::Work => {
             let rows = args[0].eval(row, env)?;
             rows.as_array()
                 .unwrap_or_default()

@@ -74,10 +74,8 @@ impl Expr {
                     format!("({} {} ANY (subquery))", list(operands, ", "), op.symbol())
                 }
             },
-            Self::Tentative(inner)
-            | Self::Failing(inner)
-            | Self::Unexpired { value: inner, .. } => show(inner),
-            Self::AtHorizon(_) => "(horizon)".to_owned(),
+            Self::Tentative(inner) | Self::Failing(inner) => show(inner),
+            Self::Horizon => "daybook.horizon()".to_owned(),
         }
     }
 }

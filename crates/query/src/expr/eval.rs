@@ -104,17 +104,8 @@ impl Expr {
             Self::Extreme { wanted, args } => extreme(*wanted, args, row, env),
             Self::Array(items) => Self::eval_all(items, row, env).map(Value::from),
             Self::Subquery { query, operands } => query.eval(operands, row, env),
-            Self::Unexpired { value, floor, or_equal } => {
-                match (value.eval(row, env)?, floor.eval(row, env)?) {
-                    (value, floor) if value.is_null() || floor.is_null() || value > floor => {
-                        Ok(value)
-                    }
-                    (value, floor) if *or_equal && value == floor => Ok(value),
-                    _ => Err(crate::horizon::expired("that the join asks for,", env)),
-                }
-            }
             Self::Failing(term) => term.eval(row, env),
-            Self::AtHorizon(floor) => floor.value(env),
+            Self::Horizon => crate::history::horizon(env),
             Self::Compare { .. }
             | Self::And(_)
             | Self::Or(_)

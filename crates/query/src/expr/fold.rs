@@ -18,11 +18,6 @@ impl Expr {
             return;
         }
         self.children_mut().for_each(|child| child.fold(env));
-        if let Self::Unexpired { value, floor, .. } = self
-            && **floor == Self::NULL
-        {
-            *self = std::mem::replace(value, Self::NULL);
-        }
         let is_constant = match &*self {
             Self::Slot(_) | Self::Const(_) | Self::Subquery { .. } => false,
             Self::Host { function, .. } if function.volatile => false,

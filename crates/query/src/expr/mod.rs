@@ -84,14 +84,8 @@ pub enum Expr {
     Tentative(Box<Expr>),
     /// A constant term that has been found to fail. No plan may reach it sooner than another.
     Failing(Box<Expr>),
-    /// A value that versions are matched by. It fails with `YD002` unless it is above `floor`.
-    Unexpired {
-        value: Box<Expr>,
-        floor: Box<Expr>,
-        or_equal: bool,
-    },
-    /// NULL where any value will do.
-    AtHorizon(Arc<crate::Floor>),
+    /// `daybook.horizon()`.
+    Horizon,
 }
 
 /// A value in an expression. Unlike values, `1.0` and `1.00` are different constants.
@@ -134,8 +128,6 @@ pub struct Subquery {
     /// A row of this many slots holds all that it reads and fills.
     pub(crate) width: usize,
     pub(crate) depth: usize,
-    /// Whether any of its outputs comes from a version's position or time.
-    pub(crate) has_stamps: bool,
     /// Whether a second run may give other values.
     pub(crate) draws: bool,
     /// Whether a stored view's text has it. Its errors must then quote no value.
@@ -213,7 +205,7 @@ impl Comparison {
 macro_rules! operands {
     ($expr:expr, $($borrow:tt)+) => {{
         let (first, second, list) = match $expr {
-            Expr::Slot(_) | Expr::Param(_) | Expr::Const(_) | Expr::AtHorizon(_) => (None, None, None),
+            Expr::Slot(_) | Expr::Param(_) | Expr::Const(_) | Expr::Horizon => (None, None, None),
             Expr::Not(input)
             | Expr::IsNull(input)
             | Expr::Tentative(input)
@@ -222,7 +214,6 @@ macro_rules! operands {
             | Expr::In { input, .. } => (Some(input), None, None),
             Expr::Compare { left, right, .. }
             | Expr::Same(left, right)
-            | Expr::Unexpired { value: left, floor: right, .. }
             | Expr::Quantified { input: left, array: right, .. } => (Some(left), Some(right), None),
             Expr::And(args)
             | Expr::Or(args)
@@ -300,27 +291,6 @@ impl Expr {
         })
     }
 
-    fn is_test(&self) -> bool {
-        use Expr::{And, Compare, In, Not, Or, Quantified, Same};
-        matches!(
-            self,
-            And(_) | Or(_) | Not(_) | Compare { .. } | Same(..) | In { .. } | Quantified { .. }
-        )
-    }
-
-    /// The outermost conditions in it, as in `CASE WHEN ... THEN 1 END`.
-    pub(crate) fn tests(&self) -> Vec<&Self> {
-        if self.is_test() { vec![self] } else { self.children().flat_map(Self::tests).collect() }
-    }
-
-    pub(crate) fn tests_mut(&mut self) -> Vec<&mut Self> {
-        if self.is_test() {
-            vec![self]
-        } else {
-            self.children_mut().flat_map(Self::tests_mut).collect()
-        }
-    }
-
     /// The conditions that must all hold for this one to.
     pub fn conjuncts(self) -> Vec<Self> {
         match self {
@@ -377,7 +347,7 @@ impl Expr {
             Self::Call { function, .. } | Self::Quantified { test: Test::Call(function), .. } => {
                 function.dependence
             }
-            Self::Host { .. } | Self::Subquery { .. } => Dependence::Clock,
+            Self::Host { .. } | Self::Subquery { .. } | Self::Horizon => Dependence::Clock,
             _ => Dependence::Immutable,
         }
     }
@@ -403,7 +373,7 @@ impl Expr {
                 !TOTAL.contains(&function.name)
             }
             Self::Subquery { query, .. } => !query.free.is_empty(),
-            Self::Host { .. } | Self::Unexpired { .. } => true,
+            Self::Host { .. } => true,
             _ => false,
         };
         if risky {
@@ -426,7 +396,6 @@ impl Expr {
                 args[1].as_const().is_some_and(is_sound_pattern)
             }
             Self::Quantified { test, .. } => matches!(test, Test::Compare(_)),
-            Self::Unexpired { .. } => false,
             Self::Call { .. } | Self::Host { .. } | Self::Subquery { .. } | Self::Array(_) => false,
             _ => true,
         };

@@ -66,10 +66,8 @@ impl Printer<'_> {
             Op::OneRow => ("One Row", vec![], vec![]),
             Op::Generate { generator, .. } => match &generator.source {
                 Source::Values => ("Values", vec![], vec![]),
-                Source::Work(_) if generator.args[0].has_subquery() => {
-                    ("Shared Rows", vec![], vec![])
-                }
-                Source::Work(_) => ("Last Round", vec![], vec![]),
+                Source::Work if generator.args[0].has_subquery() => ("Shared Rows", vec![], vec![]),
+                Source::Work => ("Last Round", vec![], vec![]),
                 Source::Functions(all) => (
                     "Function Scan",
                     vec![("Function", all.iter().map(|f| f.name).join(", "))],
@@ -109,10 +107,6 @@ impl Printer<'_> {
                 let title = if distinct_on.is_some() { "Sort Distinct" } else { "Sort" };
                 (title, vec![("Sort Key", self.keys(keys)), ("Keeps First", first)], vec![input])
             }
-            Op::Probed { input, probes } => {
-                let steps = probes.iter().map(|probe| &probe.step).chain([&**input]);
-                ("Check Horizon", vec![], steps.collect())
-            }
             Op::Limit { input, .. } => ("Limit", vec![], vec![input]),
             Op::Number { input, .. } | Op::Mark { input, .. } => {
                 ("Number Rows", vec![], vec![input])
@@ -131,7 +125,10 @@ impl Printer<'_> {
         let (table, path) = (&plan.scan.table, &plan.path);
         let source = match &plan.scan.versions {
             Versions::Live => table.name.clone(),
-            Versions::History => format!("history({})", table.name),
+            Versions::History(None) => format!("history({})", table.name),
+            Versions::History(Some(start)) => {
+                format!("history({}, {})", table.name, self.list([&**start].into_iter(), ""))
+            }
             Versions::Diff(ends) => {
                 format!("diff({}, {})", table.name, self.list(ends.iter(), ", "))
             }

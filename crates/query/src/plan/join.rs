@@ -8,12 +8,11 @@ use daybook_value::Result;
 
 use super::defer::deferred;
 use super::join_order::{Access, Choice, Edge, Graph, Relation, is_key_of};
-use super::probe::{look_up_last, spare_dropped_rows};
 use super::scan::scan_step;
 use super::{JoinStep, Method, Op, Planner, Step, Wanted, cost};
 use crate::exec::Decoder;
 use crate::expr::slots_of;
-use crate::tree::{Join, JoinKind, Member, Node, SortKey, Versions};
+use crate::tree::{Join, JoinKind, Member, Node, SortKey};
 use crate::{Comparison, Expr, Slot, Slots};
 
 /// A join that seems to cost more than this is worth sampling its tables for.
@@ -22,16 +21,7 @@ const SAMPLING_COST: f64 = 20e6;
 impl Planner<'_> {
     pub(super) fn join(self, mut join: Join, mut wanted: Wanted) -> Result<Step> {
         join.filter.append(&mut wanted.filter);
-        let mut join = self.flatten(join)?;
-        // A lone member is handed the conditions that can fail, and needs its fence to hold them back.
-        if join.members.len() > 1 {
-            join = self.open_members(join)?;
-        }
-        let probes = self.join_probes(&join)?;
-        Ok(self.flat_join(join, wanted)?.probed(probes))
-    }
-
-    fn flat_join(self, Join { mut members, mut filter }: Join, wanted: Wanted) -> Result<Step> {
+        let Join { mut members, mut filter } = self.flatten(join)?;
         let filled: Vec<_> = members.iter().map(|member| member.node.filled()).collect();
         let varying = filled.iter().flatten().copied().collect();
         match members.as_slice() {
@@ -40,7 +30,6 @@ impl Planner<'_> {
                 filter.sort_by_cached_key(|condition| {
                     condition.is_volatile() || condition.can_fail(&varying)
                 });
-                spare_dropped_rows(&mut filter);
                 return self.plan(members.remove(0).node, Wanted { filter, ..wanted });
             }
             _ => {}
@@ -139,9 +128,6 @@ impl Planner<'_> {
                 driven,
                 versions,
             });
-        }
-        if let Some(env) = self.with_horizon() {
-            look_up_last(&mut relations, &edges, self.checks_view, env);
         }
         if let Some(env) = self
             .env
@@ -304,7 +290,7 @@ fn identity(relation: &Relation) -> Vec<Slot> {
     };
     let mut slots: Vec<_> = scan.table.key.iter().map(|&place| scan.slots.column(place)).collect();
     slots.extend(scan.table.key.is_empty().then(|| scan.slots.key()));
-    slots.extend((scan.versions == Versions::History).then(|| scan.slots.position()));
+    slots.extend(scan.versions.is_history().then(|| scan.slots.position()));
     slots
 }
 

@@ -168,7 +168,7 @@ impl Graph {
             })
         };
         [parent.kind, child.kind] == [JoinKind::Inner; 2]
-            && above.versions != Versions::History
+            && !above.versions.is_history()
             && (1..=below.table.key.len()).contains(&above.table.key.len())
             && above.table.key.iter().zip(&below.table.key).all(are_equal)
     }
@@ -243,7 +243,7 @@ impl Graph {
             || relation.alone.is_point()
                 && !relation.is_lateral
                 && relation.alone.as_scan().is_some()
-            || matches!(&relation.node, Node::Scan(scan) if scan.versions != Versions::History && covers_key(scan, from_earlier.map(|key| key.inner)));
+            || matches!(&relation.node, Node::Scan(scan) if !scan.versions.is_history() && covers_key(scan, from_earlier.map(|key| key.inner)));
 
         let (access, ensured, cost) = access(progress, relation, &conditions, &keys, fan_out);
         let is_used = |key: &&Key| matches!(access, Access::Driven) || ensured.contains(&key.place);

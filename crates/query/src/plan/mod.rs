@@ -8,7 +8,6 @@ mod fence;
 mod join;
 mod join_order;
 mod path;
-mod probe;
 mod scan;
 mod span;
 mod step;
@@ -20,7 +19,7 @@ use daybook_value::{Result, Type, Value};
 pub(crate) use explain::explain;
 pub(crate) use path::{Path, Tail};
 pub(crate) use span::Span;
-pub(crate) use step::{JoinStep, Method, Op, Planned, Probe, Step, cost};
+pub(crate) use step::{JoinStep, Method, Op, Planned, Step, cost};
 pub(crate) use top::{MOST_TOP_ROWS, Shortcut, Ties, Walk};
 
 use self::top::Top;
@@ -35,8 +34,6 @@ pub(crate) struct Planner<'a> {
     /// Set while planning a second way to run a join's member, whose own members then get none.
     /// Otherwise nested subqueries would take exponential time to plan.
     is_second_try: bool,
-    /// Set while planning a whole view's check, which one needless lookup would refuse for all its readers.
-    checks_view: bool,
 }
 
 /// What a node's consumer needs of it.
@@ -74,11 +71,11 @@ impl Wanted {
 
 impl<'a> Planner<'a> {
     pub fn new(env: &'a Env<'a>) -> Self {
-        Self { env: Some(env), is_second_try: false, checks_view: false }
+        Self { env: Some(env), is_second_try: false }
     }
 
     pub fn blind() -> Self {
-        Self { env: None, is_second_try: false, checks_view: false }
+        Self { env: None, is_second_try: false }
     }
 
     pub fn branch(self, branch: Branch) -> Result<Planned> {
@@ -114,7 +111,7 @@ impl<'a> Planner<'a> {
                 self.limit(*input, [offset, count], ties, wanted)
             }
             Node::Append { slots, branches } => self.append(slots, branches, wanted),
-            Node::Fence(input, cover) => self.fence(*input, cover, wanted),
+            Node::Fence(input) => self.fence(*input, wanted),
             Node::Number { input, slot } => {
                 let held = wanted.hold_back(|_| false);
                 let carried = carried(&input, &wanted.slots);
@@ -141,8 +138,7 @@ impl<'a> Planner<'a> {
         let rows = match (&generator.source, generator.args.as_slice()) {
             (Source::Values, args) => (args.len() / generator.slots.len()) as f64,
             // Shared rows are found once anyway. An error is kept until they are needed.
-            (Source::Work(scans), [rows @ Expr::Subquery { .. }]) if let Some(env) = self.env => {
-                scans.iter().try_for_each(|scan| crate::horizon::check(scan, env))?;
+            (Source::Work, [rows @ Expr::Subquery { .. }]) if let Some(env) = self.env => {
                 let values =
                     rows.eval(&[], env).map_or(0, |all| all.as_array().map_or(0, <[_]>::len));
                 (values / generator.slots.len()).max(1) as f64
@@ -189,9 +185,7 @@ impl<'a> Planner<'a> {
             let is_safe = |(_, it): &(Slot, Expr)| !(it.can_fail(&varying) || it.is_volatile());
             wanted.top.take_if(|_| !assignments.iter().all(is_safe));
         }
-        let tests = assignments.iter().flat_map(|(_, expr)| expr.tests());
-        let probes = self.probes_beneath(&input, &wanted.filter, tests)?;
-        let input = self.plan(input, wanted)?.probed(probes);
+        let input = self.plan(input, wanted)?;
         if assignments.is_empty() {
             return Ok(input.filtered(held));
         }
@@ -222,7 +216,6 @@ impl<'a> Planner<'a> {
         let mut slots = slots_of(grouping.calls.iter().flat_map(|(_, call)| call.exprs()));
         slots.extend(&grouping.keys);
         let carried = carried(&input, &slots);
-        let probes = self.group_probes(&input, [&wanted.filter, &held], &grouping)?;
         let sees_order = |call: &AggregateCall| !call.merges() && call.function.name != "count";
         let ordered =
             grouping.has_spellings || grouping.calls.iter().any(|(_, call)| sees_order(call));
@@ -239,7 +232,7 @@ impl<'a> Planner<'a> {
         let rows = if grouping.keys.is_empty() { 1.0 } else { input.rows.powf(0.75) };
         let order = grouping.keys.clone();
         let step = input.then(cost::HASH_BUILD, |input| Op::Group { input, grouping, carried });
-        Ok(Step { rows, order, ..step }.probed(probes).filtered(held))
+        Ok(Step { rows, order, ..step }.filtered(held))
     }
 
     fn window(self, input: Node, mut window: Window, mut wanted: Wanted) -> Result<Step> {

@@ -124,7 +124,7 @@ impl Path {
             }
             break;
         }
-        if places.is_empty() && scan.versions == Versions::History {
+        if places.is_empty() && scan.versions.is_history() {
             let mut bounds = conditions.iter().filter_map(|it| bound_on(scan.slots.key(), it, own));
             if let Some((_, key)) = bounds.find(|(op, _)| *op == Comparison::Eq) {
                 tail = Tail::StoredRow(key.clone());

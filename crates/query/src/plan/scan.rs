@@ -205,7 +205,7 @@ pub(super) fn scan_step(
     let cost = cost + versions * filter.iter().map(cost::of).sum::<f64>();
     let mut order: Vec<_> =
         scan.table.key[fixed..].iter().map(|&place| scan.slots.column(place)).collect();
-    if scan.versions == Versions::History && !scan.table.key.is_empty() {
+    if scan.versions.is_history() && !scan.table.key.is_empty() {
         order.push(scan.slots.position());
     }
     Step {

@@ -44,17 +44,6 @@ pub(crate) struct Step {
     pub is_fenced: bool,
 }
 
-/// The rows for which `checked`, an [`Expr::Unexpired`], may fail.
-#[derive(Debug)]
-pub(crate) struct Probe {
-    pub step: Step,
-    pub checked: Expr,
-    /// Conditions on the outer row alone, none of which can fail.
-    pub only_if: Vec<Expr>,
-    /// Names it if `step` reads no outer row, and so need pass only once in an execution.
-    pub once: Option<u64>,
-}
-
 #[derive(Debug)]
 pub(crate) struct Planned {
     pub step: Step,
@@ -64,11 +53,6 @@ pub(crate) struct Planned {
 /// `carried` are the slots that a step stores with each row, or passes between threads.
 #[derive(Debug)]
 pub(crate) enum Op {
-    /// The input's rows, once no probe has found an expired value.
-    Probed {
-        input: Box<Step>,
-        probes: Vec<Probe>,
-    },
     OneRow,
     Scan(Box<ScanPlan>),
     /// `bounds` are on a virtual table's columns, by their places.

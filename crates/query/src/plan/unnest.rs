@@ -3,8 +3,6 @@
 use daybook_value::Result;
 
 use super::Planner;
-use super::fence::opened;
-use super::probe::has_check;
 use crate::expr::SubqueryKind;
 use crate::tree::{Join, JoinKind, Member, Node};
 use crate::{Comparison, Expr, Slot, Subquery};
@@ -19,20 +17,6 @@ impl Planner<'_> {
         let mut flat = Join::default();
         self.splice(join, &mut flat)?;
         Ok(flat)
-    }
-
-    /// Takes the open views of a flat join apart too, so that all its conditions narrow their checks.
-    pub(super) fn open_members(self, mut flat: Join) -> Result<Join> {
-        let mut is_changed = false;
-        for member in &mut flat.members {
-            if let Node::Fence(input, Some(cover)) = &member.node
-                && self.is_open(input, &[])
-            {
-                member.node = opened((**input).clone(), cover.owner);
-                is_changed = true;
-            }
-        }
-        if is_changed { self.open_members(self.flatten(flat)?) } else { Ok(flat) }
     }
 
     fn splice(self, join: Join, flat: &mut Join) -> Result<()> {
@@ -97,10 +81,7 @@ impl Planner<'_> {
                 if let Some(env) = self.env.filter(|_| query.free.is_empty())
                     && (query.draws || query.estimated_rows(env)? <= LISTED_ROWS)
                 {
-                    // Another field's list would drop the row of a record that has wholly expired.
-                    let is_checked = operands.iter().any(has_check);
                     let lists = operands.iter().zip(query.columns(env)?);
-                    let lists = lists.filter(|(operand, _)| !is_checked || has_check(operand));
                     flat.filter.extend(
                         lists.map(|(operand, set)| Expr::In {
                             input: Box::new(operand.clone()),

@@ -11,7 +11,7 @@ use std::cell::Cell;
 
 use daybook_catalog::{Catalog, Privileges, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
-use daybook_format::{Position, Space};
+use daybook_format::Position;
 use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema};
 use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, VirtualTable};
 use daybook_system::{System, SystemNames};
@@ -226,10 +226,6 @@ impl Host for SessionHost<'_> {
 
     fn entry(&self, position: Position) -> Result<Vec<u8>> {
         self.with_log(|log| log.entry(position))
-    }
-
-    fn may_read(&self, table: Space) -> bool {
-        self.today.allows(self.job.caller.role, table, Privileges::SELECT)
     }
 
     fn edition(&self) -> Result<Edition> {

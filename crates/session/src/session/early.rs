@@ -74,5 +74,6 @@ fn run(job: &Job, source: &Source, early: &EarlyRead) -> Result<Option<(Outcome,
     let mut rows = Rows::default();
     let is_whole =
         job.read((source, &planned, plan), &sight, Pace::Brief, &mut |row| rows.keep(row))?;
-    Ok(is_whole.then(|| (plan.outcome(job.layout(&planned), rows), today)))
+    let notices = job.notices(plan, snapshot)?;
+    Ok(is_whole.then(|| (Outcome { notices, ..plan.outcome(job.layout(&planned), rows) }, today)))
 }

@@ -123,7 +123,8 @@ impl Session {
             }
         }
         let (position, layout) = (query.snapshot.position(), query.job.layout(&query.planned));
-        let mut rows = Rows::default();
+        let (mut rows, notices) =
+            (Rows::default(), query.job.notices(query.plan(), &query.snapshot)?);
         let basis = match point {
             _ if is_drivers_query(&query.source, query.plan()) => Basis::Catalog,
             None | Some(ReadPoint::AtLeast(_)) => Basis::Present,
@@ -135,8 +136,8 @@ impl Session {
         };
         let at = Some(TrueAt { position, basis });
         match &mut reply {
-            Reply::Done(outcome) => outcome.at = at,
-            Reply::Streaming(rows) => rows.at = at,
+            Reply::Done(outcome) => (outcome.at, outcome.notices) = (at, notices),
+            Reply::Streaming(rows) => (rows.at, rows.notices) = (at, notices),
             _ => unreachable!("a query gives rows"),
         }
         self.note_position(at);

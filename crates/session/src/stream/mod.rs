@@ -25,7 +25,7 @@ use crate::job::Job;
 use crate::permit::{Needs, Permit};
 use crate::plans::ReadPlan;
 use crate::threads::Lane;
-use crate::{Layout, Outcome, Rows, Tag, TrueAt};
+use crate::{Layout, Notice, Outcome, Rows, Tag, TrueAt};
 
 struct Batch {
     parcel: Result<Parcel>,
@@ -193,6 +193,8 @@ pub struct RowStream {
     /// Each of its rows is one value, which holds several rows of a COPY.
     pub(crate) is_packed: bool,
     pub(crate) at: Option<TrueAt>,
+    /// They go to the client ahead of the first rows.
+    pub notices: Vec<Notice>,
     needs: Option<Arc<Needs>>,
     /// Checked for each later batch, and when the client comes back. `None` until either can happen.
     permit: Option<Box<Permit>>,
@@ -300,6 +302,7 @@ impl RowStream {
         let tag = self.tag(rows.len() as u64);
         Ok(Outcome {
             at: self.at,
+            notices: mem::take(&mut self.notices),
             needs: self.needs.clone(),
             ..Outcome::with_rows(tag, self.layout.clone(), rows)
         })
@@ -333,6 +336,7 @@ impl From<Outcome> for RowStream {
             shared: Vec::new(),
             is_packed: false,
             at: outcome.at,
+            notices: outcome.notices,
             needs: outcome.needs,
             permit: None,
             has_paused: false,

@@ -245,7 +245,9 @@ impl Attempt {
                         if let Some(copy) = job.call.copy.as_deref() {
                             CopyEncoder::new(copy.clone(), layout.clone())?;
                         }
-                        Ok(Some(Effect { is_drivers, ..plan.outcome(layout, rows).into() }))
+                        let notices = job.notices(plan, self.txn.snapshot())?;
+                        let outcome = Outcome { notices, ..plan.outcome(layout, rows) };
+                        Ok(Some(Effect { is_drivers, ..outcome.into() }))
                     }
                 }
             }

@@ -22,7 +22,7 @@ use crate::plans::Plan;
 use crate::position::Basis;
 use crate::statement::Action;
 use crate::stream::{self, Digest, Prefix, Seen, Source, Start};
-use crate::{Claim, CopyEncoder, RowStream, TrueAt};
+use crate::{Claim, CopyEncoder, Outcome, RowStream, TrueAt};
 
 /// A query whose rows are going to the client.
 pub struct Streaming {
@@ -45,6 +45,7 @@ impl Work {
         if let Some(copy) = job.call.copy.as_deref() {
             CopyEncoder::new(copy.clone(), job.layout(&planned))?;
         }
+        let notices = job.notices(plan, self.current().txn.snapshot())?;
         let claim = Claim::new(&job.caller, self.current().txn.held_bytes())?;
         let pin = job.caller.pins.add(self.current().txn.snapshot().view());
         let run = Arc::new(self.run.take().expect("a run has begun"));
@@ -63,7 +64,7 @@ impl Work {
             Ok(Start::Long(mut rows, seen)) => {
                 let effect = Effect { is_drivers, ..Effect::of_stream(*seen.lock()) };
                 let basis = if is_drivers { Basis::Catalog } else { Basis::Present };
-                rows.at = Some(TrueAt { position, basis });
+                (rows.at, rows.notices) = (Some(TrueAt { position, basis }), notices);
                 let place = self.steps.len();
                 self.streams.push(Streaming { place, position, seen, confirmed: None });
                 self.lent = Some(run);
@@ -73,7 +74,8 @@ impl Work {
             Err(error) => Err(error),
         };
         self.run = Some(take_back(run));
-        Ok((Effect { is_drivers, ..plan.outcome(layout, whole?).into() }, None))
+        let outcome = Outcome { notices, ..plan.outcome(layout, whole?) };
+        Ok((Effect { is_drivers, ..outcome.into() }, None))
     }
 
     /// Takes the run back from the last query, if that has it.

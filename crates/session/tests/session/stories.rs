@@ -65,6 +65,7 @@ stories!(
     conflicts,
     expired_spans,
     expired_views,
+    history_start,
     lost,
     past,
     past_after_changes,

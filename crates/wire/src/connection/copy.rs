@@ -78,6 +78,7 @@ impl Connection {
     ) -> Result<(), Fault> {
         presentation.describe(None, &mut self.out);
         self.report_parameters();
+        copy.notices().iter().for_each(|notice| self.out.notice(notice));
         self.out.copy_response(CopyDirection::Out, copy.encoder.is_binary(), copy.width());
         // Some drivers expect the binary header in the same message as the first row.
         let mut preamble = copy.encoder.header();

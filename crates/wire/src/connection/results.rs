@@ -86,6 +86,7 @@ impl Connection {
     ) -> Result<bool, Fault> {
         self.session.note_rows(rows);
         self.report_parameters();
+        rows.notices.drain(..).for_each(|notice| self.out.notice(&notice));
         let layout = rows.layout().clone();
         let mut sent = 0;
         while limit != Some(sent) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use daybook_catalog::{Relation, Source, View, ViewColumn};
 use daybook_format::Space;
-use daybook_query::{Binder, identifier, is_catalog_name, parse_query};
+use daybook_query::{Binder, Edition, identifier, is_catalog_name, parse_query};
 use daybook_value::{Reading, Result, SqlError, SqlState, quote_identifier};
 use sqlparser::ast;
 
@@ -123,6 +123,7 @@ impl Editor<'_, '_> {
         let plan = binder.query(query)?;
         let bound = binder.finish()?;
         refuse_if(!bound.parameters.is_empty(), "a parameter in a view")?;
+        bound.check_storable(Edition::in_force(self.run.txn.snapshot())?, "a view")?;
         let columns = plan.columns().iter().map(|c| ViewColumn { name: c.name.clone(), ty: c.ty });
         let named = bound.relations.iter().filter(|used| used.through.is_none());
         Ok((columns.collect(), named.map(|used| used.id).chain(bound.named_tables).collect()))

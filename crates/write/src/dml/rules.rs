@@ -99,6 +99,7 @@ fn check_stands_alone(binder: Binder<'_>, expr: &Expr, what: &str) -> Result<()>
         let schema = if function == "receipt" { "daybook." } else { "" };
         refuse_if(expr.terms().any(is_call), &format!("{schema}{function} in {what}"))?;
     }
+    refuse_if(expr.any(|term| *term == Expr::Horizon), &format!("daybook.horizon() in {what}"))?;
     refuse_if(is_dependent, &format!("a subquery or a parameter in {what}"))
 }
 

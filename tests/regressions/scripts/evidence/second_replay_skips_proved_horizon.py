@@ -58,7 +58,7 @@ def check() -> list[str]:
         db.execute("UPDATE rx SET n = 3")
         db.execute("UPDATE rx SET n = 4")
         db.execute(f"CALL daybook.advance_horizon({horizon})")
-        sql = f"SELECT count(*), (SELECT count(*) FROM history('rx') WHERE _position > {horizon}) FROM history('rx')"
+        sql = f"SELECT count(*), (SELECT count(*) FROM history('rx') WHERE _position > {horizon}) FROM history('rx', daybook.horizon())"
         daybook("receipt", "--config", c.config, "--out", file, sql).check_returncode()
         true = json.loads(file.read_text())
         assert (true["horizon"], true["answer"]["rows"]) == (horizon, [["3", "2"]])

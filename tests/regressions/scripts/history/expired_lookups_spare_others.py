@@ -1,7 +1,7 @@
-"""The checks of two lookups, of a window's tests and of a column's IN refuse only the rows that ask for expired versions.
+"""Two lookups, a window's tests and a column's IN are refused or answered by which rows they meet.
 
-Expected: YD002 for those, the answer from before the horizon for the others, and one outcome for a
-hidden row and for no row. CONTROL=1 sets no horizon.
+Expected: with no start, YD002 for every row, hidden and absent ones too. With a retained start, the answer from
+before the horizon, and no rows for a hidden or an absent one. CONTROL=1 sets no horizon.
 """
 
 import os
@@ -10,6 +10,7 @@ import psycopg
 from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
+BARE = "history('rx')"
 KNOWN = "at IN (SELECT _position FROM history('rx'))"
 BOTH = (
     "JOIN history('rx') a ON a.id = rx AND a._position = at"
@@ -46,41 +47,42 @@ def check() -> list[str]:
             CREATE ROLE reader LOGIN PASSWORD 'pw';
             CREATE VIEW shown AS SELECT * FROM incident WHERE patient || '' = 'al';
             GRANT SELECT ON shown, rx TO reader""")
+        start = f"history('rx', {horizon})"
+        views = []
         for place, shape in enumerate(SHAPES):
-            db.execute(f"""CREATE VIEW v{place} AS {shape.format("incident")} WHERE patient || '' <> 'cy';
-                GRANT SELECT ON v{place} TO reader""")
-            db.execute(f"""CREATE VIEW whole{place} AS {shape.format("incident").replace("DISTINCT", "")};
-                GRANT SELECT ON whole{place} TO reader""")
-        asked = [f"{it.format('incident')} WHERE patient = " for it in SHAPES]
-        refused = [f"{it}'{who}'" for it in asked for who in ("bob", "cy")]
-        kept = [f"{it}'al'" for it in asked] + [
-            f"{asked[0]}'di'",
+            hiding = f"{shape.format('incident')} WHERE patient || '' <> 'cy'"
+            db.execute(f"""CREATE VIEW bare{place} AS {hiding};
+                CREATE VIEW started{place} AS {hiding.replace(BARE, start)};
+                GRANT SELECT ON bare{place}, started{place} TO reader""")
+            views.append((f"SELECT * FROM bare{place}", f"SELECT * FROM started{place}"))
+        questions = [
+            f"{it.format('incident')} WHERE patient = '{who}'"
+            for it in SHAPES
+            for who in ("al", "bob", "cy", "di", "zed")
+        ] + [
             f"SELECT {KNOWN} FROM incident ORDER BY at DESC LIMIT 1",
             f"SELECT k FROM (SELECT at, {KNOWN} AS k FROM incident) s ORDER BY at DESC LIMIT 1",
             f"SELECT k FROM (SELECT at, {KNOWN} AS k FROM incident ORDER BY until) s JOIN rx ON _position = at",
             f"SELECT sum(CASE WHEN _position > {horizon} THEN n END) OVER () FROM history('rx') WHERE _until IS NULL AND id = 2",
         ]
-        before = {sql: db.execute(sql).fetchall() for sql in refused + kept}
+        started = [it.replace(BARE, start) for it in questions]
+        expected: dict[str, object] = {it: db.execute(it).fetchall() for it in questions + started}
+        assert expected[started[0]] == [("al", 22, 22)]
         if not CONTROL:
             db.execute(f"CALL daybook.advance_horizon({horizon})")
-            before |= dict.fromkeys(refused, "YD002")
+            expected |= dict.fromkeys(questions, "YD002")
         wrong = [
             f"{sql} gave {now}, not {was}"
-            for sql, was in before.items()
+            for sql, was in expected.items()
             if (now := ask(db, sql)) != was
         ]
         reader = c.connect(user="reader", password="pw")
-        hiding = [it.format("shown") for it in SHAPES]
-        views = [f"v{it}" for it in range(len(SHAPES))]
-        if not CONTROL:
-            # These joins drop cy only once its record has expired.
-            views += [f"whole{it}" for it in range(4)]
-        for sql in hiding + [f"SELECT * FROM {it}" for it in views]:
-            hidden, absent = (
-                ask(reader, f"{sql} WHERE patient = '{who}'") for who in ("cy", "zed")
-            )
-            if hidden != absent or hidden not in ([], "YD002"):
-                wrong.append(f"{sql} gave {hidden} for a hidden row, and {absent} for none")
+        shown = [(it.format("shown"), it.format("shown").replace(BARE, start)) for it in SHAPES]
+        for pair in shown + views:
+            for sql, outcome in zip(pair, ([] if CONTROL else "YD002", [])):
+                got = [ask(reader, f"{sql} WHERE patient = '{who}'") for who in ("cy", "zed")]
+                if got != [outcome, outcome]:
+                    wrong.append(f"{sql} gave {got} for a hidden row and for none, not {outcome}")
         return wrong
 
 

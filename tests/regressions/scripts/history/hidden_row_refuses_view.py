@@ -1,6 +1,6 @@
 """A shop's view gets YD002 because of another shop's row, which the view leaves out by a column of the outer table.
 
-Every row that it shows looks up a retained version. Expected: ann's row. CONTROL=1 leaves out the other shop's incident.
+The view gives a start that is retained. Expected: ann's row. CONTROL=1 leaves out the other shop's incident.
 """
 
 import os
@@ -24,7 +24,7 @@ def check() -> list[str]:
         db.execute("UPDATE rx SET n = 21")
         db.execute(f"""CREATE TABLE incident (rx int, at bigint, patient text PRIMARY KEY, shop text);
             INSERT INTO incident VALUES (1, {position(db)}, 'ann', 'a');
-            CREATE VIEW doses AS SELECT patient, shop, n FROM incident i, LATERAL (SELECT n FROM history('rx') h
+            CREATE VIEW doses AS SELECT patient, shop, n FROM incident i, LATERAL (SELECT n FROM history('rx', {horizon}) h
                 WHERE h.id = i.rx AND h._position <= i.at ORDER BY _position DESC LIMIT 1) x;
             CREATE VIEW shop_a AS SELECT patient, n FROM doses WHERE lower(shop) = 'a';
             CREATE ROLE r LOGIN PASSWORD 'pw'; GRANT SELECT ON shop_a TO r""")

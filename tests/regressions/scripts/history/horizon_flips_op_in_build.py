@@ -1,6 +1,6 @@
 """A version written while a primary key was being built turns from update to insert once the horizon has passed it.
 
-CONTROL=1 changes the keys just before the ALTER TABLE instead of during it.
+Expected: it keeps its position, and is `initial`. CONTROL=1 changes the keys just before the ALTER TABLE instead of during it.
 """
 
 import os
@@ -8,7 +8,8 @@ import threading
 
 from rig import Cluster, run
 
-QUERY = "SELECT id, _position, _op FROM history('rx') WHERE id < 0 AND _until IS NULL"
+QUERY = """SELECT id, _position, _op FROM history('rx', daybook.horizon())
+    WHERE id < 0 AND _until IS NULL"""
 
 
 def check() -> list[str]:
@@ -34,7 +35,7 @@ def check() -> list[str]:
         )
         after = admin.execute(QUERY).fetchall()
         assert len(before) == len(after) == n
-        changed = [(old, new) for old, new in zip(before, after) if old != new]
+        changed = [(old, new) for old, new in zip(before, after) if (*old[:2], "initial") != new]
         return (
             [f"{len(changed)} of {n} retained versions changed, such as {changed[0]}"]
             if changed

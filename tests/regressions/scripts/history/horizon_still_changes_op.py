@@ -1,17 +1,18 @@
-"""The horizon still changes a retained version's `_op` (record-4), in three cases.
+"""The horizon changes a retained version's `_op`, in three cases.
 
-Steps: write as below, ask history() for one key AS OF the last write, move the horizon there, and ask the same again.
+Steps: write as below, ask history() for one key from the last write, move the horizon there, and ask the same again.
 - `bulk`: a reload that drops its added key first and adds it again after, in one transaction.
 - `rebuilt`: a row's key is changed, and later the added key is dropped and added again in one transaction.
 - `stored`: a plain reload that 0.3.0 wrote. Only if DAYBOOK_THIRD names that release's binary.
-Expected (P38, P39): the version that is current at the horizon stays as it was.
-Got: an `update` becomes an `insert`, or the reverse.
+Expected: the same one `initial` row both times, at the position of its last version. With no start, YD002.
+Got: an `update` became an `insert`, or the reverse.
 
 CONTROL=1 leaves the key alone, and has the new build do the plain reload.
 """
 
 import os
 
+import psycopg
 import rig
 from rig import Cluster, run
 
@@ -49,18 +50,22 @@ def check() -> list[str]:
         with c.connect() as db:
             db.execute("SELECT * FROM bulk LIMIT 1")
             at = db.info.parameter_status("daybook.position")
-            queries = [
-                f"SELECT _position, _op FROM history('{it}') AS OF POSITION {at} WHERE id = 7"
-                for it in STORIES
-            ]
-            before = [db.execute(query.encode()).fetchall()[-1] for query in queries]
+
+            def ask(start: str) -> list[list[tuple[object, ...]]]:
+                sql = f"SELECT _position, _op FROM history(@) AS OF POSITION {at} WHERE id = 7"
+                calls = [sql.replace("@", f"'{table}'{start}") for table in STORIES]
+                return [db.execute(call.encode()).fetchall() for call in calls]
+
+            expected = [[(rows[-1][0], "initial")] for rows in ask("")]
+            got = {"before": ask(f", {at}")}
             db.execute(f"CALL daybook.advance_horizon({at})".encode())
-            after = [db.execute(query.encode()).fetchall()[-1] for query in queries]
-    return [
-        f"{q}: the version {old} became {new}"
-        for q, old, new in zip(queries, before, after)
-        if old != new
-    ]
+            got["after"] = ask(f", {at}")
+            wrong = [f"{when}: {it}, not {expected}" for when, it in got.items() if it != expected]
+            try:
+                wrong.append(f"with no start: {ask('')}, not YD002")
+            except psycopg.DatabaseError as error:
+                assert error.sqlstate == "YD002", error
+    return wrong
 
 
 run(check)

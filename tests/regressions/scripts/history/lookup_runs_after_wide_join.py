@@ -13,7 +13,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 
 QUESTION = """SELECT count(*) FROM incident i,
-    LATERAL (SELECT n FROM history('rx') h WHERE h.id = i.rx AND _position <= i.at ORDER BY _position DESC LIMIT 1) x,
+    LATERAL (SELECT n FROM history('rx', daybook.horizon()) h WHERE h.id = i.rx AND _position <= i.at ORDER BY _position DESC LIMIT 1) x,
     incident o WHERE o.shop = i.shop AND x.n = 78 AND i.id < 3000"""
 
 

@@ -1,6 +1,6 @@
 """Once there is a horizon, a reader who may read a view's tables has its condition tried on rows that the view leaves out.
 
-No row asks for an expired version. Expected: ann's row. CONTROL=1 sets no horizon.
+The views give a start that is retained. Expected: ann's row. CONTROL=1 sets no horizon.
 """
 
 import os
@@ -29,10 +29,10 @@ def check() -> list[str]:
         [(new,), _] = db.execute("UPDATE rx SET n = n + 10 RETURNING _position")
         db.execute(f"""CREATE TABLE incident (patient text PRIMARY KEY, rx int, at bigint, days int);
             INSERT INTO incident VALUES ('ann', 1, {new}, 7), ('bob', 2, {new}, 0);
-            CREATE VIEW doses AS SELECT patient, days, n FROM incident JOIN history('rx') ON id = rx AND _position = at;
+            CREATE VIEW doses AS SELECT patient, days, n FROM incident JOIN history('rx', {horizon}) ON id = rx AND _position = at;
             CREATE VIEW valid AS SELECT * FROM doses EXCEPT SELECT * FROM doses WHERE days = 0;
             CREATE VIEW listed AS SELECT patient, days,
-                (SELECT n FROM history('rx') WHERE id = rx AND _position = at) n FROM incident;
+                (SELECT n FROM history('rx', {horizon}) WHERE id = rx AND _position = at) n FROM incident;
             CREATE VIEW either AS SELECT * FROM listed WHERE days > 0 OR n > 100""")
         if not CONTROL:
             db.execute(f"CALL daybook.advance_horizon({horizon})")

@@ -1,6 +1,6 @@
 """A shop's view, which leaves out other shops by a join to staff, gets YD002 for another shop's old incident.
 
-Every row that it shows looks up a retained version. Expected: ann's row. CONTROL=1 leaves out the other shop's incident.
+Expected: with a start, ann's row. With none, YD002 whether or not that incident exists. CONTROL=1 leaves it out.
 """
 
 import os
@@ -33,23 +33,25 @@ def check() -> list[str]:
             INSERT INTO incident VALUES ('ann', 1, {new}, 'a'); CREATE TABLE staff (shop text); INSERT INTO staff VALUES ('a')""")
         if not CONTROL:
             db.execute(f"INSERT INTO incident VALUES ('bob', 2, {old}, 'b')")
-        join = "incident i JOIN history('rx') ON id = rx"
+        join = "incident i JOIN history('rx'@) ON id = rx"
         views = {
             "filtered": f"SELECT patient, shop, max(n) FILTER (WHERE _position = at) n FROM {join} GROUP BY 1, 2",
             "summed": f"SELECT patient, shop, sum(CASE WHEN _position = at THEN n END) n FROM {join} GROUP BY 1, 2",
             "nested": f"SELECT patient, shop, (SELECT max(n) FROM {join} AND _position = at WHERE i.patient = o.patient) n FROM incident o",
         }
-        for name, sql in views.items():
-            db.execute(f"""CREATE VIEW {name} AS {sql};
-                CREATE VIEW own_{name} AS SELECT patient, n FROM {name} JOIN staff USING (shop); GRANT SELECT ON own_{name} TO reader""")
+        expected: dict[str, object] = {}
+        for view, sql in views.items():
+            for name, start in [(view, f", {horizon}"), (f"bare_{view}", "")]:
+                db.execute(f"""CREATE VIEW {name} AS {sql.replace("@", start)};
+                    CREATE VIEW own_{name} AS SELECT patient, n FROM {name} JOIN staff USING (shop); GRANT SELECT ON own_{name} TO reader""")
+                expected[f"own_{name}"] = [("ann", 21)] if start else "YD002"
         db.execute(f"CALL daybook.advance_horizon({horizon})")
         with c.connect(user="reader", password="pw") as reader:
-            got = {it: ask(reader, f"SELECT * FROM own_{it} WHERE patient = 'ann'") for it in views}
-        return [
-            f"own_{view}: expected ann's row, got {rows}"
-            for view, rows in got.items()
-            if rows != [("ann", 21)]
-        ]
+            return [
+                f"{view}: expected {rows}, got {got}"
+                for view, rows in expected.items()
+                if (got := ask(reader, f"SELECT * FROM {view} WHERE patient = 'ann'")) != rows
+            ]
 
 
 run(check)

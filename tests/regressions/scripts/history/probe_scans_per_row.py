@@ -29,7 +29,7 @@ def check() -> list[str]:
         horizon = position(db)
         db.execute("CREATE TABLE fill (id int PRIMARY KEY, at bigint)")
         db.execute(f"INSERT INTO fill SELECT g, {position(db)} FROM generate_series(1, 200000) g")
-        sql = """SELECT (SELECT count(*) FROM history('rx') h JOIN fill f ON f.id = h.fill AND h._position <= f.at
+        sql = """SELECT (SELECT count(*) FROM history('rx', daybook.horizon()) h JOIN fill f ON f.id = h.fill AND h._position <= f.at
             WHERE h.id = rx.id) FROM rx"""
 
         def timed() -> float:

@@ -1,4 +1,4 @@
-"""Questions that need only retained versions get YD002. CONTROL=1 sets no horizon."""
+"""Questions that give a retained start get YD002. CONTROL=1 sets no horizon."""
 
 import os
 
@@ -23,7 +23,6 @@ def position(db: psycopg.Connection) -> int:
 def check() -> list[str]:
     with Cluster() as c, c.connect() as db:
         db.execute("CREATE TABLE rx (id int PRIMARY KEY, n int)")
-        db.execute("SET daybook.request_id = 'a'")
         db.execute("INSERT INTO rx VALUES (1, 30), (2, 1)")
         old = position(db)
         db.execute("UPDATE rx SET n = 31")
@@ -32,7 +31,7 @@ def check() -> list[str]:
         db.execute("UPDATE rx SET n = 32")
         db.execute(f"""CREATE TABLE incident (rx int, at bigint, day date);
             INSERT INTO incident VALUES (2, {old}, '2019-01-01'), (1, {position(db)}, '2027-01-01')""")
-        h = "history('rx')"
+        h = f"history('rx', {horizon})"
         questions = [
             f"SELECT rx FROM incident WHERE at IN (SELECT _position FROM {h}) AND extract(year FROM day) = 2027",
             f"SELECT x.n FROM incident JOIN (SELECT *, lag(n) OVER (PARTITION BY id ORDER BY _position) FROM {h} WHERE id = 1) x ON id = rx AND _position = at",

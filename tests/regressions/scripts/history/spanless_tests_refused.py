@@ -1,4 +1,4 @@
-"""Once there is a horizon, tests that name no expired span are refused: "is current", the weekday, the time of day
+"""Once there is a horizon, tests from a retained start are refused: "is current", the weekday, the time of day
 
 CONTROL=1 sets no horizon.
 """
@@ -33,17 +33,17 @@ def check() -> list[str]:
         new = position(db)
         db.execute(
             "CREATE VIEW trail AS SELECT id, n, _until IS NULL AS is_current, "
-            "CASE WHEN _until IS NULL THEN 'current' ELSE 'superseded' END AS status FROM history('rx')"
+            f"CASE WHEN _until IS NULL THEN 'current' ELSE 'superseded' END AS status FROM history('rx', {horizon})"
         )
         questions = [
             "SELECT n FROM trail WHERE is_current = true",
             "SELECT n FROM trail WHERE is_current IS TRUE",
             "SELECT n FROM trail WHERE status = 'current'",
-            "SELECT n FROM history('rx') WHERE coalesce(_until, 0) = 0",
-            f"SELECT n FROM history('rx') WHERE _position <= {new} AND coalesce(_until > {new}, true)",
-            "SELECT max(n) FROM history('rx') WHERE to_char(_time, 'Dy') IN ('Sat', 'Sun')",
-            "SELECT max(n) FROM history('rx') WHERE to_char(_time, 'HH24:MI') >= '00:00'",
-            "SELECT max(n) FROM history('rx') WHERE extract(hour FROM _time) * 60 + extract(minute FROM _time) >= 0",
+            f"SELECT n FROM history('rx', {horizon}) WHERE coalesce(_until, 0) = 0",
+            f"SELECT n FROM history('rx', {horizon}) WHERE _position <= {new} AND coalesce(_until > {new}, true)",
+            f"SELECT max(n) FROM history('rx', {horizon}) WHERE to_char(_time, 'Dy') IN ('Sat', 'Sun')",
+            f"SELECT max(n) FROM history('rx', {horizon}) WHERE to_char(_time, 'HH24:MI') >= '00:00'",
+            f"SELECT max(n) FROM history('rx', {horizon}) WHERE extract(hour FROM _time) * 60 + extract(minute FROM _time) >= 0",
         ]
         before = [ask(db, sql) for sql in questions]
         assert all(isinstance(rows, list) and rows for rows in before), before

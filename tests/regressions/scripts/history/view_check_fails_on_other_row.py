@@ -1,6 +1,6 @@
 """Once there is a horizon, a reader's question about one row of a view fails on another row's division by zero.
 
-No row asks for an expired version. Expected: the answer from before the horizon. CONTROL=1 sets no horizon.
+The view gives a start that is retained. Expected: the answer from before the horizon. CONTROL=1 sets no horizon.
 """
 
 import os
@@ -30,7 +30,7 @@ def check() -> list[str]:
         db.execute(f"""CREATE TABLE fill (id int PRIMARY KEY, rx int, at bigint, days int);
             INSERT INTO fill VALUES (1, 1, {new}, 7), (2, 2, {new}, 0);
             CREATE VIEW daily AS SELECT rx, sum(n / days) n
-                FROM fill JOIN history('rx') h ON h.id = rx AND h._position = at GROUP BY rx;
+                FROM fill JOIN history('rx', {horizon}) h ON h.id = rx AND h._position = at GROUP BY rx;
             GRANT SELECT ON daily TO reader""")
         if not CONTROL:
             db.execute(f"CALL daybook.advance_horizon({horizon})")

@@ -85,7 +85,7 @@ def check() -> list[str]:
         with c.connect() as db:
             (rows,) = db.execute("SELECT count(*) FROM rx").fetchone()
             history = db.execute(
-                "SELECT _op, _actor, _reason, count(*) FROM history('rx') GROUP BY 1, 2, 3"
+                "SELECT _op, _actor, _reason, count(*) FROM history('rx', daybook.horizon()) GROUP BY 1, 2, 3"
             )
             print(history.fetchall())
         return [f"rx has {rows} rows of the 1000 that were acknowledged"] if rows != 1000 else []

@@ -33,7 +33,9 @@ impl ByKey<'_> {
                 if !self.shows_start() {
                     return Ok(());
                 }
-                version.op = self.op_at_horizon(&version)?;
+                if version.position > self.start {
+                    version.op = self.op_at_horizon(&version)?;
+                }
             }
             visit(&version, next.until, row)
         };
@@ -53,8 +55,9 @@ impl ByKey<'_> {
         deleted.map_or(Ok(()), |last| visit(&last.get(), None, row))
     }
 
-    /// What came before this version has expired. If its entry gave the row its key, the index still
-    /// says whether another row had it.
+    /// The `_op` that 0.4.0 gives in place of `initial`, and that its receipts hold. What came before
+    /// this version has expired. If its entry gave the row its key, the index still says whether
+    /// another row had it.
     fn op_at_horizon(&self, version: &VersionRef) -> Result<Op> {
         let lineage = &self.past.lineage;
         let first =

@@ -54,6 +54,8 @@ pub(super) struct ByKey<'a> {
     past: &'a Past,
     /// The entry that made the key valid.
     since: Position,
+    /// See [`Scan::start`].
+    start: Position,
     /// Of the versions up to here, only the live ones matter.
     after: Position,
     /// `None` for history.
@@ -79,7 +81,7 @@ impl<'a> ByKey<'a> {
     ) -> Result<Option<Self>> {
         let Some(index) = plan.scan.added_key() else { return Ok(None) };
         let (table, past) = (&*plan.scan.table, Past::of(&plan.scan.table, env)?);
-        let since = past.lineage.key_since(table);
+        let (since, start) = (past.lineage.key_since(table), plan.scan.start(env)?);
         let (after, ends, snapshot) = if let Versions::Diff(ends) = &plan.scan.versions {
             let ends = Ends::of(&plan.scan, ends, row, env)?;
             if ends.to < since {
@@ -95,7 +97,7 @@ impl<'a> ByKey<'a> {
                 env.reader.history(&table.space().range())?;
                 snapshot = Some(committed(env)?);
             }
-            (after.clamp(env.reader.horizon(), env.reader.position()), None, snapshot)
+            (after.clamp(start.max(env.reader.horizon()), env.reader.position()), None, snapshot)
         };
         let mut eras = past.eras(ends.as_ref().map_or(env.reader.position(), |ends| ends.to));
         eras.retain(|era| era.ended.is_none_or(|ended| ended > after));
@@ -107,6 +109,7 @@ impl<'a> ByKey<'a> {
             index,
             past,
             since,
+            start,
             after,
             ends,
             snapshot,

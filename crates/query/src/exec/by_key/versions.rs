@@ -104,7 +104,7 @@ impl ByKey<'_> {
 
     /// Whether the answer has the versions that were live at `after`.
     pub(super) fn shows_start(&self) -> bool {
-        self.ends.is_none() && self.after == self.env.reader.horizon()
+        self.ends.is_none() && self.after == self.start.max(self.env.reader.horizon())
     }
 
     fn live(&self, era: &Era, version: &VersionRef) -> Result<Live> {

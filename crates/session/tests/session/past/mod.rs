@@ -2,6 +2,7 @@
 //!
 //! `DAYBOOK_PAST_SEEDS=1000..2000` runs other seeds.
 
+mod expiry;
 mod script;
 mod twins;
 
@@ -138,7 +139,8 @@ impl Trial {
     }
 
     async fn check_history(&mut self, name: &str, table: &Table, read: u64) {
-        let sql = format!("SELECT * FROM history('{name}') AS OF POSITION {read}");
+        let start = if self.random.random() { self.horizon } else { self.retained(read) };
+        let sql = format!("SELECT * FROM history('{name}', {start}) AS OF POSITION {read}");
         let (versions, width) = (self.rows(&sql).await, table.columns.len() + 1);
         let (place, mut spans) = (format!("{}{sql}", self.story), Vec::new());
         for cells in &versions {
@@ -146,11 +148,13 @@ impl Trial {
                 [width, width + 1].map(|at| cells[at].as_ref().map(|it| it.parse().unwrap()));
             let (position, (key, row)): (u64, _) = (position.unwrap(), row_of(table, cells));
             let is_delete = cells.last().unwrap().as_deref() == Some("delete");
-            let then = &self.at(position - u64::from(is_delete)).rows[&table.id][&key];
+            let is_initial = cells.last().unwrap().as_deref() == Some("initial");
+            assert_eq!(is_initial, position <= start, "{place}: key {key} at {position}");
+            let then = &self.at(position.max(start) - u64::from(is_delete)).rows[&table.id][&key];
             assert_eq!(row, in_columns_of(table, then), "{place}: key {key} at {position}");
             spans.extend((!is_delete).then(|| (key, position..until.unwrap_or(u64::MAX))));
         }
-        for position in self.horizon..=read {
+        for position in start..=read {
             let live = spans.iter().filter(|(_, span)| span.contains(&position));
             let mut keys = Vec::from_iter(live.map(|(key, _)| key));
             keys.sort();

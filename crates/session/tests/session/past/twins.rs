@@ -101,6 +101,7 @@ impl Twins {
         let read = self.random.random_range(first..=self.now);
         let to = self.random.random_range(first..=read);
         let from = self.random.random_range(self.horizon..=to);
+        let start = self.random.random_range(self.horizon..=read);
         let [k, a] = [KEYS, 3].map(|end| self.random.random_range(0..end));
         for condition in [
             "true".to_owned(),
@@ -112,27 +113,26 @@ impl Twins {
             format!("_position > {from} AND _position <= {to} AND k <> {k}"),
         ] {
             let rest = format!("AS OF POSITION {read} WHERE {condition}");
-            self.ask(&format!("SELECT * FROM history('@') {rest}")).await;
+            self.ask(&format!("SELECT * FROM history('@', daybook.horizon()) {rest}")).await;
+            self.ask(&format!("SELECT * FROM history('@', {start}) {rest}")).await;
             self.ask(&format!("SELECT *, _position FROM diff('@', {from}, {to}) {rest}")).await;
         }
         self.ask(
-            "SELECT x.k, h.* FROM generate_series(0, 5) x (k) JOIN history('@') h ON h.a = x.k",
+            "SELECT x.k, h.* FROM generate_series(0, 5) x (k) JOIN history('@', daybook.horizon()) h ON h.a = x.k",
         )
         .await;
-        self.ask("SELECT (SELECT max(_until) FROM history('@') WHERE b + 0 = x) FROM generate_series(-4, 3) x").await;
+        self.ask("SELECT (SELECT max(_until) FROM history('@', daybook.horizon()) WHERE b + 0 = x) FROM generate_series(-4, 3) x").await;
         self.ask(&format!("SELECT position, op, old, new FROM daybook.changes({first}, '@')"))
             .await;
     }
 
     async fn move_horizon(&mut self) {
         let to = self.random.random_range(self.horizon..=self.now);
-        let sql = format!("SELECT * FROM history('@') AS OF POSITION {}", self.now);
+        let sql = format!("SELECT * FROM history('@', {to}) AS OF POSITION {}", self.now);
         let before = self.ask(&sql).await;
         self.write(&format!("CALL daybook.advance_horizon({to})")).await;
         self.horizon = to;
-        for version in self.ask(&sql).await {
-            assert!(before.contains(&version), "{}{sql}: {version} is new", self.story);
-        }
+        assert_eq!(self.ask(&sql).await, before, "{}{sql}", self.story);
     }
 }
 

@@ -1,0 +1,79 @@
+"""Beside a member of 0.4.0, a listing has other bytes than 0.4.0's, or something is stored that it cannot read.
+
+Steps: on 0.4.0, change keys and reload tables, and move the horizon past that. Upgrade the projection, and later the log replica.
+Expected in between: 0.4.0's listings, a start in a query, YD002 for a count, and 0A000 for a new form in a view or a receipt.
+Afterwards: `initial` rows, and all of those forms. CONTROL=1 goes straight to afterwards.
+"""
+
+import os
+
+import psycopg
+import rig
+from rig import Cluster, run, wait_for
+
+NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FOURTH"]
+CONTROL = os.environ.get("CONTROL") == "1"
+FILL = "INSERT INTO @ SELECT generate_series(1, 2000), 100;"
+RELOAD = "TRUNCATE @; INSERT INTO @ SELECT generate_series(2, 2001), 250;"
+KEYLESS, KEY = "CREATE TABLE @ (id INT, n INT);", "ALTER TABLE @ ADD PRIMARY KEY (id);"
+STORIES = {
+    "declared": ["CREATE TABLE @ (id INT PRIMARY KEY, n INT)", FILL, RELOAD],
+    "added": [KEYLESS + KEY, FILL, RELOAD, "UPDATE @ SET id = -id WHERE id = 7"],
+    "keyed_late": [KEYLESS, FILL, "UPDATE @ SET id = -id WHERE id = 7;" + KEY],
+    "widened": [KEYLESS + KEY, FILL, "ALTER TABLE @ ADD c INT DEFAULT 5"],
+}
+STARTED = "SELECT count(*) FROM history('added', daybook.horizon())"
+STORING = [
+    f"CREATE OR REPLACE VIEW started AS {STARTED}",
+    "CREATE OR REPLACE VIEW cut AS SELECT daybook.horizon()",
+    f"SELECT daybook.receipt($${STARTED}$$, NULL, NULL) IS NULL",
+]
+
+
+def ask(c: Cluster, sql: str) -> object:
+    with c.connect() as db:
+        try:
+            result = db.execute(sql.encode())
+        except psycopg.DatabaseError as error:
+            return error.sqlstate
+        return result.fetchall() if result.description else []
+
+
+def upgrade(c: Cluster, *names: str) -> None:
+    c.stop(*names)
+    c.start(*names)
+    c.settle()
+
+
+def check() -> list[str]:
+    rig.DAYBOOK = OLD
+    with Cluster() as c:
+        with c.connect() as db:
+            for table, story in STORIES.items():
+                for script in story:
+                    db.execute(script.replace("@", table).encode())
+            at = db.info.parameter_status("daybook.position")
+            db.execute(f"CALL daybook.advance_horizon({at})".encode())
+        listings = [f"SELECT * FROM history('{table}')" for table in STORIES]
+        expected = {sql: ask(c, sql) for sql in listings}
+        assert all(isinstance(rows, list) and len(rows) == 2000 for rows in expected.values())
+        expected |= {STARTED: [(2000,)], "SELECT count(*) FROM history('added')": "YD002"}
+        expected |= dict.fromkeys(STORING, "0A000")
+        rig.DAYBOOK = NEW
+        upgrade(c, *c.projections)
+        wrong = [
+            f"before version 6, {sql} gave {str(got)[:200]}"
+            for sql, answer in expected.items()
+            if not CONTROL and (got := ask(c, sql)) != answer
+        ]
+        upgrade(c, *c.logs)
+        wait_for("version 6", lambda: ask(c, STORING[0]) == [])
+        for sql in STORING:
+            wrong += [f"in version 6, {sql} is refused"] * isinstance(ask(c, sql), str)
+        for table in STORIES:
+            got = ask(c, f"SELECT _op FROM history('{table}')")
+            wrong += [f"{table} has more than initial rows"] * (got != [("initial",)] * 2000)
+        return wrong
+
+
+run(check)
