@@ -94,6 +94,21 @@ pub fn bearers(reader: &dyn Reader, name: &str) -> Result<Vec<(Space, Range<Posi
     Ok(spans)
 }
 
+/// Each definition that an entry after `after` gave a table.
+pub fn tables_since(reader: &dyn Reader, after: Position) -> Result<Vec<Arc<Table>>> {
+    let mut records = reader.history_within(&relations_range(), after, reader.position())?;
+    let mut tables = Vec::new();
+    while let Some(record) = records.next()? {
+        if record.position > after
+            && record.op != Op::Delete
+            && let Relation::Table(table) = decode(record.value)?
+        {
+            tables.push(table);
+        }
+    }
+    Ok(tables)
+}
+
 /// Every retained definition of every relation, with the positions that have it.
 pub fn all_definitions(reader: &dyn Reader) -> Result<Vec<(Relation, Range<Position>)>> {
     let mut records = reader.history(&relations_range())?;

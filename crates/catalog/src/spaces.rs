@@ -30,12 +30,15 @@ pub const PASSWORDS: Space = Space(16);
 /// A key for each index that was dropped unfinished, so that a repeat of its request is told so
 /// after that history has expired.
 pub const ABANDONED: Space = Space(17);
+/// Holds no keys. Names `daybook.changes` in grants, from cluster version 6.
+pub const FEED: Space = Space(20);
 
 /// The first table, view or index. Each later one takes the next number; none is used twice.
 pub const FIRST_USER: Space = Space(256);
 
 /// The tables in the schema `daybook` that only the administrator reads until they are granted.
-pub const GRANTABLE: [(&str, Space); 3] = [("holds", HOLDS), ("log", LOG), ("reads", READ_LOG)];
+pub const GRANTABLE: [(&str, Space); 4] =
+    [("changes", FEED), ("holds", HOLDS), ("log", LOG), ("reads", READ_LOG)];
 
 /// `daybook.holds(name, position)`.
 pub fn holds() -> &'static Table {

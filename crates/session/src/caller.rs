@@ -42,7 +42,6 @@ pub(crate) struct Caller {
     pub admission: OnceLock<Admission>,
     /// As of its last query of a table that shows other tables' rows.
     pub standing: Mutex<Standing>,
-    pub followed: daybook_system::Followed,
     /// `None` within the process.
     pub peer: Option<SocketAddr>,
     /// The peer's host as text, or empty.
@@ -216,7 +215,6 @@ impl Engine {
                     role,
                     name: name.to_owned(),
                     admission: OnceLock::new(),
-                    followed: Default::default(),
                     standing: Mutex::default(),
                     peer,
                     address: peer.map(|peer| peer.ip().to_string()).unwrap_or_default(),

@@ -1,4 +1,6 @@
-//! The change feed: `daybook.changes(after)` and `daybook.changes(after, table)`.
+//! The change feed: `daybook.changes(after)` and `daybook.changes(after, table, ...)`.
+//!
+//! Grants allow a feed or refuse it, and never filter it. So its parts join up, whoever asks when.
 //!
 //! The log gives the changes in order, and the store gives the rows that they replaced. Each row
 //! is read with the schema of its own day.
@@ -12,7 +14,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Index, Privileges, Table};
+use daybook_catalog::{Catalog, Index, Privileges, Table, spaces, tables_since};
 use daybook_format::{Entry, Op, Position, Space, Write};
 use daybook_projection::ReadError;
 use daybook_query::Bounds;
@@ -20,7 +22,6 @@ use daybook_store::{Reader, Snapshot, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 use daybook_write::read_error;
 
-use crate::coverage::{Coverage, note_part};
 use crate::log::{position_value, role_in, text_or_null};
 use crate::{Emit, System, SystemTable, document};
 
@@ -40,7 +41,8 @@ pub(crate) const OF_ALL: SystemTable = SystemTable {
     rows: changes,
 };
 
-pub(crate) const OF_ONE: SystemTable =
+/// Its last parameter may be repeated.
+pub(crate) const OF_NAMED: SystemTable =
     SystemTable { parameters: Some(&[Type::Int8, Type::Text]), ..OF_ALL };
 
 fn changes(
@@ -50,27 +52,24 @@ fn changes(
     emit: &mut Emit<'_>,
 ) -> Result<()> {
     let after = start(system.snapshot, &args[0])?;
-    let only = args.get(1).map(|name| named_table(system, name)).transpose()?;
-    let last = Position::new((*bounds.of(0).end()).max(0) as u64).min(system.snapshot.position());
-    let mut coverage = if only.is_none() { Coverage::new(system, after, last)? } else { None };
-    // Entries below a lower bound are never passed, so the bound is a start too.
-    let skipped = Position::new((*bounds.of(0).start()).max(0) as u64).previous();
-    if only.is_none() && skipped > after {
-        coverage = Coverage::new(system, skipped, last)?.or(coverage);
-    }
-    let (feed, view) = (Feed { system, only }, system.snapshot.view());
+    let mut named =
+        args[1..].iter().map(|name| table_called(system, name)).collect::<Result<Vec<_>>>()?;
+    named.sort_by_key(|table| table.id);
+    named.dedup_by_key(|table| table.id);
+    let may_read_all = system.today.allows(system.role, spaces::FEED, Privileges::SELECT);
+    let (feed, view) = (Feed { system, named, may_read_all }, system.snapshot.view());
+    let last = Position::new((*bounds.of(0).end()).max(0) as u64);
+    feed.check_grants(after, last.clamp(after, system.snapshot.position()))?;
     if *bounds.of(0).end() > system.snapshot.position().get() as i64 {
         let now = feed.state(system.snapshot.clone())?;
         let shown = now.catalog.tables().filter_map(|table| feed.shown(&now, table.id));
         shown.for_each(|table| (system.depend_on)(table.space()));
     }
     system.for_each_entry(after, bounds.of(0), |entry, _, _| {
-        coverage.iter_mut().try_for_each(|coverage| coverage.pass(entry))?;
         let position = entry.header.position;
         let (before, after) = (feed.state(view.at(position.previous())?)?, view.at(position)?);
         Step { feed: &feed, entry, before, after: feed.state(after)? }.give(emit)
-    })?;
-    if feed.only.is_none() && after < last { note_part(system, last) } else { Ok(()) }
+    })
 }
 
 /// A feed that cannot be complete is refused, never shortened.
@@ -88,53 +87,73 @@ fn start(snapshot: &Snapshot, after: &Value) -> Result<Position> {
     }
 }
 
-/// The table of that name at the position read, if the role may read it.
-pub(crate) fn named_table(system: &System<'_>, name: &Value) -> Result<Arc<Table>> {
+/// The table of that name at the position read.
+pub(crate) fn table_called(system: &System<'_>, name: &Value) -> Result<Arc<Table>> {
     let name = name.as_str().unwrap_or_default();
     let catalog = system.catalogs.definitions(system.snapshot)?;
-    let table = catalog.table(name).ok_or_else(|| {
+    catalog.table(name).cloned().ok_or_else(|| {
         SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
-    })?;
-    system.today.check(system.role, table.id, name, Privileges::SELECT)?;
-    Ok(Arc::clone(table))
+    })
 }
 
 struct Feed<'a> {
     system: &'a System<'a>,
-    only: Option<Arc<Table>>,
+    /// Empty in a feed of all tables.
+    named: Vec<Arc<Table>>,
+    may_read_all: bool,
 }
 
 /// One side of an entry.
 struct State {
     snapshot: Snapshot,
     catalog: Arc<Catalog>,
-    /// What a feed of one table follows here: the table that has the name, or else the one that
-    /// will have it.
-    followed: Option<Space>,
+    /// What each name follows here: the table that has it, or else the one that will.
+    followed: Vec<Space>,
 }
 
 impl Feed<'_> {
-    fn may_read(&self, table: Space) -> bool {
-        self.system.today.allows(self.system.role, table, Privileges::SELECT)
+    fn check_grant(&self, table: &Table) -> Result<()> {
+        let System { today, role, .. } = self.system;
+        if self.may_read_all {
+            return Ok(());
+        }
+        today.check(*role, table.id, &table.name, Privileges::SELECT)
+    }
+
+    /// For the entries after `after`, up to `last`.
+    fn check_grants(&self, after: Position, last: Position) -> Result<()> {
+        if self.may_read_all || !self.named.is_empty() {
+            return self.named.iter().try_for_each(|table| self.check_grant(table));
+        }
+        let view = self.system.snapshot.view();
+        let first = self.system.catalogs.definitions(&view.at(after)?)?;
+        let mut tables = Vec::from_iter(first.tables().cloned());
+        if view.schema_changed() > after {
+            tables.extend(tables_since(&view.at(last)?, after)?);
+        }
+        tables.iter().try_for_each(|table| self.check_grant(table)).map_err(|error| {
+            error.with_detail("A feed of all tables has every table that existed in its span.").with_hint(
+                "Grant SELECT on that table or on daybook.changes, and ask again from the same position. \
+                 Or name the tables: daybook.changes(position, 'a', 'b').",
+            )
+        })
     }
 
     fn state(&self, snapshot: Snapshot) -> Result<State> {
         let catalog = self.system.catalogs.definitions(&snapshot)?;
-        let followed = self.only.as_ref().map(|only| {
-            let table = catalog.table(&only.name).unwrap_or(only);
-            let role = self.system.role;
-            let allowed = self.system.today.check(role, table.id, &table.name, Privileges::SELECT);
-            allowed.map(|()| table.id).map_err(|error| {
+        let followed = self.named.iter().map(|named| {
+            let table = catalog.table(&named.name).unwrap_or(named);
+            self.check_grant(table).map(|()| table.id).map_err(|error| {
                 let position = snapshot.position();
                 error.with_detail(format!("At position {position}, another table had that name."))
             })
         });
-        Ok(State { followed: followed.transpose()?, snapshot, catalog })
+        Ok(State { followed: followed.collect::<Result<_>>()?, snapshot, catalog })
     }
 
     fn shown<'s>(&self, state: &'s State, id: Space) -> Option<&'s Arc<Table>> {
-        let is_shown = || state.followed.map_or_else(|| self.may_read(id), |only| only == id);
-        state.catalog.table_by_id(id).filter(|_| is_shown())
+        let is_shown = self.named.is_empty() || state.followed.contains(&id);
+        state.catalog.table_by_id(id).filter(|_| is_shown)
     }
 }
 
@@ -203,10 +222,10 @@ impl Step<'_> {
     }
 
     /// A table's earlier definition, if the feed shows it on both sides with the same rows.
-    /// In a feed of all tables, only the name says which one a row is in.
+    /// In a feed of several tables, only the name says which one a row is in.
     fn kept(&self, id: Space) -> Option<&Arc<Table>> {
         let [Some(old), Some(new)] = self.sides(id) else { return None };
-        let is_named_alike = self.feed.only.is_some() || old.name == new.name;
+        let is_named_alike = self.feed.named.len() == 1 || old.name == new.name;
         (is_named_alike && old.space() == new.space()).then_some(old)
     }
 

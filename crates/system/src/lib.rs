@@ -2,7 +2,6 @@
 //! row in `TABLES`.
 
 mod changes;
-mod coverage;
 mod document;
 mod log;
 mod proofs;
@@ -16,7 +15,6 @@ use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
 use daybook_store::Snapshot;
 use daybook_value::{Context, Result, Type, Value};
 
-pub use self::coverage::Followed;
 pub use self::proofs::position_from;
 pub use self::waits::LogWaits;
 
@@ -40,7 +38,7 @@ static TABLES: &[SystemTable] = &[
     log::LOG,
     log::APPLIED,
     changes::OF_ALL,
-    changes::OF_ONE,
+    changes::OF_NAMED,
     schema_changes::SCHEMA_CHANGES,
     proofs::CHECKPOINT,
     proofs::CHECKPOINT_OF_SIZE,
@@ -59,12 +57,17 @@ impl SystemNames {
 
 impl Extensions for SystemNames {
     fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
+        // A feed may name any number of tables.
+        let declared = if name == changes::OF_NAMED.name { args.map(|it| it.min(2)) } else { args };
         let (table, id) = TABLES.iter().zip(FIRST_ID..).find(|(table, _)| {
-            (Some("daybook"), table.name, table.parameters.map(<[_]>::len)) == (schema, name, args)
+            (Some("daybook"), table.name, table.parameters.map(<[_]>::len))
+                == (schema, name, declared)
         })?;
+        let mut parameters = table.parameters.unwrap_or_default().to_vec();
+        parameters.resize(args.unwrap_or(0), Type::Text);
         Some(VirtualTable {
             id,
-            parameters: table.parameters.unwrap_or_default().to_vec(),
+            parameters,
             columns: table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty)).collect(),
             ordered_by: (table.columns[0].0 == "position").then_some(0),
         })
@@ -88,7 +91,6 @@ pub struct System<'a> {
     /// Privileges are today's, whatever position is read.
     pub today: &'a Catalog,
     pub role: RoleId,
-    pub followed: &'a Followed,
     pub context: Context,
     pub waits: &'a LogWaits<'a>,
     /// Fails once the statement should stop. For loops that may give no row for a long time.

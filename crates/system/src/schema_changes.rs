@@ -1,11 +1,11 @@
 //! `daybook.schema_changes(table)`: what has been done to a table's name and columns.
 
-use daybook_catalog::{Column, Lineage, Table};
+use daybook_catalog::{Column, Lineage, Privileges, Table};
 use daybook_query::Bounds;
 use daybook_store::Reader;
 use daybook_value::{Result, Type, Value, cell, text};
 
-use crate::changes::named_table;
+use crate::changes::table_called;
 use crate::log::{position_value, role_in, text_or_null};
 use crate::{Emit, System, SystemTable};
 
@@ -34,7 +34,9 @@ fn schema_changes(
     _: &Bounds,
     emit: &mut Emit<'_>,
 ) -> Result<()> {
-    let lineage = Lineage::read(system.snapshot, named_table(system, &args[0])?.id)?;
+    let table = table_called(system, &args[0])?;
+    system.today.check(system.role, table.id, &table.name, Privileges::SELECT)?;
+    let lineage = Lineage::read(system.snapshot, table.id)?;
     let mut earlier: Option<&Table> = None;
     for (position, table) in lineage.definitions() {
         let events = match earlier.replace(table) {

@@ -11,7 +11,7 @@ mod readers;
 mod refusals;
 mod settling;
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use daybook_catalog::CatalogCache;
 use daybook_format::{Actor, Position, Timestamp};
@@ -33,9 +33,6 @@ const READS: u32 = 1 << 15;
 const READERS: u32 = READS + 1;
 /// As in PostgreSQL.
 const MAX_KEY_COLUMNS: usize = 32;
-
-/// How far a projection's clock, which dates a record, is taken to be from the log's at most.
-const CLOCK_SLACK_MICROS: i64 = 60_000_000;
 
 /// Both tables have `time` and `position` in these places.
 const TIME: usize = 0;
@@ -146,27 +143,6 @@ impl Host for ReadLogRows<'_> {
 }
 
 impl ReadLogRows<'_> {
-    /// Whether `role` read one of `positions`, at about these times of the log, by a statement that
-    /// has `word`, which is in lower case.
-    pub fn has_read_of(
-        &self,
-        role: &str,
-        word: &str,
-        positions: Range<Position>,
-        times: RangeInclusive<Timestamp>,
-    ) -> Result<bool> {
-        let times = times.start().0 - CLOCK_SLACK_MICROS..=times.end().0 + CLOCK_SLACK_MICROS;
-        let wanted = positions.start.get() as i64..=positions.end.get() as i64 - 1;
-        let mut is_found = false;
-        self.for_each((times, wanted), |Found { record, .. }| {
-            is_found = record.position.is_some_and(|it| positions.contains(&it))
-                && Actor::decode(record.actor).role == role
-                && record.statement.to_ascii_lowercase().contains(word);
-            Ok(!is_found)
-        })?;
-        Ok(is_found)
-    }
-
     /// Visits at least the records of these times and positions, until `visit` returns false.
     fn for_each(
         &self,

@@ -84,8 +84,8 @@ impl Doubts<'_> {
 
 fn is_function(name: &[&str], arguments: usize) -> bool {
     match *name {
-        // The feed of all tables leaves out those that its caller may not read.
-        ["daybook", "changes"] => arguments == 2,
+        // Up to 0.4.0, the feed of all tables left out those that its caller could not read.
+        ["daybook", "changes"] => arguments >= 2,
         ["history" | "diff"] | ["daybook", "history" | "diff"] => true,
         [name] | ["pg_catalog", name] => {
             PLAIN.split(' ').any(|it| it == name)

@@ -1,5 +1,6 @@
 //! What a name in FROM stands for: a table, a view, `history()`, `diff()` or another function.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Relation, Table, View, spaces};
@@ -23,12 +24,12 @@ fn no_relation(schema: Option<&str>, name: &str) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{schema}{name}\" does not exist"))
 }
 
-/// Which argument of a system function is a table's name.
-fn table_argument(schema: Option<&str>, function: &str) -> Option<usize> {
-    match (schema?, function) {
-        ("daybook", "changes") => Some(1),
-        ("daybook", "readers" | "schema_changes") => Some(0),
-        _ => None,
+/// Which arguments of a system function are tables' names.
+fn table_arguments(schema: Option<&str>, function: &str) -> Range<usize> {
+    match (schema, function) {
+        (Some("daybook"), "changes") => 1..usize::MAX,
+        (Some("daybook"), "readers" | "schema_changes") => 0..1,
+        _ => 0..0,
     }
 }
 
@@ -120,7 +121,7 @@ impl Binder<'_> {
                 }
                 (None, Some(table)) => {
                     self.note_mention(Read::System, &name);
-                    let mut query = self.virtual_table(&name, table, &[], None)?;
+                    let mut query = self.virtual_table(&name, table, &[], 0..0)?;
                     if self.stored_view().is_some_and(|view| view.is_early()) {
                         super::early::restore_columns(&name, &mut query.columns);
                     }
@@ -321,7 +322,10 @@ impl Binder<'_> {
         if let Some(table) = self.extensions.table(schema, name, Some(args.len())) {
             let is_feed = (schema, name) == (Some("daybook"), "changes");
             self.note_mention(if is_feed { Read::Feed } else { Read::System }, name);
-            return self.virtual_table(name, table, args, table_argument(schema, name));
+            if is_feed && args.len() > 2 {
+                self.new_form = Some("a feed of several named tables");
+            }
+            return self.virtual_table(name, table, args, table_arguments(schema, name));
         }
         if !(is_builtin_schema(schema) && SetFunction::exists(name)) {
             let args = self.bind_exprs(args.iter().copied())?;
@@ -365,11 +369,11 @@ impl Binder<'_> {
         name: &str,
         table: VirtualTable,
         args: &[&ast::Expr],
-        table_argument: Option<usize>,
+        table_arguments: Range<usize>,
     ) -> Result<Query> {
         let args = self.bind_exprs(args.iter().copied())?;
         let mut args = self.coerce_all(args, table.parameters.iter().copied())?;
-        if let Some(argument) = table_argument.and_then(|place| args.get_mut(place)) {
+        for argument in args.iter_mut().take(table_arguments.end).skip(table_arguments.start) {
             self.follow_table(argument);
         }
         let mut columns = Vec::new();

@@ -179,7 +179,6 @@ impl SessionHost<'_> {
             depend_on: &|rows| self.view.depend_on(rows.range()),
             today: self.today,
             role: job.caller.role,
-            followed: &job.caller.followed,
             context: job.context(),
             waits: &self.budget.log_waits,
             check: &interrupt::check,

@@ -2,6 +2,7 @@
 
 use daybook_catalog::{Privileges, Relation, RoleId, bearers, spaces};
 use daybook_format::Space;
+use daybook_query::Edition;
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 
@@ -129,6 +130,13 @@ impl Editor<'_, '_> {
             && schema == "daybook"
             && let Some((_, id)) = spaces::GRANTABLE.iter().find(|(known, _)| *known == name)
         {
+            // 0.4.0 would neither honour such a grant nor revoke it.
+            if *id == spaces::FEED && !Edition::in_force(self.run.txn.snapshot())?.is_corrected() {
+                return Err(SqlError::unsupported(
+                    "a grant on daybook.changes, before cluster version 6,",
+                )
+                .with_hint("Finish the upgrade of every member, or grant SELECT on each table."));
+            }
             return Ok(vec![(*id, format!("daybook.{name}"))]);
         }
         let name = names::in_public(written)?;

@@ -1,6 +1,6 @@
 """A count of an earlier stretch of the feed makes the session pass a GRANT whose rows it never got.
 
-CONTROL=1 leaves out the count.
+Expected: 42501 for the poll and the count, and every row after the GRANT. CONTROL=1 leaves out the count.
 """
 
 import os
@@ -29,18 +29,13 @@ def check() -> list[str]:
         start = position(db)
         db.execute("INSERT INTO rx VALUES (1); INSERT INTO fill VALUES (1)")
         follower = c.connect(user="follower", password="pw")
-        got = ask(follower, f"SELECT table_name, new->>'id' FROM daybook.changes({start})")
-        place = position(follower)
+        poll = f"SELECT table_name, new->>'id' FROM daybook.changes({start})"
+        count = f"SELECT count(*) FROM daybook.changes({start}) WHERE table_name = 'rx'"
+        early = [ask(follower, sql) for sql in ([poll] if CONTROL else [poll, count])]
+        wrong = [f"before the GRANT: {it}" for it in early if not str(it).startswith("42501")]
         db.execute("GRANT SELECT ON fill TO follower; INSERT INTO fill VALUES (2)")
-        if not CONTROL:
-            ask(
-                follower,
-                f"SELECT count(*) FROM daybook.changes({start}) WHERE position <= {place} AND table_name = 'rx'",
-            )
-        more = ask(follower, f"SELECT table_name, new->>'id' FROM daybook.changes({place})")
-        return [f"the polls gave {got} and {more}: no fill 1, and no 55000"] * (
-            not str(more).startswith("55000")
-        )
+        got, expected = ask(follower, poll), [("rx", "1"), ("fill", "1"), ("fill", "2")]
+        return wrong + [f"after the GRANT: {got}"] * (got != expected)
 
 
 run(check)

@@ -1,8 +1,10 @@
 """A backlog in parts, on one connection, misses an INSERT with no error, if no schema change followed its first part's start.
 
-CONTROL=1 makes an unrelated table before the first part, and the second is then refused with 55000.
+Expected: the first part is refused until the GRANT, and then the parts have both changes.
+CONTROL=1 makes an unrelated table before the first part.
 """
 
+import contextlib
 import os
 
 import psycopg
@@ -26,15 +28,12 @@ def check() -> list[str]:
         if CONTROL:
             db.execute("CREATE TABLE unrelated (k int)")
         r, feed = c.connect(user="r", password="pw"), "SELECT op FROM daybook.changes"
-        got = r.execute(f"{feed}({start}) WHERE position <= {first}").fetchall()
-        db.execute("GRANT SELECT ON q TO r")
-        try:
-            got += r.execute(f"{feed}({first}) WHERE position <= {second}").fetchall()
-            got += r.execute(f"{feed}({second})").fetchall()
-        except psycopg.errors.ObjectNotInPrerequisiteState:
-            return []
-        whole = r.execute(f"{feed}({start})").fetchall()
-        return [f"the parts gave {got}; the feed has {whole}"] * (got != whole)
+        parts = [f"({start}) WHERE position <= {first}", f"({first}) WHERE position <= {second}"]
+        with contextlib.suppress(psycopg.errors.InsufficientPrivilege):
+            return [f"before the GRANT, a part gave {r.execute(feed + parts[0]).fetchall()}"]
+        db.execute("GRANT SELECT ON ALL TABLES IN SCHEMA public TO r")
+        got = [row for part in [*parts, f"({second})"] for row in r.execute(feed + part)]
+        return [f"the parts gave {got}"] * (got != [("insert",), ("delete",)])
 
 
 run(check)

@@ -1,5 +1,6 @@
 """A new follower that takes its backlog in parts passes a GRANT without the rows that its first part left out.
 
+Expected: the first part is refused until the GRANT, and then the parts have every row.
 CONTROL=1 grants the table along with the other.
 """
 
@@ -33,20 +34,16 @@ def check() -> list[str]:
             db.execute("GRANT SELECT ON fill TO follower")
         second = position(db)
         follower, got = c.connect(user="follower", password="pw"), []
+        feed = "SELECT table_name, new->>'id' FROM daybook.changes({}) WHERE position <= {}"
+        early = ask(follower, feed.format(0, first))
+        if not CONTROL and not str(early).startswith("42501"):
+            return [f"before the GRANT, the first part gave {early}"]
+        db.execute("GRANT SELECT ON fill TO follower")
+        db.execute("INSERT INTO fill VALUES (3)")
         for start, end in [(0, first), (first, second), (second, 1 << 60)]:
-            part = ask(
-                follower,
-                f"SELECT table_name, new->>'id' FROM daybook.changes({start}) WHERE position <= {end}",
-            )
-            print(start, end, part)
-            if isinstance(part, str):
-                assert part.startswith("55000") and not CONTROL, part
-                return []
-            got += part
-            if start == 0:
-                db.execute("GRANT SELECT ON fill TO follower")
-                db.execute("INSERT INTO fill VALUES (3)")
-        return [f"no part was refused, and fill 1 never came: {got}"] * (("fill", "1") not in got)
+            got += follower.execute(feed.format(start, end)).fetchall()
+        expected = [("rx", "1"), ("fill", "1"), ("rx", "2"), ("fill", "2"), ("fill", "3")]
+        return [f"the parts gave {got}"] * (got != expected)
 
 
 run(check)

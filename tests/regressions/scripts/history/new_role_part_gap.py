@@ -1,6 +1,6 @@
 """A role that took a part of the feed before it was granted a table passes that GRANT, from a start before the role was made.
 
-Expected: 55000 for the next part, on any connection. CONTROL=1 takes no part before the GRANT, and must get every row.
+Expected: 42501 for that part, and every row after the GRANT, on any connection. CONTROL=1 takes no part before it.
 """
 
 import os
@@ -27,10 +27,12 @@ def check() -> list[str]:
 
         feed = "SELECT new ->> 'id' FROM daybook.changes"
         assert ask("SELECT 1") == [(1,)]
-        assert CONTROL or ask(f"{feed}(0) WHERE position <= {first}") == []
+        parts = [f"{feed}(0) WHERE position <= {first}", f"{feed}({first})"]
+        if not CONTROL and (early := ask(parts[0])) != "42501":
+            return [f"before the GRANT, the first part gave {early}"]
         db.execute("GRANT SELECT ON fill TO follower")
-        got, expected = ask(f"{feed}({first})"), [("2",)] if CONTROL else "55000"
-        return [f"expected {expected}, got {got}"] * (got != expected)
+        got = [ask(part) for part in parts]
+        return [f"the parts gave {got}"] * (got != [[("1",)], [("2",)]])
 
 
 run(check)

@@ -1,7 +1,7 @@
 """Beside a member of 0.4.0, a listing has other bytes than 0.4.0's, or something is stored that it cannot read.
 
 Steps: on 0.4.0, change keys and reload tables, and move the horizon past that. Upgrade the projection, and later the log replica.
-Expected in between: 0.4.0's listings, a start in a query, YD002 for a count, and 0A000 for a new form in a view or a receipt.
+Expected in between: 0.4.0's listings, a start in a query, YD002 for a count, and 0A000 for a new form in a view, a grant or a receipt.
 Afterwards: `initial` rows, and all of those forms. CONTROL=1 goes straight to afterwards.
 """
 
@@ -26,6 +26,8 @@ STARTED = "SELECT count(*) FROM history('added', daybook.horizon())"
 STORING = [
     f"CREATE OR REPLACE VIEW started AS {STARTED}",
     "CREATE OR REPLACE VIEW cut AS SELECT daybook.horizon()",
+    "CREATE OR REPLACE VIEW pair AS SELECT op FROM daybook.changes(0, 'added', 'declared')",
+    "GRANT SELECT ON daybook.changes TO PUBLIC",
     f"SELECT daybook.receipt($${STARTED}$$, NULL, NULL) IS NULL",
 ]
 

@@ -3,6 +3,7 @@
 //! `DAYBOOK_PAST_SEEDS=1000..2000` runs other seeds.
 
 mod expiry;
+mod followers;
 mod script;
 mod twins;
 
