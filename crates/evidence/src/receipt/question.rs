@@ -51,6 +51,8 @@ pub struct Prepared<'a> {
     /// Of the entry at the position.
     time: Timestamp,
     plan: Plan,
+    /// Whether its statement has `AS OF`.
+    is_past: bool,
     /// What it reads, for the caller to check privileges against.
     pub bound: Bound,
     pub arguments: Vec<Value>,
@@ -111,9 +113,11 @@ impl Question {
             return Err(SqlError::unsupported("a receipt for a statement that is not a query"));
         };
         let mut declared = Vec::new();
+        let is_past = at.as_ref().is_some_and(|clause| clause.is_past());
         at.inspect(|clause| clause.declare(&mut declared));
         let mut binder = Binder::new(catalog, &ReadLogNames, declared);
         let (plan, bound) = (binder.query(&query)?, binder.finish()?);
+        bound.check_storable(edition, "a receipt")?;
         let time = snapshot.stamp(snapshot.position())?.time;
         let now = match self.read_point()? {
             Some(ReadPoint::AsOfTime(asked)) if edition.is_corrected() => asked,
@@ -121,7 +125,7 @@ impl Question {
         };
         let settings = value::Context { now: now.into(), ..Default::default() };
         let arguments = self.arguments(&bound.parameters, &settings)?;
-        Ok(Prepared { snapshot, edition, time, plan, bound, arguments, settings })
+        Ok(Prepared { snapshot, edition, time, plan, is_past, bound, arguments, settings })
     }
 }
 
@@ -138,7 +142,9 @@ impl Prepared<'_> {
         let host = &ReceiptHost { reads, entry, edition: self.edition };
         let context = Context { settings: &self.settings, host, ..*within };
         let (columns, mut rows, mut bytes) = (self.plan.columns(), Vec::new(), 0);
-        self.plan.execute(&Env::new(self.snapshot, &self.arguments, &context), &mut |row| {
+        let env = &Env::new(self.snapshot, &self.arguments, &context);
+        self.bound.history.check(env, !self.is_past)?;
+        self.plan.execute(env, &mut |row| {
             let cells = row.iter().zip(columns).map(|(cell, column)| {
                 (!cell.is_null()).then(|| text::to_string(column.ty, cell, &self.settings))
             });
