@@ -11,7 +11,7 @@ use std::cell::Cell;
 
 use daybook_catalog::{Catalog, Privileges, View, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
-use daybook_format::{Position, Space};
+use daybook_format::Position;
 use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema, ViewTexts};
 use daybook_query::{
     Bounds, Edition, Extensions, Host, HostFunction, VirtualTable, shown_definition,
@@ -186,7 +186,6 @@ impl SessionHost<'_> {
             depend_on: &|rows| self.view.depend_on(rows.range()),
             today: self.today,
             role: job.caller.role,
-            followed: &job.caller.followed,
             context: job.context(),
             waits: &self.budget.log_waits,
             check: &interrupt::check,
@@ -242,10 +241,6 @@ impl Host for SessionHost<'_> {
 
     fn entry(&self, position: Position) -> Result<Vec<u8>> {
         self.with_log(|log| log.entry(position))
-    }
-
-    fn may_read(&self, table: Space) -> bool {
-        self.today.allows(self.job.caller.role, table, Privileges::SELECT)
     }
 
     fn edition(&self) -> Result<Edition> {

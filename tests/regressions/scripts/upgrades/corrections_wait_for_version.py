@@ -68,6 +68,12 @@ def write_history(c: Cluster) -> tuple[int, list[Case]]:
             [("true",)],
         ),
         Case(f"SELECT id::text FROM fill WHERE id IN (SELECT id FROM {then})", [], "0A000"),
+        Case(
+            "SELECT _op FROM history('rx')",
+            [("update",)] * 3,
+            [("initial",), ("update",), ("update",)],
+        ),
+        Case("SELECT count(*)::text FROM history('rx')", [("3",)], "YD002"),
     ]
     return last, cases[:1] if CONTROL else cases
 
