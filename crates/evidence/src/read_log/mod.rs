@@ -3,6 +3,7 @@
 //! Both tables depend on the store alone, so a receipt may ask them, and a replay gives the same.
 
 mod batch;
+mod corrected;
 mod excerpt;
 mod kin;
 mod passwords;

@@ -9,6 +9,7 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, key, mentions_clock, text};
 use foldhash::HashMap;
 
+use super::corrected::{corrected_at, may_use_diff};
 use super::kin::Kin;
 use super::reach::{Operand, Reach, Subject, is_like};
 use super::refusals::may_have_shown;
@@ -45,6 +46,7 @@ pub struct Sieve<'a> {
     kin: Kin,
     /// The catalog at the horizon has been in force since here.
     first_known: Position,
+    corrected_at: Position,
     /// By the catalog's version.
     eras: BTreeMap<Position, Era>,
     judged_bytes: usize,
@@ -60,6 +62,7 @@ struct Era {
 struct Judged {
     reach: Reach,
     can_be_settled: bool,
+    may_use_diff: bool,
 }
 
 struct KeyPart {
@@ -96,6 +99,7 @@ impl<'a> Sieve<'a> {
             table,
             key,
             first_known,
+            corrected_at: corrected_at(snapshot)?,
             eras: BTreeMap::new(),
             judged_bytes: 0,
         })
@@ -149,7 +153,8 @@ impl<'a> Sieve<'a> {
         // An expired position is refused.
         let Some(version) = self.version_at(position)? else { return Ok(false) };
         self.judge_statement(version, record.statement)?;
-        Ok(!self.eras[&version].judged[record.statement].can_be_settled)
+        let judged = &self.eras[&version].judged[record.statement];
+        Ok(!judged.can_be_settled || judged.may_use_diff && position < self.corrected_at)
     }
 
     fn catalog_at(&self, position: Position) -> Result<Arc<Catalog>> {
@@ -194,7 +199,11 @@ impl<'a> Sieve<'a> {
         let key = self.key.iter().map(column_then).collect::<Option<_>>().unwrap_or_default();
         let reach = Subject { catalog, ids, key }.reach(sql);
         let has_horizon = self.snapshot.horizon() > Position::ORIGIN;
-        let judged = Judged { reach, can_be_settled: can_be_settled(sql, catalog, has_horizon) };
+        let judged = Judged {
+            reach,
+            can_be_settled: can_be_settled(sql, catalog, has_horizon),
+            may_use_diff: may_use_diff(sql, catalog),
+        };
 
         self.judged_bytes += sql.len();
         if self.judged_bytes > MAX_JUDGED_BYTES {

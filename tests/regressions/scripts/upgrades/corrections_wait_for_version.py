@@ -125,6 +125,13 @@ def check() -> list[str]:
             if not isinstance(case.new, str):
                 receipts.append((sign(c, f"new{n}", case, last), case, 2, case.new))
 
+        if not CONTROL:
+            # Today these statements would not show what they did.
+            readers = "SELECT position FROM daybook.readers('rx', '1') WHERE statement = 'SELECT * FROM who'"
+            settled = [at for (at,) in c.connect().execute(readers)]
+            expect("the first read of a diff is settled at", settled[0], None)
+            expect("a later one can be settled", any(settled), True)
+
         c.stop(*c.processes)
         verify = ("receipt", "verify", "--keys", c.config, "--log", c.dir / "log1")
         for path, case, number, rows in receipts:
