@@ -42,6 +42,25 @@ fn fields(csv: &str) -> Vec<csv::StringRecord> {
     reader.records().map(Result::unwrap).collect()
 }
 
+/// From cluster version 6, a listing of history calls the versions up to the horizon `initial`.
+/// This waits for that version, and gives the recorded rows with only that changed.
+async fn with_initial_rows(cluster: &Cluster, recorded: &str) -> Vec<csv::StringRecord> {
+    until("cluster version 6", async || {
+        let ops = cluster.sql("proj1", "SELECT _op FROM history('prescriptions')").await.rows;
+        ops.contains(&vec![Some("initial".into())]).then_some(())
+    })
+    .await;
+    let horizon = cluster.sql("proj1", "SELECT daybook.horizon()").await.rows.remove(0).remove(0);
+    let horizon: u64 = horizon.unwrap().parse().unwrap();
+    let mut rows = fields(recorded);
+    let position = rows[0].iter().position(|name| name == "_position").unwrap();
+    for row in rows[1..].iter_mut().filter(|row| row[position].parse::<u64>().unwrap() <= horizon) {
+        row.truncate(row.len() - 1);
+        row.push_field("initial");
+    }
+    rows
+}
+
 /// `answers.txt` has blocks of `ROLE> SQL` and then the CSV, or the SQLSTATE in brackets.
 async fn check_answers(cluster: &Cluster, record: &Path) {
     let admin_url = fs::read_to_string(cluster.home().admin_url_path()).unwrap();
@@ -55,13 +74,18 @@ async fn check_answers(cluster: &Cluster, record: &Path) {
             "admin" => format!("{admin_login}@{place}"),
             _ => format!("postgresql://{role}:{role}@{place}"),
         };
+        let is_cut_listing = sql.starts_with("SELECT * FROM history('prescriptions')");
+        let corrected = match is_cut_listing {
+            true => with_initial_rows(cluster, expected).await,
+            false => fields(expected),
+        };
         let output = cluster.command("sql --csv --url").args([&url, sql]).output().await.unwrap();
         let (rows, notes) = (String::from_utf8(output.stdout), String::from_utf8(output.stderr));
         let (rows, notes) = (rows.unwrap(), notes.unwrap());
         if expected.starts_with('(') {
             assert!(!output.status.success() && notes.contains(expected), "{question}: {notes}");
         } else {
-            assert_eq!(fields(&rows), fields(expected), "{question}: {notes}");
+            assert_eq!(fields(&rows), corrected, "{question}: {notes}");
         }
     }
 }
@@ -173,15 +197,11 @@ async fn a_stored_backup_goes_on_encrypted_and_its_lost_parts_are_written_again(
 
 /// See `tests/late-default/record`. The horizon has passed both entries that added a column.
 #[tokio::test]
-async fn a_row_that_an_older_release_wrote_as_it_added_a_default_has_that_default() {
+async fn an_initial_row_has_the_defaults_that_an_older_release_added() {
     let mut cluster = untar(&Path::new(RECORDS).with_file_name("late-default")).await;
     cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
-    let row = |id: u32| {
-        let [ward, consented] =
-            [(id > 50, "east"), (id > 52, "t")].map(|(has, value)| has.then(|| value.to_owned()));
-        vec![Some(id.to_string()), ward, consented]
-    };
-    let history = "SELECT id, ward, consented FROM history('patients')";
+    let row = |id: u32| vec![Some(id.to_string()), Some("east".into()), Some("t".into())];
+    let history = "SELECT id, ward, consented FROM history('patients', daybook.horizon())";
     assert_eq!(cluster.sql("proj1", history).await.rows, Vec::from_iter((1..=53).map(row)));
     for id in [1, 50, 51, 52, 53] {
         let one = cluster.sql("proj1", &format!("{history} WHERE id = {id}")).await;

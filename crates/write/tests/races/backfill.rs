@@ -212,7 +212,7 @@ fn a_projection_whose_view_is_from_before_a_truncate_builds_from_the_rows_of_tod
 }
 
 #[test]
-fn a_key_changed_during_its_build_is_still_an_update_past_the_horizon() {
+fn a_key_changed_during_its_build_is_an_update_and_then_initial_past_the_horizon() {
     let cluster = unfinished_key();
     cluster.ok("UPDATE t SET id = -1 WHERE n = 1");
     cluster.ok("ALTER TABLE t ADD PRIMARY KEY (id)");
@@ -220,5 +220,5 @@ fn a_key_changed_during_its_build_is_still_an_update_past_the_horizon() {
     assert_eq!(cluster.ok(question), "update");
     let last = daybook_store::Reader::position(&cluster.latest());
     cluster.ok(&format!("CALL daybook.advance_horizon({last})"));
-    assert_eq!(cluster.ok(question), "update");
+    assert_eq!(cluster.ok(question), "initial");
 }
