@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use daybook_value::{Result, SqlError, Type, Value};
 
-use super::{SessionFunction, SessionHost, SessionTable, receipt, requests, sessions};
+use super::{SessionFunction, SessionHost, SessionTable, loads, receipt, requests, sessions};
 use crate::job::Job;
 use crate::settings::{POSITION, SERVER_VERSION, Settings};
 
@@ -60,6 +60,10 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
     receipt::RECEIPT,
     requests::SUCCEEDED,
     requests::ROWS,
+    loads::IS_EMPTY,
+    loads::RECEIPT,
+    loads::NAME_IS_TAKEN,
+    loads::OBJECTION,
 ];
 
 pub(super) const SETTINGS: SessionTable = SessionTable {

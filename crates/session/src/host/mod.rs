@@ -2,6 +2,7 @@
 //! are here, in `TABLES` and `FUNCTIONS`. The rest are passed on to the crates that have them.
 
 mod functions;
+mod loads;
 mod reads;
 mod receipt;
 mod requests;

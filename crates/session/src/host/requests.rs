@@ -31,7 +31,7 @@ pub(super) const ROWS: SessionFunction = SessionFunction {
     call: rows,
 };
 
-fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<(Stored, Position)>> {
+pub(super) fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<(Stored, Position)>> {
     let Some(id) = id.as_str() else { return Ok(None) };
     let lifetime = host.job.shared().options.request_id_lifetime;
     let key = request::key(host.job.caller.role, id);
@@ -52,11 +52,15 @@ fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     host.today.check(host.job.caller.role, table.id, &table.name, Privileges::INSERT)?;
     // Rows that `TRUNCATE` has left behind are in another space.
     let (range, now) = (table.space().range(), host.view.snapshot().position());
-    host.view.depend_on(range.clone());
     let recent = host.view.snapshot().history_within(&range, at.previous(), now)?;
+    // One row is proof enough, so that each part of a load can ask beside other writers.
+    if let Some(key) = find_life(recent, |born, died| born == at && died.is_none())? {
+        host.view.depend_on(KeyRange::single(&key));
+        return Ok(Value::text("kept"));
+    }
+    host.view.depend_on(range.clone());
     let whole = || host.view.snapshot().history(&range);
     Ok(Value::text(match () {
-        () if any_life(recent, |born, died| born == at && died.is_none())? => "kept",
         () if !any_life(whole()?, |_, died| died.is_none())? => "empty",
         () if was_emptied(host, &range, at)? => "refilled",
         () if hides_origin(host, &range, at)? => "expired",
@@ -121,25 +125,32 @@ fn was_emptied(host: &SessionHost<'_>, range: &KeyRange, since: Position) -> Res
     Ok(!has_lasting_row && changes.into_values().any(leaves_none))
 }
 
-/// Whether any row passes `test`, which gets the positions of its first version and its delete.
 fn any_life(
+    versions: Box<dyn Cursor>,
+    test: impl FnMut(Position, Option<Position>) -> bool,
+) -> Result<bool> {
+    Ok(find_life(versions, test)?.is_some())
+}
+
+/// The key of a row that passes `test`, which gets the positions of its first version and its delete.
+fn find_life(
     mut versions: Box<dyn Cursor>,
     mut test: impl FnMut(Position, Option<Position>) -> bool,
-) -> Result<bool> {
+) -> Result<Option<Vec<u8>>> {
     let (mut key, mut born) = (Vec::new(), None);
     while let Some(version) = versions.next()? {
         daybook_value::interrupt::check()?;
         if version.key != key {
             if born.take().is_some_and(|born| test(born, None)) {
-                return Ok(true);
+                return Ok(Some(key));
             }
             version.key.clone_into(&mut key);
         }
         if version.op != Op::Delete {
             born.get_or_insert(version.position);
         } else if born.take().is_some_and(|born| test(born, Some(version.position))) {
-            return Ok(true);
+            return Ok(Some(key));
         }
     }
-    Ok(born.is_some_and(|born| test(born, None)))
+    Ok(born.is_some_and(|born| test(born, None)).then_some(key))
 }

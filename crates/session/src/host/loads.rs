@@ -1,0 +1,204 @@
+//! What `daybook import` asks before it writes. `docs/files.md` has the rules and the ids.
+//!
+//! A load's only state is the records of its requests, whose ids never expire. Each function makes
+//! its transaction depend on all that it looked at, so the answer still holds at the commit. Those
+//! that look at other roles' records give a verdict alone, since a digest could betray its rows.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use daybook_catalog::{Privileges, RoleId, Table};
+use daybook_format::{KeyRange, Position};
+use daybook_store::Reader;
+use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, interrupt};
+
+use super::{SessionFunction, SessionHost};
+use crate::request::{self, Stored};
+
+const PERMANENT: &str = "import/1/";
+
+const fn function(
+    name: &'static str,
+    parameters: &'static [Type],
+    result: Type,
+    call: fn(&SessionHost<'_>, &[Value]) -> Result<Value>,
+) -> SessionFunction {
+    SessionFunction { schema: "daybook", name, parameters, result, may_block: true, call }
+}
+
+pub(super) const IS_EMPTY: SessionFunction =
+    function("table_is_empty", &[Type::Text], Type::Bool, |host, args| {
+        let Some(name) = args[0].as_str() else { return Ok(Value::Null) };
+        Ok(is_empty(host, &*target(host, name)?)?.into())
+    });
+
+/// The position and the text of one of the role's own parts, with a space between them.
+pub(super) const RECEIPT: SessionFunction = SessionFunction {
+    may_block: false,
+    ..function("load_receipt", &[Type::Text], Type::Text, |host, args| {
+        if !args[0].as_str().is_some_and(|id| id.starts_with(PERMANENT)) {
+            return Ok(Value::Null);
+        }
+        let Some((stored, at)) = super::requests::find(host, &args[0])? else {
+            return Ok(Value::Null);
+        };
+        Ok(receipt(&stored)?.map_or(Value::Null, |text| format!("{at} {text}").into()))
+    })
+};
+
+/// Whether another role has claimed a load's name.
+pub(super) const NAME_IS_TAKEN: SessionFunction =
+    function("load_name_is_taken", &[Type::Text], Type::Bool, |host, args| {
+        let Some(name) = args[0].as_str() else { return Ok(Value::Null) };
+        let claim = format!("{PERMANENT}name/{}:{name}/0", name.len());
+        for role in roles(host)?.filter(|role| *role != host.job.caller.role) {
+            if !receipts(host, role, &claim)?.is_empty() {
+                return Ok(true.into());
+            }
+        }
+        Ok(false.into())
+    });
+
+/// `known` if a load into the table had one of the marks, or else `unfinished` if one has neither
+/// ended nor been followed by another.
+pub(super) const OBJECTION: SessionFunction =
+    function("load_objection", &[Type::Text, Type::Text], Type::Text, |host, args| {
+        let (Some(name), Some(marks)) = (args[0].as_str(), args[1].as_str()) else {
+            return Ok(Value::Null);
+        };
+        let notes = notes(host, &*target(host, name)?)?;
+        for note in notes.iter().filter(|it| marks.split(' ').any(|mark| it.has_mark(mark))) {
+            if note.began_at(host)?.is_some() {
+                return Ok("known".into());
+            }
+        }
+        Ok(if has_unfinished(host, &notes)? { "unfinished".into() } else { Value::Null })
+    });
+
+/// A table that the role may insert into. One that its own transaction made is not found.
+fn target(host: &SessionHost<'_>, name: &str) -> Result<Arc<Table>> {
+    let catalog = host.job.shared().catalogs.definitions(host.view.snapshot())?;
+    let table = catalog.table(name).ok_or_else(|| {
+        SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
+    })?;
+    host.today.check(host.job.caller.role, table.id, &table.name, Privileges::INSERT)?;
+    Ok(Arc::clone(table))
+}
+
+/// It goes by the stored rows, whichever of them the role may see.
+fn is_empty(host: &SessionHost<'_>, table: &Table) -> Result<bool> {
+    let range = table.space().range();
+    let first = host.view.snapshot().scan(&range)?.next()?.map(|row| KeyRange::single(row.key));
+    let is_empty = first.is_none();
+    host.view.depend_on(first.unwrap_or(range));
+    Ok(is_empty)
+}
+
+/// Dropped ones too.
+fn roles(host: &SessionHost<'_>) -> Result<impl Iterator<Item = RoleId> + use<>> {
+    Ok(host.job.shared().catalogs.of(host.view.snapshot())?.issued_roles())
+}
+
+/// The text that a part's first statement gave, if the part committed. The result of a statement
+/// that read a table is none, since showing it again would be a read with no record.
+fn receipt(stored: &Stored) -> Result<Option<String>> {
+    let Stored::Record(record) = stored else { return Ok(None) };
+    let Some(step) = record.steps.first().filter(|_| record.has_succeeded()) else {
+        return Ok(None);
+    };
+    let (Ok(effect), true) = (&step.result, step.relations.as_ref().is_none_or(Vec::is_empty))
+    else {
+        return Ok(None);
+    };
+    if !matches!(effect.columns(), [only] if only.name == "digest") {
+        return Ok(None);
+    }
+    let table = effect.restore(&step.wording, Context::default())?.outcome.table;
+    Ok(table.and_then(|it| Some(it.rows.iter().next()?[0].as_str()?.to_owned())))
+}
+
+/// Of a role's parts whose ids start so.
+fn receipts(host: &SessionHost<'_>, role: RoleId, start: &str) -> Result<Vec<(Position, String)>> {
+    let range = KeyRange::prefixed(&request::key(role, start));
+    let (mut records, mut found) = (host.view.snapshot().scan(&range)?, Vec::new());
+    host.view.depend_on(range);
+    while let Some(record) = records.next()? {
+        interrupt::check()?;
+        found.extend(receipt(&Stored::decode(record.value)?)?.map(|it| (record.position, it)));
+    }
+    Ok(found)
+}
+
+/// What a run says of its load, before it sends rows and once it has sent the last.
+struct Note {
+    role: RoleId,
+    position: Position,
+    /// The id of the load's first part in the table, and that part's receipt.
+    first: (String, String),
+    is_whole: bool,
+    /// Digests of the file, with spaces between them.
+    marks: String,
+}
+
+impl Note {
+    fn read(role: RoleId, (position, text): (Position, String)) -> Option<Self> {
+        let [state, id, receipt, marks] = text.split(',').collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        let (first, is_whole) = ((id.into(), receipt.into()), state == "whole");
+        Some(Self { role, position, first, is_whole, marks: marks.into() })
+    }
+
+    fn has_mark(&self, mark: &str) -> bool {
+        self.marks.split(' ').any(|it| it == mark)
+    }
+
+    /// `None` while its first part has not committed.
+    fn began_at(&self, host: &SessionHost<'_>) -> Result<Option<Position>> {
+        let tries = receipts(host, self.role, &self.first.0)?;
+        Ok(tries.into_iter().find(|(_, receipt)| *receipt == self.first.1).map(|it| it.0))
+    }
+
+    /// The last position at which the load is known to have been running.
+    fn ran_at(&self, host: &SessionHost<'_>) -> Result<Position> {
+        let series = self.first.0.trim_end_matches(|c| c != '/');
+        let parts = receipts(host, self.role, series)?;
+        Ok(parts.into_iter().map(|it| it.0).fold(self.position, Position::max))
+    }
+}
+
+/// Every role's, latest first. Those under the table's id outlast a renaming, and those under its
+/// name a migration by copying.
+fn notes(host: &SessionHost<'_>, table: &Table) -> Result<Vec<Note>> {
+    let scopes = [table.id.0.to_string(), format!("{}:{}", table.name.len(), table.name)];
+    let mut notes = Vec::new();
+    for role in roles(host)? {
+        for scope in &scopes {
+            let found = receipts(host, role, &format!("{PERMANENT}notes/{scope}/"))?;
+            notes.extend(found.into_iter().filter_map(|it| Note::read(role, it)));
+        }
+    }
+    notes.retain(|it| it.first.0.starts_with(PERMANENT));
+    notes.sort_by_key(|it| Reverse(it.position));
+    Ok(notes)
+}
+
+/// A later load began only because the table was empty or its user said so, which settles the matter.
+fn has_unfinished(host: &SessionHost<'_>, notes: &[Note]) -> Result<bool> {
+    let whole: BTreeSet<_> =
+        notes.iter().filter(|it| it.is_whole).map(|it| (it.role, &it.first)).collect();
+    'loads: for load in notes.iter().filter(|it| !whole.contains(&(it.role, &it.first))) {
+        if load.began_at(host)?.is_none() {
+            continue;
+        }
+        let ran_at = load.ran_at(host)?;
+        for other in notes {
+            if other.began_at(host)? > Some(ran_at) {
+                continue 'loads;
+            }
+        }
+        return Ok(true);
+    }
+    Ok(false)
+}
