@@ -258,12 +258,12 @@ impl Catalog {
         RoleId(self.issued.roles)
     }
 
-    /// Adds a relation, or replaces the one with its id. No other may have its name.
     /// Every id that a role has had, dropped ones too.
     pub fn issued_roles(&self) -> impl Iterator<Item = RoleId> + use<> {
         (0..=self.issued.roles).map(RoleId)
     }
 
+    /// Adds a relation, or replaces the one with its id. No other may have its name.
     pub fn put_relation(&mut self, relation: impl Into<Relation>) {
         let relation = relation.into();
         let (id, name) = (relation.id(), relation.name().to_owned());

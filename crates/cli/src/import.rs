@@ -17,10 +17,10 @@ use crate::output::remark;
 /// The separator, the header, the decimal mark and the order of dates are found from the file.
 /// Where it leaves one open, the command stops and names the option that settles it. Every value
 /// is checked before any is loaded. If a load is cut short, run the same command again: no row is
-/// loaded twice.
+/// loaded twice. A new load needs an empty table, or --append.
 #[derive(clap::Args)]
 #[command(
-    after_help = "Examples:\n  daybook import --table patients --create --key id patients.csv\n  pg_dump old | daybook import -"
+    after_help = "Examples:\n  daybook import --table patients --create --key id patients.csv\n  daybook import --table stock --append stock-2024-01-31 stock.csv\n  pg_dump old | daybook import -"
 )]
 pub struct Args {
     #[command(flatten)]
@@ -62,7 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         new if earlier_rows == 0 => say!("loaded {new} rows into {table}{at}"),
         0 if !is_created => say!(
             "all {rows} rows were already loaded into {table}{at}; nothing was written. To load \
-             them a second time, add --again with a new label"
+             them a second time, give --append a new name and --again a new label"
         ),
         new => say!("loaded {new} rows into {table}{at}, after {earlier_rows} from an earlier run"),
     }

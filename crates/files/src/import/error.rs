@@ -10,6 +10,11 @@ use super::Loaded;
 pub use super::problems::{LineProblem, ValueProblem};
 use crate::shown;
 
+const APPEND: &str = "To add this file's rows to them, give --append a name that stands for this \
+                      file alone, as in --append stock-2024-01-31";
+const AFRESH: &str = "To load the whole file as a new one, beside any rows that are there, give \
+                      --append a new name and --again a new label";
+
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
     #[error("cannot read the file: {0}")]
@@ -28,24 +33,48 @@ pub enum ImportError {
     UnknownColumn { option: &'static str, name: String },
     #[error("there is no table {}; add --create to make it from the file", shown(.0))]
     NoTable(String),
-    #[error("table {} already exists; leave out --create to add to it", shown(.0))]
+    #[error("table {} already exists, and has rows. {APPEND}", shown(.0))]
     TableExists(String),
     #[error(
-        "lines {first} to {last} are not what an earlier import of this file loaded. To resume \
-         it, put those lines and the options back as they were. To load the whole file as a \
-         new one, add --again with a new label"
+        "table {} has rows, and a new load needs an empty table. {APPEND}. If some of its lines \
+         are there already, leave those out first", shown(.0)
+    )]
+    HasRows(String),
+    #[error(
+        "the name {} belongs to another load, of another file, table or role. If that did not \
+         load these rows, give --append a new name", shown(.0)
+    )]
+    NameTaken(String),
+    #[error(
+        "this file was loaded into table {} before. To add it a second time, keep --append, and \
+         give --again a new label", shown(.0)
+    )]
+    Known(String),
+    #[error(
+        "an earlier load into table {} has not finished, and this may be a corrected copy of its \
+         file. Let it end, or run its command again with the loaded lines as they were. If this \
+         file has none of those lines, keep --append, and give --again a new label", shown(.0)
+    )]
+    Unfinished(String),
+    #[error(
+        "lines {first} to {last} are not what an earlier import of this file, or under this name, \
+         loaded. To resume it, put those lines and the options back as they were. {AFRESH}"
     )]
     Differs { first: u64, last: u64 },
     #[error(
-        "an earlier import of this file loaded more rows than it has now. To load it as a new \
-         one, add --again with a new label"
+        "an earlier import of this file, or under this name, loaded more rows than it has now. \
+         {AFRESH}"
     )]
     Shorter,
     #[error(
-        "an earlier import of this file loaded table {}, but that has since been emptied or \
-         dropped, or those rows cannot be found in it. They may have been put back, or given \
-         other keys, so look first. If none of them is there, add --again with a new label, which \
-         loads the whole file once more", shown(.0)
+        "an earlier import of this file, or under this name, ended before line {0}. To add the \
+         rest, leave out the rows before that line, and give --append a new name"
+    )]
+    Longer(u64),
+    #[error(
+        "an import of this file loaded table {}, but that has since been emptied or dropped, or \
+         those rows cannot be found in it. They may have been put back, or given other keys, so \
+         look first. {AFRESH}", shown(.0)
     )]
     Gone(String),
     #[error(
@@ -54,54 +83,17 @@ pub enum ImportError {
     )]
     Undone(u64),
     #[error(
-        "this file and one that was loaded at position {0} share the first two rows, the last two, \
-         or many of either's, so it may be an edited copy. Delete that file's rows, or leave them \
-         out of this one. To load all of this one beside them, add --again with a new label"
-    )]
-    Edited(u64),
-    #[error(
-        "this file, or one much like it, was loaded into an earlier table named {}, whose rows may \
-         have been copied to this one. Look first, and leave out the lines that are there. To load \
-         the whole file, add --again with a new label", shown(.0)
-    )]
-    Replaced(String),
-    #[error(
-        "table {} already has most of this file's rows. Leave those out of the file, or delete \
-         them. To load all of it beside them, add --again with a new label", shown(.0)
-    )]
-    Present(String),
-    #[error(
-        "a release before 0.4.0 loaded this file at position {0}, and read some of its values \
-         otherwise. To have them read anew, delete those rows, and add --again with a new label"
-    )]
-    ReadOtherwise(u64),
-    #[error(
         "a release before 0.4.0 began to load this dump, and table {} may have rows written after \
          position {position}, which could be those from line {line} on. If a loaded line has \
          changed, put it back. Otherwise, load a copy of the dump that has only what the \
-         database lacks, with --again and a new label", shown(.table)
+         database lacks: give --append a new name and --again a new label", shown(.table)
     )]
     MayBeLoaded { table: String, position: u64, line: u64 },
     #[error(
-        "another dump's load into table {} has not finished, and this may be a changed copy of \
-         it. To resume it, put its first rows back as they were. To load this one as well, add \
-         --again with a new label", shown(.0)
+        "this projection runs a release before 0.5.0, which cannot check a load. Finish the \
+         upgrade, or name an upgraded projection with --url"
     )]
-    Unfinished(String),
-    #[error(
-        "an earlier load into table {} has not finished, and this may be a corrected copy of its \
-         file. Finish that load first, with its loaded lines as they were, or delete its rows. To \
-         load all of this file beside them, add --again with a new label", shown(.0)
-    )]
-    AfterStopped(String),
-    #[error(
-        "this dump has not reached table {}, and another load may have put its rows there. Delete \
-         that load's rows, finish it if it has stopped, or take the table's rows out of this dump. \
-         --again would load the earlier lines twice", shown(.0)
-    )]
-    LoadedSince(String),
-    #[error("another import of this file has just begun, with other options")]
-    Rival,
+    Outdated,
     #[error("the table was replaced, or one of its columns was changed, while the import ran")]
     Altered,
     #[error("lines {first} to {last} may or may not have been loaded: {cause}")]
@@ -141,16 +133,41 @@ pub enum DumpProblem {
 }
 
 impl ImportError {
-    /// Whether the server refused with this code, and nothing is in doubt.
-    pub(super) fn is(&self, state: SqlState) -> bool {
+    /// For a projection that lacks the functions by which a load is checked.
+    pub(super) fn or_outdated(self) -> Self {
+        let is_own = matches!(&self, Self::Server(cause) if cause.to_string().contains("daybook."));
+        if is_own && self.is(SqlState::UNDEFINED_FUNCTION) { Self::Outdated } else { self }
+    }
+
+    /// Whether a rule for loads refused it, so that the same command would be refused again.
+    pub(super) fn is_refusal(&self) -> bool {
+        matches!(
+            self,
+            Self::HasRows(_)
+                | Self::NameTaken(_)
+                | Self::Known(_)
+                | Self::Unfinished(_)
+                | Self::Differs { .. }
+                | Self::Shorter
+                | Self::Longer(_)
+                | Self::Gone(_)
+                | Self::Undone(_)
+                | Self::MayBeLoaded { .. }
+        )
+    }
+
+    /// The code with which the server refused, if nothing is in doubt.
+    pub(super) fn code(&self) -> Option<&str> {
         match self {
             Self::TooLarge(cause)
             | Self::Server(cause)
-            | Self::Line { problem: LineProblem::Refused(cause), .. } => {
-                cause.code() == Some(state.as_str())
-            }
-            _ => false,
+            | Self::Line { problem: LineProblem::Refused(cause), .. } => cause.code(),
+            _ => None,
         }
+    }
+
+    pub(super) fn is(&self, state: SqlState) -> bool {
+        self.code() == Some(state.as_str())
     }
 }
 
@@ -185,16 +202,7 @@ impl fmt::Display for Stopped {
         if is_created {
             write!(f, " The schema was created.")?;
         }
-        let is_refused = matches!(
-            self.error,
-            ImportError::Differs { .. }
-                | ImportError::Shorter
-                | ImportError::Gone(_)
-                | ImportError::Undone(_)
-                | ImportError::LoadedSince(_)
-                | ImportError::MayBeLoaded { .. }
-        );
-        if (rows > 0 || is_in_doubt) && !is_refused {
+        if (rows > 0 || is_in_doubt) && !self.error.is_refusal() {
             write!(f, " Run the same command again to go on: no row is loaded twice.")?;
         }
         Ok(())

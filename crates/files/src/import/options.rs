@@ -31,7 +31,10 @@ pub struct Options {
     /// Check the file and show how it would be read, without writing
     #[arg(long)]
     pub dry_run: bool,
-    /// Load a file that was loaded before. Repeating the label resumes, and a new one starts over
+    /// Add to a table that has rows. The name stands for this file for ever, so it is added once
+    #[arg(long, value_name = "NAME", value_parser = load_name)]
+    pub append: Option<String>,
+    /// Load a file that was loaded before, or append beside an unfinished load. Once for each label
     #[arg(long, value_name = "LABEL")]
     pub again: Option<String>,
     /// The most rows in one transaction
@@ -97,6 +100,18 @@ pub struct Options {
     pub keep_apostrophes: bool,
 }
 
+impl Options {
+    /// Of `--again`, or empty.
+    pub(super) fn label(&self) -> &str {
+        self.again.as_deref().unwrap_or_default()
+    }
+
+    /// Those under which a stopped load may be that `--append` is to take over.
+    pub(super) fn labels(&self) -> impl Iterator<Item = &str> {
+        [self.label()].into_iter().filter(|label| !label.is_empty()).chain([""])
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Decimal {
     /// 1,234.5
@@ -129,6 +144,11 @@ pub enum EmptyRows {
     Skip,
     /// A row of NULLs
     Null,
+}
+
+/// It is part of a request id, which may have 256.
+fn load_name(text: &str) -> Result<String, &'static str> {
+    (1..=200).contains(&text.len()).then(|| text.into()).ok_or("give a name of 1 to 200 bytes")
 }
 
 fn pair(text: &str) -> Result<(String, String), String> {

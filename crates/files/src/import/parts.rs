@@ -1,6 +1,5 @@
 //! Rows to binary COPY data, cut into parts of one transaction each.
 
-use std::cell::RefCell;
 use std::collections::HashMap;
 use std::mem;
 
@@ -8,20 +7,20 @@ use bytes::Bytes;
 use daybook_value::{Value, binary, key};
 use serde_json::json;
 use sha2::{Digest, Sha256};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128, xxh3_128_with_seed};
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
+use super::Stage;
 use super::cells::Reading;
 use super::error::{ImportError, LineProblem, ValueProblem};
-use super::records::Record;
 use super::rows::{Row, Source};
-use super::sample::{self, Sample};
-use super::{Stage, former};
 
 /// A part ends with the row that takes it past this.
 pub const PART_BYTES: usize = 24 << 20;
 /// Past this many keys, finding a repeat is left to the server.
 const MAX_REMEMBERED_KEYS: usize = 7_000_000;
-pub const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+/// The receipt of a part with no rows, after which a load takes no more.
+pub const END: &str = "end end last";
+const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 const COPY_TRAILER: &[u8] = b"\xff\xff";
 
 /// Where a part ends depends only on its own rows. So a correction further down the file leaves
@@ -81,19 +80,8 @@ pub struct Checked {
     pub stamps: Vec<Stamp>,
     /// A digest of the whole file.
     pub bytes: String,
-    /// Of the first and the last row, in a way that no encoding or quoting changes.
-    pub ends: [String; 2],
-    /// Of the first two rows and the last two, if it has two, and of all in any order, as written.
-    pub marks: Vec<String>,
-    pub sample: Sample,
-    /// Of the values by their places in the table, whatever the columns are named.
-    pub ordered_sample: Sample,
-    /// Of the first part alone.
-    pub first_sample: Sample,
     /// Of the first row as written, which names a file of several parts through later corrections.
     pub opening: String,
-    /// For a file of one part, the receipt that a release before 0.4.0 may have given it.
-    pub former: Option<String>,
     /// Kept, since it is often the only one.
     pub first: Option<Part>,
 }
@@ -103,29 +91,13 @@ pub struct Converter {
     pub readings: Vec<Reading>,
     /// The places in `readings` of a new table's key.
     pub key: Vec<usize>,
-    /// Each reading's place among the table's columns.
-    pub places: Vec<usize>,
 }
 
 impl Converter {
     pub fn check(&self) -> Result<Checked, ImportError> {
         let (mut checked, mut opening) = (Checked::default(), None);
         let (mut keys, mut bytes) = (HashMap::new(), Vec::new());
-        let (mut first, mut last) = (None, Record::default());
-        let (mut first_pair, mut previous) = (None, Record::default());
-        let mut unordered = 0_u128;
-        let (sample, mut ordered) = (RefCell::new(Sample::default()), Sample::default());
         let inspect = |row: &Row<'_>, values: &[Value]| {
-            let texts = sample::texts(&self.readings, values);
-            sample.borrow_mut().add(&self.readings, values, &texts);
-            ordered.add_ordered(self.places.iter().copied().zip(texts.iter().map(|it| &**it)));
-            unordered = unordered.wrapping_add(self.hash_of(row));
-            if first.is_some() {
-                first_pair.get_or_insert_with(|| pair(&last, row.record));
-            }
-            first.get_or_insert_with(|| outline(row.record));
-            mem::swap(&mut previous, &mut last);
-            last.copy(row.record);
             opening.get_or_insert_with(|| digest(row.record.fields().map(|f| f.text.as_bytes())));
             bytes.clear();
             for &index in &self.key {
@@ -143,28 +115,14 @@ impl Converter {
         self.convert(Some(Stage::Checking), inspect, |part| {
             checked.rows += part.lines.len() as u64;
             checked.stamps.push(part.stamp.clone());
-            if checked.first.is_none() {
-                (checked.first, checked.first_sample) = (Some(part), sample.borrow().clone());
-            }
+            checked.first.get_or_insert(part);
             Ok::<_, ImportError>(())
         })?;
-        (checked.sample, checked.ordered_sample) = (sample.into_inner(), ordered);
-        checked.marks = first_pair.map_or(Vec::new(), |it| vec![it, pair(&previous, &last)]);
-        checked.marks.push(format!("{unordered:x}"));
-        if checked.stamps.len() == 1 {
-            checked.former = former::digest(self)?;
-        }
-        let (bytes, ends) = (self.source.digest()?, [first.unwrap_or_default(), outline(&last)]);
-        Ok(Checked { opening: opening.unwrap_or_default(), bytes, ends, ..checked })
-    }
-
-    /// Of a row's fields as written, in whatever order its columns stand.
-    fn hash_of(&self, row: &Row<'_>) -> u128 {
-        let fields = self.readings.iter().map(|it| {
-            let text = row.record.field(it.place).text;
-            xxh3_128_with_seed(text.as_bytes(), xxh3_64(it.column.name.as_bytes()))
-        });
-        xxh3_128(&fields.fold(0, u128::wrapping_add).to_le_bytes())
+        Ok(Checked {
+            opening: opening.unwrap_or_default(),
+            bytes: self.source.digest()?,
+            ..checked
+        })
     }
 
     /// Makes one pass, showing each row to `inspect` and giving each part to `take`.
@@ -217,37 +175,20 @@ impl Converter {
         hash
     }
 
-    pub fn encode(&self, values: &[Value], out: &mut Vec<u8>) {
+    fn encode(&self, values: &[Value], out: &mut Vec<u8>) {
         out.extend((values.len() as i16).to_be_bytes());
         for (value, reading) in values.iter().zip(&self.readings) {
             binary::write_field(out, reading.column.ty, value);
         }
     }
 
-    /// Ends a part's data, and gives the digest of its values.
-    pub fn close(&self, data: &mut Vec<u8>) -> String {
+    fn seal(&self, mut data: Vec<u8>, fields: &Xxh3, lines: Vec<u64>, offset: u64) -> Part {
         data.extend(COPY_TRAILER);
         let names = self.readings.iter().map(|reading| reading.column.name.as_bytes());
-        digest(names.chain([data.as_slice()]))
-    }
-
-    fn seal(&self, mut data: Vec<u8>, fields: &Xxh3, lines: Vec<u64>, offset: u64) -> Part {
-        let values = self.close(&mut data);
+        let values = digest(names.chain([data.as_slice()]));
         let stamp = Stamp { values, fields: format!("{:x}", fields.digest128()), is_last: false };
         Part { stamp, data: data.into(), lines, offset }
     }
-}
-
-fn pair(one: &Record, next: &Record) -> String {
-    let fields = [one, next].into_iter().flat_map(|row| row.fields().take(row.extent()));
-    digest(fields.map(|field| field.text.as_bytes()))
-}
-
-/// A digest of a row's letters and digits in ASCII, or of its text if it has none.
-fn outline(record: &Record) -> String {
-    let bytes = || record.fields().flat_map(|field| field.text.bytes());
-    let plain: Vec<u8> = bytes().filter(u8::is_ascii_alphanumeric).collect();
-    digest([if plain.is_empty() { bytes().collect() } else { plain }.as_slice()])
 }
 
 /// 128 bits in hex.

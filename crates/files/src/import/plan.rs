@@ -4,7 +4,6 @@ use std::fs::File;
 
 use daybook_value::{Type, quote_identifier};
 
-use super::cells::Reading;
 use super::error::ImportError;
 use super::layout::Layout;
 use super::mapping::{self, Mapped};
@@ -47,11 +46,7 @@ impl Plan {
             !table.is_empty() && !mapped.iter().any(|column| required.contains(&column.name));
         let source = Source { file, options, layout, watcher, takes_null_rows };
         let readings = survey::survey(&source, &mapped, &types)?;
-        let place = |(own, it): (usize, &Reading)| {
-            table.iter().position(|column| column.name == it.column.name).unwrap_or(own)
-        };
-        let places = readings.iter().enumerate().map(place).collect();
-        let converter = Converter { source, readings, key, places };
+        let converter = Converter { source, readings, key };
         let plan = Self { checked: converter.check()?, converter };
         plan.explain(table);
         Ok(plan)

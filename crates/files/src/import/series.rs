@@ -1,110 +1,116 @@
-//! Recognising a file. Its parts are loaded under one name, the *series*, in every run.
+//! Finding the parts of a file that was loaded with no name. They are under one *series* in every run.
 //!
-//! A file has several names, each made from the table's id, the label of `--again` and something
-//! of its own. One of them is the series, and the server keeps a note under each other one that
-//! leads there. So a later run needs to share only one name with an earlier one.
+//! A file has up to three digests, each made with the table's id and the label of `--again`. One is
+//! the series, and the server keeps a note under the others that leads there. They only say where to
+//! look: a file continues a load if its parts match the receipts, and for no other reason.
 
+use super::conditions::Condition;
 use super::error::ImportError;
 use super::parts::{Checked, Stamp, digest};
-use super::server::{Receipt, RowsFate, Server};
+use super::server::{Receipt, Server};
+use super::shape::Shape;
 
-pub struct Names<'a> {
-    table: &'a str,
-    table_id: &'a str,
-    label: &'a str,
-    checked: &'a Checked,
+pub struct Unnamed<'a> {
+    pub shape: &'a Shape,
+    pub label: &'a str,
+    pub file: &'a Checked,
 }
 
 pub struct Series {
-    /// What the file's names lead to.
+    /// What the file's digests lead to.
     root: String,
     /// The root, unless the table has been emptied since that was loaded.
     pub name: String,
+    /// An earlier load began with the same rows.
     pub is_known: bool,
 }
 
-impl<'a> Names<'a> {
-    pub fn new((table, table_id): (&'a str, &'a str), label: &'a str, file: &'a Checked) -> Self {
-        Self { table, table_id, label, checked: file }
-    }
+/// What a file is to the loads that had no name.
+pub enum Standing {
+    New,
+    /// It goes on from this series' last part.
+    Continues(String),
+    Known,
+}
 
+impl Unnamed<'_> {
     fn name(&self, text: &str) -> String {
-        digest([self.table_id, self.label, text].map(str::as_bytes))
+        digest([&self.shape.id, self.label, text].map(str::as_bytes))
     }
 
     /// The same under any options, and whatever the table's columns have become.
     fn of_bytes(&self) -> String {
-        self.name(&format!("bytes {}", self.checked.bytes))
+        self.name(&format!("bytes {}", self.file.bytes))
     }
 
     /// A file of one part is never half loaded, so it can be known by all of its values.
     fn of_values(&self) -> Option<String> {
-        let [only] = &self.checked.stamps[..] else { return None };
+        let [only] = &self.file.stamps[..] else { return None };
         Some(self.name(&only.values))
     }
 
     fn of_opening(&self) -> String {
-        self.name(&self.checked.opening)
-    }
-
-    /// Other files may share these, so they count only while a load is unfinished.
-    fn of_ends(&self) -> [String; 2] {
-        self.checked.ends.each_ref().map(|row| self.name(&format!("end {row}")))
-    }
-
-    /// A copy that is sorted anew, or has a row changed, added or removed, has one of these too.
-    fn of_marks(&self) -> impl Iterator<Item = String> {
-        self.checked.marks.iter().map(|rows| self.name(&format!("pair {rows}")))
+        self.name(&self.file.opening)
     }
 
     fn own(&self) -> String {
         self.of_values().unwrap_or_else(|| self.of_opening())
     }
 
-    /// Refuses a file whose loaded rows have gone, unless all of it can be loaded afresh.
-    pub async fn find(&self, server: &mut Server) -> Result<Series, ImportError> {
-        let noted = server.notes(&self.of_bytes()).await?;
-        let mut sure = noted.clone();
+    /// Those that its bytes lead to come first, and the number says how many they are.
+    async fn roots(&self, server: &mut Server) -> Result<(Vec<String>, usize), ImportError> {
+        let mut roots = server.notes(&self.of_bytes()).await?;
+        let by_bytes = roots.len();
         for name in [self.of_opening()].into_iter().chain(self.of_values()) {
-            sure.extend(server.notes(&name).await?);
-            sure.push(name);
+            roots.extend(server.notes(&name).await?);
+            roots.push(name);
         }
-        if let Some(former) = &self.checked.former
-            && let root = self.name(former)
-            && server.receipt(&root, 0).await?.is_some_and(|it| it.digest == *former)
-        {
-            sure.push(root);
-        }
-        for root in sure {
-            if let Some(latest) = self.latest(server, &root).await? {
-                return self.resume(server, root, latest).await;
-            }
-        }
-        for name in self.of_ends() {
-            for root in server.notes(&name).await? {
-                if let Some(latest) = self.latest(server, &root).await?
-                    && !is_finished(server, &latest.0).await?
-                {
-                    return self.resume(server, root, latest).await;
-                }
-            }
-        }
-        let root = noted.into_iter().next().unwrap_or_else(|| self.own());
-        self.refuse_edited_copy(server, &root).await?;
-        Ok(Series { name: root.clone(), root, is_known: false })
+        Ok((roots, by_bytes))
     }
 
-    async fn refuse_edited_copy(&self, server: &mut Server, root: &str) -> Result<(), ImportError> {
-        for name in self.of_marks() {
-            for other in server.notes(&name).await?.iter().filter(|other| *other != root) {
-                if let Some((_, first)) = self.latest(server, other).await?
-                    && server.fate(&first, self.table).await?.may_be_there()
-                {
-                    return Err(ImportError::Edited(first.position));
+    /// A load whose rows are there goes on. Otherwise the file is a new load.
+    pub async fn find(&self, server: &mut Server) -> Result<Series, ImportError> {
+        let ((roots, by_bytes), mut afresh) = (self.roots(server).await?, None);
+        for root in &roots {
+            let Some(latest) = self.latest(server, root).await? else { continue };
+            if server.holds(&Condition::Stands(&latest.1, &self.shape.table)).await? {
+                return Ok(Series { root: root.clone(), name: latest.0, is_known: true });
+            }
+            let first = Stamp::read(&latest.1.digest);
+            let is_known = self.file.stamps.first().is_some_and(|it| it.has_rows_of(&first));
+            afresh.get_or_insert(Series {
+                root: root.clone(),
+                name: self.after(&latest),
+                is_known,
+            });
+        }
+        let root = if by_bytes > 0 { roots[0].clone() } else { self.own() };
+        Ok(afresh.unwrap_or(Series { name: root.clone(), root, is_known: false }))
+    }
+
+    /// For a file that comes with a new name.
+    pub async fn standing(&self, server: &mut Server) -> Result<Standing, ImportError> {
+        let ((roots, by_bytes), mut standing) = (self.roots(server).await?, Standing::New);
+        for (number, root) in roots.iter().enumerate() {
+            let Some((series, first)) = self.latest(server, root).await? else { continue };
+            let (mut same, mut is_open) = (0, true);
+            while let Some(receipt) = server.receipt(&series, same).await? {
+                let stamp = Stamp::read(&receipt.digest);
+                let is_same = self.file.stamps.get(same).is_some_and(|it| it.has_rows_of(&stamp));
+                same += usize::from(is_same);
+                is_open = is_same && !stamp.is_last;
+                if !is_open {
+                    break;
                 }
             }
+            if is_open && server.holds(&Condition::Stands(&first, &self.shape.table)).await? {
+                return Ok(Standing::Continues(series));
+            }
+            if number < by_bytes || same == self.file.stamps.len() {
+                standing = Standing::Known;
+            }
         }
-        Ok(())
+        Ok(standing)
     }
 
     /// Each load into a table that has been emptied is named after the one before it.
@@ -125,56 +131,11 @@ impl<'a> Names<'a> {
         Ok(latest)
     }
 
-    async fn resume(
-        &self,
-        server: &mut Server,
-        root: String,
-        latest: (String, Receipt),
-    ) -> Result<Series, ImportError> {
-        let first = Stamp::read(&latest.1.digest);
-        let is_whole = first.is_last
-            || self.of_values() == Some(self.name(&first.values))
-            || self.checked.former == Some(first.values);
-        // A load still in flight has this name too.
-        let next = self.after(&latest);
-        let name = match server.fate(&latest.1, self.table).await? {
-            RowsFate::Kept => latest.0,
-            RowsFate::Empty if is_whole && server.receipt(&latest.0, 1).await?.is_none() => next,
-            // Another run has loaded it just now.
-            _ if server.receipt(&next, 0).await?.is_some() => next,
-            // Whatever rows the table has may be the file's own, put back.
-            _ => return Err(ImportError::Gone(self.table.into())),
-        };
-        Ok(Series { root, name, is_known: true })
-    }
-
-    /// Makes each of the file's names lead to the series. It comes before a run's first part.
-    pub async fn note(
-        &self,
-        server: &mut Server,
-        series: &Series,
-        reason: &str,
-    ) -> Result<(), ImportError> {
-        let root = series.root.as_str();
-        let place = server.note((&self.of_bytes(), root), self.table, reason).await?;
-        if place > 0 && !series.is_known {
-            return Err(ImportError::Rival);
-        }
-        let ends = self.of_ends().into_iter().filter(|_| self.checked.stamps.len() > 1);
-        for name in ends.chain(self.of_marks()).chain([self.own()]).filter(|name| name != root) {
-            server.note((&name, root), self.table, reason).await?;
+    /// Makes the file's digests lead to the series. It comes before a run's first part.
+    pub async fn note(&self, server: &mut Server, series: &Series) -> Result<(), ImportError> {
+        for name in [self.of_bytes(), self.own()].iter().filter(|name| **name != series.root) {
+            server.note((name, &series.root), &self.shape.table).await?;
         }
         Ok(())
     }
-}
-
-pub async fn is_finished(server: &mut Server, series: &str) -> Result<bool, ImportError> {
-    let mut part = 0;
-    while let Some(receipt) = server.receipt(series, part).await? {
-        if Stamp::read(&receipt.digest).is_last {
-            return Ok(true);
-        }
-        part += 1;
-    }
-    Ok(false)
 }

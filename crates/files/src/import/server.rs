@@ -2,8 +2,8 @@
 //!
 //! Each part is one transaction under a request id, so it commits at most once however often it is
 //! sent. The transaction's first statement reads a setting that holds the part's digest. The server
-//! keeps a request's first results, so sending that statement alone, under the same id, later tells
-//! which data the part had. A try that fails uses its id up, and the next takes the one after it.
+//! keeps a request's first results, so `daybook.load_receipt` later tells which data the part had.
+//! A try that fails, or is closed, uses its id up, and the next takes the one after it.
 //!
 //! A statement from a file goes alone, by the extended protocol, which refuses a second one.
 
@@ -15,6 +15,7 @@ use daybook_client::{Client, ClientError, Target, run};
 use daybook_value::{SqlState, quote_identifier, quote_literal};
 use futures_util::SinkExt;
 
+use super::conditions::Condition;
 use super::error::{ImportError, LineProblem};
 use super::shape::Shape;
 
@@ -23,6 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(200);
 /// A relation, another object, and a table's primary key.
 const EXISTS: [&str; 3] = ["42P07", "42710", "42P16"];
+const CLOSED_ID: &str = "YD004";
 const MESSAGE_BYTES: usize = 1 << 20;
 
 pub struct Server {
@@ -30,54 +32,42 @@ pub struct Server {
     client: Client,
     /// Statements for each new connection.
     settings: Vec<Piece>,
+    /// Stored with each entry.
+    reason: String,
 }
 
 /// Where a part goes.
 pub enum Slot {
     Taken(Receipt),
-    /// With the id to send it under.
-    Free(String),
+    Free(Vacancy),
 }
 
-/// An earlier load of a part.
+/// A part that has not been loaded.
+pub struct Vacancy {
+    /// The id of its first try.
+    pub place: String,
+    /// That of the next.
+    id: String,
+}
+
+/// A part that has been loaded.
+#[derive(Clone)]
 pub struct Receipt {
+    /// The id of its first try.
+    pub place: String,
+    /// That of the try which committed.
     pub id: String,
     pub digest: String,
     pub position: u64,
 }
 
-/// What has become of the rows that a part put in a table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RowsFate {
-    /// At least one has never been deleted.
-    Kept,
-    /// Some row may be one of them, updated, but the history that would tell has expired.
-    Expired,
-    /// One was deleted by a write that added rows too, as a change of its key does.
-    Replaced,
-    /// The table has no rows.
-    Empty,
-    /// The table has been empty since. Its rows now may be the same ones, put back.
-    Refilled,
-    /// None is known to be left, or the table itself is gone.
-    Unknown,
-}
-
-impl RowsFate {
-    pub fn may_be_there(self) -> bool {
-        matches!(self, Self::Kept | Self::Expired | Self::Replaced)
-    }
-}
-
 /// One part, and what to send with it.
 pub struct Shipment<'a> {
-    pub id: &'a str,
+    pub vacancy: &'a Vacancy,
     pub digest: &'a str,
-    pub reason: &'a str,
-    /// What the table must be, since binary data does not name its types.
-    pub shape: Option<&'a Shape>,
+    pub conditions: &'a [Condition<'a>],
     pub pieces: Vec<Piece>,
-    /// The line of each row or statement. Invariant: not empty.
+    /// The line of each row or statement.
     pub lines: &'a [u64],
 }
 
@@ -91,10 +81,17 @@ pub struct Piece {
 }
 
 impl Server {
-    pub async fn connect(target: &Target, settings: Vec<Piece>) -> Result<Self, ImportError> {
+    pub async fn connect(
+        target: &Target,
+        settings: Vec<Piece>,
+        reason: &str,
+    ) -> Result<Self, ImportError> {
         let (client, mut line) = (target.connect().await?, None);
         stage(&client, &settings, &mut line).await.map_err(|cause| refusal(cause, line))?;
-        Ok(Self { target: target.clone(), client, settings })
+        let mut server = Self { target: target.clone(), client, settings, reason: reason.into() };
+        // An earlier release fails here, before anything is written.
+        server.ask("SELECT daybook.load_receipt('')").await?;
+        Ok(server)
     }
 
     /// `None` if there is no such table.
@@ -111,49 +108,16 @@ impl Server {
         self.ask(&format!("SELECT daybook.table_id({})", quote_literal(table))).await
     }
 
-    /// Whether any row was written after a position. True, too, for a role that may not read it.
-    pub async fn has_rows_after(&mut self, table: &str, after: u64) -> Result<bool, ClientError> {
-        let table = quote_identifier(table);
-        match self.ask(&format!("SELECT 1 FROM {table} WHERE _position > {after} LIMIT 1")).await {
+    /// Whether a table and its `WHERE` give a row. True, too, for a role that may not read it.
+    pub async fn may_have_any(&mut self, rows: &str) -> Result<bool, ClientError> {
+        match self.ask(&format!("SELECT 1 FROM {rows} LIMIT 1")).await {
             Err(error) if is(&error, SqlState::INSUFFICIENT_PRIVILEGE) => Ok(true),
             found => Ok(found?.is_some()),
         }
     }
 
-    /// Whether any import sent a part after a position, other than the tries at `series`.
-    /// True, too, for a role that may not read the log.
-    pub async fn has_parts_after(&mut self, after: u64, series: &str) -> Result<bool, ClientError> {
-        let sql = format!(
-            "SELECT 1 FROM daybook.log WHERE position > {after} AND request_id LIKE 'import/%' \
-             AND request_id NOT LIKE '%/notes/%' AND request_id NOT LIKE 'import/1/{series}/%' LIMIT 1"
-        );
-        match self.ask(&sql).await {
-            Err(error) if is(&error, SqlState::INSUFFICIENT_PRIVILEGE) => Ok(true),
-            found => Ok(found?.is_some()),
-        }
-    }
-
-    /// The names of its columns.
-    pub async fn primary_key(&mut self, table: &str) -> Result<Vec<String>, ClientError> {
-        let sql = format!(
-            "SELECT attname FROM pg_catalog.pg_constraint, pg_catalog.pg_attribute \
-             WHERE conrelid = {}::regclass AND contype = 'p' \
-             AND attrelid = conrelid AND attnum = ANY (conkey)",
-            quote_literal(&quote_identifier(table))
-        );
-        self.values(&sql).await
-    }
-
-    /// A query's values, or none for a role that may not run it.
-    pub async fn row_if_allowed(&mut self, sql: &str) -> Result<Vec<String>, ClientError> {
-        match self.values(sql).await {
-            Err(error) if is(&error, SqlState::INSUFFICIENT_PRIVILEGE) => Ok(Vec::new()),
-            found => found,
-        }
-    }
-
-    pub async fn create(&self, statement: &str, reason: &str) -> Result<(), ClientError> {
-        let reason = quote_literal(reason);
+    pub async fn create(&self, statement: &str) -> Result<(), ClientError> {
+        let reason = quote_literal(&self.reason);
         run(
             &self.client,
             &format!("BEGIN; SET LOCAL daybook.reason = {reason}; {statement}; COMMIT"),
@@ -162,27 +126,42 @@ impl Server {
         .map(drop)
     }
 
+    /// Outside any part's transaction, so the answer may change.
+    pub async fn check(&mut self, condition: &Condition<'_>) -> Result<(), ImportError> {
+        self.persist(async |client| condition.refusal(client).await).await?.map_or(Ok(()), Err)
+    }
+
+    pub async fn holds(&mut self, condition: &Condition<'_>) -> Result<bool, ClientError> {
+        Ok(self.persist(async |client| condition.refusal(client).await).await?.is_none())
+    }
+
     /// Finds the try at a part that committed, or else the id for the next try.
     pub async fn slot(&mut self, series: &str, part: usize) -> Result<Slot, ClientError> {
         // The server never forgets an id that starts so.
-        let first = format!("import/1/{series}/{part}");
-        let (mut id, mut failures) = (first.clone(), 0);
+        self.slot_at(format!("import/1/{series}/{part}")).await
+    }
+
+    async fn slot_at(&mut self, place: String) -> Result<Slot, ClientError> {
+        let (mut id, mut failures) = (place.clone(), 0);
         loop {
-            let sql = format!("SELECT daybook.request_succeeded({})", quote_literal(&id));
-            match self.ask(&sql).await?.as_deref() {
-                None => return Ok(Slot::Free(id)),
-                Some("t") => break,
+            let quoted = quote_literal(&id);
+            let sql = format!(
+                "SELECT daybook.request_succeeded({quoted}), daybook.load_receipt({quoted})"
+            );
+            let answer = self.values(&sql).await?;
+            match answer.first().map(String::as_str) {
+                None => return Ok(Slot::Free(Vacancy { place, id })),
+                Some("t") => {
+                    // Without a receipt it is some other request, and matches no part.
+                    let receipt = answer.get(1).and_then(|it| it.split_once(' '));
+                    let (position, digest) = receipt.unwrap_or_default();
+                    let (position, digest) = (position.parse().unwrap_or_default(), digest.into());
+                    return Ok(Slot::Taken(Receipt { place, id, digest, position }));
+                }
                 Some(_) => failures += 1,
             }
-            id = format!("{first}/{failures}");
+            id = format!("{place}/{failures}");
         }
-        self.persist(async |client| {
-            let digest = value(client, &opening(&id, "")).await?.unwrap_or_default();
-            let position = daybook_client::position(client).await?.unwrap_or_default();
-            run(client, "ROLLBACK").await?;
-            Ok(Slot::Taken(Receipt { id: id.clone(), digest, position }))
-        })
-        .await
     }
 
     pub async fn receipt(
@@ -196,19 +175,6 @@ impl Server {
         })
     }
 
-    pub async fn fate(&mut self, part: &Receipt, table: &str) -> Result<RowsFate, ClientError> {
-        let (id, table) = (quote_literal(&part.id), quote_literal(table));
-        let answer = self.ask(&format!("SELECT daybook.request_rows({id}, {table})")).await?;
-        Ok(match answer.as_deref() {
-            Some("kept") => RowsFate::Kept,
-            Some("expired") => RowsFate::Expired,
-            Some("replaced") => RowsFate::Replaced,
-            Some("empty") => RowsFate::Empty,
-            Some("refilled") => RowsFate::Refilled,
-            _ => RowsFate::Unknown,
-        })
-    }
-
     /// The texts that have been noted under a name, in order.
     pub async fn notes(&mut self, name: &str) -> Result<Vec<String>, ClientError> {
         let (series, mut notes) = (format!("{name}/notes"), Vec::new());
@@ -218,107 +184,96 @@ impl Server {
         Ok(notes)
     }
 
-    /// How many notes a name has, and the last `most` of them.
-    pub async fn last_notes(
-        &mut self,
-        name: &str,
-        most: usize,
-    ) -> Result<(usize, Vec<Receipt>), ClientError> {
-        self.last_parts(&format!("{name}/notes"), most).await
-    }
-
-    /// How many parts a series has, and the last `most` of them.
-    pub async fn last_parts(
-        &mut self,
-        series: &str,
-        most: usize,
-    ) -> Result<(usize, Vec<Receipt>), ClientError> {
-        let (mut start, mut step) = (0, most);
-        while step > 0 {
-            match self.receipt(series, start + step + most - 1).await? {
-                Some(_) => (start, step) = (start + step, step * 2),
-                None => step /= 2,
-            }
-        }
-        let mut parts = Vec::new();
-        while let Some(receipt) = self.receipt(series, start + parts.len()).await? {
-            parts.push(receipt);
-        }
-        Ok((start + parts.len(), parts))
-    }
-
-    /// Adds a text to a name's notes, unless it is there, and gives its place among them.
-    /// A note is a part with no rows, so it needs only the right to insert into `table`.
+    /// Adds a text to a name's notes, unless it is there.
     pub async fn note(
         &mut self,
-        note: (&str, &str),
-        table: &str,
-        reason: &str,
-    ) -> Result<usize, ClientError> {
-        self.note_from(0, note, table, reason).await
-    }
-
-    /// As [`Server::note`], but passes over the notes before `place`.
-    pub async fn note_from(
-        &mut self,
-        mut place: usize,
         (name, text): (&str, &str),
         table: &str,
-        reason: &str,
-    ) -> Result<usize, ClientError> {
-        let series = format!("{name}/notes");
-        let sql = format!("COPY {} FROM STDIN", quote_identifier(table));
-        let pieces = [Piece { sql, data: Some(Bytes::new()), line: None }];
+    ) -> Result<(), ImportError> {
+        let (series, mut number) = (format!("{name}/notes"), 0);
+        while self.put((&series, number), text, table, &[]).await?.digest != text {
+            number += 1;
+        }
+        Ok(())
+    }
+
+    /// Loads a part with no rows, which needs only the right to insert into `table`. If there is a
+    /// part in that place, it gives that one.
+    pub async fn put(
+        &mut self,
+        (series, part): (&str, usize),
+        digest: &str,
+        table: &str,
+        conditions: &[Condition<'_>],
+    ) -> Result<Receipt, ImportError> {
         loop {
-            match self.slot(&series, place).await? {
-                Slot::Taken(receipt) if receipt.digest == text => return Ok(place),
-                Slot::Taken(_) => place += 1,
-                Slot::Free(id) => {
-                    self.persist(async |client| {
-                        begin(client, &id, text, reason).await?;
-                        stage(client, &pieces, &mut None).await?;
-                        run(client, "COMMIT").await
-                    })
-                    .await?;
-                }
+            let vacancy = &match self.slot(series, part).await? {
+                Slot::Taken(receipt) => return Ok(receipt),
+                Slot::Free(vacancy) => vacancy,
+            };
+            let sql = format!("COPY {} FROM STDIN", quote_identifier(table));
+            let pieces = vec![Piece { sql, data: Some(Bytes::new()), line: None }];
+            let shipment = Shipment { vacancy, digest, conditions, pieces, lines: &[] };
+            let sent = self.load(&shipment).await;
+            if let Some(receipt) = self.unless_overtaken(vacancy, sent).await? {
+                return Ok(receipt);
             }
         }
     }
 
-    /// Loads a part, unless it has been, and gives its position.
-    pub async fn load(&mut self, shipment: &Shipment<'_>) -> Result<u64, ImportError> {
-        let (mut may_commit, mut line) = (false, None);
+    /// `None` if the slot must be looked at again: its id was closed, or another run has filled it,
+    /// and may so have caused the refusal.
+    pub async fn unless_overtaken<T>(
+        &mut self,
+        vacancy: &Vacancy,
+        sent: Result<T, ImportError>,
+    ) -> Result<Option<T>, ImportError> {
+        let Err(error) = sent else { return sent.map(Some) };
+        let is_overtaken = error.code() == Some(CLOSED_ID)
+            || (error.is_refusal() || error.is(SqlState::INVALID_PARAMETER_VALUE))
+                && matches!(self.slot_at(vacancy.place.clone()).await?, Slot::Taken(_));
+        if is_overtaken { Ok(None) } else { Err(error) }
+    }
+
+    /// Loads a part, unless it has been.
+    pub async fn load(&mut self, shipment: &Shipment<'_>) -> Result<Receipt, ImportError> {
+        let Shipment { vacancy: Vacancy { place, id }, digest, conditions, lines, .. } = *shipment;
+        let (opening, mut may_commit, mut line) = (opening(id, digest, &self.reason), false, None);
         let loaded = self.persist(async |client| {
-            begin(client, shipment.id, shipment.digest, shipment.reason).await?;
-            // The transaction commits only if this answer is still true then.
-            if let Some(shape) = shipment.shape
-                && !shape.holds_in(&run(client, &Shape::query(&shape.table)).await?)
-            {
-                return run(client, "ROLLBACK").await.map(|_| None);
+            line = None;
+            if value(client, &opening).await?.as_deref() != Some(digest) {
+                // The answer is that of another run's part.
+                let (first, last) = span(lines).unwrap_or_default();
+                return Ok(Err(ImportError::Differs { first, last }));
+            }
+            for condition in conditions {
+                if let Some(refusal) = condition.refusal(client).await? {
+                    return Ok(Err(refusal));
+                }
             }
             stage(client, &shipment.pieces, &mut line).await?;
             let was_open = std::mem::replace(&mut may_commit, true);
             run(client, "COMMIT")
                 .await
                 .inspect_err(|error| may_commit = was_open || leaves_doubt(error))?;
-            Ok(Some(daybook_client::position(client).await?.unwrap_or_default()))
+            Ok(Ok(daybook_client::position(client).await?.unwrap_or_default()))
         });
-        let (loaded, lines) = (loaded.await, shipment.lines);
-        if loaded.is_err() {
+        let loaded = loaded.await;
+        if !matches!(loaded, Ok(Ok(_))) {
             _ = run(&self.client, "ROLLBACK").await;
         }
-        let position =
-            loaded.map_err(|cause| match line.or_else(|| refused_line(&cause, lines)) {
-                _ if may_commit => {
-                    ImportError::InDoubt { first: lines[0], last: lines[lines.len() - 1], cause }
+        let position = loaded.map_err(|cause| {
+            let is_in_doubt = may_commit && cause.code() != Some(CLOSED_ID);
+            match (span(lines), line.or_else(|| refused_line(&cause, lines))) {
+                (Some((first, last)), _) if is_in_doubt => {
+                    ImportError::InDoubt { first, last, cause }
                 }
-                Some(line) => LineProblem::Refused(cause).at(line),
-                None if is(&cause, SqlState::PROGRAM_LIMIT_EXCEEDED) => {
-                    ImportError::TooLarge(cause)
-                }
-                None => cause.into(),
-            })?;
-        position.ok_or(ImportError::Altered)
+                (_, Some(line)) => LineProblem::Refused(cause).at(line),
+                _ if is(&cause, SqlState::PROGRAM_LIMIT_EXCEEDED) => ImportError::TooLarge(cause),
+                _ => cause.into(),
+            }
+        })??;
+        Ok(Receipt { place: place.clone(), id: id.clone(), digest: digest.into(), position })
     }
 
     /// Runs statements, and takes them back.
@@ -366,7 +321,8 @@ impl Server {
         .await
     }
 
-    async fn values(&mut self, sql: &str) -> Result<Vec<String>, ClientError> {
+    /// All that a query gives, but for NULLs.
+    pub async fn values(&mut self, sql: &str) -> Result<Vec<String>, ClientError> {
         let results = self.persist(async |client| run(client, sql).await).await?;
         Ok(results.into_iter().flat_map(|it| it.rows).flatten().flatten().collect())
     }
@@ -396,18 +352,19 @@ impl Server {
 
 /// Begins a part's transaction, and reads back the digest of its first successful attempt.
 /// Without the subquery it would be a SHOW, which is no part of a request.
-fn opening(id: &str, digest: &str) -> String {
+fn opening(id: &str, digest: &str, reason: &str) -> String {
     format!(
         "BEGIN; SET LOCAL daybook_import.digest = {}; SET LOCAL daybook.request_id = {}; \
+         SET LOCAL daybook.reason = {}; \
          SELECT digest FROM (SELECT current_setting('daybook_import.digest') AS digest) AS part",
         quote_literal(digest),
-        quote_literal(id)
+        quote_literal(id),
+        quote_literal(reason)
     )
 }
 
-async fn begin(client: &Client, id: &str, digest: &str, reason: &str) -> Result<(), ClientError> {
-    let (opening, reason) = (opening(id, digest), quote_literal(reason));
-    run(client, &format!("{opening}; SET LOCAL daybook.reason = {reason}")).await.map(drop)
+fn span(lines: &[u64]) -> Option<(u64, u64)> {
+    Some((*lines.first()?, *lines.last()?))
 }
 
 fn refusal(cause: ClientError, line: Option<u64>) -> ImportError {
@@ -440,12 +397,12 @@ async fn stage(
 }
 
 /// The first value of the last result.
-async fn value(client: &Client, sql: &str) -> Result<Option<String>, ClientError> {
+pub async fn value(client: &Client, sql: &str) -> Result<Option<String>, ClientError> {
     let last = run(client, sql).await?.pop();
     Ok(last.and_then(|result| result.rows.into_iter().next()?.into_iter().next()?))
 }
 
-pub fn is(error: &ClientError, state: SqlState) -> bool {
+fn is(error: &ClientError, state: SqlState) -> bool {
     error.code() == Some(state.as_str())
 }
 

@@ -5,27 +5,27 @@
 //! it had. So a later run finds each part again, however it would have cut it, and whatever it has
 //! in that place. The first part is named by its first item too, as all are in a load that a
 //! release before 0.4.0 began. Such a release can go on with those loads, and refuses any other.
+//! Under `--append`, the name leads to the first part. A part with no rows ends the load.
 
-mod contents;
-mod fields;
+mod earlier;
 mod outline;
 mod reader;
-mod rivals;
+mod route;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
 
 use daybook_client::Target;
 use daybook_value::SqlState;
 
-use self::contents::Contents;
 use self::outline::Outline;
 use self::reader::{Item, Kind, Reader};
-use self::rivals::Rivals;
-pub(super) use self::rivals::{is_finished, parts};
-use super::error::ImportError;
-use super::parts::{PART_BYTES, digest};
-use super::server::{Piece, Receipt, RowsFate, Server, Shipment, Slot};
+use super::conditions::Condition;
+use super::error::{DumpProblem, ImportError};
+use super::name::{Claim, Name};
+use super::parts::{END, PART_BYTES, digest};
+use super::rules::{Rules, State};
+use super::server::{Piece, Receipt, Server, Shipment, Slot, Vacancy};
 use super::{Event, Loaded, Options, Stage, Watcher};
 
 /// `INSERT`s in one part. Each takes far more memory in the server than a row of a `COPY`.
@@ -68,98 +68,110 @@ pub(super) async fn import(
         }
         outline.add(item);
     }
-    let label = options.again.as_deref().unwrap_or_default();
     let mut loader = Loader {
-        server: Server::connect(target, outline.settings.iter().map(piece).collect()).await?,
-        reader: Reader::new(file)?,
-        queue: outline.schema.iter().cloned().collect(),
+        server: Server::connect(target, outline.settings.iter().map(piece).collect(), reason)
+            .await?,
+        file,
+        reader,
+        queue: VecDeque::new(),
         outline: &outline,
-        chain: label.into(),
+        rules: Rules::new(options, vec![outline.digest()]),
+        name: None,
+        series: String::new(),
+        chain: String::new(),
         is_first: true,
         is_chained: true,
-        checked: BTreeSet::new(),
+        reached: BTreeMap::new(),
         part_rows: options.part_rows.get() as usize,
-        reason,
         loaded,
     };
-    if loader.item(0)?.is_none() {
+    if !loader.start(options.label())? {
         return Ok(());
     }
-    let (series, is_dry_run) = (loader.digest(1), options.dry_run);
-    let contents = Contents::new(file);
-    let mut rivals = Rivals { outline: &outline, contents, series, label, reason, is_dry_run };
-    let (mut has_sent, mut has_begun) = (false, false);
+    if let Some(text) = &options.append {
+        loader.take_name(Name { text, target: "dump" }, options).await?;
+        if outline.rows == 0 {
+            watcher(Event::Note("the dump has no rows, so it does not use up its name".into()));
+        }
+    }
+    let mut has_sent = false;
     while loader.item(0)?.is_some() {
         match loader.slot().await? {
-            Slot::Taken(receipt) => loader.pass(&receipt).await?,
-            Slot::Free(id) => {
-                if loader.is_first {
-                    if outline.schema.is_empty() {
-                        rivals.check(&mut loader.server).await?;
-                    }
-                    loader.rehearse().await?;
-                } else if !loader.is_chained && !has_sent {
-                    loader.check_rest_is_new(&mut rivals.contents).await?;
-                }
-                let reached = (!loader.is_first).then_some(&loader.checked);
-                if !has_sent
-                    && let Err(objection) =
-                        rivals.check_loads(&mut loader.server, reached, watcher).await
-                {
-                    // The rows may be those of another run of this dump, which has just begun.
-                    match loader.slot().await? {
-                        Slot::Taken(_) => continue,
-                        Slot::Free(_) => return Err(objection),
+            Slot::Taken(receipt) => loader.pass(receipt).await?,
+            Slot::Free(vacancy) => {
+                if !has_sent {
+                    let checked = loader.check_rest(options.dry_run).await;
+                    if loader.server.unless_overtaken(&vacancy, checked).await?.is_none() {
+                        continue;
                     }
                 }
                 if options.dry_run {
-                    if !loader.is_first {
-                        loader.rehearse_rest().await?;
-                    }
                     break;
                 }
                 has_sent = true;
-                if loader.queue[0].kind != Kind::Schema && !std::mem::replace(&mut has_begun, true)
-                {
-                    rivals.begin(&mut loader.server).await?;
-                }
-                let (count, position) = loader.send(&id).await?;
-                loader.advance(count, position, false);
+                let sent = loader.send(&vacancy).await;
+                loader.server.unless_overtaken(&vacancy, sent).await?;
             }
         }
         watcher(Event::Progress { stage: Stage::Loading, bytes: loader.reader.offset });
     }
-    if loader.queue.is_empty() && loader.server.receipt(&loader.chain, 1).await?.is_some() {
+    if loader.queue.is_empty()
+        && loader.server.receipt(&loader.chain, 1).await?.is_some_and(|it| it.digest != END)
+    {
         return Err(ImportError::Shorter);
     }
     if options.dry_run {
         *loader.loaded = Loaded { rows: outline.rows, ..Loaded::default() };
-    } else {
-        rivals.finish(&mut loader.server).await?;
+        return Ok(());
     }
-    Ok(())
+    loader.finish().await
+}
+
+/// A load's first part in a table.
+struct First {
+    receipt: Receipt,
+    /// Not if it passes over the keys that the table has, and so may have inserted nothing.
+    has_rows: bool,
 }
 
 struct Loader<'a> {
     server: Server,
+    file: &'a File,
     reader: Reader,
     /// Read, and not yet loaded.
     queue: VecDeque<Item>,
     outline: &'a Outline,
+    rules: Rules,
+    /// Of `--append`, until this run has claimed it.
+    name: Option<(Name<'a>, Claim)>,
+    /// Of the first part.
+    series: String,
     /// A hash of all that has been loaded.
     chain: String,
     /// No part has been passed or sent.
     is_first: bool,
     /// No release before 0.4.0 began this load.
     is_chained: bool,
-    /// The tables that still have rows of an earlier run.
-    checked: BTreeSet<String>,
+    /// The tables that the load has begun to fill.
+    reached: BTreeMap<String, First>,
     part_rows: usize,
-    reason: &'a str,
     loaded: &'a mut Loaded,
 }
 
 impl Loader<'_> {
+    /// Goes to the dump's first item, and says whether there is one.
+    fn start(&mut self, seed: &str) -> Result<bool, ImportError> {
+        self.reader = Reader::new(self.file)?;
+        self.queue = self.outline.schema.iter().cloned().collect();
+        (self.chain, self.is_first, self.is_chained) = (seed.into(), true, true);
+        (self.reached, *self.loaded) = Default::default();
+        if self.item(0)?.is_none() {
+            return Ok(false);
+        }
+        self.series = self.digest(1);
+        Ok(true)
+    }
+
     fn item(&mut self, place: usize) -> Result<Option<&Item>, ImportError> {
         while self.queue.len() <= place
             && let Some(item) = self.reader.next()?
@@ -172,32 +184,40 @@ impl Loader<'_> {
     }
 
     async fn slot(&mut self) -> Result<Slot, ImportError> {
-        Ok(match self.is_chained && !self.is_first {
-            true => self.server.slot(&self.chain, 1).await?,
-            false => self.server.slot(&self.digest(1), 0).await?,
+        Ok(match (self.is_first, self.is_chained) {
+            (true, _) => self.server.slot(&self.series, 0).await?,
+            (false, true) => self.server.slot(&self.chain, 1).await?,
+            (false, false) => self.server.slot(&self.digest(1), 0).await?,
         })
     }
 
-    /// Without the chain, a loaded part whose first line has changed looks like one never sent.
-    /// It is not that if no row has been written since the part before it, or none by an import.
-    /// A key must then guard against the dump's own rows, added by other means.
-    async fn check_rest_is_new(&mut self, contents: &mut Contents<'_>) -> Result<(), ImportError> {
-        let (next, line) = (self.queue[0].table(), self.queue[0].line);
-        let (position, series) = (self.loaded.position.unwrap_or_default(), self.digest(1));
-        contents.read(&mut self.server, &Vec::from_iter(&self.outline.filled)).await?;
-        for table in &self.outline.filled {
-            let is_to_come = next.as_ref() == Some(table) || !self.checked.contains(table);
-            if !is_to_come || !self.server.has_rows_after(table, position).await? {
-                continue;
-            }
-            let key = self.server.primary_key(table).await?;
-            if !contents.of(table).is_some_and(|rows| rows.fill(&key))
-                || self.server.has_parts_after(position, &series).await?
-            {
-                return Err(ImportError::MayBeLoaded { table: table.clone(), position, line });
+    /// Refuses, before a run writes anything, what would stop it later.
+    async fn check_rest(&mut self, is_dry_run: bool) -> Result<(), ImportError> {
+        let is_schema_next = self.queue[0].kind == Kind::Schema;
+        let made = BTreeSet::from_iter(self.outline.created().filter(|_| is_schema_next));
+        for table in self.outline.filled.difference(&made) {
+            match self.check_admitted(table).await {
+                Err(ImportError::Dump(DumpProblem::NoTable(_))) if is_schema_next => {}
+                checked => checked?,
             }
         }
-        Ok(())
+        if !self.is_chained {
+            let last = (self.loaded.position.unwrap_or_default(), &*self.digest(1));
+            earlier::check_rest_is_new(&mut self.server, &self.queue[0], last).await?;
+        }
+        match (self.is_first, is_dry_run) {
+            (true, _) => self.rehearse().await,
+            (false, true) => self.rehearse_rest().await,
+            (false, false) => Ok(()),
+        }
+    }
+
+    async fn check_admitted(&mut self, table: &str) -> Result<(), ImportError> {
+        if self.reached.contains_key(table) {
+            return Ok(());
+        }
+        self.server.identity(table).await?.ok_or_else(|| DumpProblem::NoTable(table.into()))?;
+        self.server.check(&Condition::Admitted(&self.rules, table)).await
     }
 
     async fn rehearse(&mut self) -> Result<(), ImportError> {
@@ -234,7 +254,10 @@ impl Loader<'_> {
     }
 
     /// Moves past a part that an earlier run loaded, unless its tables or rows have gone.
-    async fn pass(&mut self, receipt: &Receipt) -> Result<(), ImportError> {
+    async fn pass(&mut self, receipt: Receipt) -> Result<(), ImportError> {
+        if receipt.digest == END {
+            return Err(ImportError::Longer(self.queue[0].line));
+        }
         let Mark { count, digest, is_chained } = Mark::read(&receipt.digest);
         self.recognize(count, digest)?;
         self.is_chained = is_chained;
@@ -246,17 +269,29 @@ impl Loader<'_> {
         if self.outline.rows == 0 {
             self.check_objects_are_there().await?;
         }
-        let items = if self.queue[0].kind == Kind::Insert { count } else { 1 };
-        let tables: BTreeSet<_> = self.queue.iter().take(items).filter_map(Item::table).collect();
-        for table in &tables - &self.checked {
-            if self.server.fate(receipt, &table).await? == RowsFate::Kept {
-                self.checked.insert(table);
-            } else if !self.has_nothing_to_add(items, &table).await? {
+        for table in self.unreached(count) {
+            if !self.server.holds(&Condition::Stands(&receipt, &table)).await?
+                && !self.has_nothing_to_add(count, &table).await?
+            {
                 return Err(ImportError::Gone(table));
             }
         }
-        self.advance(count, receipt.position, true);
+        self.advance(count, &receipt, true);
         Ok(())
+    }
+
+    /// Those that the next `count` items have rows for.
+    fn tables(&self, count: usize) -> BTreeSet<String> {
+        self.distinct(count).filter_map(Item::table).collect()
+    }
+
+    /// The next `count` items, but only one row of a `COPY`.
+    fn distinct(&self, count: usize) -> impl Iterator<Item = &Item> {
+        self.queue.iter().take(if self.queue[0].kind == Kind::Insert { count } else { 1 })
+    }
+
+    fn unreached(&self, count: usize) -> Vec<String> {
+        self.tables(count).into_iter().filter(|it| !self.reached.contains_key(it)).collect()
     }
 
     /// A dump with no rows is loaded for as long as each thing that it makes cannot be made again.
@@ -271,15 +306,24 @@ impl Loader<'_> {
 
     /// A part may have inserted nothing, if it passes over the keys that a table already has.
     async fn has_nothing_to_add(&mut self, count: usize, table: &str) -> Result<bool, ImportError> {
+        if self.must_add_rows(count, table) {
+            return Ok(false);
+        }
         let items = self.queue.iter().take(count).filter(|it| it.table().as_deref() == Some(table));
         let statements: Vec<_> = items.map(|it| it.text.trim_end_matches([';', '\n'])).collect();
-        Ok(self.queue[0].kind == Kind::Insert
-            && statements.iter().all(|it| it.ends_with(" ON CONFLICT DO NOTHING"))
-            && self.server.identity(table).await?.is_some()
+        Ok(self.server.identity(table).await?.is_some()
             && !self.server.would_insert(&statements).await?)
     }
 
-    fn advance(&mut self, count: usize, position: u64, is_earlier: bool) {
+    fn must_add_rows(&self, count: usize, table: &str) -> bool {
+        self.distinct(count).any(|it| !it.may_meet_itself() && it.table().as_deref() == Some(table))
+    }
+
+    fn advance(&mut self, count: usize, receipt: &Receipt, is_earlier: bool) {
+        for table in self.unreached(count) {
+            let has_rows = self.must_add_rows(count, &table);
+            self.reached.insert(table, First { receipt: receipt.clone(), has_rows });
+        }
         (self.chain, self.is_first) = (self.digest(count), false);
         let is_data = matches!(self.queue[0].kind, Kind::Row(_) | Kind::Insert);
         if is_data {
@@ -289,7 +333,7 @@ impl Loader<'_> {
             self.loaded.last_line = self.queue[count - 1].line;
         }
         self.loaded.is_created |= !is_data && !is_earlier;
-        self.loaded.position = Some(position);
+        self.loaded.position = Some(receipt.position);
         self.queue.drain(..count);
     }
 
@@ -304,11 +348,20 @@ impl Loader<'_> {
     }
 
     /// Loads the next items, or half as many if they are too much for one transaction.
-    async fn send(&mut self, id: &str) -> Result<(usize, u64), ImportError> {
+    async fn send(&mut self, vacancy: &Vacancy) -> Result<(), ImportError> {
         let mut count = self.part_length()?;
         loop {
+            let tables = self.tables(count);
+            for table in &tables {
+                self.check_admitted(table).await?;
+                self.claim_name(table).await?;
+            }
             let digest =
                 Mark { count, digest: &self.digest(count), is_chained: self.is_chained }.text();
+            for table in self.unreached(count) {
+                let first = (vacancy.place.as_str(), digest.as_str());
+                self.rules.note(&mut self.server, &table, first, State::Open).await?;
+            }
             let items = &self.queue.make_contiguous()[..count];
             let lines: Vec<_> = items.iter().map(|item| item.line).collect();
             let whole = || items.iter().map(|item| item.text.as_str()).collect::<String>();
@@ -318,8 +371,13 @@ impl Loader<'_> {
                 }
                 _ => items.iter().map(piece).collect(),
             };
-            let (digest, reason, lines) = (&digest, self.reason, &lines);
-            let shipment = Shipment { id, digest, reason, shape: None, pieces, lines };
+            let condition = |table| match self.reached.get(table) {
+                Some(first) => first.has_rows.then_some(Condition::Stands(&first.receipt, table)),
+                None => Some(Condition::Admitted(&self.rules, table)),
+            };
+            let conditions =
+                &Vec::from_iter(tables.iter().map(String::as_str).filter_map(condition));
+            let shipment = Shipment { vacancy, digest: &digest, conditions, pieces, lines: &lines };
             match self.server.load(&shipment).await {
                 Err(error)
                     if error.is(SqlState::PROGRAM_LIMIT_EXCEEDED)
@@ -329,9 +387,22 @@ impl Loader<'_> {
                     count /= 2;
                     self.part_rows = count;
                 }
-                outcome => return outcome.map(|position| (count, position)),
+                outcome => return outcome.map(|receipt| self.advance(count, &receipt, false)),
             }
         }
+    }
+
+    /// A dump with no rows is left open, so that the same one with its rows goes on from it.
+    async fn finish(&mut self) -> Result<(), ImportError> {
+        let Some(table) = self.outline.filled.first() else { return Ok(()) };
+        self.claim_name(table).await?;
+        if self.server.put((&self.chain, 1), END, table, &[]).await?.digest != END {
+            return Err(ImportError::Shorter);
+        }
+        for (table, first) in &self.reached {
+            self.rules.note_whole(&mut self.server, table, &first.receipt).await?;
+        }
+        Ok(())
     }
 
     fn part_length(&mut self) -> Result<usize, ImportError> {

@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use sha2::{Digest, Sha256};
+
 use super::reader::{Item, Kind, table_in};
-use crate::import::sample::Sample;
 
 #[derive(Default)]
 pub struct Outline {
@@ -18,8 +19,8 @@ pub struct Outline {
     /// The lines of the statements that `schema` stands for.
     pub early_lines: BTreeSet<u64>,
     pub rows: u64,
-    /// To compare with the dumps that 0.4.0 loaded.
-    pub former_sample: Sample,
+    /// Of the rows, each with its `COPY`. Two dumps of the same rows differ in their comments.
+    content: Sha256,
     /// The tables that it has rows for.
     pub filled: BTreeSet<String>,
     /// The kind of the last row.
@@ -45,15 +46,19 @@ impl Outline {
         self.tables.values().filter_map(|&place| table_in(&self.schema[place].text))
     }
 
+    pub fn digest(&self) -> String {
+        format!("{:x}", self.content.clone().finalize())
+    }
+
     fn add_rows(&mut self, item: &Item) {
         if item.kind == Kind::Insert || self.filling.as_ref() != Some(&item.kind) {
             self.filling = Some(item.kind.clone());
             self.filled.extend(item.table());
+            if let Kind::Row(copy) = &item.kind {
+                self.content.update(copy.as_bytes());
+            }
         }
-        if !item.may_meet_itself() {
-            let copy = if let Kind::Row(copy) = &item.kind { copy } else { "" };
-            self.former_sample.add_text(copy, &item.text);
-        }
+        self.content.update(&item.text);
     }
 
     fn add_to_schema(&mut self, item: Item) {

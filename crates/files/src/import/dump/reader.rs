@@ -180,7 +180,7 @@ impl Item {
 
     /// Whether it passes over the rows that its table has.
     pub fn may_meet_itself(&self) -> bool {
-        self.text.ends_with(" ON CONFLICT DO NOTHING;\n")
+        self.kind == Kind::Insert && self.text.ends_with(" ON CONFLICT DO NOTHING;\n")
     }
 
     /// The table that it has rows for.
