@@ -11,6 +11,7 @@ mod dates;
 mod dump;
 mod error;
 mod exact;
+mod fellows;
 mod file;
 mod layout;
 mod mapping;

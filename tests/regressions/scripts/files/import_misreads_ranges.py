@@ -19,11 +19,22 @@ def check() -> list[str]:
     with Cluster() as c, c.connect() as db:
         db.execute("CREATE TABLE courses (id INT, length INTERVAL)")
         file = c.scratch / "courses.csv"
+
+        def count(key: int) -> int:
+            return len(db.execute("SELECT 1 FROM courses WHERE id = %s", [key]).fetchall())
+
         for key, text in enumerate(SOUND + ([] if os.environ.get("CONTROL") == "1" else DOUBTFUL)):
             file.write_text(f"id,length\n{key},{text}\n")
-            done = daybook("import", "--config", c.config, "--table", "courses", file)
-            if (done.returncode == 0) != (text in SOUND):
-                wrong.append(f"{text}: exit {done.returncode} {done.stderr.strip()}")
+            command = ("import", "--config", c.config, "--table", "courses", file)
+            if key and (daybook(*command).returncode != 1 or count(key)):
+                wrong.append(f"{text}: loaded with no --append")
+            for _ in range(2):
+                done = daybook(*command, "--append", key)
+                is_sound = text in SOUND
+                if (done.returncode == 0, count(key)) != (is_sound, is_sound) or (
+                    not is_sound and text not in done.stderr
+                ):
+                    wrong.append(f"{text}: exit {done.returncode} {done.stderr.strip()}")
     return wrong
 
 

@@ -34,10 +34,14 @@ def check() -> list[str]:
             )
 
         load("two_files", [1, 2])
-        load("two_files", [3, 4])
+        assert load("two_files", [3, 4], "--append", "south")[0] == 0
         db.execute("TRUNCATE two_files")
         load("two_files", [1, 2])
-        expect("two_files", 4, load("two_files", [3, 4]))
+        for flags in ([], ["--append", "south"], ["--append", "south-2"]):
+            expect("two_files", 4, load("two_files", [3, 4], *flags))
+        again = load("two_files", [3, 4], "--append", "south-2", "--again", "2")
+        assert again[0] == 0
+        expect("two_files", 4, again)
 
         db.execute("CREATE ROLE loader LOGIN PASSWORD 'pw'; GRANT INSERT ON insert_only TO loader")
         url = "postgresql://loader:pw@" + c.url.split("@", 1)[1]

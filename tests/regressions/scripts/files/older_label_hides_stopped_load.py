@@ -1,8 +1,9 @@
-"""A load stops, and its wholly corrected file is imported. Expected: refused (P23).
+"""A load stops, and its wholly corrected file is imported, with no name and with a new one.
+Expected: refused (P23).
 
   swap:   another table that had the name got a load with `--again`, before the stopped one began
   beside: a load with `--again` ran beside it, and ended before it stopped
-CONTROL=1 leaves out `--again`. CASE picks some.
+CONTROL=1 leaves out `--again`, so the load beside it is refused. CASE picks some.
 """
 
 import os
@@ -38,15 +39,18 @@ def check() -> list[str]:
                 command = [DAYBOOK, *args(case, "drug", [*good, 0], "--part-rows", "1")]
                 with subprocess.Popen(command, stderr=subprocess.DEVNULL) as long:
                     wait_for("a part", lambda: db.execute("SELECT 1 FROM beside").fetchall())
-                    if not CONTROL:
-                        long.send_signal(signal.SIGSTOP)  # Only to make the order certain.
-                    code = daybook(*other).returncode
+                    long.send_signal(signal.SIGSTOP)  # Only to make the order certain.
+                    codes = [daybook(*other).returncode]
+                    codes += [daybook(*other, "--append", "other").returncode for _ in range(2)]
                     long.send_signal(signal.SIGCONT)
-                assert (code, long.returncode) == (0, 1) or CONTROL
-            code = daybook(*args(case, "DRUG", good)).returncode
-            [(twice,)] = db.execute(f"SELECT count(*) - count(DISTINCT n) FROM {case}")
-            if twice:
-                wrong.append(f"{case}: exit {code}, and {twice} rows are there twice")
+                others = db.execute("SELECT n FROM beside WHERE n < 0 ORDER BY n").fetchall()
+                wanted = ([1, 1, 1], []) if CONTROL else ([1, 0, 0], [(-2,), (-1,)])
+                assert (codes, others) == wanted and long.returncode == 1
+            for flags in ([], ["--append", case]):
+                code = daybook(*args(case, "DRUG", good, *flags)).returncode
+                [(twice,)] = db.execute(f"SELECT count(*) - count(DISTINCT n) FROM {case}")
+                if twice or code != 1:
+                    wrong.append(f"{case} {flags}: exit {code}, and {twice} rows are there twice")
     return wrong
 
 
