@@ -269,7 +269,8 @@ impl Loader<'_> {
         if self.outline.rows == 0 {
             self.check_objects_are_there().await?;
         }
-        for table in self.unreached(count) {
+        let is_proved = |table: &String| self.reached.get(table).is_some_and(|it| it.has_rows);
+        for table in Vec::from_iter(self.tables(count).into_iter().filter(|it| !is_proved(it))) {
             if !self.server.holds(&Condition::Stands(&receipt, &table)).await?
                 && !self.has_nothing_to_add(count, &table).await?
             {
