@@ -6,8 +6,8 @@
 
 **Cause.** One sample goes by the columns' places, which a drop moves, and the other by their names and spelling.
 
-**Fix.** **It is open.** No fix was built. Three rounds of fixes to these comparisons each left another hole or refused a sound file.
+**Fix.** The comparisons are gone. A new load needs an empty table or a name: see [loads.md](../loads.md).
 
 **Cost.** None.
 
-**Tests.** `files/moved_columns_hide_copy`, which is expected to fail.
+**Tests.** `files/moved_columns_hide_copy`.

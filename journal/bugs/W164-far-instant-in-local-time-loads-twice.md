@@ -6,8 +6,8 @@
 
 **Cause.** Those values are compared as they are written.
 
-**Fix.** **It is open.** No fix was built. Three rounds of fixes to these comparisons each left another hole or refused a sound file.
+**Fix.** The comparisons are gone. A new load needs an empty table or a name: see [loads.md](../loads.md).
 
 **Cost.** None.
 
-**Tests.** `files/far_instant_in_local_time_loads_twice`, which is expected to fail.
+**Tests.** `files/far_instant_in_local_time_loads_twice`.

@@ -6,8 +6,8 @@
 
 **Cause.** Nothing records that the stopped load had been settled.
 
-**Fix.** **It is open.** No fix was built. Three rounds of fixes to these comparisons each left another hole or refused a sound file.
+**Fix.** The comparisons are gone. A new load needs an empty table or a name: see [loads.md](../loads.md).
 
 **Cost.** None.
 
-**Tests.** `files/settled_load_returns_after_migration`, which is expected to fail.
+**Tests.** `files/settled_load_returns_after_migration`.

@@ -6,8 +6,8 @@
 
 **Cause.** Loads are listed under the table's name, so those of an earlier table count.
 
-**Fix.** **It is open.** No fix was built. Three rounds of fixes to these comparisons each left another hole or refused a sound file.
+**Fix.** The comparisons are gone. A new load needs an empty table or a name: see [loads.md](../loads.md).
 
 **Cost.** None.
 
-**Tests.** `files/killed_dump_blames_dropped_table`, which is expected to fail.
+**Tests.** `files/killed_dump_blames_dropped_table`.

@@ -6,8 +6,8 @@
 
 **Cause.** The sample goes by the columns' places, which a drop moves.
 
-**Fix.** **It is open.** No fix was built. Three rounds of fixes to these comparisons each left another hole or refused a sound file.
+**Fix.** The comparisons are gone. A new load needs an empty table or a name: see [loads.md](../loads.md).
 
 **Cost.** None.
 
-**Tests.** `files/dropped_column_refuses_other_file`, which is expected to fail.
+**Tests.** `files/dropped_column_refuses_other_file`.

@@ -6,8 +6,8 @@
 
 **Cause.** The table is not empty, so the other load's rows may still be there.
 
-**Fix.** **It is open.** No fix was built. Three rounds of fixes to these comparisons each left another hole or refused a sound file.
+**Fix.** The comparisons are gone. A new load needs an empty table or a name: see [loads.md](../loads.md).
 
 **Cost.** None.
 
-**Tests.** `files/resumed_dump_refused_after_delete`, which is expected to fail.
+**Tests.** `files/resumed_dump_refused_after_delete`.
