@@ -260,6 +260,26 @@ async fn a_run_stops_once_its_first_parts_rows_have_gone() {
 }
 
 #[tokio::test]
+async fn a_load_goes_on_past_an_id_that_was_left_reserved() {
+    let (cluster, _) = with_loader().await;
+    let client = cluster.connect("proj1").await;
+    let reserve = "BEGIN; SET LOCAL daybook.request_id = 'import/1/name/1:a/0';
+        INSERT INTO t VALUES (0); SAVEPOINT s; INSERT INTO t VALUES (1 / 0)";
+    assert!(daybook_client::run(&client, reserve).await.is_err());
+    drop(client);
+    save_rows(&cluster, 1..3);
+    for _ in 0..2 {
+        cluster.run("import --table t --append a t.csv").await;
+        assert_eq!(count(&cluster).await, 2);
+    }
+    let closed = "SELECT daybook.request_succeeded('import/1/name/1:a/0')";
+    assert_eq!(column(&cluster, closed).await, ["f"]);
+    let url = format!("postgresql://loader:pw@127.0.0.1:{}/daybook", cluster.base_port);
+    let other = format!("import --url {url} --table t --append a t.csv");
+    cluster.expect_refusal(&other, "belongs to another load").await;
+}
+
+#[tokio::test]
 async fn the_functions_show_a_role_no_more_than_its_loads_need() {
     let (cluster, _) = with_loader().await;
     let secret = "CREATE TABLE secret (digest TEXT); INSERT INTO secret VALUES ('x');

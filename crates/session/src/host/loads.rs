@@ -14,7 +14,7 @@ use daybook_store::Reader;
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, interrupt};
 
 use super::{SessionFunction, SessionHost};
-use crate::request::{self, Stored};
+use crate::request::{self, Record};
 
 const PERMANENT: &str = "import/1/";
 
@@ -40,10 +40,9 @@ pub(super) const RECEIPT: SessionFunction = SessionFunction {
         if !args[0].as_str().is_some_and(|id| id.starts_with(PERMANENT)) {
             return Ok(Value::Null);
         }
-        let Some((stored, at)) = super::requests::find(host, &args[0])? else {
-            return Ok(Value::Null);
-        };
-        Ok(receipt(&stored)?.map_or(Value::Null, |text| format!("{at} {text}").into()))
+        let Some(ended) = super::requests::find(host, &args[0])? else { return Ok(Value::Null) };
+        let text = receipt(&ended.record)?.map(|text| format!("{} {text}", ended.position));
+        Ok(text.map_or(Value::Null, Value::from))
     })
 };
 
@@ -102,8 +101,7 @@ fn roles(host: &SessionHost<'_>) -> Result<impl Iterator<Item = RoleId> + use<>>
 
 /// The text that a part's first statement gave, if the part committed. The result of a statement
 /// that read a table is none, since showing it again would be a read with no record.
-fn receipt(stored: &Stored) -> Result<Option<String>> {
-    let Stored::Record(record) = stored else { return Ok(None) };
+fn receipt(record: &Record) -> Result<Option<String>> {
     let Some(step) = record.steps.first().filter(|_| record.has_succeeded()) else {
         return Ok(None);
     };
@@ -120,12 +118,16 @@ fn receipt(stored: &Stored) -> Result<Option<String>> {
 
 /// Of a role's parts whose ids start so.
 fn receipts(host: &SessionHost<'_>, role: RoleId, start: &str) -> Result<Vec<(Position, String)>> {
-    let range = KeyRange::prefixed(&request::key(role, start));
+    let prefix = request::key(role, start);
+    let range = KeyRange::prefixed(&prefix);
     let (mut records, mut found) = (host.view.snapshot().scan(&range)?, Vec::new());
     host.view.depend_on(range);
     while let Some(record) = records.next()? {
         interrupt::check()?;
-        found.extend(receipt(&Stored::decode(record.value)?)?.map(|it| (record.position, it)));
+        // A zero byte follows the id in the key of a mark, which is no outcome.
+        if !record.key[prefix.len()..].contains(&0) {
+            found.extend(receipt(&Record::decode(record.value)?)?.map(|it| (record.position, it)));
+        }
     }
     Ok(found)
 }
