@@ -1,12 +1,13 @@
 """`import` hashes a value by its place in the file or dump, not by its column of the table.
 
   gap, moved: a file is loaded, then a dump of the same rows. Expected: refused (P23)
-  other:      a file of debits is loaded, then one of credits. Expected: loaded
+  other:      a file of debits is loaded, then one of credits. Expected: loaded once, with `--append`
 CONTROL=1 gives every file and dump all the table's columns, in its order. CASE picks some.
 """
 
 import os
 
+from loading import appends_once
 from rig import Cluster, daybook, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -25,8 +26,8 @@ def check() -> list[str]:
             print(done.stderr.strip())
             return done.returncode
 
-        def csv(table: str, header: str, row: str, rows: range = ROWS) -> int:
-            text = "".join(row.format(n=n) + "\n" for n in rows)
+        def csv(table: str, header: str, row: str) -> int:
+            text = "".join(row.format(n=n) + "\n" for n in ROWS)
             return load(f"{header}\n{text}", "--table", table)
 
         def dump(table: str, columns: str, row: str) -> int:
@@ -40,8 +41,9 @@ def check() -> list[str]:
                 if CONTROL:
                     files = [("n,debit,credit", it) for it in ("{n},{n}.50,", "{n},,{n}.50")]
                 assert csv(case, *files[0]) == 0
-                if csv(case, *files[1], range(51, 251)) != 0:
-                    wrong.append("other: a file that shares no row with any other is refused")
+                header, row = files[1]
+                text = header + "\n" + "".join(row.format(n=n) + "\n" for n in range(51, 251))
+                wrong += appends_once(c, "credits", {case: 200}, text, "--table", case)
                 continue
             db.execute(f"CREATE TABLE {case} (n int, note text, drug text)")
             if case == "gap" and not CONTROL:
