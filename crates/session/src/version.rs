@@ -29,8 +29,13 @@ pub(crate) fn version_at(reader: &dyn Reader) -> Result<ClusterVersion> {
 
 impl Shared {
     pub fn is_upgraded(&self) -> bool {
-        self.seen_version.load(Relaxed) >= ClusterVersion::OLDEST.0
-            || self.read_version().is_ok_and(|version| version >= ClusterVersion::OLDEST)
+        self.has_version(ClusterVersion::OLDEST)
+    }
+
+    /// Whether this projection has applied the entry that switches a version on.
+    pub fn has_version(&self, least: ClusterVersion) -> bool {
+        self.seen_version.load(Relaxed) >= least.0
+            || self.read_version().is_ok_and(|version| version >= least)
     }
 
     fn read_version(&self) -> Result<ClusterVersion> {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
 use daybook_evidence::read_log::{Kind, MAX_REFUSED_BYTES, Record, put_parameter, type_names};
-use daybook_format::{Actor, Position};
+use daybook_format::{Actor, ClusterVersion, Position};
 use daybook_read_log::{FREE_BYTES, Outlive, Provisional, ReadLog, Room, Ticket};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 use tokio::runtime::Handle;
@@ -23,6 +23,7 @@ use tokio::time::timeout;
 pub(crate) use self::unsent::Unsent;
 pub(crate) use self::writes::{Matched, is_read};
 use crate::caller::Caller;
+use crate::engine::Shared;
 use crate::errors::is_transient;
 use crate::job::{Job, Sight};
 use crate::statement::Action;
@@ -46,6 +47,8 @@ pub(crate) struct Asked<'a> {
     pub arguments: &'a [Value],
     /// Whether its transaction had changed the schema.
     pub is_of_own_schema: bool,
+    /// Whether it may have seen that transaction's writes.
+    pub follows_write: bool,
     /// It ran in UTC, and not in the session's zone.
     pub is_in_utc: bool,
 }
@@ -61,11 +64,15 @@ pub(crate) enum Refused {
 
 impl Asked<'_> {
     pub fn with_sight(self, sight: &Sight<'_>) -> Self {
-        Self { is_of_own_schema: sight.has_own_schema, ..self }
+        Self { is_of_own_schema: sight.has_own_schema, follows_write: sight.has_own_writes, ..self }
     }
 
-    fn kind(&self) -> Kind {
-        if self.is_of_own_schema { Kind::UnexplainedRead } else { Kind::Read }
+    fn kind(&self, shared: &Shared) -> Kind {
+        match () {
+            () if self.is_of_own_schema => Kind::UnexplainedRead,
+            () if self.follows_write || !shared.has_version(ClusterVersion::SIXTH) => Kind::Read,
+            () => Kind::CommittedRead,
+        }
     }
 
     fn parameters(&self, context: &Context) -> Vec<u8> {
@@ -300,7 +307,7 @@ impl Job {
         if caller.read_log_mode(today) != ReadLogMode::Synced {
             return None;
         }
-        Some(self.with_record(asked, (asked.kind(), Some(at)), |record| {
+        Some(self.with_record(asked, (asked.kind(self.shared()), Some(at)), |record| {
             caller.note_length(record);
             caller.read_log().add_provisional(record)
         }))
@@ -344,7 +351,7 @@ impl Job {
         if mode == ReadLogMode::Off {
             return Ok(None);
         }
-        self.with_record(asked, (asked.kind(), Some(at)), |record| {
+        self.with_record(asked, (asked.kind(self.shared()), Some(at)), |record| {
             if may_block && caller.must_wait_to_read(today) {
                 Handle::current().block_on(caller.unless_canceled(async {
                     let room = caller.within_wait_limit(read_log.wait_for(Room::Usual)).await;

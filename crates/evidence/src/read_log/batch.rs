@@ -29,6 +29,7 @@ const SPAN_MICROS: i64 = 10_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
+    /// It may have seen its transaction's own writes. Before cluster version 6, every read is such.
     Read = 0,
     Refusal = 1,
     Login = 2,
@@ -40,18 +41,20 @@ pub enum Kind {
     Gap = 6,
     /// The same, of a time when every recorded read had to commit before it was answered.
     GapInLogins = 7,
+    /// A read that saw only what had committed at its position.
+    CommittedRead = 8,
 }
 
 impl Kind {
     fn of(byte: u8) -> Option<Self> {
         use Kind::*;
-        let all = [Read, Refusal, Login, FailedLogin, UnexplainedRead, Gap, GapInLogins];
+        let all = [Read, Refusal, Login, FailedLogin, UnexplainedRead, Gap, GapInLogins, CommittedRead];
         all.into_iter().find(|&kind| kind as u8 == byte)
     }
 
     pub fn name(self) -> &'static str {
         match self {
-            Self::Read | Self::UnexplainedRead => "read",
+            Self::Read | Self::CommittedRead | Self::UnexplainedRead => "read",
             Self::Refusal => "refusal",
             Self::Login => "login",
             Self::FailedLogin => "failed login",

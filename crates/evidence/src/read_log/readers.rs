@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, CatalogCache, Column, Table};
-use daybook_format::Position;
+use daybook_format::{ClusterVersion, Position};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, key, mentions_clock, text};
 use foldhash::HashMap;
@@ -45,6 +45,9 @@ pub struct Sieve<'a> {
     kin: Kin,
     /// The catalog at the horizon has been in force since here.
     first_known: Position,
+    /// The snapshot is of a cluster version that has [`Kind::CommittedRead`]. An earlier one keeps
+    /// the rows that its receipts have, in which a record without a time zone has its position.
+    has_marks: bool,
     /// By the catalog's version.
     eras: BTreeMap<Position, Era>,
     judged_bytes: usize,
@@ -89,6 +92,8 @@ impl<'a> Sieve<'a> {
         let part = |(&place, text): (&usize, &&str)| KeyPart::new(&table.columns[place], text);
         let key = places.iter().zip(&given[1..]).map(part).collect::<Result<_>>()?;
         let first_known = catalogs.of(&snapshot.snapshot_at(snapshot.horizon())?)?.version();
+        let version = snapshot.get(daybook_format::key::VERSION)?;
+        let version = version.map(|found| ClusterVersion::decode(&found.value)).transpose()?;
         Ok(Self {
             snapshot,
             catalogs,
@@ -96,6 +101,7 @@ impl<'a> Sieve<'a> {
             table,
             key,
             first_known,
+            has_marks: version >= Some(ClusterVersion::SIXTH),
             eras: BTreeMap::new(),
             judged_bytes: 0,
         })
@@ -104,8 +110,8 @@ impl<'a> Sieve<'a> {
     /// `None` if it cannot have shown the record. `entry` is the one that holds it.
     pub fn judge(&mut self, record: &Record<'_>, entry: Position) -> Result<Option<Certainty>> {
         let version = match (record.kind, record.position) {
-            (Kind::Read, Some(position)) => self.version_at(position)?,
-            (Kind::Read | Kind::UnexplainedRead, _) => None,
+            (Kind::Read | Kind::CommittedRead, Some(position)) => self.version_at(position)?,
+            (Kind::Read | Kind::CommittedRead | Kind::UnexplainedRead, _) => None,
             (Kind::Gap, _) => return Ok(Some(Certainty::Gap)),
             (Kind::Refusal, _) if may_quote_rows(record.sqlstate) => {
                 let has_expired = entry < self.first_known && !record.statement.is_empty();
@@ -135,12 +141,10 @@ impl<'a> Sieve<'a> {
     }
 
     /// Whether running it again, later or as someone else, could clear a reader who was shown the record.
-    /// Earlier releases recorded no time zone, and their receipts must get the rows that they had.
     pub fn would_mislead(&mut self, record: &Record<'_>) -> Result<bool> {
-        let Some(position) = record.position.filter(|_| !record.time_zone.is_empty()) else {
-            return Ok(false);
-        };
-        if record.kind != Kind::Read
+        let is_judged = self.has_marks || !record.time_zone.is_empty();
+        let Some(position) = record.position.filter(|_| is_judged) else { return Ok(false) };
+        if record.kind != if self.has_marks { Kind::CommittedRead } else { Kind::Read }
             || record.is_cut()
             || record.parameters()?.into_iter().flatten().any(mentions_clock)
         {

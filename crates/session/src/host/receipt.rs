@@ -48,6 +48,7 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         types,
         arguments: parameters,
         is_of_own_schema: false,
+        follows_write: false,
         is_in_utc: true,
     };
     host.job.witness_inner_read(asked, (at, &today))?;

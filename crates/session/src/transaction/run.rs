@@ -323,6 +323,7 @@ impl Attempt {
             reader: &self.txn,
             snapshot: self.txn.snapshot(),
             has_own_schema: self.catalog.version() == Position::UNCOMMITTED,
+            has_own_writes: self.txn.has_writes(),
             today,
             packer: None,
             is_recorded_apart: false,

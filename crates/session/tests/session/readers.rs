@@ -179,3 +179,30 @@ async fn a_person_is_kept_beside_the_role_on_writes_and_reads() {
     let own = "CREATE TABLE t (_person TEXT); INSERT INTO t VALUES ('own'); SELECT _person FROM t";
     assert_eq!(say(&mut admin, own).await.last().unwrap(), "| own");
 }
+
+#[tokio::test]
+async fn a_read_after_a_write_in_its_transaction_cannot_be_settled() {
+    const SCAN: &str = "SELECT secret FROM patients JOIN visits ON patient = id AND n = 9";
+    const WRITE: &str = "INSERT INTO visits VALUES ('17', 9)";
+    let (cluster, mut admin, mut ann) = start().await;
+    let past = admin.position().unwrap();
+    for (script, expected) in [
+        (format!("{SCAN}; {WRITE}"), "| possible | t"),
+        (format!("{WRITE}; {SCAN}"), "| possible | f"),
+        (format!("{WRITE}; DECLARE c CURSOR FOR {SCAN}; FETCH ALL c"), "| possible | f"),
+        (format!("{WRITE}; INSERT INTO visits SELECT secret, 1 FROM ({SCAN}) s"), "| possible | f"),
+        (format!("SAVEPOINT s; {WRITE}; ROLLBACK TO s; {SCAN}"), "| possible | t"),
+        (format!("{WRITE}; SELECT * FROM patients AS OF POSITION {past}"), "| possible | t"),
+        (format!("{WRITE}; SELECT * FROM patients WHERE id = '17'"), "| certain | t"),
+        (format!("{WRITE}; SELECT * FROM visits"), ""),
+    ] {
+        let after = admin.position().unwrap();
+        ann.query(&format!("BEGIN; {script}; ROLLBACK")).await.unwrap();
+        cluster.flush().await;
+        let listed = format!(
+            "SELECT DISTINCT certainty, position IS NOT NULL FROM daybook.readers('patients', '17')
+            WHERE role = 'ann' AND entry > {after}"
+        );
+        assert_eq!(say(&mut admin, &listed).await.concat(), expected, "{script}");
+    }
+}

@@ -1,0 +1,45 @@
+# Rules for request ids, in place of guesses
+
+## The problem
+
+0.4.0 let a later try resume one that had been given an error in a savepoint. A client that handled that error sends the same
+bytes as one that gave up at it, so the server guessed: it replayed old errors, moved to old snapshots, and tested two tries for
+sameness. `Work` had 42 fields, 14 of them booleans, and two new scripts still showed retries that failed for good. Three more files
+guessed where a driver cuts a batch, and missed psycopg2, which saved 19 rows for 10.
+
+## Decisions
+
+**Where a try closes an id.** A run cannot wait, so it only answers with a `40001` of its own, and `Work::abort` turns that into
+`YD004` once the closing entry has committed. Any path that skips the second step gives a true error. The other order, `YD004` first
+and the entry afterwards, would write twice on such a path.
+
+**`YD004` ends the transaction.** Otherwise a handler around a savepoint could swallow it, and a driver would report `COMMIT`.
+
+**How a reservation is stored,** given that a projection of 0.4.0 may still be serving:
+
+| Option | What 0.4.0 does with it | Verdict |
+|---|---|---|
+| Its own refusal, for each error | Resumes. Without the hashes of earlier answers it lets a try take another way past the error | Needs the code that was to go, and an entry for each error |
+| A refusal that no statement meets | `22023` at the commit, for good | Safe, but a retry loop gives up |
+| A try that "left off", whose only step answers `YD003` | Cannot resume or commit. The loop goes on until it reaches a new projection | Taken. One entry for each try |
+
+A closed id is the same record under the id's own key, with `YD004`. `closed_id_beside_old_projection` runs both releases.
+0.4.0 passes over such a step when it runs a transaction again, and then answers `22023`. It writes nothing either way.
+
+**The suffix is enforced.** `x#try-2` is refused until `x` is closed. If it were only documented, other work under that id would
+later swallow or refuse the successor, and a client that skipped ahead could write twice.
+
+**Circumstances are kept for each statement,** after the bytes that 0.4.0 reads. One hash for the whole request would refuse a true retry
+on a pooled connection, where a setting has an old value until the transaction sets it.
+
+**A used-up id is part of the settings,** so a `RESET` that rolls back lifts nothing, while the use itself is noted outside them and
+never rolls back. Any error uses it up. That needs no guess about which skipped or unparsed text was a write.
+
+**The mark for settling is on the reads that can be settled.** Old records then clear nobody. Reusing the mark of a changed schema would have
+listed every read after a write as a possible read of every record.
+
+## Wrong guesses
+
+- The `25P01` for an unused local id first counted as a use of it, and blocked the session's next write.
+- I took the withholding of a constraint's values to be needed only by resumed tries. A failed request's repeat showed them to a role
+  that had lost `SELECT` but kept `UPDATE`, and so did 0.4.0's.
