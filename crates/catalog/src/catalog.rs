@@ -258,6 +258,11 @@ impl Catalog {
         RoleId(self.issued.roles)
     }
 
+    /// Every id that a role has had, dropped ones too.
+    pub fn issued_roles(&self) -> impl Iterator<Item = RoleId> + use<> {
+        (0..=self.issued.roles).map(RoleId)
+    }
+
     /// Adds a relation, or replaces the one with its id. No other may have its name.
     pub fn put_relation(&mut self, relation: impl Into<Relation>) {
         let relation = relation.into();

@@ -172,7 +172,8 @@ async fn a_loaded_file_is_known_under_any_options_and_columns() {
         assert!(cluster.run("import --table t t.csv").await.contains("already loaded"));
     }
     save(&cluster, "next.csv", "who,n\nZoë,1\nDi,4\n");
-    cluster.run("import --table t next.csv").await;
+    cluster.expect_refusal("import --table t next.csv", "needs an empty table").await;
+    cluster.run("import --table t --append next next.csv").await;
     assert_eq!(column(&cluster, "SELECT count(*) FROM t").await, ["5"]);
 }
 
@@ -187,7 +188,7 @@ async fn a_file_whose_rows_have_gone_is_never_called_loaded() {
     save(&cluster, "north", "n\n1\n2\n");
     save(&cluster, "south", "n\n3\n4\n");
     let many = "INSERT INTO t SELECT generate_series(10, 2000)";
-    for name in ["north", "south", "south", "north"] {
+    for name in ["north", "--append s south", "--append s south", "north"] {
         cluster.run(&load(name)).await;
     }
     assert_eq!(column(&cluster, "SELECT n FROM t").await, ["1", "2", "3", "4"]);
@@ -198,14 +199,15 @@ async fn a_file_whose_rows_have_gone_is_never_called_loaded() {
         }
         for _ in 0..2 {
             cluster.run(&load("north")).await;
-            cluster.expect_refusal(&load("south"), "look first").await;
-            cluster.run(&format!("{} --again {label}", load("south"))).await;
+            cluster.expect_refusal(&load("south"), "needs an empty table").await;
+            cluster.expect_refusal(&load("--append s south"), "look first").await;
+            cluster.run(&format!("{} --append s{label} --again {label}", load("south"))).await;
         }
         assert_eq!(column(&cluster, "SELECT n FROM t").await, ["1", "2", "3", "4"]);
     }
     cluster.sql("proj1", "DELETE FROM t WHERE n > 1").await;
     assert!(cluster.run(&load("north")).await.contains("already loaded"));
-    cluster.expect_refusal(&load("south"), "cannot be found").await;
+    cluster.expect_refusal(&load("--append s2 south"), "cannot be found").await;
 
     let create = "CREATE TABLE public.d (\n    n integer\n);\n";
     save(&cluster, "d.sql", &dump(&format!("{create}COPY public.d (n) FROM stdin;\n1\n\\.\n")));
@@ -409,7 +411,7 @@ async fn a_file_that_0_3_0_read_otherwise_is_not_loaded_again() {
     let (id, digest) = ("db54f1cc2fcd5cd34c954505d7b1a381/0", "aa4625c283b54163ef1deb3e41b67ccf");
     assert!(send_as_0_3_0(&cluster, id, digest, "NULL, 1.25, '{2024-01-02}'").await);
     let load = "import --table t --decimal comma --dates dmy t.csv";
-    cluster.expect_refusal(load, "read some of its values otherwise").await;
+    cluster.expect_refusal(load, "needs an empty table").await;
     cluster.sql("proj1", "DELETE FROM t").await;
     for _ in 0..2 {
         cluster.run(load).await;
@@ -427,7 +429,7 @@ async fn an_edited_copy_of_a_loaded_file_is_refused_while_its_rows_are_there() {
     };
     cluster.run(load("1 2 3 4")).await;
     for rows in ["9 2 3 4", "1 9 3 4", "1 2 9 4", "1 2 3 4 5", "0 1 2 3 4", "2 3 4", "3 4 5"] {
-        cluster.expect_refusal(load(rows), "edited copy").await;
+        cluster.expect_refusal(load(rows), "needs an empty table").await;
     }
     cluster.sql("proj1", "DELETE FROM t").await;
     cluster.run(load("1 2 9 4")).await;
@@ -460,16 +462,17 @@ async fn a_dump_that_passes_over_conflicts_counts_as_loaded_only_while_its_keys_
     cluster.sql("proj1", "CREATE TABLE k (n INT PRIMARY KEY); INSERT INTO k VALUES (1)").await;
     let insert = |n| format!("INSERT INTO public.k VALUES ({n}) ON CONFLICT DO NOTHING;\n");
     save(&cluster, "d.sql", &dump(&(insert(1) + &insert(2))));
-    cluster.run("import --part-rows 1 d.sql").await;
-    assert!(cluster.run("import d.sql").await.contains("already loaded"));
+    cluster.expect_refusal("import d.sql", "needs an empty table").await;
+    cluster.run("import --append d --part-rows 1 d.sql").await;
+    assert!(cluster.run("import --append d d.sql").await.contains("already loaded"));
     for change in ["DELETE FROM k WHERE n = 2", "TRUNCATE k; INSERT INTO k VALUES (3)"] {
         cluster.sql("proj1", change).await;
         let before = column(&cluster, "SELECT n FROM k").await;
-        cluster.expect_refusal("import d.sql", "emptied or dropped").await;
+        cluster.expect_refusal("import --append d d.sql", "emptied or dropped").await;
         assert_eq!(column(&cluster, "SELECT n FROM k").await, before);
     }
     cluster.sql("proj1", "DROP TABLE k").await;
-    cluster.expect_refusal("import d.sql", "emptied or dropped").await;
+    cluster.expect_refusal("import --append d d.sql", "emptied or dropped").await;
 }
 
 #[tokio::test]
@@ -483,7 +486,7 @@ async fn a_dump_with_every_name_quoted_loads_and_resumes() {
     save(&cluster, "d.sql", &dump(&(create.clone() + &copy("1\nx\n"))));
     cluster.expect_refusal("import --part-rows 1 d.sql", "The first 1 rows").await;
     save(&cluster, "d.sql", &dump(&(create + &copy("1\n2\n"))));
-    for name in ["d.sql", "data.sql", "d.sql", "data.sql"] {
+    for name in ["d.sql", "--append 3 data.sql", "d.sql", "--append 3 data.sql"] {
         cluster.run(&format!("import {name}")).await;
     }
     assert_eq!(column(&cluster, &format!("SELECT n FROM {table}")).await, ["1", "2", "3"]);
@@ -497,12 +500,13 @@ async fn an_abandoned_dump_holds_back_others_only_until_its_rows_have_gone() {
     save(&cluster, "bad.sql", &dump(body));
     cluster.expect_refusal("import --part-rows 1 bad.sql", "The first 2 rows").await;
     save_rows(&cluster, "2\t1\n");
-    cluster.expect_refusal("import d.sql", "has not finished").await;
+    cluster.expect_refusal("import d.sql", "needs an empty table").await;
+    cluster.expect_refusal("import --append 2 d.sql", "has not finished").await;
     cluster.sql("proj1", "TRUNCATE t").await;
-    cluster.run("import --again 2 d.sql").await;
+    cluster.run("import d.sql").await;
     for month in [3, 4] {
         save_rows(&cluster, &format!("{month}\t1\n"));
-        cluster.run("import d.sql").await;
+        cluster.run(&format!("import --append {month} d.sql")).await;
         let last = &column(&cluster, "SELECT position FROM daybook.applied").await[0];
         cluster.sql("proj1", &format!("CALL daybook.advance_horizon({last})")).await;
     }

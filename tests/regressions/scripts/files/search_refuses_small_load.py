@@ -1,13 +1,14 @@
-"""`import` of 50 new rows now scans a million rows of the table, and fails for good if the role's `statement_timeout` is less.
+"""`import` of 50 new rows must not scan a table of a million, or the role's `statement_timeout` ends it.
 
-The timeout is set to a third of what that load takes with none, and to at least 100 ms.
-CONTROL=1 puts the primary key in the file, which leaves the search out.
+The timeout is set to a third of what a run takes with none, and to at least 100 ms.
+CONTROL=1 puts the primary key in the file.
 """
 
 import os
 import time
 
-from rig import Cluster, daybook, run
+from loading import appends_once, load
+from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -20,19 +21,15 @@ def check() -> list[str]:
             db.execute("INSERT INTO rx (drug) SELECT 'drug ' || n FROM generate_series(1, 50000) n")
         url = f"postgresql://clerk:pw@127.0.0.1:{c.ports['proj1']}/daybook"
 
-        def load(rows: range):
-            file = c.scratch / "rx.csv"
-            file.write_text("id,drug\n" + "".join(f"{-n},new {n}\n" for n in rows))
-            return daybook(
-                "import", "--url", url, "--table", "rx", *["--ignore", "id"] * (not CONTROL), file
-            )
+        def text(rows: range) -> str:
+            return "id,drug\n" + "".join(f"{-n},new {n}\n" for n in rows)
 
+        flags = ["--table", "rx", *["--ignore", "id"] * (not CONTROL)]
         start = time.monotonic()
-        load(range(1, 51)).check_returncode()
+        load(c, text(range(1, 51)), *flags, "--append", "first", url=url).check_returncode()
         limit = max(100, int((time.monotonic() - start) * 333))
         db.execute(f"ALTER ROLE clerk SET statement_timeout = {limit}")
-        done = load(range(51, 101))
-        return [f"under {limit} ms: {done.stderr.strip()!r}"] * bool(done.returncode)
+        return appends_once(c, "second", {"rx": 50}, text(range(51, 101)), *flags, url=url)
 
 
 run(check)
