@@ -55,6 +55,7 @@ pub struct Sight<'a> {
     pub today: &'a Catalog,
     /// Whether the reading transaction has changed the schema.
     pub has_own_schema: bool,
+    pub has_own_writes: bool,
     /// If set, a patient query gives rows of one value, which holds any number of encoded rows.
     pub packer: Option<&'a CopyEncoder>,
     /// The query is going on after a stop and has its record, or will get one if it is confirmed.

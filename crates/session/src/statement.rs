@@ -219,7 +219,14 @@ impl Call {
 
     pub(crate) fn asking<'a>(&'a self, source: &'a Source) -> Asked<'a> {
         let (types, arguments) = self.arguments.typed();
-        Asked { sql: &source.sql, types, arguments, is_of_own_schema: false, is_in_utc: false }
+        Asked {
+            sql: &source.sql,
+            types,
+            arguments,
+            is_of_own_schema: false,
+            follows_write: false,
+            is_in_utc: false,
+        }
     }
 
     /// Whether it reads, and is no command.

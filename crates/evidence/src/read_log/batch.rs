@@ -48,7 +48,8 @@ pub enum Kind {
 impl Kind {
     fn of(byte: u8) -> Option<Self> {
         use Kind::*;
-        let all = [Read, Refusal, Login, FailedLogin, UnexplainedRead, Gap, GapInLogins, CommittedRead];
+        let all =
+            [Read, Refusal, Login, FailedLogin, UnexplainedRead, Gap, GapInLogins, CommittedRead];
         all.into_iter().find(|&kind| kind as u8 == byte)
     }
 

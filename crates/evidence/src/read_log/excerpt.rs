@@ -40,7 +40,8 @@ impl Record<'_> {
         let digest = Sha256::new().chain_update(sql).chain_update(packed).finalize();
         let digest: String = digest.iter().map(|byte| format!("{byte:02x}")).collect();
         let (text, bytes) = (start(sql, MAX_KEPT_BYTES), sql.len() + packed.len());
-        let is_unexplained = matches!(self.kind, Kind::Read | Kind::CommittedRead) && text.len() < sql.len();
+        let is_unexplained =
+            matches!(self.kind, Kind::Read | Kind::CommittedRead) && text.len() < sql.len();
         then(&Record {
             kind: if is_unexplained { Kind::UnexplainedRead } else { self.kind },
             statement: &format!("{text}{MARK}{bytes} bytes, SHA-256 {digest} */"),

@@ -53,6 +53,7 @@ impl Query {
             snapshot,
             today,
             has_own_schema: false,
+            has_own_writes: false,
             packer,
             is_recorded_apart: is_resumed,
             host_reads: None,
