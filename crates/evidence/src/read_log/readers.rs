@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, CatalogCache, Column, Table};
-use daybook_format::{ClusterVersion, Position};
+use daybook_format::Position;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, key, mentions_clock, text};
 use foldhash::HashMap;
 
+use super::corrected::{corrected_at, may_use_diff};
 use super::kin::Kin;
 use super::reach::{Operand, Reach, Subject, is_like};
 use super::refusals::may_have_shown;
@@ -45,9 +46,7 @@ pub struct Sieve<'a> {
     kin: Kin,
     /// The catalog at the horizon has been in force since here.
     first_known: Position,
-    /// The snapshot is of a cluster version that has [`Kind::CommittedRead`]. An earlier one keeps
-    /// the rows that its receipts have, in which a record without a time zone has its position.
-    has_marks: bool,
+    corrected_at: Position,
     /// By the catalog's version.
     eras: BTreeMap<Position, Era>,
     judged_bytes: usize,
@@ -63,6 +62,7 @@ struct Era {
 struct Judged {
     reach: Reach,
     can_be_settled: bool,
+    may_use_diff: bool,
 }
 
 struct KeyPart {
@@ -92,8 +92,6 @@ impl<'a> Sieve<'a> {
         let part = |(&place, text): (&usize, &&str)| KeyPart::new(&table.columns[place], text);
         let key = places.iter().zip(&given[1..]).map(part).collect::<Result<_>>()?;
         let first_known = catalogs.of(&snapshot.snapshot_at(snapshot.horizon())?)?.version();
-        let version = snapshot.get(daybook_format::key::VERSION)?;
-        let version = version.map(|found| ClusterVersion::decode(&found.value)).transpose()?;
         Ok(Self {
             snapshot,
             catalogs,
@@ -101,7 +99,7 @@ impl<'a> Sieve<'a> {
             table,
             key,
             first_known,
-            has_marks: version >= Some(ClusterVersion::SIXTH),
+            corrected_at: corrected_at(snapshot)?,
             eras: BTreeMap::new(),
             judged_bytes: 0,
         })
@@ -142,9 +140,11 @@ impl<'a> Sieve<'a> {
 
     /// Whether running it again, later or as someone else, could clear a reader who was shown the record.
     pub fn would_mislead(&mut self, record: &Record<'_>) -> Result<bool> {
-        let is_judged = self.has_marks || !record.time_zone.is_empty();
+        // An earlier cluster version keeps the rows that its receipts have.
+        let has_marks = self.corrected_at > Position::ORIGIN;
+        let is_judged = has_marks || !record.time_zone.is_empty();
         let Some(position) = record.position.filter(|_| is_judged) else { return Ok(false) };
-        if record.kind != if self.has_marks { Kind::CommittedRead } else { Kind::Read }
+        if record.kind != if has_marks { Kind::CommittedRead } else { Kind::Read }
             || record.is_cut()
             || record.parameters()?.into_iter().flatten().any(mentions_clock)
         {
@@ -153,7 +153,8 @@ impl<'a> Sieve<'a> {
         // An expired position is refused.
         let Some(version) = self.version_at(position)? else { return Ok(false) };
         self.judge_statement(version, record.statement)?;
-        Ok(!self.eras[&version].judged[record.statement].can_be_settled)
+        let judged = &self.eras[&version].judged[record.statement];
+        Ok(!judged.can_be_settled || judged.may_use_diff && position < self.corrected_at)
     }
 
     fn catalog_at(&self, position: Position) -> Result<Arc<Catalog>> {
@@ -198,7 +199,11 @@ impl<'a> Sieve<'a> {
         let key = self.key.iter().map(column_then).collect::<Option<_>>().unwrap_or_default();
         let reach = Subject { catalog, ids, key }.reach(sql);
         let has_horizon = self.snapshot.horizon() > Position::ORIGIN;
-        let judged = Judged { reach, can_be_settled: can_be_settled(sql, catalog, has_horizon) };
+        let judged = Judged {
+            reach,
+            can_be_settled: can_be_settled(sql, catalog, has_horizon),
+            may_use_diff: may_use_diff(sql, catalog),
+        };
 
         self.judged_bytes += sql.len();
         if self.judged_bytes > MAX_JUDGED_BYTES {

@@ -1,6 +1,7 @@
-"""A transaction that only reads gets 40001 when a view that it reads is replaced by one that shows no less.
+"""A reader's cursor on a view that is replaced gets 40001, no clear reason, or no way on.
 
-CONTROL=1 does not replace the view.
+Whether the new query shows all that the old one did cannot be decided in general, so the cursor ends.
+Expected: 55000 with a hint, and no row with it. A new cursor then gives every row. CONTROL=1 does not replace the view.
 """
 
 import os
@@ -9,23 +10,19 @@ import psycopg
 from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        return db.execute(sql).fetchall()
-    except psycopg.Error as error:
-        return f"{error.sqlstate}: {str(error).splitlines()[0]}"
-
-
-def position(db: psycopg.Connection) -> int:
-    return int(db.info.parameter_status("daybook.position"))
-
-
+ROWS = [(n, n) for n in range(1, 101)]
+REFUSAL = ("55000", "a view was replaced while this query was reading it", "Run the query again.")
 CASES = {
     "a column from a lookup table": "SELECT rx.id, rx.n, d.name FROM rx LEFT JOIN drug d ON d.id = rx.n",
     "a wider condition": "SELECT id, n FROM rx WHERE id > 0 OR true",
 }
+
+
+def fetch_all(db: psycopg.Connection) -> object:
+    try:
+        return db.execute("FETCH ALL c").fetchall()
+    except psycopg.Error as error:
+        return (error.sqlstate, error.diag.message_primary, error.diag.message_hint)
 
 
 def check() -> list[str]:
@@ -34,17 +31,21 @@ def check() -> list[str]:
             INSERT INTO rx SELECT n, n FROM generate_series(1, 100) n; CREATE ROLE reader LOGIN PASSWORD 'pw'""")
         wrong = []
         for number, (name, sql) in enumerate(CASES.items()):
+            view = f"v{number}"
             db.execute(
-                f"CREATE VIEW v{number} AS SELECT id, n FROM rx; GRANT SELECT ON v{number} TO reader"
+                f"CREATE VIEW {view} AS SELECT id, n FROM rx; GRANT SELECT ON {view} TO reader"
             )
             reader = c.connect(user="reader", password="pw")
-            reader.execute(
-                f"BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT id, n FROM v{number}; FETCH c"
-            )
+            opening = f"BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT id, n FROM {view}"
+            reader.execute(f"{opening}; FETCH c")
             if not CONTROL:
-                db.execute(f"CREATE OR REPLACE VIEW v{number} AS {sql}")
-            rest = ask(reader, "FETCH ALL c")
-            wrong += [f"{name}: {rest}"] * isinstance(rest, str)
+                db.execute(f"CREATE OR REPLACE VIEW {view} AS {sql}")
+            if (rest := fetch_all(reader)) != (ROWS[1:] if CONTROL else REFUSAL):
+                wrong.append(f"{name}: the old cursor gave {rest}")
+            reader.execute("ROLLBACK")
+            reader.execute(opening)
+            if (again := fetch_all(reader)) != ROWS:
+                wrong.append(f"{name}: a new cursor gave {again}")
         return wrong
 
 
