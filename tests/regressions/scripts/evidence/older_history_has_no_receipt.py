@@ -1,7 +1,7 @@
 """On a table that release 0.2.0 stored, history() can have no receipt, and a true receipt of it fails its replay.
 
 Steps: on 0.2.0, fill a table, add a column with a default, move the horizon past that, and get a receipt for the
-versions of one row that had no refills. Upgrade. The query, with a start, still gives those versions.
+versions that had no refills. Upgrade. The query, with a start, still gives those versions.
 Expected: `receipt verify --log` passes the old receipt, and a new one can be had.
 Got: the old one FAILS with "its statement fails on the replayed log: reading the log here is not supported", and
 points at a correction that did not change this answer. A new receipt is refused with the same 0A000.
@@ -18,7 +18,7 @@ from rig import Cluster, daybook, run, wait_for
 
 CONTROL = os.environ.get("CONTROL") == "1"
 NEW, OLD = rig.DAYBOOK, os.environ.get("DAYBOOK_OLD", "")
-QUERY = "SELECT drug, _actor, _op FROM history('rx') WHERE id = 1 AND coalesce(refills, 0) = 0"
+QUERY = "SELECT drug, _actor, _op, refills FROM history('rx') WHERE coalesce(refills, 0) = 0"
 RECEIPT = "SELECT daybook.receipt(%s, NULL, NULL)"
 
 
@@ -45,8 +45,10 @@ def check() -> list[str]:
         receipt, backup, wrong = c.scratch / "receipt.json", c.scratch / "backup", []
         with c.connect() as db:
             db.execute("CREATE TABLE rx (id int PRIMARY KEY, drug text)")
-            db.execute("INSERT INTO rx VALUES (1, 'warfarin')")
-            db.execute("ALTER TABLE rx ADD COLUMN refills int DEFAULT 0")
+            # More entries than the replay asks the log about one by one.
+            for n in range(1, 51):
+                db.execute(f"INSERT INTO rx VALUES ({n}, 'warfarin')")
+            db.execute("INSERT INTO rx VALUES (51); ALTER TABLE rx ADD refills int DEFAULT 0")
             if not CONTROL:
                 db.execute(
                     f"CALL daybook.advance_horizon({db.info.parameter_status('daybook.position')})"
