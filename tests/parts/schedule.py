@@ -125,13 +125,18 @@ class Schedule:
         self.outcomes[it.part.name] = Outcome(result, it.started - self.started, seconds)
         self._say(f"{it.part.name}: {result.value}")
         lines = it.output.read_text(errors="replace").splitlines()
-        # Even a part that passes says how many tests it ran, and which it skipped.
-        for line in lines[-1:] if result == Result.OK else lines:
+        for line in summary(lines) if result == Result.OK else lines:
             print(f"    {line}")
         sys.stdout.flush()
 
     def _say(self, news: str) -> None:
         print(f"{clock(time.monotonic() - self.started):>6}  {news}", flush=True)
+
+
+def summary(lines: list[str]) -> list[str]:
+    """What a part skipped, and its last words."""
+    said = [line.strip() for line in lines if line.strip()]
+    return [line for line in said[:-1] if line.lower().startswith("skipped")] + said[-1:]
 
 
 def clock(seconds: float) -> str:

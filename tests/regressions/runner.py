@@ -2,7 +2,7 @@
 
 A script in `open.txt` is expected to show its bug, and any other to pass. One in `timed.txt`
 depends on a race or a time, so it cannot fail the default run: it is run and reported while its
-bug is open, and afterwards left for `--all`.
+bug is open, and afterwards left for `--all`. One that says "Needs root" is skipped for others.
 """
 
 import argparse
@@ -44,6 +44,9 @@ class Script:
         """The versions that it uses, by their variables."""
         variables = {it.variable: version for version, it in releases.RELEASES.items()}
         return {name: version for name, version in variables.items() if name in self.text}
+
+    def needs_root(self) -> bool:
+        return re.search(r"Needs root(?!, or user namespaces)", self.text) is not None
 
 
 def listed(file: str) -> dict[str, list[str]]:
@@ -126,6 +129,9 @@ def main() -> int:
         for script in [it for it in scripts if it.old_releases().keys() - env.keys()]:
             print(f"skipped {script.name}: {releases.NO_HISTORY}")
             scripts.remove(script)
+    for script in [it for it in scripts if it.needs_root() and os.geteuid() != 0]:
+        print(f"skipped {script.name}: it needs root")
+        scripts.remove(script)
     # The others need not wait while an old release is built.
     scripts.sort(key=lambda it: bool(it.old_releases()))
 

@@ -90,7 +90,7 @@ pub struct Index {
     /// valid one.
     pub valid: bool,
     /// Where the transaction that ended its build read, if others could write during the build.
-    /// Releases up to 0.4.0 stored none.
+    /// Releases before 0.4.0 stored none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unfinished_at: Option<Position>,
     /// Whether the history of its entries leads to every retained version of every row.

@@ -30,7 +30,7 @@ pub struct View {
     /// Whether earlier positions have another query under the same id.
     pub was_replaced: bool,
     /// Digests of what its names were bound to: one for its rows, then one for each column. Empty if
-    /// 0.4.0 or an earlier release stored its query.
+    /// a release before 0.4.0 stored its query.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lineage: Vec<u64>,
     /// The same of its last definition that stored none, as bound when that was replaced.

@@ -1,4 +1,4 @@
-"""Two commands exit with 0 for output that is not kept. Run it as root: it mounts a small ext4 image of its own.
+"""Two commands exit with 0 for output that is not kept. Needs root: it mounts a small ext4 image of its own.
 
 Steps, 1: export a table to a file, change the table, and export it to the same name. Once that has exited with 0, cut the
 power, by shutting the file system down without a flush of its journal, and mount it again.
