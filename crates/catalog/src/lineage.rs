@@ -49,6 +49,12 @@ pub(crate) fn definition_key(table: Space) -> Vec<u8> {
     [&relations_range().start[..], &table.prefix()].concat()
 }
 
+/// Whether a table that exists at the reader's position was created by an earlier entry.
+pub fn existed_before(reader: &dyn Reader, table: Space) -> Result<bool> {
+    let definition = reader.get(&definition_key(table))?;
+    Ok(definition.is_some_and(|it| it.op != Op::Insert || it.position < reader.position()))
+}
+
 /// The definition that an entry gave a table, if it gave one.
 pub fn defined_by(entry: &Body<'_>, table: Space) -> Result<Option<Arc<Table>>> {
     let key = definition_key(table);
@@ -86,6 +92,21 @@ pub fn bearers(reader: &dyn Reader, name: &str) -> Result<Vec<(Space, Range<Posi
         }
     }
     Ok(spans)
+}
+
+/// Each definition that an entry after `after` gave a table.
+pub fn tables_since(reader: &dyn Reader, after: Position) -> Result<Vec<Arc<Table>>> {
+    let mut records = reader.history_within(&relations_range(), after, reader.position())?;
+    let mut tables = Vec::new();
+    while let Some(record) = records.next()? {
+        if record.position > after
+            && record.op != Op::Delete
+            && let Relation::Table(table) = decode(record.value)?
+        {
+            tables.push(table);
+        }
+    }
+    Ok(tables)
 }
 
 /// Every retained definition of every relation, with the positions that have it.

@@ -67,7 +67,7 @@ async fn names_from_a_file_stay_text_and_a_file_is_loaded_once() {
     let count = format!("SELECT count(x_int_drop_table_t) FROM {table}");
     assert_eq!(one(&cluster, &count).await, "1");
     assert_eq!(one(&cluster, "SELECT _reason FROM history('t\";--')").await, "import of it's.csv");
-    cluster.run("import --table t\";-- --again second it's.csv").await;
+    cluster.run("import --table t\";-- --append twice --again second it's.csv").await;
     assert_eq!(one(&cluster, &count).await, "2");
     for emptying in ["TRUNCATE", "TRUNCATE", "DROP TABLE"] {
         cluster.sql("proj1", &format!("{emptying} {table}")).await;
@@ -114,7 +114,9 @@ async fn a_large_load_reports_its_first_duplicate() {
     save(&cluster, "t.csv", &numbers(5000));
     cluster.run("import --table t t.csv").await;
     assert_eq!(one(&cluster, "SELECT n FROM t WHERE note = 'row 4000'").await, "4000");
-    cluster.expect_refusal("import --table t --again 2 t.csv", "Key (n)=(1) already exists").await;
+    cluster
+        .expect_refusal("import --table t --append b --again 2 t.csv", "Key (n)=(1) already exists")
+        .await;
 }
 
 #[tokio::test]

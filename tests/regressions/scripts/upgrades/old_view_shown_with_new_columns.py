@@ -1,0 +1,62 @@
+"""A view that an older release stored is shown with columns that it does not have.
+
+Steps: each release stores views of `*`, and their table then gains a column and has one renamed. After the upgrade,
+each view is saved again from what psql's \\sv prints.
+Expected: the same columns and rows as before the upgrade. CONTROL=1 leaves the table as it is.
+"""
+
+import os
+import subprocess
+
+import psycopg
+import rig
+from rig import Cluster, run, wait_for
+
+CONTROL = os.environ.get("CONTROL") == "1"
+NEW = rig.DAYBOOK
+RELEASES = [os.environ["DAYBOOK_OLD"], os.environ["DAYBOOK_THIRD"], os.environ["DAYBOOK_FOURTH"]]
+VIEWS = [
+    "AS SELECT * FROM pt WHERE ward = 'a'",
+    "AS SELECT * FROM (SELECT * FROM pt) s",
+    "AS SELECT 0 AS id, 'z' AS ward UNION TABLE pt",
+    "AS SELECT * FROM pt NATURAL JOIN bed",
+    "(a, b) AS SELECT * FROM pt",
+]
+
+
+def contents(db: psycopg.Connection) -> list[object]:
+    results = [db.execute(f"SELECT * FROM v{n}") for n in range(len(VIEWS))]
+    return [([column.name for column in it.description or []], it.fetchall()) for it in results]
+
+
+def saved_again(release: str) -> list[str]:
+    rig.DAYBOOK = release
+    with Cluster() as c:
+        with c.connect() as db:
+            db.execute("""CREATE TABLE pt (id INT PRIMARY KEY, ward TEXT); CREATE TABLE bed (id INT PRIMARY KEY, note TEXT);
+                INSERT INTO pt VALUES (1, 'a'); INSERT INTO bed VALUES (1, 'x')""")
+            for n, view in enumerate(VIEWS):
+                db.execute(f"CREATE VIEW v{n} {view}")
+            if not CONTROL:
+                db.execute("ALTER TABLE pt ADD note TEXT DEFAULT 'private'")
+                db.execute("ALTER TABLE pt RENAME ward TO unit")
+            before = contents(db)
+        c.stop("proj1", "log1")
+        rig.DAYBOOK = NEW
+        c.start("log1", "proj1")
+        c.settle()
+        with c.connect() as db:
+            version = "SELECT daybook.receipt('SELECT 1', '{}', NULL)::jsonb ->> 'version'"
+            wait_for("version 6", lambda: db.execute(version).fetchall() != [("1",)])
+            for n in range(len(VIEWS)):
+                command = ["psql", "-X", c.conninfo(), "-c", f"\\sv v{n}"]
+                shown = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+                db.execute(shown.replace(f".v{n}", f".copy{n}", 1))
+                db.execute(shown)
+                if db.execute(f"SELECT * FROM copy{n} EXCEPT SELECT * FROM v{n}").fetchall():
+                    return [f"{release}: a new view of {shown} has other rows"]
+            after = contents(db)
+        return [f"{release}: expected {before}, got {after}"] * (after != before)
+
+
+run(lambda: [line for release in RELEASES for line in saved_again(release)])
