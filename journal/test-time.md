@@ -29,3 +29,16 @@ Running every suite on the tests' binary would save that, and leave the real one
 
 When a process group loses its last link to its session and has a stopped member, the system sends the whole group SIGHUP. That happens if the shell that started the tests exits during a pause.
 Each part, and each regression script, therefore runs in a session of its own.
+
+## The result
+
+One run from a fresh clone at `e03f328` took 18:33 and 12 GB, with the Debian packages already installed. Other work kept the load between 60 and 160 on the 32 cores, so a quiet machine should be quicker.
+
+| Part | Starts at | Takes |
+|---|---|---|
+| The build, with lint and the simulator's variants beside it | 0:00 | 6:39 |
+| Four old releases | 0:00 | 10:35 |
+| The build of cargo's tests, with the smaller suites beside it | 6:39 | 3:28 |
+| Cargo's tests, with 507 scripts and the clients beside them | 10:07 | 4:10 |
+| Upgrades, alone | 14:18 | 1:53 |
+| Faults, alone | 16:11 | 2:21 |

@@ -45,7 +45,7 @@ The make-believe release had only ever been upgraded *to*. With the real 0.4.0 b
 | `init` and `restore` labelled folders with the oldest version, so 0.4.0 started on a log of version 6 that no node had run yet | They label with the newest. The exact version of a restored log would do less: the files are this build's in any case |
 | `status` said "All is well" while one node held the version back, which this page had claimed was visible | It names the members that are awaited, and any that the rise has left behind |
 | `verify` did not read the label, so a later release's files could be called damaged | It refuses them by version |
-| 0.4.0 calls a backup "altered" if it holds the entry that raises the version | That binary cannot be changed. Only a new version of the backup's files makes it say "upgrade Daybook" |
+| 0.4.0 calls a backup "altered" if it holds the entry that raises the version | From that entry on, parts have a new file version, so 0.4.0 says "upgrade Daybook" |
 
 A log replica hears of the rise up to half a second late. To try the worst of that window, I set every label back to 5 and started 0.4.0 on all nodes.
 The projections refused by the key, the replicas held an election and discarded nothing, and this build then served every row.

@@ -159,10 +159,10 @@ def test_a_backup_goes_on_across_the_rise_and_only_this_build_verifies_it(
     cluster.stop(*PROJECTIONS, *LOGS)
 
     log, store = cluster.folder / "log1", cluster.folder / "proj1"
-    for folders in [(log,), (store, "--log", log), (backup,)]:
+    for folders in [(log,), (store, "--log", log), (backup, "--keys", cluster.folder)]:
         succeed(new, "verify", "--data", *folders)
     assert "upgrade Daybook" in refusal(old, "verify", "--data", log)
-    refusal(old, "verify", "--data", backup)
+    assert "upgrade Daybook" in refusal(old, "verify", "--data", backup)
     with Cluster.restored(tmp_path / "copy", new, backup, cluster) as copy:
         copy.start(new, *NODES)
         copy.wait_until_whole()
