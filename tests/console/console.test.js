@@ -769,10 +769,172 @@ inBrowser("a key that its column could not yet hold names no record", async (pag
   await sees(page, ".state", "There is no such record at this position.");
 });
 
-inBrowser("a version that the horizon has passed has no link", async (page) => {
+inBrowser("a duplicate's versions are not the record's", async (page) => {
+  const shared = write(
+    "CREATE TABLE twins (id INTEGER, n INTEGER); INSERT INTO twins VALUES (1, 10), (2, 20), (3, 30), (4, 40)",
+    "INSERT INTO twins VALUES (1, 11), (2, 21), (3, 31) RETURNING _position",
+  );
+  write(
+    "UPDATE twins SET n = 12 WHERE n = 11",
+    "DELETE FROM twins WHERE n IN (12, 20)",
+    "UPDATE twins SET id = 9 WHERE n = 31",
+    "BEGIN; UPDATE twins SET id = 5 WHERE id = 4; INSERT INTO twins VALUES (4, 41); COMMIT",
+    "DELETE FROM twins WHERE id = 5",
+    "ALTER TABLE twins ADD PRIMARY KEY (id)",
+  );
+  await openTable(page, "twins");
+  assert.deepEqual(await versionsOf(page, "id", "1"), [
+    "Another row deleted",
+    "Another row changed n11 → 12",
+    "Another row created",
+    "Created (in force)",
+  ]);
+  await picture(page, "duplicate");
+  assert.match(await timelineFile(page, "CSV"), /^.*\n.*delete \(another row\)/);
+  assert.match(await timelineFile(page, "Receipt"), /_stored_row/);
+  /** @type {[key: string, versions: string[]][]} */
+  const others = [
+    ["2", ["Another row deleted", "Created (in force)", "Created"]],
+    ["3", ["Another row changed id3 → 9", "Another row created", "Created (in force)"]],
+    ["4", ["Another row deleted", "Created (in force)", "Changed id4 → 5", "Created"]],
+    ["5", ["Deleted (in force)", "Changed id4 → 5", "Created"]],
+  ];
+  for (const [key, versions] of others) {
+    assert.deepEqual(await versionsOf(page, "id", key), versions, key);
+  }
+  await lookUp(page, "id", "1");
+  await sees(page, ".state h2", /^1$/);
+  await enterPosition(page, shared);
+  await sees(page, ".state", /several rows had this key.id1n1\did1n1\d/);
+});
+
+inBrowser("a timeline has the table's changes between a delete and an insert", async (page) => {
+  const renamed = write(
+    "CREATE TABLE gaps (id INTEGER PRIMARY KEY, dose INTEGER, note TEXT)",
+    "INSERT INTO gaps VALUES (1, 5, 'x'), (2, 5, 'x')",
+    "DELETE FROM gaps",
+    "ALTER TABLE gaps RENAME COLUMN dose TO mg",
+    "INSERT INTO gaps VALUES (2, 6, 'x') RETURNING _position",
+  );
+  write(
+    "ALTER TABLE gaps DROP COLUMN note",
+    "ALTER TABLE gaps ADD COLUMN ok BOOLEAN DEFAULT true",
+    "BEGIN; ALTER TABLE gaps RENAME TO gaps_2; INSERT INTO gaps_2 VALUES (1, 7, false); COMMIT",
+  );
+  await openTable(page, "gaps_2");
+  await lookUp(page, "id", "1");
+  await sees(page, ".note", "3 versions");
+  await picture(page, "gap");
+  assert.deepEqual(await page.locator(".timeline li.schema > :last-child").allTextContents(), [
+    "The table gaps was renamed gaps_2.",
+    "The column ok was added.",
+    "The column note was dropped.",
+    "The column dose was renamed mg.",
+  ]);
+  assert.match(
+    await timelineFile(page, "CSV"),
+    /add column,ok,,\n.*drop column.*\n.*rename column/,
+  );
+  await enterPosition(page, renamed);
+  await sees(page, ".state", "no such record");
+  assert.match(await timelineFile(page, "CSV"), /^.*\n.*rename column.*\n.*delete/);
+});
+
+inBrowser("no line runs through an old value's minus sign", async (page) => {
+  write(
+    "CREATE TABLE owed (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO owed VALUES (1, -50)",
+    "UPDATE owed SET n = 50",
+  );
+  await openTable(page, "owed");
+  await lookUp(page, "id", "1");
+  await sees(page, ".timeline del", "-50");
+  await picture(page, "minus");
+  const line = page.locator("del").evaluate((del) => getComputedStyle(del).textDecorationLine);
+  assert.equal(await line, "none");
+});
+
+inBrowser("a position's digits are grouped in threes, or it is refused", async (page) => {
+  await logIn(page);
+  await sees(page, "h2", "prescriptions");
+  for (const typed of ["6,2", "1 2", "0,012", "12,", ",12", "1.2", "1,000 000"]) {
+    await page.getByRole("button", { name: "Now" }).click();
+    await page.locator(".clock:not(.edited)").waitFor();
+    await page.locator("#position").fill(typed);
+    await page.locator("#position").press("Enter");
+    await sees(page, ".clock [role=alert]", "A position is a whole number");
+    await sees(page, ".unmoved", "The page still shows position");
+  }
+  await picture(page, "unmoved");
+  await enterPosition(page, " 12 ");
+  assert.match(page.url(), /at=12(&|$)/);
+});
+
+inBrowser("the bar takes a typed search or query along, and a link leaves it", async (page) => {
+  const early = write(
+    "CREATE TABLE lots (id INTEGER PRIMARY KEY, drug TEXT)",
+    "INSERT INTO lots VALUES (1, 'aspirin'), (2, 'insulin') RETURNING _position",
+  );
+  write("UPDATE lots SET drug = 'saline'");
+  await openTable(page, "lots");
+  await page.locator("#column").selectOption("drug");
+  await page.locator("#equals").fill("insulin");
+  await enterPosition(page, early);
+  await sees(page, ".note", "1 record where drug contains “insulin”");
+  await page.locator("#equals").fill("saline");
+  await page.getByRole("button", { name: "Now" }).click();
+  await sees(page, ".note", "2 records where drug contains “saline”");
+  await page.locator("#equals").fill("half typed");
+  await page.getByRole("link", { name: "2", exact: true }).click();
+  await page.locator("#since").fill("2020-02-02");
+  await page.locator(".timeline li.insert").getByRole("link").click();
+  await sees(page, ".state", "insulin");
+  assert.equal(await page.locator("#equals").inputValue(), "half typed");
+  assert.equal(await page.locator("#since").inputValue(), "2020-02-02");
+
+  await runQuery(page, "SELECT 'first'");
+  await sees(page, "td", "first");
+  await page.locator("#sql").fill("SELECT drug FROM lots WHERE id = 1");
+  await page.locator("#position").press("Enter");
+  await sees(page, "td", "aspirin");
+  await page.locator("#sql").fill("SELECT upper(drug) FROM lots WHERE id = 1");
+  await page.locator("#slider").press("End");
+  await sees(page, "td", /^SALINE$/);
+});
+
+inBrowser("a paused node leaves no old record under a new position", async (page) => {
+  const early = write(
+    "CREATE TABLE held (id INTEGER PRIMARY KEY, n INTEGER)",
+    "INSERT INTO held VALUES (1, 111) RETURNING _position",
+  );
+  write("UPDATE held SET n = 222");
+  await openTable(page, "held");
+  await lookUp(page, "id", "1");
+  await sees(page, ".state", "n222");
+  await sees(page, ".note", "2 versions");
+  const pid = cluster.pid("proj1");
+  process.kill(pid, "SIGSTOP");
+  try {
+    // Only the last counts, in whatever order the answers come.
+    for (const typed of ["1", early]) {
+      await page.locator("#position").fill(typed);
+      await page.locator("#position").press("Enter");
+    }
+    await sees(page, ".waiting", "Waiting for this projection");
+    await picture(page, "paused");
+    assert.equal(await page.locator(".card:visible").count(), 0);
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await sees(page, ".state", "n111");
+  await page.goBack();
+  await sees(page, ".state", "n222");
+});
+
+inBrowser("a version that the horizon has passed is the row as it stood then", async (page) => {
   const horizon = write(
     "CREATE TABLE aged (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO aged VALUES (1, 1)",
     "UPDATE aged SET n = 2",
+    "ALTER TABLE aged ADD COLUMN ok BOOLEAN DEFAULT true",
     "INSERT INTO aged VALUES (2, 0) RETURNING _position",
   );
   write(
@@ -782,8 +944,22 @@ inBrowser("a version that the horizon has passed has no link", async (page) => {
   );
   await openTable(page, "aged");
   await lookUp(page, "id", "1");
-  await sees(page, ".timeline li:first-child", "n2 → 3");
-  await sees(page, ".timeline li:last-child", /expired.*earlier ones have expired/);
+  await sees(page, ".timeline li:first-child dl", /^n2 → 3$/);
+  await sees(page, "li.initial", /^Last written by.*expired.*earlier ones have expiredid1n2okt$/);
+  await page.locator("summary").click();
+  await picture(page, "initial");
+  const lines = (await timelineFile(page, "CSV")).trim().split("\n").slice(1);
+  assert.deepEqual(
+    lines.map((line) => line.split(",").slice(5).join()),
+    ["update,n,2,3", "initial,id,,1", "initial,n,,2", "initial,ok,,t"],
+  );
+  const coming = page.waitForEvent("download");
+  await page.locator(".card:has(.timeline)").getByRole("button", { name: "Receipt" }).click();
+  const [receipt, keys] = [await (await coming).path(), "daybook-data/cluster.toml"];
+  assert.match(
+    cluster.run("receipt", "verify", receipt, "--keys", keys),
+    /update.*initial.*ok\n$/s,
+  );
   assert.equal(await page.locator(".timeline a").count(), 1);
   await enterTime(page, "2020-01-01");
   await sees(page, "[role=alert]", `has expired. The records that are kept begin at`);

@@ -6,7 +6,7 @@
 /** @typedef {(string | null)[]} Row */
 /** @typedef {{columns: Column[], rows: Row[], hasMore: boolean, position: string}} Answer */
 /** @typedef {{name: string, kind: "text" | "number" | "date" | "time" | "boolean"}} Field */
-/** @typedef {{name: string, columns: Field[], key: string[]}} Shape */
+/** @typedef {{name: string, columns: Field[], key: string[], hasStoredRows?: boolean}} Shape */
 /** @typedef {{id: string, is: Shape, was: Shape | null}} Table As of today, and of a position. */
 /**
  * @typedef {object} Moment

@@ -1,17 +1,22 @@
 // The bar that chooses the position which the pages read at.
 
 import * as api from "./api.js";
-import { box, el, field, form, grouped, problem } from "./dom.js";
+import { box, el, field, form, grouped, PATIENCE_MS, problem } from "./dom.js";
+import { unsentForm } from "./drafts.js";
 import { go, watchClock } from "./place.js";
+import { tidied } from "./search.js";
 
 /**
  * @param {api.Moment} moment
  * @param {import("./place.js").Place} place
+ * @param {AbortSignal} signal
  */
-export function clock(moment, { at, asked }) {
+export function clock(moment, { at, asked }, signal) {
   const [position, latest] = [BigInt(moment.position), BigInt(moment.latest)];
   const earliest = moment.horizon === "0" ? 1n : BigInt(moment.horizon);
   const trouble = box("trouble");
+  /** @param {{at: string, asked?: string}} to A search or a query that has been typed comes along. */
+  const move = (to) => go({ ...unsentForm(), ...to });
 
   /**
    * @param {string} text
@@ -26,7 +31,7 @@ export function clock(moment, { at, asked }) {
         ariaLabel: label,
         title: label,
         disabled: to < earliest || to > latest,
-        onclick: () => go({ at: `${to}` }),
+        onclick: () => move({ at: `${to}` }),
       },
       text,
     );
@@ -43,27 +48,43 @@ export function clock(moment, { at, asked }) {
   });
   slider.oninput = () => {
     number.value = grouped(slider.value);
+    edit(number);
   };
-  slider.onchange = () => go({ at: slider.value });
+  slider.onchange = () => move({ at: slider.value });
 
   /** The box that was typed in last. */
   let edited = time;
+  /** @param {HTMLInputElement} input */
+  const edit = (input) => {
+    edited = input;
+    bar.classList.add("edited");
+  };
+  let searches = 0;
+  /** An answer counts only if nothing else has been asked for since. */
   const find = async () => {
-    const text = edited.value;
+    const [text, own] = [edited.value, ++searches];
+    const isLatest = () => own === searches && !signal.aborted;
+    const when = edited === time ? { time: text } : { position: tidied({ kind: "number" }, text) };
+    const slow = setTimeout(() => isLatest() && bar.classList.add("finding"), PATIENCE_MS);
+    trouble.replaceChildren();
     try {
-      const when = edited === time ? { time: text } : { position: text.replace(/[,\s]/g, "") };
       const found = await api.moment(when);
-      return { at: found.position, asked: found.asked ?? "" };
+      return isLatest() ? { at: found.position, asked: found.asked ?? "" } : undefined;
     } catch (error) {
-      trouble.replaceChildren(problem(error, choose));
+      if (isLatest()) {
+        trouble.replaceChildren(problem(error, choose));
+        bar.classList.remove("finding");
+      }
       return undefined;
+    } finally {
+      clearTimeout(slow);
     }
   };
   /** @param {HTMLInputElement} input */
   const enter = async (input) => {
     edited = input;
     const found = await find();
-    found && go(found);
+    found && move(found);
   };
   /** @param {string} choice */
   const choose = (choice) => {
@@ -80,15 +101,14 @@ export function clock(moment, { at, asked }) {
     step("‹", "Previous position", position - 1n),
     slider,
     step("›", "Next position", position + 1n),
-    el("button", { id: "now", onclick: () => go({ at: "" }) }, "Now"),
+    el("button", { id: "now", onclick: () => move({ at: "" }) }, "Now"),
     asked && box("note reading", `Your time was read as ${asked}. This is the last entry by then.`),
+    box("note unmoved", `The page still shows position ${grouped(moment.position)}.`),
+    box("note waiting", "Waiting for this projection. Every other one serves the same console."),
     trouble,
   );
   for (const input of [number, time]) {
-    input.oninput = () => {
-      edited = input;
-      bar.classList.add("edited");
-    };
+    input.oninput = () => edit(input);
   }
   return bar;
 }

@@ -4,6 +4,9 @@ import { Refusal } from "./api.js";
 
 /** @typedef {Node | string | false | null | undefined} Child */
 
+/** How long the old view stays while the next is coming. */
+export const PATIENCE_MS = 300;
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag

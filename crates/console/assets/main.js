@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { clock } from "./clock.js";
 import { clusterPage } from "./cluster.js";
-import { box, el, field, form, later, problem } from "./dom.js";
+import { box, el, field, form, later, PATIENCE_MS, problem } from "./dom.js";
 import { here, link, MOVED, pin } from "./place.js";
 import { queryPage } from "./query.js";
 import { recordsPage } from "./records.js";
@@ -78,7 +78,7 @@ async function content(place, signal) {
     signal.throwIfAborted();
     pin(moment.position);
     const page = place.page === "query" ? queryPage : recordsPage;
-    return box("page", clock(moment, place), await page(place, moment, signal));
+    return box("page", clock(moment, place, signal), await page(place, moment, signal));
   } catch (error) {
     const present = place.at && link({ at: "" }, "Go to the present");
     return box("page", problem(error), present);
@@ -96,7 +96,7 @@ async function show(event) {
   }
   // The old view stays for a moment, so that a quick answer does not make the page flicker.
   const coming = content(place, signal);
-  const ready = await Promise.race([coming, new Promise((done) => setTimeout(done, 300))]);
+  const ready = await Promise.race([coming, new Promise((done) => setTimeout(done, PATIENCE_MS))]);
   if (!signal.aborted) {
     const focused = document.activeElement?.id ?? "";
     const main = el("main", {}, ready instanceof Node ? ready : later(coming));

@@ -2,6 +2,7 @@
 
 import * as api from "./api.js";
 import { box, el, form, grouped, later, value } from "./dom.js";
+import { forgetDrafts, keepDraft, watchForm } from "./drafts.js";
 import { go } from "./place.js";
 import { counted, grid, heading } from "./results.js";
 
@@ -26,12 +27,16 @@ export async function queryPage(place, { position }, signal) {
   /** @type {api.Row} */
   const parameters = parameter.map((json) => JSON.parse(json));
   /** @param {string} text */
-  const run = (text) =>
-    go({
-      sql: text,
-      ...(text !== sql && { askedBy: "", zone: "", type: [] }),
-      parameter: /\$\d/.test(text) ? parameter : [],
-    });
+  const asking = (text) => ({
+    sql: text,
+    ...(text !== sql && { askedBy: "", zone: "", type: [] }),
+    parameter: /\$\d/.test(text) ? parameter : [],
+  });
+  /** @param {string} text */
+  const run = (text) => {
+    forgetDrafts(editor);
+    go(asking(text));
+  };
   const editor = el("textarea", {
     id: "sql",
     ariaLabel: "Query",
@@ -40,6 +45,9 @@ export async function queryPage(place, { position }, signal) {
     rows: 6,
     spellcheck: false,
   });
+  const shown = editor.value;
+  keepDraft(editor, sql);
+  watchForm(editor, () => (editor.value === shown ? {} : asking(editor.value)));
   editor.onkeydown = (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
       run(editor.value);

@@ -2,6 +2,7 @@
 
 import * as api from "./api.js";
 import { box, el, field, form, grouped, later, problem, value } from "./dom.js";
+import { forgetDrafts, keepDraft } from "./drafts.js";
 import { go, link } from "./place.js";
 import { extent, grid, heading, pager } from "./results.js";
 
@@ -18,11 +19,15 @@ export function readersCard(view, key) {
   const day = Date.parse(moment.time.slice(0, 10));
   const weekBefore = new Date(day - WEEK_MS).toISOString().slice(0, 10);
   const since = el("input", { id: "since", value: place.since || weekBefore });
+  keepDraft(since, place.since);
   const trouble = box("trouble");
   /** @param {string} typed */
   const ask = (typed) =>
     api.span(typed).then(
-      ({ start }) => go({ since: start, reader: "", through: "", skip: "" }),
+      ({ start }) => {
+        forgetDrafts(since);
+        go({ since: start, reader: "", through: "", skip: "" });
+      },
       (error) => trouble.replaceChildren(problem(error, ask)),
     );
   const question = form(

@@ -103,7 +103,7 @@ async function search(view) {
     return box("card", unborn(table));
   }
   const column = shape.columns.find(({ name }) => name === place.column);
-  const text = tidied(column ?? { name: "", kind: "text" }, place.equals);
+  const text = tidied(column ?? { kind: "text" }, place.equals);
   if (!text) {
     return list(view, shape);
   }
@@ -114,7 +114,7 @@ async function search(view) {
   if (shape.key.length === 1 && shape.key[0] === column.name && column.kind !== "time") {
     // A record that was deleted, or made later, has a timeline too.
     const key = wanted.parameters;
-    const sql = `SELECT 1 FROM ${historyOf(table.is)} LIMIT 1`;
+    const sql = `SELECT 1 FROM ${historyOf(table.is, moment.horizon)} LIMIT 1`;
     const asked = api.query({ sql, parameters: key, position: moment.latest }, signal);
     const isKey = await asked.then(
       ({ rows }) => rows.length > 0,
@@ -211,13 +211,15 @@ async function state({ table, moment: { position }, signal }, key) {
     return box("card state", none);
   }
   const { columns, rows } = answer;
-  const lines = rows.flatMap((row) =>
-    columns.flatMap(({ name }, place) => [el("dt", {}, name), el("dd", {}, value(row[place]))]),
-  );
+  /** @param {api.Row} row */
+  const lines = (row) =>
+    columns.flatMap(({ name }, place) => [el("dt", {}, name), el("dd", {}, value(row[place]))]);
   const note = `${shape.name} at position ${grouped(position)}`;
   return box(
     "card state",
     heading(key.join(" · "), note, question, table.is.name),
-    rows.length > 0 ? el("dl", {}, ...lines) : none,
+    rows.length > 1 &&
+      box("empty", "The table had no primary key yet, and several rows had this key."),
+    ...(rows.length > 0 ? rows.map((row) => el("dl", {}, ...lines(row))) : [none]),
   );
 }

@@ -2,6 +2,7 @@
 
 import * as api from "./api.js";
 import { el, field, form } from "./dom.js";
+import { forgetDrafts, keepDraft, watchForm } from "./drafts.js";
 import { go } from "./place.js";
 
 /** @typedef {{sql: string, parameters: string[], words: string}} Condition */
@@ -16,19 +17,26 @@ export function matching(columns) {
   return columns.map((column, place) => `${quoted(column)} = $${place + 1}`).join(" AND ");
 }
 
-/** @param {api.Shape} shape */
-export function historyOf({ name, key }) {
-  return `history('${quoted(name).replaceAll("'", "''")}') WHERE ${matching(key)}`;
+/**
+ * All the versions of one key that are retained.
+ * @param {api.Shape} shape
+ * @param {string} horizon
+ */
+export function historyOf({ name, key }, horizon) {
+  // Without a start, it can be signed while a cluster is being upgraded too.
+  const start = horizon === "0" ? "" : `, ${BigInt(horizon)}`;
+  return `history('${quoted(name).replaceAll("'", "''")}'${start}) WHERE ${matching(key)}`;
 }
 
 /**
  * A number may be typed in groups of three, and anything with spaces around it.
- * @param {api.Field} column
+ * @param {Pick<api.Field, "kind">} column
  * @param {string} typed
  */
 export function tidied({ kind }, typed) {
   const text = typed.replace(/[\u200b-\u200f\ufeff]/g, "").trim();
-  const isGrouped = kind === "number" && /^-?[1-9]\d{0,2}([,\s]\d{3})+(\.\d+)?$/.test(text);
+  const isGrouped =
+    kind === "number" && /^-?[1-9]\d{0,2}([,\s])\d{3}(\1\d{3})*(\.\d+)?$/.test(text);
   return isGrouped ? text.replace(/[,\s]/g, "") : text;
 }
 
@@ -82,25 +90,32 @@ export function searchForm(tables, table, place) {
    * @param {string} column
    * @param {string} equals
    */
-  const find = (column, equals) => {
-    const id = tables[which.selectedIndex]?.id ?? "";
-    go({
-      table: which.value,
-      id,
-      column,
-      equals,
-      key: [],
-      skip: "",
-      before: "",
-      since: "",
-      reader: "",
-      through: "",
-    });
+  const search = (column, equals) => ({
+    table: which.value,
+    id: tables[which.selectedIndex]?.id ?? "",
+    column,
+    equals,
+    key: [],
+    skip: "",
+    before: "",
+    since: "",
+    reader: "",
+    through: "",
+  });
+  const shown = column.value;
+  keepDraft(column, `${table.id} ${place.column}`);
+  keepDraft(equals, `${table.id} ${place.equals}`);
+  watchForm(equals, () => {
+    const isNew = equals.value !== place.equals || (equals.value !== "" && column.value !== shown);
+    return isNew ? search(column.value, equals.value) : {};
+  });
+  which.onchange = () => {
+    forgetDrafts(column, equals);
+    go(search("", ""));
   };
-  which.onchange = () => find("", "");
   return form(
     "search",
-    () => find(column.value, equals.value),
+    () => go(search(column.value, equals.value)),
     field("Table", which),
     field("Where", column),
     field("Has", equals),

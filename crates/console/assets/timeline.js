@@ -17,20 +17,26 @@ import { historyOf } from "./search.js";
  * @property {string | null} reason
  * @property {string} op
  * @property {Field[]} fields
+ * @property {boolean} isOfAnotherRow The table had no key yet, and a different row was the record.
+ * @property {boolean} isBetweenLives The table changed while the record was deleted.
  */
 /** @typedef {{events: Event[], total: number, newer: number}} Timeline */
 
 const VERBS = new Map([
-  ["initial", "Saved"],
+  ["initial", "Last written"],
   ["insert", "Created"],
   ["update", "Changed"],
   ["delete", "Deleted"],
 ]);
 
-/** @type {Map<string, (field: Field) => string>} */
+/** @type {Map<string, (field: Field, event: Event) => string>} */
 const SCHEMA_CHANGES = new Map([
   ["rename table", (it) => `The table ${it.old} was renamed ${it.new}.`],
-  ["add column", (it) => `The column ${it.name} was added, with ${it.new ?? "no value"} here.`],
+  [
+    "add column",
+    (it, { isBetweenLives }) =>
+      `The column ${it.name} was added${isBetweenLives ? "" : `, with ${it.new ?? "no value"} here`}.`,
+  ],
   ["drop column", (it) => `The column ${it.name} was dropped.`],
   ["rename column", (it) => `The column ${it.old} was renamed ${it.new}.`],
   ["change type", (it) => `The column ${it.name} was changed from ${it.old} to ${it.new}.`],
@@ -47,17 +53,21 @@ function line(field) {
 
 /**
  * @param {Event} event
- * @param {boolean} isOldest Whether the version before it has expired.
+ * @param {string} horizon
  */
-function changes({ op, fields }, isOldest) {
+function changes(event, horizon) {
+  const { op, fields } = event;
   const list = el("dl", {}, ...fields.flatMap(line));
   if (!VERBS.has(op)) {
-    return box("", ...fields.map((field) => SCHEMA_CHANGES.get(op)?.(field) ?? op));
+    return box("", ...fields.map((field) => SCHEMA_CHANGES.get(op)?.(field, event) ?? op));
   }
-  if (op === "update" && !isOldest) {
+  if (op === "update") {
     return fields.length > 0 ? list : box("note", "It was saved again with the same values.");
   }
-  const summary = op === "insert" ? "Its first values" : "Its values; earlier ones have expired";
+  const summary =
+    op === "insert"
+      ? "Its first values"
+      : `Its values at position ${grouped(horizon)}; earlier ones have expired`;
   return op !== "delete" && el("details", {}, el("summary", {}, summary), list);
 }
 
@@ -67,9 +77,11 @@ function changes({ op, fields }, isOldest) {
  * @param {boolean} isCurrent
  */
 function item(event, { position, horizon }, isCurrent) {
-  const [at, verb] = [BigInt(event.position), VERBS.get(event.op)];
+  const [at, own] = [BigInt(event.position), VERBS.get(event.op)];
+  const verb = event.isOfAnotherRow ? `Another row ${own?.toLowerCase()}` : own;
+  const kind = event.isOfAnotherRow ? "another" : event.op;
   const where = `position ${grouped(event.position)}`;
-  const className = `${verb ? event.op : "schema"}${at > BigInt(position) ? " future" : ""}`;
+  const className = `${verb ? kind : "schema"}${at > BigInt(position) ? " future" : ""}`;
   return el(
     "li",
     { className, ariaCurrent: `${isCurrent}` },
@@ -90,20 +102,24 @@ function item(event, { position, horizon }, isCurrent) {
     ),
     el("time", {}, event.time),
     event.reason && el("q", {}, event.reason),
-    changes(event, at <= BigInt(horizon)),
+    event.isOfAnotherRow &&
+      box("note", "The table had no primary key yet. The record was a different row."),
+    changes(event, horizon),
   );
 }
 
 /**
  * The query for a record's versions. It is empty if the table did not have its key.
  * @param {api.Shape | null} shape
+ * @param {string} horizon
  */
-function signable(shape) {
+function signable(shape, horizon) {
   if (!shape?.key.length) {
     return "";
   }
   const person = shape.columns.some(({ name }) => name === "_person") ? "" : ", _person";
-  return `SELECT *${person} FROM ${historyOf(shape)} ORDER BY _position DESC, _op = 'delete'`;
+  const row = shape.hasStoredRows ? ", _stored_row" : "";
+  return `SELECT *${person}${row} FROM ${historyOf(shape, horizon)} ORDER BY _position DESC, _op = 'delete'`;
 }
 
 /**
@@ -115,12 +131,14 @@ export async function timelineCard({ table, place, moment, signal }, key) {
   const { events, total, newer } = await api.timeline({ table: table.id, key, before }, signal);
   const versions = events.filter(({ op }) => VERBS.has(op));
   const isOnPage = !before || BigInt(moment.position) < BigInt(before);
-  const current = versions.find((it) => isOnPage && BigInt(it.position) <= BigInt(moment.position));
+  const current = versions.find(
+    (it) => isOnPage && !it.isOfAnotherRow && BigInt(it.position) <= BigInt(moment.position),
+  );
   const kept = moment.horizon === "0" ? "" : `, retained from position ${grouped(moment.horizon)}`;
   const note = `${extent("version", newer, versions.length, total)}${kept}`;
   const { position } = moment;
   const scope = `. The downloads end at position ${grouped(position)}, and a receipt has the columns of that time.`;
-  const history = { sql: signable(table.was), parameters: key, position };
+  const history = { sql: signable(table.was, moment.horizon), parameters: key, position };
   const upToHere = { table: table.id, key, before: `${BigInt(position) + 1n}` };
   const hasMore = newer + versions.length < total;
   return box(

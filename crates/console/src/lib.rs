@@ -7,6 +7,7 @@
 mod answers;
 mod csv_file;
 mod error;
+mod holders;
 mod logins;
 mod moments;
 mod pages;

@@ -22,6 +22,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/clock.js", SCRIPT, include_str!("../assets/clock.js")),
     ("/cluster.js", SCRIPT, include_str!("../assets/cluster.js")),
     ("/dom.js", SCRIPT, include_str!("../assets/dom.js")),
+    ("/drafts.js", SCRIPT, include_str!("../assets/drafts.js")),
     ("/main.js", SCRIPT, include_str!("../assets/main.js")),
     ("/place.js", SCRIPT, include_str!("../assets/place.js")),
     ("/query.js", SCRIPT, include_str!("../assets/query.js")),

@@ -11,6 +11,7 @@ use serde_json::{Value as Document, json};
 use crate::error::Answer;
 use crate::logins::Visitor;
 use crate::moments::parse_position;
+use crate::timeline::shows_stored_rows;
 use crate::{Console, Surroundings};
 
 pub async fn tables<S: Surroundings>(
@@ -32,7 +33,12 @@ pub async fn tables<S: Surroundings>(
 fn describe(table: &Table, today: &Table) -> Document {
     let columns = table.columns.iter().map(|it| json!({ "name": it.name, "kind": kind(it.ty) }));
     let key: Vec<_> = key_columns(table, today).iter().map(|column| &column.name).collect();
-    json!({ "name": table.name, "columns": columns.collect::<Vec<_>>(), "key": key })
+    json!({
+        "name": table.name,
+        "columns": columns.collect::<Vec<_>>(),
+        "key": key,
+        "hasStoredRows": shows_stored_rows(table),
+    })
 }
 
 /// What the columns of today's primary key were in `table`. None, if it lacked any of them.

@@ -4,8 +4,8 @@
 //! definition of its own time, and compared with the row as it stood just before.
 //!
 //! Before a key was added, the record is its stored row, which may then have had another key or none.
+//! Other rows that shared the key are shown as such.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::Json;
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::answers::{Page, Question, Row};
 use crate::error::Answer;
+use crate::holders::Holders;
 use crate::logins::Visitor;
 use crate::moments::parse_position;
 use crate::tables::key_columns;
@@ -47,6 +48,7 @@ pub struct Timeline {
 }
 
 #[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Event {
     pub position: String,
     pub time: String,
@@ -56,15 +58,16 @@ pub struct Event {
     /// Of `history()`, or of `daybook.schema_changes()`.
     pub op: String,
     pub fields: Vec<Field>,
-    /// It is an update of a version that has expired.
-    #[serde(skip)]
-    pub is_old_expired: bool,
+    /// It is a version of another row than the record, from before the table had its key.
+    pub is_of_another_row: bool,
+    /// It is a change to the table while the record was deleted.
+    pub is_between_lives: bool,
 }
 
 #[derive(Serialize)]
 pub struct Field {
     pub name: Option<String>,
-    /// Left out if there was no such field before, or its value has expired.
+    /// Left out if there was no such field before, or the event is an `initial` row.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub old: Option<Option<String>>,
     pub new: Option<String>,
@@ -108,8 +111,7 @@ pub struct Record<'a> {
     key: Row,
     /// The entry that made the key valid.
     key_since: Position,
-    /// Those whose versions up to then are the record's, whatever key they show.
-    stored_rows: Vec<String>,
+    holders: Holders,
     now: Moment,
 }
 
@@ -130,32 +132,19 @@ impl<'a> Record<'a> {
         let (today, lineage) =
             found.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_TABLE, "that table is gone"))?;
         let key = request.key.into_iter().map(Some).collect();
-        let (key_since, stored_rows) = (lineage.key_since(&today), Vec::new());
-        let mut record = Self { engine, pass, today, lineage, key, key_since, stored_rows, now };
-        record.stored_rows = record.rows_changed_before_the_key().await?;
+        let (key_since, holders) = (lineage.key_since(&today), Holders::default());
+        let mut record = Self { engine, pass, today, lineage, key, key_since, holders, now };
+        record.holders = record.holders_before_the_key().await?;
         let before = request.before.as_deref().map(parse_position).transpose()?;
         Ok((record, before.unwrap_or(now.position.next())))
     }
 
-    async fn rows_changed_before_the_key(&self) -> Result<Vec<String>> {
-        let since = self.key_since;
-        if !shows_stored_rows(&self.today) || since <= self.now.horizon {
-            return Ok(Vec::new());
+    async fn holders_before_the_key(&self) -> Result<Holders> {
+        if !shows_stored_rows(&self.today) || self.key_since <= self.now.horizon {
+            return Ok(Holders::default());
         }
-        let sql = format!(
-            "SELECT _stored_row, _position, _until, _op FROM {} LIMIT {PAGE_VERSIONS}",
-            self.history(&self.today)
-        );
-        let page = self.ask(sql, self.key.clone(), self.now.position).await?;
-        let is_early = |position: &Option<String>| {
-            position.as_deref().is_some_and(|it| parse_position(it).is_ok_and(|it| it <= since))
-        };
-        let changed = page.rows.iter().filter(|row| match row[3].as_deref() {
-            Some("initial" | "insert") => is_early(&row[2]),
-            op => op == Some("update") && is_early(&row[1]),
-        });
-        let rows: BTreeSet<_> = changed.filter_map(|row| row[0].clone()).collect();
-        Ok(rows.into_iter().collect())
+        let sql = Holders::query(&self.history(&self.today), self.key_since);
+        Holders::read(&self.ask(sql, self.key.clone(), self.now.position).await?.rows)
     }
 
     /// One page, newest first, and whether there may be more.
@@ -170,20 +159,47 @@ impl<'a> Record<'a> {
         let mut events = Vec::new();
         for (place, version) in versions.iter().enumerate().take(shown) {
             let earlier = self.state_before(version, versions.get(place + 1)).await?;
-            events.push((version.position, version.event(earlier.as_ref())));
+            let is_of_another_row = self.is_of_another_row(version);
+            let event = Event { is_of_another_row, ..version.event(earlier.as_ref()) };
+            events.push((version.position, event));
         }
         if let Some(oldest) = events.last().map(|(position, _)| *position) {
-            let lived_through = |at: Position| {
-                let then = versions.iter().find(|version| version.position <= at);
-                then.is_some_and(|it| {
-                    it.op() == "update" || it.op() != "delete" && it.position < at
-                })
-            };
-            let changes = self.schema_changes(oldest, before).await?.into_iter();
-            events.extend(changes.filter(|(at, _)| lived_through(*at)));
+            events.extend(self.changes_among(&versions, oldest, before).await?);
         }
         events.sort_by_key(|(position, _)| std::cmp::Reverse(*position));
         Ok((events.into_iter().map(|(_, event)| event).collect(), is_cut))
+    }
+
+    fn is_of_another_row(&self, version: &Version) -> bool {
+        version.stored_row().is_some_and(|row| self.holders.is_another(row, version.position))
+    }
+
+    /// The changes to the table from `oldest` on, after the record's creation and up to its last
+    /// deletion. `versions` are those before `before`, newest first.
+    async fn changes_among(
+        &self,
+        versions: &[Version],
+        oldest: Position,
+        before: Position,
+    ) -> Result<Vec<(Position, Event)>> {
+        let mut changes = self.schema_changes(oldest, before).await?;
+        let has_newer =
+            !changes.is_empty() && before <= self.now.position && self.count(before).await?.1 > 0;
+        changes.retain_mut(|(at, change)| {
+            let mut earlier = versions.iter().filter(|it| it.position <= *at);
+            let has_begun = earlier.clone().any(|it| it.position < *at || it.op() != "insert");
+            let then = earlier.find(|it| !self.is_of_another_row(it));
+            let is_live = then.is_some_and(|it| match it.op() {
+                "insert" => it.position < *at,
+                op => op != "delete",
+            });
+            change.is_between_lives = !is_live;
+            if !is_live && change.op == "add column" {
+                change.fields.iter_mut().for_each(|field| field.new = None);
+            }
+            has_begun && (is_live || has_newer || versions[0].position >= *at)
+        });
+        Ok(changes)
     }
 
     async fn ask(&self, sql: String, parameters: Row, at: Position) -> Result<Page> {
@@ -204,13 +220,18 @@ impl<'a> Record<'a> {
         tests.collect::<Vec<_>>().join(" AND ")
     }
 
+    /// All that is retained. If the horizon moves meanwhile, the queries are refused.
+    fn history_of(&self, table: &Table) -> String {
+        format!("history({}, {})", quote_literal(&quote_identifier(&table.name)), self.now.horizon)
+    }
+
     fn history(&self, table: &Table) -> String {
         let mut tests = if self.can_name(table) { self.has_key(table) } else { "false".into() };
         let since = self.key_since;
-        for row in &self.stored_rows {
+        for row in self.holders.changed() {
             tests += &format!(" OR _stored_row = {} AND _position <= {since}", quote_literal(row));
         }
-        format!("{} WHERE ({tests})", history_of(table))
+        format!("{} WHERE ({tests})", self.history_of(table))
     }
 
     /// The newest versions up to `last`, as they are read `at` a position, and whether there may be
@@ -219,10 +240,11 @@ impl<'a> Record<'a> {
         let table = self.table_at(at);
         let person = if table.place("_person").is_none() { "_person" } else { "NULL" };
         let row = if shows_stored_rows(table) { "_stored_row" } else { "NULL" };
-        // Before the key was added, one entry could delete a record and create it again.
+        // Before the key was added, one entry could take it from one row and give it to another.
+        let has_key = if self.can_name(table) { self.has_key(table) } else { "1 = 1".into() };
         let sql = format!(
             "SELECT {}, {person}, {row}, {} FROM {} AND _position <= {last} \
-             ORDER BY _position DESC, _op = 'delete' LIMIT {}",
+             ORDER BY _position DESC, _op = 'delete', ({has_key}) IS NOT TRUE LIMIT {}",
             STAMP.join(", "),
             column_list(table),
             self.history(table),
@@ -248,7 +270,7 @@ impl<'a> Record<'a> {
         for place in 0..versions.len() {
             let Version { position, state, .. } = &versions[place];
             let (position, table) = (*position, self.table_at(*position));
-            let is_lost = !self.can_name(table) && self.stored_rows.is_empty();
+            let is_lost = !self.can_name(table) && self.holders.changed().next().is_none();
             if Arc::ptr_eq(table, &state.table) || is_lost {
                 continue;
             }
@@ -263,39 +285,36 @@ impl<'a> Record<'a> {
         Ok(())
     }
 
-    /// `None` unless `version` is an update of a row that is still retained.
+    /// `None` unless `version` is an update.
     async fn state_before(
         &self,
         version: &Version,
         earlier: Option<&Version>,
     ) -> Result<Option<RowState>> {
-        let at = version.position.previous();
-        let (table, is_retained) = (self.table_at(at), at >= self.now.horizon);
-        if version.op() != "update" || !is_retained {
+        if version.op() != "update" {
             return Ok(None);
         }
+        let at = version.position.previous();
+        let table = self.table_at(at);
         let row = version.stored_row().filter(|_| version.position <= self.key_since);
         let earlier = earlier.filter(|it| row.is_none() || it.stored_row() == row);
-        // One from before the horizon may lack a column, whatever definition it is read under.
-        let is_as_it_stood =
-            |it: &Version| Arc::ptr_eq(&it.state.table, table) && it.position > self.now.horizon;
-        if let Some(earlier @ Version { state, .. }) = earlier
-            && (is_as_it_stood(earlier) || row.is_none() && !self.can_name(table))
+        if let Some(Version { state, .. }) = earlier
+            && (Arc::ptr_eq(&state.table, table) || row.is_none() && !self.can_name(table))
         {
             return Ok(Some(state.clone()));
         }
         let (columns, name) = (column_list(table), quote_identifier(&table.name));
         let (source, parameters) = match row {
             Some(row) => (
-                format!("{} WHERE _stored_row = $1 AND _until IS NULL", history_of(table)),
+                format!("{} WHERE _stored_row = $1 AND _until IS NULL", self.history_of(table)),
                 vec![Some(row.to_owned())],
             ),
             None => (format!("{name} WHERE {}", self.has_key(table)), self.key.clone()),
         };
         let sql = format!("SELECT _position, {columns} FROM {source}");
-        let Some(mut values) = self.ask(sql, parameters, at).await?.rows.pop() else {
-            return Ok(None);
-        };
+        let values = self.ask(sql, parameters, at).await?.rows.pop();
+        let mut values =
+            values.ok_or_else(|| SqlError::internal("an update has no row before it"))?;
         let written = position_in(&values)?;
         values.remove(0);
         let mut state = RowState { table: table.clone(), values };
@@ -362,11 +381,7 @@ impl<'a> Record<'a> {
     }
 }
 
-fn history_of(table: &Table) -> String {
-    format!("history({}, daybook.horizon())", quote_literal(&quote_identifier(&table.name)))
-}
-
-fn shows_stored_rows(table: &Table) -> bool {
+pub fn shows_stored_rows(table: &Table) -> bool {
     table.key.is_empty() && table.place("_stored_row").is_none()
 }
 
@@ -397,12 +412,7 @@ impl Version {
             });
         let is_news = |field: &Field| field.old.as_ref() != Some(&field.new);
         let person = self.stamp[STAMP.len()].clone();
-        let is_old_expired = earlier.is_none() && self.stamp[4].as_deref() == Some("update");
-        Event {
-            person,
-            is_old_expired,
-            ..Event::new(&self.stamp, fields.filter(is_news).collect())
-        }
+        Event { person, ..Event::new(&self.stamp, fields.filter(is_news).collect()) }
     }
 }
 
@@ -419,7 +429,8 @@ impl Event {
             reason,
             op: text(4),
             fields,
-            is_old_expired: false,
+            is_of_another_row: false,
+            is_between_lives: false,
         }
     }
 }

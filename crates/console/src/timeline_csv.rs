@@ -38,14 +38,20 @@ pub async fn csv<S: Surroundings>(
 }
 
 fn lines<'e>(event: &'e Event) -> Vec<[Option<&'e str>; COLUMNS.len()]> {
-    let Event { position, time, actor, person, reason, op, fields, is_old_expired } = event;
-    let op = if *is_old_expired { "update (old values expired)" } else { op };
+    let Event { position, time, actor, person, reason, op, fields, is_of_another_row, .. } = event;
+    let said = match (&**op, is_of_another_row) {
+        ("insert", true) => "insert (another row)",
+        ("update", true) => "update (another row)",
+        ("delete", true) => "delete (another row)",
+        ("initial", true) => "initial (another row)",
+        (op, _) => op,
+    };
     let line = |field: Option<&'e Field>| {
         let [name, old, new] = field.map_or([None; 3], |Field { name, old, new }| {
             [name.as_deref(), old.as_ref().and_then(Option::as_deref), new.as_deref()]
         });
         let (actor, person, reason) = (actor.as_deref(), person.as_deref(), reason.as_deref());
-        [Some(position.as_str()), Some(time), actor, person, reason, Some(op), name, old, new]
+        [Some(position.as_str()), Some(time), actor, person, reason, Some(said), name, old, new]
     };
     if op == "delete" || fields.is_empty() {
         return vec![line(None)];
