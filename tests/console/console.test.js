@@ -945,7 +945,7 @@ inBrowser("a version that the horizon has passed is the row as it stood then", a
   await openTable(page, "aged");
   await lookUp(page, "id", "1");
   await sees(page, ".timeline li:first-child dl", /^n2 → 3$/);
-  await sees(page, "li.initial", /^Last written by.*expired.*earlier ones have expiredid1n2okt$/);
+  await sees(page, "li.initial", /^Written by.*expired.*earlier ones have expiredid1n2okt$/);
   await page.locator("summary").click();
   await picture(page, "initial");
   const lines = (await timelineFile(page, "CSV")).trim().split("\n").slice(1);

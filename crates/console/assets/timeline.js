@@ -23,7 +23,7 @@ import { historyOf } from "./search.js";
 /** @typedef {{events: Event[], total: number, newer: number}} Timeline */
 
 const VERBS = new Map([
-  ["initial", "Last written"],
+  ["initial", "Written"],
   ["insert", "Created"],
   ["update", "Changed"],
   ["delete", "Deleted"],

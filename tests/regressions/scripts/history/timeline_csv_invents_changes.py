@@ -56,12 +56,12 @@ def check() -> list[str]:
         [table] = json.loads(post("tables", str(at)))
         file = post("timeline-csv", {"table": table["id"], "key": ["1"], "before": None})
         lines = list(csv.DictReader(file.splitlines()))
-        assert lines, file
-        return [
-            f"the CSV says that {it['actor']} updated {it['field']} from NULL to {it['new']}"
-            for it in lines
-            if it["op"] == "update" and it["field"] and it["old"] == "" and len(it) == 9
-        ]
+        got = [(it["op"], it["field"], it["old"], it["new"]) for it in lines]
+        first = "insert" if CONTROL else "initial"
+        expected = [("update", "n", "5", "7")] if CONTROL else []
+        expected += [(first, "id", "", "1"), (first, "drug", "", "warfarin")]
+        expected += [(first, "n", "", "5" if CONTROL else "7")]
+        return [] if got == expected else [f"expected {expected}, got {got}"]
 
 
 run(check)
