@@ -10,7 +10,7 @@ use daybook_evidence::LogFolder;
 use daybook_evidence::receipt::{Receipt, ReceiptError};
 use tokio::process::Command;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, until};
 
 const RECORDS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 
@@ -42,6 +42,25 @@ fn fields(csv: &str) -> Vec<csv::StringRecord> {
     reader.records().map(Result::unwrap).collect()
 }
 
+/// From cluster version 6, a listing of history calls the versions up to the horizon `initial`.
+/// This waits for that version, and gives the recorded rows with only that changed.
+async fn with_initial_rows(cluster: &Cluster, recorded: &str) -> Vec<csv::StringRecord> {
+    until("cluster version 6", async || {
+        let ops = cluster.sql("proj1", "SELECT _op FROM history('prescriptions')").await.rows;
+        ops.contains(&vec![Some("initial".into())]).then_some(())
+    })
+    .await;
+    let horizon = cluster.sql("proj1", "SELECT daybook.horizon()").await.rows.remove(0).remove(0);
+    let horizon: u64 = horizon.unwrap().parse().unwrap();
+    let mut rows = fields(recorded);
+    let position = rows[0].iter().position(|name| name == "_position").unwrap();
+    for row in rows[1..].iter_mut().filter(|row| row[position].parse::<u64>().unwrap() <= horizon) {
+        row.truncate(row.len() - 1);
+        row.push_field("initial");
+    }
+    rows
+}
+
 /// `answers.txt` has blocks of `ROLE> SQL` and then the CSV, or the SQLSTATE in brackets.
 async fn check_answers(cluster: &Cluster, record: &Path) {
     let admin_url = fs::read_to_string(cluster.home().admin_url_path()).unwrap();
@@ -55,13 +74,18 @@ async fn check_answers(cluster: &Cluster, record: &Path) {
             "admin" => format!("{admin_login}@{place}"),
             _ => format!("postgresql://{role}:{role}@{place}"),
         };
+        let is_cut_listing = sql.starts_with("SELECT * FROM history('prescriptions')");
+        let corrected = match is_cut_listing {
+            true => with_initial_rows(cluster, expected).await,
+            false => fields(expected),
+        };
         let output = cluster.command("sql --csv --url").args([&url, sql]).output().await.unwrap();
         let (rows, notes) = (String::from_utf8(output.stdout), String::from_utf8(output.stderr));
         let (rows, notes) = (rows.unwrap(), notes.unwrap());
         if expected.starts_with('(') {
             assert!(!output.status.success() && notes.contains(expected), "{question}: {notes}");
         } else {
-            assert_eq!(fields(&rows), fields(expected), "{question}: {notes}");
+            assert_eq!(fields(&rows), corrected, "{question}: {notes}");
         }
     }
 }
@@ -144,17 +168,40 @@ async fn a_stored_backup_restores_to_the_same_answers() {
     }
 }
 
+#[tokio::test]
+async fn a_stored_backup_goes_on_encrypted_and_its_lost_parts_are_written_again() {
+    for (record, loses_a_part) in records().iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = unpack(record).await;
+        cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
+        let has_risen = || {
+            cluster.printed().into_iter().any(|(path, text)| {
+                path.ends_with("log1.log") && text.contains("has risen version=6")
+            })
+        };
+        until("the version to rise", async || has_risen().then_some(())).await;
+        cluster.sql("proj1", "CREATE TABLE since (id INT); INSERT INTO since VALUES (7)").await;
+        if loses_a_part {
+            fs::remove_file(cluster.scratch().join("backup/part-00000000000000000001")).unwrap();
+        }
+        let output = cluster.command("backup --to backup").output().await.unwrap();
+        let warning = if loses_a_part { "has been mended" } else { "with no encryption" };
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && said.contains(warning), "{said}");
+        cluster.run("verify --data backup --keys daybook-data").await;
+        let layout = format!("--logs 1 --projections 1 --base-port {}", cluster.base_port + 10);
+        cluster.run(&format!("restore --from backup --keys daybook-data --dir new {layout}")).await;
+        cluster.start_up("--dir new").await;
+        assert!(cluster.run("sql --config new SELECT/**/id/**/FROM/**/since").await.contains('7'));
+    }
+}
+
 /// See `tests/late-default/record`. The horizon has passed both entries that added a column.
 #[tokio::test]
-async fn a_row_that_an_older_release_wrote_as_it_added_a_default_has_that_default() {
+async fn an_initial_row_has_the_defaults_that_an_older_release_added() {
     let mut cluster = untar(&Path::new(RECORDS).with_file_name("late-default")).await;
     cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
-    let row = |id: u32| {
-        let [ward, consented] =
-            [(id > 50, "east"), (id > 52, "t")].map(|(has, value)| has.then(|| value.to_owned()));
-        vec![Some(id.to_string()), ward, consented]
-    };
-    let history = "SELECT id, ward, consented FROM history('patients')";
+    let row = |id: u32| vec![Some(id.to_string()), Some("east".into()), Some("t".into())];
+    let history = "SELECT id, ward, consented FROM history('patients', daybook.horizon())";
     assert_eq!(cluster.sql("proj1", history).await.rows, Vec::from_iter((1..=53).map(row)));
     for id in [1, 50, 51, 52, 53] {
         let one = cluster.sql("proj1", &format!("{history} WHERE id = {id}")).await;
