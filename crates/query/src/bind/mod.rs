@@ -21,6 +21,7 @@ mod operators;
 mod query;
 mod scope;
 mod select;
+mod shown;
 mod subquery;
 mod table;
 mod window;
@@ -38,6 +39,8 @@ use self::cte::Cte;
 use self::locks::Locked;
 pub(crate) use self::mentions::{Mention, Mentions, Part, Read};
 use self::scope::{Clause, Column, Level, Scope};
+use self::shown::Meanings;
+pub use self::shown::shown_definition;
 pub use self::table::is_catalog_name;
 use crate::expr::slots_of;
 use crate::limits::{MAX_SLOTS, MAX_STAGES, MAX_TERMS};
@@ -82,6 +85,8 @@ pub struct Binder<'a> {
     named_tables: BTreeSet<Space>,
     unrecorded_sources: BTreeSet<(Space, Space)>,
     mentions: Mentions,
+    /// Kept only while a view's definition is being worked out.
+    meanings: Option<Box<Meanings>>,
     history: HistoryUses,
     new_form: Option<&'static str>,
     reads_versions: bool,
@@ -270,6 +275,7 @@ impl<'a> Binder<'a> {
             named_tables: BTreeSet::new(),
             unrecorded_sources: BTreeSet::new(),
             mentions: Mentions::default(),
+            meanings: None,
             history: HistoryUses::default(),
             new_form: None,
             reads_versions: false,

@@ -68,6 +68,12 @@ def write_history(c: Cluster) -> tuple[int, list[Case]]:
             [("true",)],
         ),
         Case(f"SELECT id::text FROM fill WHERE id IN (SELECT id FROM {then})", [], "0A000"),
+        Case(
+            "SELECT _op FROM history('rx')",
+            [("update",)] * 3,
+            [("initial",), ("update",), ("update",)],
+        ),
+        Case("SELECT count(*)::text FROM history('rx')", [("3",)], "YD002"),
     ]
     return last, cases[:1] if CONTROL else cases
 
@@ -118,6 +124,13 @@ def check() -> list[str]:
             expect(case.sql, ask(c, "proj2", case.sql), case.new)
             if not isinstance(case.new, str):
                 receipts.append((sign(c, f"new{n}", case, last), case, 2, case.new))
+
+        if not CONTROL:
+            # Today these statements would not show what they did.
+            readers = "SELECT position FROM daybook.readers('rx', '1') WHERE statement = 'SELECT * FROM who'"
+            settled = [at for (at,) in c.connect().execute(readers)]
+            expect("the first read of a diff is settled at", settled[0], None)
+            expect("a later one can be settled", any(settled), True)
 
         c.stop(*c.processes)
         verify = ("receipt", "verify", "--keys", c.config, "--log", c.dir / "log1")
