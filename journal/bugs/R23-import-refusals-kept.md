@@ -1,6 +1,6 @@
 # R23: two needless refusals of `import`
 
-**Found by** the `second` tester, a model. The first is open, and the second is fixed.
+**Found by** the `second` tester, a model. The first is now a stated limit, and the second is fixed.
 
 **`group_names_refused`.** `Patient,,Doctor,,` above a header has the form of a row of text with gaps, which W26 showed to be lost.
 Passing over a row that leaves blank what all the rows below fill would lose such a row again. `Exported by,Jane,,,` is a row that the script's table accepts, as `Ann,Lee,,,` is, so only the words' meaning tells them apart. `--header-line` loads the file.
