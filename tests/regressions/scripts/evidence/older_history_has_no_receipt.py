@@ -18,7 +18,7 @@ from rig import Cluster, daybook, run, wait_for
 
 CONTROL = os.environ.get("CONTROL") == "1"
 NEW, OLD = rig.DAYBOOK, os.environ.get("DAYBOOK_OLD", "")
-QUERY = "SELECT drug, _actor, _op, refills FROM history('rx') WHERE coalesce(refills, 0) = 0"
+QUERY = "SELECT drug, _actor, _op FROM history('rx') WHERE coalesce(refills, 0) = 0"
 RECEIPT = "SELECT daybook.receipt(%s, NULL, NULL)"
 
 
@@ -56,6 +56,15 @@ def check() -> list[str]:
             db.execute("UPDATE rx SET drug = 'apixaban' WHERE id = 1")
             receipt.write_text(db.execute(RECEIPT, [QUERY]).fetchall()[0][0])
         c.stop(*c.ports)
+        # 0.2.0 showed the default in every version. 0.4.0 shows it only from the entry that added it.
+        rig.DAYBOOK, later = os.environ["DAYBOOK_FOURTH"], c.scratch / "later.json"
+        c.start(*c.ports)
+        c.settle()
+        with c.connect() as db:
+            values = "SELECT refills FROM history('rx') WHERE id > 1"
+            later.write_text(db.execute(RECEIPT, [values]).fetchall()[0][0])
+        assert json.loads(later.read_text())["answer"]["rows"] == [[None]] * 49 + [["0"]]
+        c.stop(*c.ports)
         rig.DAYBOOK = NEW
         c.start(*c.ports)
         c.settle()
@@ -65,11 +74,12 @@ def check() -> list[str]:
         started = QUERY.replace("'rx'", "'rx', daybook.horizon()")
         assert [list(row)[:2] for row in db.execute(started)] == [it[:2] for it in signed]
         daybook("backup", "--config", c.config, "--to", backup).check_returncode()
-        verify = daybook(
-            "receipt", "verify", receipt, "--keys", c.config, "--signers", 1, "--log", backup
-        )
-        if verify.returncode:
-            wrong.append(f"a true receipt is refused: {verify.stderr.split('FAILED')[-1].strip()}")
+        for file in (receipt, later):
+            verify = daybook(
+                "receipt", "verify", file, "--keys", c.config, "--signers", 1, "--log", backup
+            )
+            if verify.returncode:
+                wrong.append(f"{file.name} is refused: {verify.stderr.split('FAILED')[-1].strip()}")
         try:
             receipt_of_upgraded(db, started)
         except psycopg.Error as error:
