@@ -5,6 +5,8 @@
 //! version therefore names one [`Catalog`]. Expressions and views are kept as SQL text, and are
 //! bound by the crates above. `docs/schema.md` specifies the bytes.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod access;
 mod added_key;
 mod cache;

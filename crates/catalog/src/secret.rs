@@ -3,6 +3,7 @@
 use std::fmt;
 use std::num::NonZeroU32;
 
+use daybook_runtime::random;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::{digest, hmac, pbkdf2};
 use serde::{Deserialize, Serialize};
@@ -24,14 +25,14 @@ pub struct Verifier {
 impl Verifier {
     /// Derives a verifier with a fresh salt.
     pub fn new(password: &str) -> Self {
-        Self::derive(password, &rand::random::<[u8; 16]>(), ITERATIONS)
+        Self::derive(password, &random::<[u8; 16]>(), ITERATIONS)
     }
 
     /// For a client that sends its password instead of a proof. It takes a millisecond or more.
     pub fn fits(&self, password: &str) -> bool {
         let iterations = NonZeroU32::new(self.iterations).filter(|n| n.get() <= MAX_ITERATIONS);
         // Under a fresh key, the time that a comparison takes says nothing of the stored one.
-        let key = hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>());
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &random::<[u8; 32]>());
         iterations.is_some_and(|iterations| {
             let given = Self::derive(password, &self.salt, iterations).stored_key;
             hmac::verify(&key, &given, hmac::sign(&key, &self.stored_key).as_ref()).is_ok()
@@ -95,7 +96,7 @@ impl ClusterKey {
 
     /// Encrypts a verifier so that it opens only for `role`: nonce, then ciphertext, in hex.
     pub fn seal(&self, role: &str, verifier: &Verifier) -> String {
-        let nonce: [u8; NONCE_LEN] = rand::random();
+        let nonce: [u8; NONCE_LEN] = random();
         let mut sealed = postcard::to_stdvec(verifier).expect("a verifier always encodes");
         self.0
             .seal_in_place_append_tag(

@@ -1,5 +1,7 @@
 //! Rows to and from PostgreSQL's COPY formats: text, CSV and binary.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod decoder;
 mod encoder;
 mod options;

@@ -4,6 +4,8 @@
 //! - [`verify`] checks a stopped node's folder, or any other [`LogCopy`].
 //! - [`compare`] keeps comparing a running projection's rows with its peers'.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 pub mod compare;
 mod copy;
 pub mod read_log;

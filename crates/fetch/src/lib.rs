@@ -4,6 +4,8 @@
 //! flight keeps it behind live traffic. [`EntryFetch`] is a fetch of the log. Nothing here has a
 //! clock, a thread or a socket. `docs/catching-up.md` gives the rules.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod budget;
 mod entries;
 mod fetch;

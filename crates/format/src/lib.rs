@@ -2,6 +2,8 @@
 //!
 //! Nothing here does I/O or knows SQL. `docs/formats.md` specifies the bytes.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod actor;
 mod batch;
 mod chain;

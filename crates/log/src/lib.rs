@@ -9,6 +9,8 @@
 //! - `storage` keeps the entries, seals, scrubs and repairs; `mend` repairs before starting.
 //! - `offline` makes and reads a folder while no replica runs.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod config;
 mod core;
 mod driver;

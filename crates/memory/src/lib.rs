@@ -7,6 +7,8 @@
 //! Memory is credited to the thread that frees it. So whatever an account's work hands to another
 //! thread must come back to be freed, and what it leaves in a shared cache must be [`uncharged`].
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod account;
 mod thread;
 

@@ -4,6 +4,8 @@
 //! catalog decides which of them a role sees. Each table has the columns that tools ask for,
 //! which are not all of PostgreSQL's. `docs/clients.md` lists the differences.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod definitions;
 mod functions;
 mod names;

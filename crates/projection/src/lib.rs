@@ -9,6 +9,8 @@
 //! - `client` builds reads and the transaction retry loop on those waits.
 //! - `peers` talks to other projections, to rebuild from one or to serve as a donor.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod client;
 mod config;
 mod desk;

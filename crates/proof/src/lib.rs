@@ -4,6 +4,8 @@
 //! positions too. The tree is derived: it follows the committed log from outside, through
 //! [`Entries`], and whatever it loses it computes again. `docs/evidence.md` gives the formats.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod checkpoint;
 mod entries;
 mod files;

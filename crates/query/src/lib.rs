@@ -16,6 +16,8 @@
 //! - **The tree fixes the order.** Each node of the bound tree defines the order of its rows (see
 //!   `tree`). Estimates, indexes and threads choose how that order is reached, never what it is.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod bind;
 mod edition;
 mod env;

@@ -1,8 +1,8 @@
 //! A bound query, ready to run any number of times.
 
 use std::borrow::Cow;
-use std::time::Instant;
 
+use daybook_runtime::Instant;
 use daybook_value::{Result, Text, Type, Value};
 
 use crate::env::Mode;

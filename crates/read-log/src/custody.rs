@@ -12,11 +12,10 @@ use daybook_disk::Disk;
 use daybook_evidence::read_log::{Kind, Name};
 use daybook_format::{Position, Timestamp};
 use daybook_projection::{Config, Projection, Transaction};
+use daybook_runtime::{sleep, spawn_blocking, timeout};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError};
 use daybook_write::write_error;
-use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
 
 use crate::gap::{self, add_gaps_of_restores};
 use crate::keepsake::{Keepsake, KeepsakeFile, numbers};

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use daybook_disk::Disk;
 use daybook_lock::Mutex;
+use daybook_runtime::random;
 
 const NAME: &str = "read-log-custody";
 
@@ -34,7 +35,7 @@ impl KeepsakeFile {
     pub fn open(disk: Arc<dyn Disk>, was_used: bool) -> Self {
         let found = disk.read(NAME).ok().flatten().and_then(|bytes| decode(&bytes));
         let (found, listed) = found.unwrap_or_else(|| {
-            let new = Keepsake { folder: rand::random::<u64>() | 1, age: was_used.into(), boot: 0 };
+            let new = Keepsake { folder: random::<u64>() | 1, age: was_used.into(), boot: 0 };
             _ = write(&*disk, new, &BTreeSet::new());
             (new, BTreeSet::new())
         });

@@ -5,6 +5,8 @@
 //! Each batch has a copy in the spool, which the next process commits if this one ends first.
 //! Where that copy is lost, `custody` commits a gap in its place.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod custody;
 mod gap;
 mod keepsake;
@@ -19,7 +21,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use daybook_catalog::CatalogCache;
 use daybook_disk::Disk;
@@ -27,12 +29,11 @@ use daybook_evidence::read_log::{COMPRESSED_FROM_BYTES, KEY_BYTES, Name, Packer,
 use daybook_format::{Actor, Label, Position, Timestamp};
 use daybook_lock::Mutex;
 use daybook_projection::{Ack, Finish, Projection, Transaction};
+use daybook_runtime::{Instant, first, random, since_1970, sleep, spawn_blocking, timeout_at};
 use daybook_store::Reader;
 use daybook_value::Result;
 use daybook_write::{commit_error, read_error, write_error};
 use tokio::sync::{Notify, watch};
-use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout_at};
 use zstd::bulk::Compressor;
 
 use self::custody::Custody;
@@ -150,7 +151,7 @@ impl ReadLog {
         let sign = Sign::new(memory, keepsake.as_ref().map_or(0, |file| file.found.folder));
         Self {
             name,
-            process: rand::random(),
+            process: random(),
             waiting_bytes: AtomicUsize::new(inherited.iter().map(|file| file.batch.len()).sum()),
             queue: Mutex::new(Queue { inherited, ..Queue::default() }),
             boot: folder.as_ref().map_or(0, |folder| folder.boot),
@@ -374,9 +375,16 @@ impl ReadLog {
     /// Returns false if a claim is due first.
     async fn wait_for_batch(&self) -> bool {
         while self.queue.lock().batches.is_empty() {
-            tokio::select! {
-                () = self.has_records.notified() => {}
-                () = self.is_claim_due.notified() => return false,
+            let has_records = async {
+                self.has_records.notified().await;
+                true
+            };
+            let is_claim_due = async {
+                self.is_claim_due.notified().await;
+                false
+            };
+            if !first(has_records, is_claim_due).await {
+                return false;
             }
         }
         true
@@ -458,6 +466,5 @@ async fn transact(
 
 /// The time that records get, and that statements see.
 pub fn wall_clock() -> Timestamp {
-    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Timestamp(since_1970.as_micros() as i64)
+    Timestamp(since_1970().as_micros() as i64)
 }

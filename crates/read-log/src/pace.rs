@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use daybook_runtime::Instant;
 
 /// This much of each record is not counted, so ordinary reads are never slowed.
 pub const FREE_BYTES: usize = 1 << 10;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use daybook_disk::{Disk, File};
 use daybook_evidence::read_log::VOID;
+use daybook_runtime::random;
 
 const PREFIX: &str = "read-log-";
 /// A file has this name until it has its size. One is made at a time.
@@ -30,7 +31,7 @@ impl Sheet {
     /// Fills it with zeros, so that later syncs have no size or blocks to record, and a full
     /// disk does not refuse its chunks.
     pub fn create(disk: &dyn Disk) -> io::Result<Self> {
-        let id = rand::random();
+        let id = random();
         let (file, mut free) = (disk.create(DRAFT)?, vec![0; USUAL_BYTES]);
         free[..HEADER_BYTES].copy_from_slice(&UNFINISHED);
         let made = file.write_at(0, &free).and_then(|()| disk.rename(DRAFT, &name_of(id)));

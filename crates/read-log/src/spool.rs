@@ -7,14 +7,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use daybook_disk::{Disk, File};
 use daybook_lock::Mutex;
-use tokio::time::timeout;
+use daybook_runtime::{Instant, block_on, spawn_thread, timeout};
+use tokio::sync::mpsc;
 
 use super::Outlive;
 use super::keepsake::KeepsakeFile;
@@ -34,8 +35,8 @@ pub const UNKEPT: &str = "read-log-unkept";
 pub struct Spool {
     shared: Arc<Shared>,
     /// Each thread ends when its sender is dropped. If a channel is full, a turn has yet to begin.
-    syncer: mpsc::SyncSender<()>,
-    writer: mpsc::SyncSender<()>,
+    syncer: mpsc::Sender<()>,
+    writer: mpsc::Sender<()>,
 }
 
 struct Shared {
@@ -189,18 +190,17 @@ impl Spool {
 }
 
 /// Starts a thread that takes a turn when it is woken.
-fn spawn(name: &str, before: fn(), turn: impl Fn() + Send + 'static) -> mpsc::SyncSender<()> {
-    let (wake, woken) = mpsc::sync_channel(1);
+fn spawn(name: &str, before: fn(), turn: impl Fn() + Send + 'static) -> mpsc::Sender<()> {
+    let (wake, mut woken) = mpsc::channel(1);
     let take_turns = move || {
-        while woken.recv().is_ok() {
+        while block_on(woken.recv()).is_some() {
             before();
             // This turn serves whoever asked meanwhile.
             _ = woken.try_recv();
             turn();
         }
     };
-    let thread = std::thread::Builder::new().name(name.into()).spawn(take_turns);
-    thread.expect("a starting process can have one more thread");
+    spawn_thread(name, take_turns);
     wake
 }
 

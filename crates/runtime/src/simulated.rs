@@ -23,6 +23,8 @@ use crate::{Instant, Runtime, Task, Work, enter, first};
 
 /// The wall clock starts in January 2027.
 const FIRST_WALL_TIME: Duration = Duration::from_secs(1_800_000_000);
+/// Otherwise a loop that waits until a time has passed would stay at that time for ever.
+const LEAST_WAIT: Duration = Duration::from_micros(1);
 
 pub struct Simulated {
     this: Weak<Self>,
@@ -221,6 +223,7 @@ impl Runtime for Simulated {
     }
 
     fn timer(&self, at: Instant) -> Task {
+        let at = at.max(self.now() + LEAST_WAIT);
         let timer = Timer((at, self.state.lock().number()), self.this.clone());
         Box::pin(poll_fn(move |context| {
             let Timer(key, runtime) = &timer;

@@ -23,6 +23,11 @@ async fn promises() {
     assert_eq!(timeout(Duration::ZERO, async { 1 }).await, Ok(1));
     assert_eq!(timeout(Duration::MAX, sleep(MOMENT)).await, Ok(()));
 
+    let now = Instant::now();
+    while now.elapsed().is_zero() {
+        block_for(Duration::ZERO);
+    }
+
     let failed = spawn_blocking(|| panic!("on purpose")).await;
     assert_eq!(failed.unwrap_err(), JobFailed::Panicked("on purpose".into()));
 

@@ -12,10 +12,12 @@ use daybook_catalog::RoleId;
 use daybook_format::Timestamp;
 use daybook_lock::Mutex;
 use daybook_projection::ReadAt;
+use daybook_runtime::{Random, first, random, timeout};
 use daybook_store::{Snapshot, View};
 use daybook_value::interrupt::Interrupt;
 use daybook_value::{Result, SqlError, Text};
 use daybook_write::WaitBudget;
+use rand::Rng;
 use tokio::sync::Notify;
 
 use crate::activity::Activity;
@@ -130,7 +132,7 @@ impl Caller {
 
     /// `None` if the statement's wait limit passes first.
     pub async fn within_wait_limit<T>(&self, wait: impl Future<Output = T>) -> Option<T> {
-        self.waits.spend(|left| tokio::time::timeout(left, wait)).await.ok()
+        self.waits.spend(|left| timeout(left, wait)).await.ok()
     }
 
     /// [`Caller::unless_canceled`], for a wait that also counts toward its statement's time.
@@ -145,12 +147,9 @@ impl Caller {
             if !self.is_canceled.load(SeqCst) {
                 notified.await;
             }
+            Err(errors::canceled())
         };
-        tokio::select! {
-            biased;
-            result = wait => result,
-            () = canceled => Err(errors::canceled()),
-        }
+        first(wait, canceled).await
     }
 }
 
@@ -158,7 +157,7 @@ impl Caller {
 pub async fn until_stopped<T>(clock: &Interrupt, wait: impl Future<Output = T>) -> Result<T> {
     let mut wait = std::pin::pin!(wait);
     loop {
-        match tokio::time::timeout(clock.time_left(), &mut wait).await {
+        match timeout(clock.time_left(), &mut wait).await {
             Ok(output) => return Ok(output),
             Err(_) => clock.check()?,
         }
@@ -209,7 +208,7 @@ impl Engine {
                 .with_hint("Close some, or use another projection."));
         }
         loop {
-            let session = rand::random_range(1..=i32::MAX as u32);
+            let session = Random.random_range(1..=i32::MAX as u32);
             if let Entry::Vacant(free) = callers.entry(session) {
                 return Ok(Seat(Arc::clone(free.insert(Arc::new(Caller {
                     engine: self.clone(),
@@ -220,7 +219,7 @@ impl Engine {
                     standing: Mutex::default(),
                     peer,
                     address: peer.map(|peer| peer.ip().to_string()).unwrap_or_default(),
-                    key: CancelKey { session, secret: rand::random() },
+                    key: CancelKey { session, secret: random() },
                     waits: WaitBudget::default(),
                     timeouts: Timeouts::default(),
                     holdings: SessionHoldings::default(),
@@ -230,7 +229,7 @@ impl Engine {
                     is_terminated: AtomicBool::new(false),
                     task: Mutex::default(),
                     activity: Mutex::new(Activity::new()),
-                    seed: rand::random(),
+                    seed: random(),
                     unsent: Unsent::default(),
                     failed_id: Mutex::default(),
                     long_work: Arc::default(),

@@ -11,6 +11,7 @@ use daybook_catalog::Catalog;
 use daybook_copy::{CopyEncoder, CopyOptions, Decoder, Format, unpack};
 use daybook_memory::Held;
 use daybook_query::ast::{Ident, ObjectName};
+use daybook_runtime::timeout;
 use daybook_value::interrupt::Interrupt;
 use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{Execution, Loader};
@@ -236,7 +237,7 @@ impl CopyIn {
     /// Waits for more data, unless the statement must end first.
     pub async fn in_time<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
         let limit = self.caller.engine.0.options.limits.time;
-        let waited = self.caller.in_time(&self.clock, tokio::time::timeout(limit, wait)).await?;
+        let waited = self.caller.in_time(&self.clock, timeout(limit, wait)).await?;
         waited.map_err(|_| SqlError::limit(format!("no COPY data came for {limit:?}")))
     }
 

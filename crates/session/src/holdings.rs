@@ -8,8 +8,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use daybook_runtime::{Instant, sleep};
 use daybook_value::Result;
-use tokio::time::{Instant, sleep};
 
 use crate::caller::Caller;
 use crate::plans::Planned;

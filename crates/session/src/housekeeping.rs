@@ -10,11 +10,11 @@ use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{KeyRange, Label, Position};
 use daybook_projection::{Finish, State, Transaction};
 use daybook_read_log::wall_clock;
+use daybook_runtime::{Random, block_on, sleep, spawn_blocking};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 use daybook_write::{commit_error, read_error, write_error};
-use tokio::runtime::Handle;
-use tokio::time::sleep;
+use rand::Rng;
 
 use crate::{Engine, request};
 
@@ -49,7 +49,7 @@ impl Engine {
         };
         let sweeps = async {
             loop {
-                sleep(MEAN_SWEEP_INTERVAL.mul_f64(rand::random_range(0.0..2.0))).await;
+                sleep(MEAN_SWEEP_INTERVAL.mul_f64(Random.random_range(0.0..2.0))).await;
                 if let Err(error) = self.delete_expired_requests().await {
                     tracing::warn!(%error, "expired request ids were not deleted");
                 }
@@ -62,7 +62,7 @@ impl Engine {
 
     async fn delete_leftovers(&self) -> Result<()> {
         let engine = self.clone();
-        let finding = tokio::task::spawn_blocking(move || engine.0.writer.find_leftovers());
+        let finding = spawn_blocking(move || engine.0.writer.find_leftovers());
         match finding.await.map_err(|error| SqlError::internal(error.to_string()))?? {
             Some(leftovers) => self.0.writer.delete_leftovers(leftovers).await,
             None => Ok(()),
@@ -72,7 +72,7 @@ impl Engine {
     /// Deletes the records of request ids that have expired, and counts them.
     pub async fn delete_expired_requests(&self) -> Result<u64> {
         let engine = self.clone();
-        let sweep = tokio::task::spawn_blocking(move || Handle::current().block_on(engine.sweep()));
+        let sweep = spawn_blocking(move || block_on(engine.sweep()));
         sweep.await.map_err(|error| SqlError::internal(error.to_string()))?
     }
 

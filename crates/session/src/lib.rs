@@ -15,6 +15,8 @@
 //!
 //! `docs/transactions.md` says what clients see.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod activity;
 mod arguments;
 mod budget;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use daybook_catalog::{Catalog, Role};
 use daybook_format::Position;
+use daybook_runtime::sleep;
 use daybook_value::{Result, SqlError, SqlState};
 
 use crate::Engine;
@@ -59,7 +60,7 @@ impl Engine {
     pub(crate) async fn end_locked_out_sessions(&self) {
         let mut swept = Position::ORIGIN;
         loop {
-            tokio::time::sleep(SWEEP_INTERVAL).await;
+            sleep(SWEEP_INTERVAL).await;
             if self.0.projection.view().schema_changed() != swept
                 && let Ok(today) = self.0.local_catalog()
             {

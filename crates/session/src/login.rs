@@ -8,6 +8,7 @@ use daybook_catalog::{Role, RoleId, Verifier};
 use daybook_format::Position;
 use daybook_projection::{ReadAt, State};
 use daybook_read_log::Room;
+use daybook_runtime::{random, sleep_until, timeout};
 use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, SqlState};
 use ring::hmac;
@@ -33,14 +34,14 @@ impl Engine {
     pub async fn begin_login(&self, role: &str, peer: Option<SocketAddr>) -> Result<Login> {
         let shared = &*self.0;
         check_serving(shared)?;
-        let room = tokio::time::timeout(FRESH_ROLES_WAIT, shared.read_log.wait_for(Room::Usual));
+        let room = timeout(FRESH_ROLES_WAIT, shared.read_log.wait_for(Room::Usual));
         room.await.map_err(|_| {
             let message = "this projection cannot record a login: its read log is full";
             SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
                 .with_hint("Use another projection.")
         })?;
         // Until custody is taken, the session's answers would all wait for commits.
-        let custody = tokio::time::timeout(FRESH_ROLES_WAIT, shared.read_log.wait_for_custody());
+        let custody = timeout(FRESH_ROLES_WAIT, shared.read_log.wait_for_custody());
         _ = tokio::join!(custody, shared.projection.read(ReadAt::Fresh, FRESH_ROLES_WAIT));
         let found =
             role_in(shared, &roles_in_force(shared).await?, role)?.filter(|role| role.login);
@@ -104,7 +105,7 @@ impl Login {
             Some(proved) => Ok((self, proved)),
             None => {
                 let refusal = self.refuse();
-                tokio::time::sleep_until(turn.fail()).await;
+                sleep_until(turn.fail()).await;
                 Err(refusal)
             }
         }
@@ -181,7 +182,7 @@ fn decoy(shared: &Shared, role: &str) -> Verifier {
     Verifier {
         salt: salt.as_ref()[..16].to_vec(),
         iterations: 4096,
-        stored_key: rand::random(),
-        server_key: rand::random(),
+        stored_key: random(),
+        server_key: random(),
     }
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use daybook_catalog::RoleId;
 use daybook_lock::Mutex;
+use daybook_runtime::{sleep, spawn_blocking};
 use daybook_store::{Outdated, View};
 use daybook_value::{Result, SqlError};
 
@@ -69,9 +70,9 @@ impl Engine {
     /// Never returns.
     pub(crate) async fn limit_pins(&self) {
         loop {
-            tokio::time::sleep(REVIEW_INTERVAL).await;
+            sleep(REVIEW_INTERVAL).await;
             let engine = self.clone();
-            _ = tokio::task::spawn_blocking(move || engine.mark_oldest_pins()).await;
+            _ = spawn_blocking(move || engine.mark_oldest_pins()).await;
         }
     }
 

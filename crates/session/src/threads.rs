@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_catalog::RoleId;
 use daybook_lock::Mutex;
+use daybook_runtime::spawn_blocking;
 use daybook_value::{Result, SqlError, SqlState};
 use foldhash::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -86,7 +87,7 @@ impl Caller {
     ) -> Result<T> {
         let permit = self.thread_in_time(Lane::Writes).await?;
         let interrupt = self.interrupt(None, self.statement_timeout());
-        let done = tokio::task::spawn_blocking(move || {
+        let done = spawn_blocking(move || {
             let _permit = permit;
             interrupt.watch(work)
         });

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_lock::Mutex;
+use daybook_runtime::{Instant, sleep_until, timeout};
 use daybook_value::{Result, SqlError, SqlState};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep_until, timeout};
 
 /// How long a wrong password holds up every attempt from its address for its role.
 const FAILURE_PAUSE: Duration = Duration::from_millis(500);
@@ -84,45 +84,50 @@ fn crowded() -> SqlError {
 
 #[cfg(test)]
 mod tests {
-    use tokio::task::JoinSet;
+    use daybook_runtime::{Simulated, block_on, sleep, spawn_blocking};
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn the_pause_outlasts_its_attempt_and_holds_up_nobody_else() {
-        let (turnstiles, began) = (Turnstiles::default(), Instant::now());
-        turnstiles.enter("here", "ann").await.unwrap().fail();
-        for other in 0..10_000 {
-            turnstiles.enter("here", &other.to_string()).await.unwrap();
-        }
-        turnstiles.enter("there", "ann").await.unwrap();
-        assert_eq!(began.elapsed(), Duration::ZERO);
-        assert!(turnstiles.open.lock().len() < 100);
-        turnstiles.enter("here", "ann").await.unwrap();
-        assert!(began.elapsed() >= FAILURE_PAUSE);
+    #[test]
+    fn the_pause_outlasts_its_attempt_and_holds_up_nobody_else() {
+        Simulated::run(1, async {
+            let (turnstiles, began) = (Turnstiles::default(), Instant::now());
+            turnstiles.enter("here", "ann").await.unwrap().fail();
+            for other in 0..10_000 {
+                turnstiles.enter("here", &other.to_string()).await.unwrap();
+            }
+            turnstiles.enter("there", "ann").await.unwrap();
+            assert_eq!(began.elapsed(), Duration::ZERO);
+            assert!(turnstiles.open.lock().len() < 100);
+            turnstiles.enter("here", "ann").await.unwrap();
+            assert!(began.elapsed() >= FAILURE_PAUSE);
+        });
     }
 
     /// How many of a hundred attempts at once are judged, and how long they all take.
-    async fn crowd(is_wrong: fn(u32) -> bool) -> (usize, Duration) {
+    fn crowd(is_wrong: fn(u32) -> bool) -> (usize, Duration) {
         let (turnstiles, began) = (Arc::new(Turnstiles::default()), Instant::now());
-        let attempts = JoinSet::from_iter((0..100).map(|number| {
+        let attempts = Vec::from_iter((0..100).map(|number| {
             let turnstiles = Arc::clone(&turnstiles);
-            async move {
+            let attempt = async move {
                 let turn = turnstiles.enter("here", "ann").await.ok()?;
                 match is_wrong(number) {
                     true => _ = turn.fail(),
-                    false => tokio::time::sleep(WAIT_LIMIT / 10).await,
+                    false => sleep(WAIT_LIMIT / 10).await,
                 }
                 Some(())
-            }
+            };
+            spawn_blocking(|| block_on(attempt))
         }));
-        (attempts.join_all().await.into_iter().flatten().count(), began.elapsed())
+        (attempts.into_iter().filter_map(|it| block_on(it).unwrap()).count(), began.elapsed())
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn only_a_queue_of_wrong_passwords_is_cut_short() {
-        assert_eq!(crowd(|number| number == 0).await.0, 100);
-        let (judged, took) = crowd(|_| true).await;
-        assert!((6..=8).contains(&judged) && took < WAIT_LIMIT * 3 / 2, "{judged} in {took:?}");
+    #[test]
+    fn only_a_queue_of_wrong_passwords_is_cut_short() {
+        Simulated::run(1, async {
+            assert_eq!(crowd(|number| number == 0).0, 100);
+            let (judged, took) = crowd(|_| true);
+            assert!((6..=8).contains(&judged) && took < WAIT_LIMIT * 3 / 2, "{judged} in {took:?}");
+        });
     }
 }

@@ -7,10 +7,10 @@ use daybook_catalog::Replay;
 use daybook_format::protocol::{Answer, OWN_WAIT_LIMIT, Query, Stretch};
 use daybook_format::{ClusterVersion, Entry, Label, Position, key};
 use daybook_projection::{ReadAt, State};
+use daybook_runtime::{Instant, sleep};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 use daybook_write::{commit_error, read_error, write_error};
-use tokio::time::Instant;
 
 use crate::Engine;
 use crate::engine::Shared;
@@ -55,7 +55,7 @@ impl Engine {
             {
                 tracing::debug!(%error, "the cluster version was not raised");
             }
-            tokio::time::sleep(UPGRADE_GAP).await;
+            sleep(UPGRADE_GAP).await;
         }
     }
 
@@ -86,7 +86,7 @@ impl Engine {
             else {
                 // A large entry on a slow link would otherwise start again for ever.
                 limit = LONGEST_ANSWER.min(limit * 2);
-                tokio::time::sleep(UPGRADE_GAP).await;
+                sleep(UPGRADE_GAP).await;
                 continue;
             };
             let follows =

@@ -16,9 +16,8 @@ use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
 use daybook_evidence::read_log::{Kind, MAX_REFUSED_BYTES, Record, put_parameter, type_names};
 use daybook_format::{Actor, Position};
 use daybook_read_log::{FREE_BYTES, Outlive, Provisional, ReadLog, Room, Ticket};
+use daybook_runtime::{block_on, timeout};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
-use tokio::runtime::Handle;
-use tokio::time::timeout;
 
 pub(crate) use self::unsent::Unsent;
 pub(crate) use self::writes::{Matched, is_read};
@@ -329,7 +328,7 @@ impl Job {
     pub fn witness_inner_read(&self, asked: Asked<'_>, at: (Position, &Catalog)) -> Result<()> {
         let Some(ticket) = self.add_read(asked, at, true)? else { return Ok(()) };
         let safe = self.caller.wait_until_safe(ticket, Outlive::Disk);
-        Handle::current().block_on(self.caller.unless_canceled(safe))
+        block_on(self.caller.unless_canceled(safe))
     }
 
     fn add_read(
@@ -346,7 +345,7 @@ impl Job {
         }
         self.with_record(asked, (asked.kind(), Some(at)), |record| {
             if may_block && caller.must_wait_to_read(today) {
-                Handle::current().block_on(caller.unless_canceled(async {
+                block_on(caller.unless_canceled(async {
                     let room = caller.within_wait_limit(read_log.wait_for(Room::Usual)).await;
                     room.ok_or_else(|| not_recorded(caller.waits.limit()))
                 }))?;

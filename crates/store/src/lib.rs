@@ -8,6 +8,8 @@
 //! The store has no write-ahead log: after a crash its caller applies again from
 //! [`Store::durable`]. It has no threads or clock either. `docs/store.md` gives the byte formats.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod audit;
 mod cursors;
 mod directory;

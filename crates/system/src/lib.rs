@@ -1,6 +1,8 @@
 //! The tables and functions of the schema `daybook` that show the log. To add a table, give it a
 //! row in `TABLES`.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod changes;
 mod coverage;
 mod document;

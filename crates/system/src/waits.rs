@@ -1,14 +1,12 @@
 //! One run's waits for the log's answers, on a thread that may block.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, Wake, Waker};
-use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use daybook_projection::ReadError;
+use daybook_runtime::{Instant, block_at_most};
 use daybook_value::{Result, interrupt};
 use daybook_write::WaitBudget;
 
@@ -20,14 +18,6 @@ pub struct LogWaits<'a> {
     /// A copy, since a cursor's query runs beside its session's later statements.
     own: WaitBudget,
     has_asked: AtomicBool,
-}
-
-struct Unpark(Thread);
-
-impl Wake for Unpark {
-    fn wake(self: Arc<Self>) {
-        self.0.unpark();
-    }
 }
 
 impl<'a> LogWaits<'a> {
@@ -45,14 +35,13 @@ impl<'a> LogWaits<'a> {
     where
         F: Future<Output = Result<T, ReadError>>,
     {
-        let (waker, started) = (Waker::from(Arc::new(Unpark(thread::current()))), Instant::now());
+        let started = Instant::now();
         let mut answer = pin!(ask(self.own.left()));
         let answer = loop {
-            if let Poll::Ready(answer) = answer.as_mut().poll(&mut Context::from_waker(&waker)) {
+            if let Some(answer) = block_at_most(CHECK_EVERY, &mut answer) {
                 break answer;
             }
             interrupt::check()?;
-            thread::park_timeout(CHECK_EVERY);
         };
         if answer.is_err() || !self.has_asked.swap(true, Relaxed) {
             let waited = started.elapsed();
@@ -67,6 +56,10 @@ impl<'a> LogWaits<'a> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use daybook_runtime::block_for;
+
     use super::*;
 
     #[test]
@@ -77,7 +70,7 @@ mod tests {
         let (waits, wait) = (LogWaits::new(&statement), Duration::from_millis(5));
         let ask = || {
             let answer = async |given| {
-                thread::sleep(wait);
+                block_for(wait);
                 Ok(given)
             };
             waits.ask(answer).unwrap()
@@ -95,7 +88,7 @@ mod tests {
         next.set_left(left);
         query.detach();
         let answer = async |given| {
-            thread::sleep(Duration::from_millis(5));
+            block_for(Duration::from_millis(5));
             Ok(given)
         };
         assert_eq!(query.watch(|| LogWaits::new(&next).ask(answer)).unwrap(), limit);

@@ -5,6 +5,8 @@
 //! arguments and the [`Context`], so it is the same on every machine. `docs/types.md` lists what
 //! is supported and specifies the stored bytes.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod aggregate;
 pub mod binary;
 mod cast;

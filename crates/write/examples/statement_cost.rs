@@ -10,10 +10,10 @@ use daybook_format::{Label, Position};
 use daybook_projection::Transaction;
 use daybook_projection::standalone::Standalone;
 use daybook_query::{Context, NoExtensions, parse};
+use daybook_runtime::block_on;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, Value, text};
 use daybook_write::{Drawn, Execution, Plan, WaitBudget, Writer, commit_error, read_error};
-use pollster::block_on;
 
 const WAIT_LIMIT: Duration = Duration::from_secs(60);
 const DIRECTIONS: &str = "Take one tablet by mouth twice a day with food";

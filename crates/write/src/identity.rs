@@ -8,11 +8,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use daybook_catalog::{Catalog, Column, Identity, spaces};
 use daybook_format::{DecodeError, Label, Position, Space};
 use daybook_projection::Transaction;
+use daybook_runtime::{Instant, block_at_most, block_on};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
 use parking_lot::Mutex;
@@ -25,7 +26,7 @@ const LARGEST_BLOCK: u64 = 1 << 16;
 
 /// The blocks that this process holds, by counter.
 #[derive(Default)]
-pub(crate) struct Reserves(Mutex<BTreeMap<Space, Arc<Mutex<Block>>>>);
+pub(crate) struct Reserves(Mutex<BTreeMap<Space, Arc<tokio::sync::Mutex<Block>>>>);
 
 #[derive(Default)]
 struct Block {
@@ -155,7 +156,7 @@ fn shared(run: &Execution<'_>, catalog: &Catalog, counter: Space, largest: u64) 
         let block = Arc::clone(run.writer.reserves.0.lock().entry(counter).or_default());
         let (left, started) = (run.waits.left(), Instant::now());
         let still_left = || left.saturating_sub(started.elapsed());
-        let Some(mut block) = block.try_lock_for(left) else {
+        let Some(mut block) = block_at_most(left, block.lock()) else {
             return Err(not_reserved("another session's reservation did not finish in time"));
         };
         if block.left.is_empty() {
@@ -191,7 +192,7 @@ fn reserve(
         write(txn, counter, first + size).map(|()| first..first + size)
     });
     // Whatever became of the reservation, the client's own transaction has written nothing.
-    let (block, _) = pollster::block_on(reserving).map_err(|error| match error.code {
+    let (block, _) = block_on(reserving).map_err(|error| match error.code {
         SqlState::STATEMENT_COMPLETION_UNKNOWN => not_reserved("the log did not answer in time"),
         _ => error,
     })?;

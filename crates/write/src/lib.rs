@@ -11,6 +11,8 @@
 //!
 //! `docs/schema.md` and `docs/roles.md` say what users see.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod ddl;
 mod dml;
 mod errors;

@@ -3,13 +3,14 @@
 //! All three are ordinary keys. Moving the horizon reads the holds and the period, and placing a
 //! hold reads the horizon, so the leader's check of reads settles every race between them.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use daybook_catalog::{Catalog, spaces};
 use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{DecodeError, Label, Position, Timestamp, key};
 use daybook_projection::{ReadAt, ReadError, Transaction};
 use daybook_query::{Binder, Expr};
+use daybook_runtime::{Instant, block_on};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 use sqlparser::ast;
@@ -98,7 +99,7 @@ fn committed(run: &Execution<'_>, position: i64) -> Result<(Position, Snapshot)>
     let negative = |_| SqlError::invalid_parameter(format!("position {position} is negative"));
     let position = Position::new(u64::try_from(position).map_err(negative)?);
     let read = run.waits.read(&run.writer.projection, ReadAt::AtLeast(position));
-    Ok((position, pollster::block_on(read)?))
+    Ok((position, block_on(read)?))
 }
 
 fn advance(run: &mut Execution<'_>, to: i64) -> Result<()> {
@@ -114,7 +115,7 @@ fn advance(run: &mut Execution<'_>, to: i64) -> Result<()> {
         if let Some(period) = period(run.txn)? {
             let expiry = expiry(latest.stamp(to)?.time, period)?;
             let reaching = run.waits.spend(|left| clock_after(run.writer, expiry, left));
-            if pollster::block_on(reaching)?.is_none() {
+            if block_on(reaching)?.is_none() {
                 let message = format!("position {to} is still within the retention period");
                 return Err(refusal(message).with_hint("See daybook.set_retention."));
             }

@@ -2,9 +2,10 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use daybook_projection::{Projection, ReadAt, ReadError};
+use daybook_runtime::Instant;
 use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError};
 

@@ -1,10 +1,12 @@
 //! What one projection's writing statements share, and the work that follows a commit.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, CatalogCache, ClusterKey, Replay};
 use daybook_format::{Label, Position, Space, Timestamp};
 use daybook_projection::{Projection, ReadAt, Transaction};
+use daybook_runtime::random;
 use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, interrupt};
 use parking_lot::Mutex;
@@ -18,6 +20,8 @@ pub struct Writer {
     pub(crate) projection: Projection,
     pub(crate) key: ClusterKey,
     pub(crate) reserves: Reserves,
+    /// Counts the rows that it inserts in tables with no key, from a random start.
+    pub(crate) hidden_keys: AtomicU64,
     /// For the transactions that this crate starts itself.
     pub(crate) catalogs: CatalogCache,
     pub(crate) sweep: Mutex<sweep::Progress>,
@@ -107,6 +111,7 @@ impl Writer {
             projection,
             key,
             reserves: Reserves::default(),
+            hidden_keys: AtomicU64::new(random::<u64>() >> 1),
             catalogs: CatalogCache::default(),
             sweep: Mutex::default(),
             check_setting: |_, _| Err(SqlError::unsupported("ALTER ROLE ... SET")),

@@ -256,7 +256,7 @@ fn workers(
         let (queue, inbox) = (queue.clone(), inbox.clone());
         spawn_worker(name, priority, move || {
             for job in std::iter::from_fn(|| queue.lock().recv().ok()) {
-                let done = job.run_and_rest(|| clock::now().wall);
+                let done = job.run_and_rest(|| clock::now().wall, std::thread::sleep);
                 give(&inbox, Arrival::Input(Input::Done(done)));
             }
         });

@@ -5,14 +5,16 @@ mod lockstep;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, JoinHandle, Thread};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use daybook_disk::SimDisk;
 use daybook_format::{LogId, Now, ProjectionId, Time, Timestamp};
 use daybook_lock::Mutex;
 use daybook_log::{Done, Job, Sizes};
+use daybook_runtime::{Instant, block_at_most, block_for, block_on, since_1970, spawn_thread};
 use daybook_store::{Options, Store};
+use futures_channel::oneshot;
+use tokio::sync::Notify;
 
 use crate::{Config, Host, Projection, State, TICK};
 pub use lockstep::{Lockstep, Route, Surroundings};
@@ -24,7 +26,7 @@ pub struct Standalone {
     starved: Arc<Mutex<Option<ProjectionId>>>,
     are_deaf: Arc<Mutex<bool>>,
     clock_error: Arc<Mutex<Duration>>,
-    thread: Option<JoinHandle<()>>,
+    thread: Option<daybook_runtime::Job<()>>,
 }
 
 impl Standalone {
@@ -44,22 +46,22 @@ impl Standalone {
         let to_deafen = are_deaf.clone();
         let clock_error = Arc::new(Mutex::new(Duration::ZERO));
         let ahead = clock_error.clone();
-        let (ready, serving) = std::sync::mpsc::channel();
-        let thread = thread::spawn(move || {
+        let (ready, serving) = oneshot::channel();
+        let thread = spawn_thread("standalone", move || {
             let mut cluster = Cluster::new(&body, projections, ahead);
             while cluster.nodes.projections().any(|each| each.status().state != State::Serving) {
                 cluster.turn();
             }
-            ready.send(cluster.nodes.projections().cloned().collect()).expect("the starter waits");
+            _ = ready.send(cluster.nodes.projections().cloned().collect());
             while !stopped.load(Ordering::Relaxed) {
                 cluster.nodes.starved = *to_starve.lock();
                 cluster.nodes.are_deaf = *to_deafen.lock();
                 cluster.turn();
-                thread::sleep(delay);
+                block_for(delay);
             }
         });
         Self {
-            projections: serving.recv().expect("the cluster starts"),
+            projections: block_on(serving).expect("the cluster starts"),
             stop,
             starved,
             are_deaf,
@@ -92,20 +94,20 @@ impl Standalone {
 impl Drop for Standalone {
     fn drop(&mut self) {
         self.stop.store(true, Ordering::Relaxed);
-        let ended = self.thread.take().map(JoinHandle::join);
-        assert!(thread::panicking() || matches!(ended, Some(Ok(()))), "the cluster panicked");
+        let ended = self.thread.take().map(block_on);
+        assert!(std::thread::panicking() || matches!(ended, Some(Ok(()))), "the cluster panicked");
     }
 }
 
 struct Clock {
     started: Instant,
-    driver: Thread,
+    has_work: Notify,
     ahead: Arc<Mutex<Duration>>,
 }
 
 impl Clock {
     fn both(&self) -> Now {
-        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + *self.ahead.lock();
+        let wall = since_1970() + *self.ahead.lock();
         Now { time: self.now(), wall: Timestamp(wall.as_micros() as i64) }
     }
 }
@@ -116,13 +118,13 @@ impl Host for Clock {
     }
 
     fn wake(&self) {
-        self.driver.unpark();
+        self.has_work.notify_one();
     }
 }
 
 impl Surroundings for &Clock {
     fn run(&mut self, job: Job) -> Done {
-        job.run_and_rest(|| self.both().wall)
+        job.run_and_rest(|| self.both().wall, block_for)
     }
 }
 
@@ -134,7 +136,7 @@ struct Cluster {
 
 impl Cluster {
     fn new(body: &[u8], projections: u16, ahead: Arc<Mutex<Duration>>) -> Self {
-        let clock = Arc::new(Clock { started: Instant::now(), driver: thread::current(), ahead });
+        let clock = Arc::new(Clock { started: Instant::now(), has_work: Notify::new(), ahead });
         let mut nodes = Lockstep::new(1, Sizes::default(), body);
         nodes.start_log(LogId(0), 1, clock.both());
         assert_eq!(nodes.replicas().count(), 1, "the log opens");
@@ -159,7 +161,7 @@ impl Cluster {
             self.ticked = now.time;
         }
         if !self.nodes.round(now, is_tick, &mut &*self.clock) {
-            thread::park_timeout(TICK);
+            block_at_most(TICK, self.clock.has_work.notified());
         }
     }
 }

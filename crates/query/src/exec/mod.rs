@@ -31,8 +31,9 @@ mod window;
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use daybook_runtime::Instant;
 use daybook_value::{Result, SqlError, SqlState, Value};
 
 pub(crate) use decode::Decoder;

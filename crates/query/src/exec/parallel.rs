@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, sync_channel};
 
+use daybook_runtime::is_parallel;
 use daybook_value::{Result, Value};
 use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
@@ -29,6 +30,7 @@ const BATCHES_AHEAD: usize = 16;
 const STACK_BYTES: usize = 4 << 20;
 
 /// `None` if the system would not start its threads.
+#[expect(clippy::disallowed_methods, reason = "only a parallel runtime gets permits for it")]
 static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     let pool = ThreadPoolBuilder::new().num_threads((2 * *MACHINE_CORES).max(8));
     pool.start_handler(|_| give_way())
@@ -55,7 +57,7 @@ struct Permits(usize);
 impl Permits {
     fn take(wanted: usize) -> Self {
         // Starting the pool takes far longer than a small query.
-        if wanted == 0 {
+        if wanted == 0 || !is_parallel() {
             return Self(0);
         }
         // A thread of the pool that waited for others would pick up unrelated work meanwhile.
@@ -283,6 +285,7 @@ impl Stream<'_> {
     }
 
     /// Each part from `first` on has a channel, and the channels queue up in order of part.
+    #[expect(clippy::disallowed_methods, reason = "only a parallel runtime gets permits")]
     fn spread<T: Default + Send>(
         &self,
         first: usize,

@@ -1,8 +1,9 @@
 //! Functions that ask about the session or the server.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use daybook_runtime::{Instant, block_for};
 use daybook_value::{Result, SqlError, Type, Value};
 
 use super::{SessionFunction, SessionHost, SessionTable, receipt, requests, sessions};
@@ -149,7 +150,7 @@ fn sleep(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let wanted = Duration::try_from_secs_f64(seconds).unwrap_or_default();
     while let Some(left) = wanted.checked_sub(started.elapsed()) {
         daybook_value::interrupt::check()?;
-        std::thread::sleep(left.min(SLEEP_STEP));
+        block_for(left.min(SLEEP_STEP));
     }
     Ok("".into())
 }

@@ -32,6 +32,7 @@ use daybook_format::Position;
 use daybook_projection::LastWrite;
 use daybook_query::ReadPoint;
 use daybook_read_log::wall_clock;
+use daybook_runtime::Instant;
 use daybook_store::Reader;
 use daybook_value::{Context, Result, SqlError, SqlState, Timestamp};
 use foldhash::HashMap;
@@ -113,7 +114,7 @@ pub struct Session {
     has_queried: bool,
     /// The request is a script of several statements, which is a block of its own.
     is_in_script: bool,
-    next_review: tokio::time::Instant,
+    next_review: Instant,
     /// See [`Session::note_early_commit`].
     has_committed_early: bool,
     /// That commit had a request id or a reason.
@@ -153,7 +154,7 @@ impl Session {
             closed_from: None,
             has_queried: false,
             is_in_script: false,
-            next_review: tokio::time::Instant::now(),
+            next_review: Instant::now(),
             has_committed_early: false,
             has_spent_label_early: false,
             opening: Default::default(),

@@ -2,8 +2,8 @@
 
 use std::pin::pin;
 
+use daybook_runtime::{Instant, timeout_at};
 use daybook_value::Result;
-use tokio::time::{Instant, timeout_at};
 
 use super::Session;
 use crate::pins::REVIEW_INTERVAL;

@@ -10,11 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_query::Sink;
+use daybook_runtime::{Instant, block_on, first, spawn, spawn_blocking, timeout};
 use daybook_value::interrupt::Interrupt;
 use daybook_value::{Result, Value};
-use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout};
 
 use super::progress::Progress;
 use super::{Batch, Digest, Parcel, Returns};
@@ -69,7 +68,7 @@ struct Pass<'a> {
 
 impl Producer {
     pub fn start(self, source: Source, permit: Permit) {
-        tokio::task::spawn_blocking(move || self.run(source, permit));
+        spawn_blocking(move || self.run(source, permit));
     }
 
     /// The clock of an idle client does not limit the query's work, so this does.
@@ -97,7 +96,7 @@ impl Producer {
         let Pass { rows, mut ahead, has_stopped, .. } = pass;
         drop(permit);
         if has_stopped {
-            tokio::spawn(self.deliver(ahead, Some(source)));
+            spawn(self.deliver(ahead, Some(source)));
             return;
         }
         let result = result.and_then(|()| self.batched.end());
@@ -110,7 +109,7 @@ impl Producer {
             false => Some(last),
         });
         if !ahead.is_empty() {
-            tokio::spawn(self.deliver(ahead, None));
+            spawn(self.deliver(ahead, None));
         }
     }
 
@@ -122,10 +121,12 @@ impl Producer {
             }
             let source = source?;
             self.channel.reserve().await.ok()?;
-            tokio::select! {
-                permit = self.caller.thread(Lane::Queries) => Some((source, permit)),
-                () = self.channel.closed() => None,
-            }
+            let resumed = async { Some((source, self.caller.thread(Lane::Queries).await)) };
+            let closed = async {
+                self.channel.closed().await;
+                None
+            };
+            first(closed, resumed).await
         };
         if let Ok(Some((source, permit))) = until_stopped(&self.interrupt, taken).await {
             self.start(source, permit);
@@ -189,7 +190,7 @@ impl Pass<'_> {
         let room = async { until_stopped(interrupt, timeout(patience, channel.reserve())).await };
         interrupt.detach();
         interrupt.end_stretch();
-        let room = Handle::current().block_on(room)?;
+        let room = block_on(room)?;
         self.producer.begin_stretch();
         self.began += now.elapsed();
         match room {

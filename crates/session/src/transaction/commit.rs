@@ -6,11 +6,10 @@ use std::time::Duration;
 use daybook_catalog::spaces;
 use daybook_format::{Label, Position};
 use daybook_projection::{Ack, CommitError, Finish, Script};
+use daybook_runtime::{JobFailed, block_on, spawn_blocking};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{Stamp, Stopped, commit_error, read_error, write_error};
-use tokio::runtime::Handle;
-use tokio::task::JoinError;
 
 use super::{LARGE_BYTES, Logged, Step, Work};
 use crate::fate::Fate;
@@ -102,10 +101,10 @@ impl Work {
         let (caller, request_id) = (Arc::clone(&self.caller), self.request_id.clone());
         // Its connection looks for this only when its own task is polled.
         let _long_work = Arc::clone(&caller.long_work);
-        let proposed = tokio::task::spawn_blocking(move || {
+        let proposed = spawn_blocking(move || {
             let (actor, reason) = (&caller.actor(&settings.person), &settings.reason);
             let label = Label { actor, request_id: &request_id, reason };
-            (pollster::block_on(attempts.finish(&run.txn, label)), attempts, run)
+            (block_on(attempts.finish(&run.txn, label)), attempts, run)
         });
         let (finish, attempts, run) =
             proposed.await.map_err(|_| commit_error(CommitError::Unknown))?;
@@ -274,15 +273,15 @@ impl Work {
             let interrupt = Arc::clone(&interrupt);
             let (caller, settings) = (Arc::clone(&self.caller), Arc::clone(settings));
             // Not a `Long`: the entry has committed, so there is no refusing for want of a thread.
-            let work = tokio::task::spawn_blocking(move || {
+            let work = spawn_blocking(move || {
                 let (actor, reason) = (&caller.actor(&settings.person), &settings.reason);
                 let label = Label { actor, request_id: "", reason };
                 let writer = &caller.engine.0.writer;
                 let work = writer.follow_up(*follow_up, committed, &label, settings.wait_limit);
-                interrupt.watch(|| Handle::current().block_on(work))
+                interrupt.watch(|| block_on(work))
             });
             let failed =
-                |error: JoinError| Stopped::Unfinished(SqlError::internal(error.to_string()));
+                |error: JobFailed| Stopped::Unfinished(SqlError::internal(error.to_string()));
             let reached =
                 work.await.map_err(failed).flatten().map_err(|stopped| match stopped {
                     Stopped::Undone(error) if is_alone => {

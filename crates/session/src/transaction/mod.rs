@@ -23,6 +23,7 @@ use std::sync::Arc;
 use daybook_catalog::Catalog;
 use daybook_format::Position;
 use daybook_projection::{Attempts, LastWrite, ReadAt, ReadError, Script, Transaction};
+use daybook_runtime::spawn_blocking;
 use daybook_value::{Result, SqlError, SqlState, Text};
 use daybook_write::{Drawn, read_error};
 
@@ -525,11 +526,9 @@ impl Work {
 
 impl Drop for Work {
     fn drop(&mut self) {
-        if self.held_bytes() > LARGE_BYTES
-            && let Ok(runtime) = tokio::runtime::Handle::try_current()
-        {
+        if self.held_bytes() > LARGE_BYTES {
             let contents = (self.run.take(), std::mem::take(&mut self.steps));
-            runtime.spawn_blocking(move || drop(contents));
+            spawn_blocking(move || drop(contents));
         }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use daybook_format::Position;
 use daybook_projection::{Attempts, CommitError, Finish, Script, Transaction};
+use daybook_runtime::yield_now;
 use daybook_value::{Result, SqlError};
 use daybook_write::{FollowUp, commit_error};
 
@@ -143,7 +144,7 @@ impl Work {
         self.current().is_again = true;
         for place in 0..self.steps.len() {
             if place % STEPS_PER_YIELD == STEPS_PER_YIELD - 1 {
-                tokio::task::yield_now().await;
+                yield_now().await;
             }
             self.check_schema_errors(place).await?;
             let mark = self.caller.unsent.mark();

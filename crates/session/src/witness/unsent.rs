@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use daybook_read_log::{Outlive, Ticket};
+use daybook_runtime::{Instant, sleep_until, timeout, timeout_at};
 use daybook_value::Result;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::not_recorded;
 use crate::caller::Caller;

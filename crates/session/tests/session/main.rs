@@ -25,6 +25,7 @@ mod reruns;
 mod retries;
 mod revocations;
 mod schema_errors;
+mod seeded;
 mod shared_threads;
 mod shown;
 mod snapshots;
@@ -58,9 +59,13 @@ impl Cluster {
     }
 
     fn with_delay(options: Options, delay: Duration) -> Self {
+        Self::with_each([options.clone(), options], delay)
+    }
+
+    fn with_each(options: [Options; 2], delay: Duration) -> Self {
         let genesis = genesis("admin", "secret", &ClusterKey::new(KEY));
         let running = Standalone::with_delay(&genesis, 2, delay);
-        let engines = [0, 1].map(|n| Engine::new(running.projection(n), KEY, options.clone()));
+        let engines = [0, 1].map(|n| Engine::new(running.projection(n), KEY, options[n].clone()));
         Self { engines, running }
     }
 

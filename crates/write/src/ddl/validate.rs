@@ -13,6 +13,7 @@ use std::thread;
 use daybook_catalog::{ForeignKey, Table, encode_key};
 use daybook_format::{KeyHash, KeyRange, Space};
 use daybook_query::{Context, Env, Expr};
+use daybook_runtime::is_parallel;
 use daybook_store::{Reader, Snapshot, Version, Watch};
 use daybook_value::{Result, SqlError, Value};
 use foldhash::HashSet;
@@ -112,8 +113,10 @@ fn first_failing<'p>(
             failing.fetch_min(number, Relaxed);
         }
     };
-    let threads = (context.limits.cores / 2).clamp(1, parts.len().max(1));
+    let cores = if is_parallel() { context.limits.cores / 2 } else { 1 };
+    let threads = cores.clamp(1, parts.len().max(1));
     let work = &daybook_value::interrupt::inherited(work);
+    #[expect(clippy::disallowed_methods, reason = "it starts none unless the runtime is parallel")]
     thread::scope(|scope| -> Result<()> {
         let others: Vec<_> = (1..threads).map(|_| scope.spawn(work)).collect();
         let failed = |_| SqlError::internal("a thread that tested rows failed");

@@ -1,7 +1,6 @@
 //! One statement's changes to one table, from rows to keys, before any is written.
 
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use daybook_catalog::{Catalog, Index, Table};
@@ -378,11 +377,9 @@ fn remove_unbuilt(run: &mut Execution<'_>, key: &[u8], value: &[u8]) -> Result<(
     (0..2).try_for_each(|_| run.txn.delete(key.to_vec(), value.to_vec()).map_err(write_error))
 }
 
-/// The snapshot's position, then a count that each process starts at random. A session's rows
+/// The snapshot's position, then a count that each writer starts at random. A session's rows
 /// therefore sort in the order of their insertion, and no two inserts read a common key.
 fn put_hidden_key(run: &Execution<'_>, key: &mut Vec<u8>) {
-    static COUNT: LazyLock<AtomicU64> =
-        LazyLock::new(|| AtomicU64::new(rand::random::<u64>() >> 1));
     key.extend_from_slice(&run.txn.position().get().to_be_bytes());
-    key.extend_from_slice(&COUNT.fetch_add(1, Ordering::Relaxed).to_be_bytes());
+    key.extend_from_slice(&run.writer.hidden_keys.fetch_add(1, Ordering::Relaxed).to_be_bytes());
 }

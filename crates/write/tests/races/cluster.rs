@@ -9,12 +9,12 @@ use daybook_format::{Label, Position};
 use daybook_projection::standalone::Standalone;
 use daybook_projection::{Attempts, Finish, Projection, ReadAt, Transaction};
 use daybook_query::{Binder, Context, Env, NoExtensions, parse};
+use daybook_runtime::block_on;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState, Type, Value, text};
 use daybook_write::{
     Drawn, Execution, FollowUp, Plan, Stopped, WaitBudget, Writer, commit_error, is_write,
 };
-use pollster::block_on;
 
 /// Longer than a busy machine could make any step take.
 const WAIT_LIMIT: Duration = Duration::from_secs(120);

@@ -4,9 +4,9 @@ use std::time::{Duration, SystemTime};
 
 use daybook_catalog::{Catalog, CatalogCache, Change, genesis_after, spaces};
 use daybook_format::{Body, KeyRange, Position, Timestamp};
+use daybook_runtime::block_on;
 use daybook_store::Reader;
 use daybook_value::SqlState;
-use pollster::block_on;
 
 use crate::cluster::{Cluster, survives};
 
