@@ -33,13 +33,6 @@ pub struct Field<'a> {
 }
 
 impl Record {
-    /// Becomes `other`, in the room that it has.
-    pub fn copy(&mut self, other: &Self) {
-        self.line = other.line;
-        self.text.clone_from(&other.text);
-        self.fields.clone_from(&other.fields);
-    }
-
     pub fn width(&self) -> usize {
         self.fields.len()
     }

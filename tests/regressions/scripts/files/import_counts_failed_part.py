@@ -3,7 +3,7 @@
 Steps: a table has a foreign key that is DEFERRABLE INITIALLY DEFERRED, as all of Django's are. Import rows, one of which
 lacks its parent. The command fails, and says "Run the same command again to go on". Add the parent, and run it again.
 Do this with a file of three parts, a file of one part into a table that has a row, and a dump of data alone.
-Expected: every row, or a failure.
+Expected: every row.
 Got: exit 0, with "loaded 2 rows, after 4 from an earlier run" or "all 2 rows were already loaded". The failed part's
 rows are not there, and no later run loads them. The error at the commit was kept as the request id's outcome.
 """
@@ -37,13 +37,14 @@ def check() -> list[str]:
             db.execute(f"INSERT INTO {table} VALUES (0, 1)".encode())
             file = c.scratch / table
             file.write_text(text)
-            assert daybook("import", "--url", c.url, *options, file).returncode == 1
+            command = ("import", "--url", c.url, "--append", table, *options, file)
+            assert "foreign key" in daybook(*command).stderr
             db.execute("INSERT INTO patient VALUES (%s)", [parent])
-            done = daybook("import", "--url", c.url, *options, file)
+            done = daybook(*command)
             got = [row[0] for row in db.execute(f"SELECT id FROM {table} WHERE id > 0".encode())]
-            if done.returncode == 0 and len(got) != rows:
+            if done.returncode or len(got) != rows:
                 wrong.append(
-                    f"{table}: expected ids 1 to {rows}, got {got}; exit 0, {done.stdout!r}"
+                    f"{table}: expected ids 1 to {rows}, got {got}; {done.stdout + done.stderr!r}"
                 )
     return wrong
 
