@@ -108,8 +108,8 @@ impl<'a> Sieve<'a> {
     /// `None` if it cannot have shown the record. `entry` is the one that holds it.
     pub fn judge(&mut self, record: &Record<'_>, entry: Position) -> Result<Option<Certainty>> {
         let version = match (record.kind, record.position) {
-            (Kind::Read, Some(position)) => self.version_at(position)?,
-            (Kind::Read | Kind::UnexplainedRead, _) => None,
+            (Kind::Read | Kind::CommittedRead, Some(position)) => self.version_at(position)?,
+            (Kind::Read | Kind::CommittedRead | Kind::UnexplainedRead, _) => None,
             (Kind::Gap, _) => return Ok(Some(Certainty::Gap)),
             (Kind::Refusal, _) if may_quote_rows(record.sqlstate) => {
                 let has_expired = entry < self.first_known && !record.statement.is_empty();
@@ -139,12 +139,12 @@ impl<'a> Sieve<'a> {
     }
 
     /// Whether running it again, later or as someone else, could clear a reader who was shown the record.
-    /// Earlier releases recorded no time zone, and their receipts must get the rows that they had.
     pub fn would_mislead(&mut self, record: &Record<'_>) -> Result<bool> {
-        let Some(position) = record.position.filter(|_| !record.time_zone.is_empty()) else {
-            return Ok(false);
-        };
-        if record.kind != Kind::Read
+        // An earlier cluster version keeps the rows that its receipts have.
+        let has_marks = self.corrected_at > Position::ORIGIN;
+        let is_judged = has_marks || !record.time_zone.is_empty();
+        let Some(position) = record.position.filter(|_| is_judged) else { return Ok(false) };
+        if record.kind != if has_marks { Kind::CommittedRead } else { Kind::Read }
             || record.is_cut()
             || record.parameters()?.into_iter().flatten().any(mentions_clock)
         {
