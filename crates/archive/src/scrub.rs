@@ -145,10 +145,13 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
         let (mut end, mut reached) = (None::<End>, Position::ORIGIN);
         for (&after, stamp) in note.watched.range(..head.joined) {
             if after >= reached && stamps.get(&after) != Some(stamp) {
-                end = end.filter(|end| end.tip.position == after);
-                match self.check(head, after, &mut end).await {
-                    Err(ArchiveError::Cold(_)) => {}
-                    checked => reached = checked?,
+                (end, reached) = (end.filter(|end| end.tip.position == after), after);
+                // A writer that did not know its end may have taken a lost part's name.
+                while reached == after || reached < head.joined && !stamps.contains_key(&reached) {
+                    match self.check(head, reached, &mut end).await {
+                        Err(ArchiveError::Cold(_)) => break,
+                        checked => reached = checked?,
+                    }
                 }
             }
         }

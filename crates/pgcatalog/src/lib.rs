@@ -4,6 +4,8 @@
 //! catalog decides which of them a role sees. Each table has the columns that tools ask for,
 //! which are not all of PostgreSQL's. `docs/clients.md` lists the differences.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod definitions;
 mod functions;
 mod names;
@@ -78,6 +80,13 @@ pub struct Schema<'a> {
     /// The catalog whose privileges apply.
     pub today: &'a Catalog,
     pub role: RoleId,
+    /// `None` where only names are asked for.
+    pub views: Option<&'a dyn ViewTexts>,
+}
+
+/// A view may name whatever its host has, so only the host can work out its definition.
+pub trait ViewTexts: Sync {
+    fn text_of(&self, view: &daybook_catalog::View) -> Result<Option<String>>;
 }
 
 impl Host for Schema<'_> {

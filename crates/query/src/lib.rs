@@ -16,12 +16,14 @@
 //! - **The tree fixes the order.** Each node of the bound tree defines the order of its rows (see
 //!   `tree`). Estimates, indexes and threads choose how that order is reached, never what it is.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod bind;
 mod edition;
 mod env;
 mod exec;
 mod expr;
-mod horizon;
+mod history;
 mod host;
 pub mod limits;
 mod lineage;
@@ -34,13 +36,13 @@ mod tree;
 
 pub use bind::{
     Binder, Bound, ColumnUse, Purpose, RelationUse, Typed, is_catalog_name, is_value_word,
-    type_from,
+    shown_definition, type_from,
 };
 pub use edition::Edition;
 pub use env::{Context, Env};
 pub use exec::{label_values, map_in_parallel};
 pub use expr::{Comparison, Constant, Expr, Slot, Slots, Subquery, Test};
-pub use horizon::Floor;
+pub use history::{Cut, HistoryUses};
 pub use host::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
 pub use limits::Limits;
 pub use parse::{

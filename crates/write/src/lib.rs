@@ -11,6 +11,8 @@
 //!
 //! `docs/schema.md` and `docs/roles.md` say what users see.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod ddl;
 mod dml;
 mod errors;
@@ -23,6 +25,7 @@ mod plan;
 mod retention;
 mod run;
 mod setval;
+mod stranded;
 mod sweep;
 mod wait_budget;
 mod writer;

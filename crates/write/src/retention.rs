@@ -3,19 +3,20 @@
 //! All three are ordinary keys. Moving the horizon reads the holds and the period, and placing a
 //! hold reads the horizon, so the leader's check of reads settles every race between them.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use daybook_catalog::{Catalog, spaces};
 use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{DecodeError, Label, Position, Timestamp, key};
 use daybook_projection::{ReadAt, ReadError, Transaction};
 use daybook_query::{Binder, Expr};
+use daybook_runtime::{Instant, block_on};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 use sqlparser::ast;
 
 use crate::period::{cutoff, expiry, is_paused, period, set_period};
-use crate::{Execution, FollowUp, Outcome, Writer, keys, limits, names, read_error};
+use crate::{Execution, FollowUp, Outcome, Writer, keys, limits, names, read_error, stranded};
 
 /// The periodic step moves the horizon about a hundred times a period, within these bounds.
 const PACE_MICROS: (i64, i64) = (1_000_000, 60_000_000);
@@ -60,9 +61,12 @@ impl Procedure {
         let mut outcome = Outcome::of("CALL");
         match (self.kind, &args.collect::<Result<Vec<_>>>()?[..]) {
             (Kind::SetRetention, [Value::Null]) => set_period(run.txn, None)?,
-            (Kind::SetRetention, [Value::Interval(period)]) => set_period(run.txn, Some(*period))?,
+            (Kind::SetRetention, [Value::Interval(period)]) => {
+                set_period(run.txn, Some(*period))?;
+                outcome.notices = stranded::under(*period, catalog, run)?;
+            }
             (Kind::AdvanceHorizon, [Value::Int(to)]) => {
-                advance(run, *to)?;
+                outcome.notices = stranded::at(&advance(run, *to)?, catalog, run)?;
                 outcome.follow_up = Some(FollowUp { everywhere: true, ..FollowUp::default() });
             }
             (Kind::PlaceHold, [Value::Text(name), Value::Int(at)]) => place_hold(run, name, *at)?,
@@ -98,10 +102,11 @@ fn committed(run: &Execution<'_>, position: i64) -> Result<(Position, Snapshot)>
     let negative = |_| SqlError::invalid_parameter(format!("position {position} is negative"));
     let position = Position::new(u64::try_from(position).map_err(negative)?);
     let read = run.waits.read(&run.writer.projection, ReadAt::AtLeast(position));
-    Ok((position, pollster::block_on(read)?))
+    Ok((position, block_on(read)?))
 }
 
-fn advance(run: &mut Execution<'_>, to: i64) -> Result<()> {
+/// Gives the state at the new horizon.
+fn advance(run: &mut Execution<'_>, to: i64) -> Result<Snapshot> {
     let (to, latest) = committed(run, to)?;
     let refusal = |message| SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
     let horizon = horizon(run.txn)?;
@@ -114,13 +119,14 @@ fn advance(run: &mut Execution<'_>, to: i64) -> Result<()> {
         if let Some(period) = period(run.txn)? {
             let expiry = expiry(latest.stamp(to)?.time, period)?;
             let reaching = run.waits.spend(|left| clock_after(run.writer, expiry, left));
-            if pollster::block_on(reaching)?.is_none() {
+            if block_on(reaching)?.is_none() {
                 let message = format!("position {to} is still within the retention period");
                 return Err(refusal(message).with_hint("See daybook.set_retention."));
             }
         }
     }
-    set_horizon(run.txn, to.max(horizon))
+    set_horizon(run.txn, to.max(horizon))?;
+    Ok(latest.snapshot_at(to.max(horizon).max(latest.horizon()))?)
 }
 
 fn place_hold(run: &mut Execution<'_>, name: &str, at: i64) -> Result<()> {

@@ -1,5 +1,6 @@
 //! What a name in FROM stands for: a table, a view, `history()`, `diff()` or another function.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Relation, Table, View, spaces};
@@ -23,12 +24,12 @@ fn no_relation(schema: Option<&str>, name: &str) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{schema}{name}\" does not exist"))
 }
 
-/// Which argument of a system function is a table's name.
-fn table_argument(schema: Option<&str>, function: &str) -> Option<usize> {
-    match (schema?, function) {
-        ("daybook", "changes") => Some(1),
-        ("daybook", "readers" | "schema_changes") => Some(0),
-        _ => None,
+/// Which arguments of a system function are tables' names.
+fn table_arguments(schema: Option<&str>, function: &str) -> Range<usize> {
+    match (schema, function) {
+        (Some("daybook"), "changes") => 1..usize::MAX,
+        (Some("daybook"), "readers" | "schema_changes") => 0..1,
+        _ => 0..0,
     }
 }
 
@@ -87,6 +88,7 @@ impl Binder<'_> {
             }
             return self.derived(query, &name, alias);
         }
+        self.note_relation_meant(written);
         // `pg_catalog` comes first. A stored view keeps what its names meant.
         let is_catalog =
             schema.is_none() && self.views.is_empty() && is_catalog_name(self.extensions, &name);
@@ -98,8 +100,10 @@ impl Binder<'_> {
                 let zone = TimeZone::parse(view.zone_name())?;
                 let catalog = Some(self.catalog().seen_by(&view));
                 let open = OpenView { id: Some(view.id), catalog, zone: Some(zone) };
+                let mark = self.history_mark();
                 let query = self.view(open, &view.sql)?;
-                let mut query = self.fence_view(query, self.catalog.reader(view.id))?;
+                self.expand_view(mark, &query.node);
+                let mut query = self.fence_view(query)?;
                 // Its query may have gained columns since the view that reads it was written.
                 query.columns.truncate(view.columns.len());
                 for (column, declared) in query.columns.iter_mut().zip(&view.columns) {
@@ -118,7 +122,7 @@ impl Binder<'_> {
                 }
                 (None, Some(table)) => {
                     self.note_mention(Read::System, &name);
-                    let mut query = self.virtual_table(&name, table, &[], None)?;
+                    let mut query = self.virtual_table(&name, table, &[], 0..0)?;
                     if self.stored_view().is_some_and(|view| view.is_early()) {
                         super::early::restore_columns(&name, &mut query.columns);
                     }
@@ -202,7 +206,7 @@ impl Binder<'_> {
             .map(|(place, it)| Column::in_slot(&it.name, slots.column(place), type_shown(it.ty)))
             .collect();
         // For each extra column: whether it exists, and whether `*` shows it.
-        let (history, changes) = (versions == Versions::History, versions != Versions::Live);
+        let (history, changes) = (versions.is_history(), versions != Versions::Live);
         let extras = [
             ("_position", slots.position(), Type::Int8, true, history),
             ("_until", slots.until(), Type::Int8, history, true),
@@ -220,20 +224,19 @@ impl Binder<'_> {
             );
         }
         let mut scope = Scope::of(name, columns, None)?;
+        scope.tables.iter_mut().for_each(|named| named.table = Some(table.id));
         scope.tables.iter_mut().for_each(|named| named.slots = (!changes).then_some(slots));
         if let (Some((_, _, places)), Some(named), false) =
             (table.primary_key(), scope.tables.first_mut(), changes)
         {
             named.key = Some((slots, places.iter().map(|&place| slots.column(place)).collect()));
         }
-        self.reads_history |= history;
         self.reads_versions |= changes;
         self.live_tables.extend((!changes).then_some(table.id));
         let undisguised = Arc::clone(self.catalog.table_by_id(table.id).unwrap_or(table));
-        Ok((
-            Scan { table: Arc::clone(table), undisguised, slots, versions, asked: Vec::new() },
-            scope,
-        ))
+        let scan = Scan { table: Arc::clone(table), undisguised, slots, versions };
+        self.note_history(&scan);
+        Ok((scan, scope))
     }
 
     pub(super) fn function_in_from(
@@ -266,7 +269,7 @@ impl Binder<'_> {
         self.derived(query, &name, alias)
     }
 
-    /// The arguments of `history(table)` or `diff(table, from, to)`.
+    /// The arguments of `history(table [, start])` or `diff(table, from, to)`.
     fn changes(
         &mut self,
         written: &ast::ObjectName,
@@ -274,7 +277,10 @@ impl Binder<'_> {
         args: &[&ast::Expr],
     ) -> Result<(Arc<Table>, Versions)> {
         let (table, versions) = match (function, args) {
-            ("history", [table]) => (table, Versions::History),
+            ("history", [table]) => (table, Versions::History(None)),
+            ("history", [table, start]) => {
+                (table, Versions::History(Some(Box::new(self.history_start(start)?))))
+            }
             ("diff", [table, from, to]) => {
                 let [from, to] = [from, to]
                     .map(|end| self.argument_of("diff", end, Type::Int8, Coercion::Implicit));
@@ -282,8 +288,9 @@ impl Binder<'_> {
             }
             _ => {
                 let message = format!("function {function} does not take {} arguments", args.len());
-                return Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message)
-                    .with_hint("Write history('table') or diff('table', from, to)."));
+                return Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message).with_hint(
+                    "Write history('table'), history('table', start) or diff('table', from, to).",
+                ));
             }
         };
         let text = string_literal(table).ok_or_else(|| {
@@ -297,7 +304,7 @@ impl Binder<'_> {
             _ => (None, text.to_ascii_lowercase()),
         };
         // A diff names its own positions.
-        self.start_mention((versions == Versions::History).then_some(written));
+        self.start_mention(versions.is_history().then_some(written));
         match self.relation(schema.as_deref(), &name) {
             Some(Relation::Table(table)) => Ok((table, versions)),
             Some(_) => Err(SqlError::new(
@@ -317,7 +324,10 @@ impl Binder<'_> {
         if let Some(table) = self.extensions.table(schema, name, Some(args.len())) {
             let is_feed = (schema, name) == (Some("daybook"), "changes");
             self.note_mention(if is_feed { Read::Feed } else { Read::System }, name);
-            return self.virtual_table(name, table, args, table_argument(schema, name));
+            if is_feed && args.len() > 2 {
+                self.new_form = Some("a feed of several named tables");
+            }
+            return self.virtual_table(name, table, args, table_arguments(schema, name));
         }
         if !(is_builtin_schema(schema) && SetFunction::exists(name)) {
             let args = self.bind_exprs(args.iter().copied())?;
@@ -361,11 +371,11 @@ impl Binder<'_> {
         name: &str,
         table: VirtualTable,
         args: &[&ast::Expr],
-        table_argument: Option<usize>,
+        table_arguments: Range<usize>,
     ) -> Result<Query> {
         let args = self.bind_exprs(args.iter().copied())?;
         let mut args = self.coerce_all(args, table.parameters.iter().copied())?;
-        if let Some(argument) = table_argument.and_then(|place| args.get_mut(place)) {
+        for argument in args.iter_mut().take(table_arguments.end).skip(table_arguments.start) {
             self.follow_table(argument);
         }
         let mut columns = Vec::new();

@@ -67,6 +67,7 @@ fn run(job: &Job, source: &Source, early: &EarlyRead) -> Result<Option<(Outcome,
         snapshot,
         today: &today,
         has_own_schema: false,
+        has_own_writes: false,
         packer: None,
         is_recorded_apart: true,
         host_reads: None,
@@ -74,5 +75,6 @@ fn run(job: &Job, source: &Source, early: &EarlyRead) -> Result<Option<(Outcome,
     let mut rows = Rows::default();
     let is_whole =
         job.read((source, &planned, plan), &sight, Pace::Brief, &mut |row| rows.keep(row))?;
-    Ok(is_whole.then(|| (plan.outcome(job.layout(&planned), rows), today)))
+    let notices = job.notices(plan, snapshot)?;
+    Ok(is_whole.then(|| (Outcome { notices, ..plan.outcome(job.layout(&planned), rows) }, today)))
 }
