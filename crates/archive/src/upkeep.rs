@@ -56,14 +56,16 @@ impl Upkeep {
         // Nothing is deleted from an archive that may be damaged.
         outcome?;
 
-        let (joined, since) = self.joined;
+        let (earlier, since) = self.joined;
         if now.abs_diff(since) >= DELETE_DELAY {
+            self.joined = (Head::open(writer.objects, writer.log.cluster()).await?.0.joined, now);
+            // An older copy of the archive may have been put in its place.
+            let joined = earlier.min(self.joined.0);
             if joined > self.swept.0 || now.abs_diff(self.swept.1) >= SWEEP_GAP {
                 let swept = sweep(writer.objects, joined).await;
                 self.undeleted = swept.as_ref().err().map(ToString::to_string);
                 self.swept = (if swept.unwrap_or(true) { joined } else { self.swept.0 }, now);
             }
-            self.joined = (Head::open(writer.objects, writer.log.cluster()).await?.0.joined, now);
         }
         Ok(())
     }
