@@ -30,5 +30,16 @@ Three identical wrong answers in a row are believed, and the test gives at most 
 
 ## Lag
 
-`bench --rate 10000 --seconds 40 --connections 300 --auditors 10`, on 3 + 3 processes with two folders. It was a debug build, on 32 shared cores at a load of about 90, and one run.
-The larger of the two `lag_ms`, in 125 samples, had a median of 0.74 s and a maximum of 4.7 s. The run missed the benchmark's own limits. Neither 25,000 a second nor the cost to throughput has been measured.
+`bench --connections 300 --auditors 10` on 3 + 3 processes, with two folders or none. These were debug builds on 32 shared cores, and every run missed the benchmark's own limits. No answer was wrong.
+The lag is the larger `lag_ms` of the two, sampled about three times a second.
+
+| Writes a second | Machine's load | Archives | Median write, ms | Median lag, s | Longest lag, s |
+|--:|--:|---|--:|--:|--:|
+| 10,000 | 91 | Two | 27 | 0.74 | 4.7 |
+| 10,000 | 180 | None | 11 | | |
+| 10,000 | 200 | Two | 3,984 | 0.96 | 4.4 |
+| 5,000, both at once | 194 | None | 23 | | |
+| | | Two | 22 | 0.68 | 4.9 |
+
+In the pair that ran at once, the archives' threads took 3.8 s of about 61 s of processor time. The runs at 10,000 were not at the same time, so they cannot tell the archives' cost from the machine's other work.
+They must be repeated on a quiet machine, as must 25,000 a second.
