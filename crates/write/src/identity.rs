@@ -26,13 +26,14 @@ const LARGEST_BLOCK: u64 = 1 << 16;
 
 /// The blocks that this process holds, by counter.
 #[derive(Default)]
-pub(crate) struct Reserves(Mutex<BTreeMap<Space, Arc<tokio::sync::Mutex<Block>>>>);
+pub(crate) struct Reserves(Mutex<BTreeMap<Space, Arc<Block>>>);
 
 #[derive(Default)]
 struct Block {
-    left: Range<u64>,
-    /// When it was reserved, and its size.
-    reserved: Option<(Instant, u64)>,
+    left: Mutex<Range<u64>>,
+    /// When it was reserved, and its size. Whoever reserves the next holds this lock. It is fair, so
+    /// sessions that took it for each value would wake one another for every row.
+    reserved: tokio::sync::Mutex<Option<(Instant, u64)>>,
 }
 
 /// The values that one client transaction has drawn, so that running it again draws the same.
@@ -154,29 +155,52 @@ fn shared(run: &Execution<'_>, catalog: &Catalog, counter: Space, largest: u64) 
             return Err(not_reserved("this run may not wait"));
         }
         let block = Arc::clone(run.writer.reserves.0.lock().entry(counter).or_default());
-        let (left, started) = (run.waits.left(), Instant::now());
-        let still_left = || left.saturating_sub(started.elapsed());
-        let Some(mut block) = block_at_most(left, block.lock()) else {
-            return Err(not_reserved("another session's reservation did not finish in time"));
+        let at_hand = block.left.lock().next();
+        let ordinal = match at_hand {
+            Some(ordinal) => ordinal,
+            None => {
+                let (left, started) = (run.waits.left(), Instant::now());
+                let ordinal = block.refill(left, largest, |size, wait_limit| {
+                    reserve(run, catalog, counter, size, wait_limit)
+                })?;
+                // Further reservations are work that grows with the rows, and not a wait.
+                if draws.ordinals.is_empty() {
+                    run.waits.set_left(left.saturating_sub(started.elapsed()));
+                }
+                ordinal
+            }
         };
-        if block.left.is_empty() {
-            let size = match block.reserved {
-                Some((at, size)) if at.elapsed() < QUICK => size * 2,
-                Some((at, size)) if at.elapsed() < 10 * QUICK => size,
-                _ => 1,
-            };
-            let size = size.min(largest);
-            block.left = reserve(run, catalog, counter, size, still_left())?;
-            block.reserved = Some((Instant::now(), size));
-        }
-        // Further reservations are work that grows with the rows, and not a wait.
-        if draws.ordinals.is_empty() {
-            run.waits.set_left(still_left());
-        }
-        draws.ordinals.extend(block.left.next());
+        draws.ordinals.push(ordinal);
     }
     draws.used += 1;
     Ok(draws.ordinals[draws.used - 1])
+}
+
+impl Block {
+    /// The next value, once this session or one ahead of it has reserved more.
+    fn refill(
+        &self,
+        wait_limit: Duration,
+        largest: u64,
+        reserve: impl FnOnce(u64, Duration) -> Result<Range<u64>>,
+    ) -> Result<u64> {
+        let started = Instant::now();
+        let mut reserved = block_at_most(wait_limit, self.reserved.lock())
+            .ok_or_else(|| not_reserved("another session's reservation did not finish in time"))?;
+        if let Some(ordinal) = self.left.lock().next() {
+            return Ok(ordinal);
+        }
+        let size = match *reserved {
+            Some((at, size)) if at.elapsed() < QUICK => size * 2,
+            Some((at, size)) if at.elapsed() < 10 * QUICK => size,
+            _ => 1,
+        };
+        let size = size.min(largest);
+        let fresh = reserve(size, wait_limit.saturating_sub(started.elapsed()))?;
+        *reserved = Some((Instant::now(), size));
+        *self.left.lock() = fresh.start + 1..fresh.end;
+        Ok(fresh.start)
+    }
 }
 
 fn reserve(
