@@ -965,6 +965,49 @@ inBrowser("a version that the horizon has passed is the row as it stood then", a
   await sees(page, "[role=alert]", `has expired. The records that are kept begin at`);
 });
 
+inBrowser("a timeline is found and signed although the horizon moves meanwhile", async (page) => {
+  /** @param {string} sql */
+  const entry = (sql) => write(sql, "SELECT position FROM daybook.applied");
+  const moves = [
+    "CREATE TABLE kept (id INTEGER PRIMARY KEY, n INTEGER); CREATE TABLE loose (id INTEGER, n INTEGER)",
+    "INSERT INTO kept VALUES (1, 1); INSERT INTO loose VALUES (1, 1)",
+    "UPDATE kept SET n = 2; UPDATE loose SET n = 2",
+  ].map(entry);
+  const keyless = entry("UPDATE kept SET n = 3; UPDATE loose SET n = 3");
+  write("ALTER TABLE loose ADD PRIMARY KEY (id)", "DELETE FROM kept");
+  const advance = () => write(`CALL daybook.advance_horizon(${moves.shift()})`);
+  const signed = async () => {
+    advance();
+    return JSON.parse(await timelineFile(page, "Receipt"));
+  };
+
+  await openTable(page, "kept");
+  /** @param {import("playwright-core").Route} route */
+  const advanceFirst = (route) => {
+    advance();
+    return route.continue();
+  };
+  await page.route("**/api/query", advanceFirst, { times: 1 });
+  await lookUp(page, "id", "1");
+  await sees(page, ".timeline li:first-child", "Deleted");
+  const receipt = await signed();
+  assert.equal(receipt.answer.rows.length, 4);
+  // With a start, it could not be signed while a cluster is being upgraded.
+  assert.match(receipt.statement, /history\('"kept"'\)/);
+
+  await page.locator("#table").selectOption("loose");
+  await sees(page, "h2", "loose");
+  await lookUp(page, "id", "1");
+  await sees(page, ".note", "3 versions");
+  await enterPosition(page, keyless);
+  await sees(
+    page,
+    ".note",
+    `The downloads end at position ${Number(keyless).toLocaleString("en")}`,
+  );
+  assert.equal((await signed()).answer.rows.length, 2);
+});
+
 inBrowser("the cluster's page shows nothing stale, and ends with its role", async (page) => {
   write("CREATE ROLE watcher LOGIN PASSWORD 'watcher!'");
   await logIn(page, "watcher");

@@ -6,7 +6,14 @@
 /** @typedef {(string | null)[]} Row */
 /** @typedef {{columns: Column[], rows: Row[], hasMore: boolean, position: string}} Answer */
 /** @typedef {{name: string, kind: "text" | "number" | "date" | "time" | "boolean"}} Field */
-/** @typedef {{name: string, columns: Field[], key: string[], hasStoredRows?: boolean}} Shape */
+/**
+ * @typedef {object} Shape
+ * @property {string} name
+ * @property {Field[]} columns
+ * @property {string[]} key The columns of today's primary key.
+ * @property {boolean} [isKeyed] They were its primary key then too.
+ * @property {boolean} [hasStoredRows]
+ */
 /** @typedef {{id: string, is: Shape, was: Shape | null}} Table As of today, and of a position. */
 /**
  * @typedef {object} Moment

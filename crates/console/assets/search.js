@@ -18,13 +18,12 @@ export function matching(columns) {
 }
 
 /**
- * All the versions of one key that are retained.
+ * All the versions of one key that are retained when it is asked. The horizon may have moved by then.
  * @param {api.Shape} shape
- * @param {string} horizon
+ * @param {{hasStart: boolean}} form Without a start, only a listing is answered past a horizon.
  */
-export function historyOf({ name, key }, horizon) {
-  // Without a start, it can be signed while a cluster is being upgraded too.
-  const start = horizon === "0" ? "" : `, ${BigInt(horizon)}`;
+export function historyOf({ name, key }, { hasStart }) {
+  const start = hasStart ? ", daybook.horizon()" : "";
   return `history('${quoted(name).replaceAll("'", "''")}'${start}) WHERE ${matching(key)}`;
 }
 

@@ -119,7 +119,9 @@ function signable(shape, horizon) {
   }
   const person = shape.columns.some(({ name }) => name === "_person") ? "" : ", _person";
   const row = shape.hasStoredRows ? ", _stored_row" : "";
-  return `SELECT *${person}${row} FROM ${historyOf(shape, horizon)} ORDER BY _position DESC, _op = 'delete'`;
+  // Only without a start can it be signed while a cluster is being upgraded.
+  const versions = historyOf(shape, { hasStart: !shape.isKeyed && horizon !== "0" });
+  return `SELECT *${person}${row} FROM ${versions} ORDER BY _position DESC, _op = 'delete'`;
 }
 
 /**

@@ -37,6 +37,7 @@ fn describe(table: &Table, today: &Table) -> Document {
         "name": table.name,
         "columns": columns.collect::<Vec<_>>(),
         "key": key,
+        "isKeyed": table.primary_key().is_some(),
         "hasStoredRows": shows_stored_rows(table),
     })
 }
