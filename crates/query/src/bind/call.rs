@@ -12,6 +12,10 @@ use crate::expr::{SubqueryKind, slots_of};
 use crate::tree::AggregateCall;
 use crate::{Comparison, Expr, identifier};
 
+/// No definition may keep these. They answer for whoever runs the statement, and 0.4.0 lacks them.
+const FOR_IMPORT: [&str; 4] =
+    ["table_is_empty", "load_objection", "load_name_is_taken", "load_receipt"];
+
 /// What a call has in and after its brackets.
 #[derive(Default)]
 pub(super) struct Arguments<'e> {
@@ -169,6 +173,10 @@ impl Binder<'_> {
         mut args: Vec<Typed>,
     ) -> Result<Typed> {
         if let Some(function) = self.extensions.function(schema, name, args.len()) {
+            if self.purpose != Purpose::Statement && FOR_IMPORT.contains(&name) {
+                let what = format_args!("daybook.{name} in a view, a check or a default");
+                return Err(SqlError::unsupported(what).with_hint("Call it in the statement."));
+            }
             // PostgreSQL has forms of these that take text, to which a view is not tied.
             if matches!(name, "has_table_privilege" | "pg_get_viewdef")
                 && let Some(first) = args.first_mut()
