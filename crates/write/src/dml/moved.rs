@@ -38,8 +38,13 @@ impl Pairing<'_> {
             return Ok(());
         }
         let cell = |columns: &Columns, name| columns.iter().find(|it| it.0 == name).map(|it| it.1);
+        let is_like_target =
+            !is_gone && now.iter().map(|it| it.0).eq(self.target.columns.iter().map(|it| &it.name));
         for (output, &place) in self.outputs.iter().zip(self.given) {
-            let (from, to) = (output.name.as_str(), self.target.columns[place].name.as_str());
+            let (name, to) = (output.name.as_str(), self.target.columns[place].name.as_str());
+            // An expression or an alias has only its place to say which column it stands for.
+            let is_unnamed = is_like_target && name != to && cell(&then, name).is_none();
+            let from = then.get(place).filter(|_| is_unnamed).map_or(name, |it| it.0);
             let (Some(was), Some(is)) = (cell(&then, from), cell(&now, to)) else { continue };
             let is_elsewhere = cell(&now, from).is_some() || cell(&then, to).is_some();
             let is_renamed = is_gone || old.id() == new.id() && was.is_some() && was == is;
