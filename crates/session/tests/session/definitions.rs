@@ -8,7 +8,7 @@ const SCHEMA: &str = "
     INSERT INTO pt VALUES (1, 'b', '{7}'), (2, 'a', '{8}'); INSERT INTO bed VALUES (1, 'x'), (3, 'y');
     INSERT INTO lone VALUES (2); CREATE VIEW base AS SELECT id FROM pt";
 
-const VIEWS: [&str; 24] = [
+const VIEWS: [&str; 25] = [
     "AS SELECT * FROM pt WHERE ward = 'a'",
     "AS TABLE pt",
     "AS SELECT 0 AS id, 'z' AS note UNION TABLE bed",
@@ -33,6 +33,7 @@ const VIEWS: [&str; 24] = [
     "(a, \"B c\") AS SELECT id + 1 AS ward, ward AS id FROM pt ORDER BY id",
     "(a, b) AS VALUES (1, 2)",
     "AS SELECT * FROM (SELECT * FROM pt JOIN bed ON true) s (a, b, c, d, e)",
+    "AS SELECT * FROM (SELECT 1 AS \"top\") s",
 ];
 
 const CHANGES: [&str; 6] = [

@@ -55,8 +55,13 @@ impl Editor<'_, '_> {
             && renames.is_empty()
             && shown_definition(old, &self.catalog, self.run.extensions)?.as_ref() == Some(&sql)
         {
-            if old.zone == self.zone() {
+            if old.zone_name() == self.zone() {
                 return self.save_unchanged(relation, old);
+            }
+            // An early view is known by having no zone, so it cannot take one and keep its meaning.
+            if !old.is_early() {
+                return self
+                    .save_unchanged(relation, &View { zone: self.zone(), ..View::clone(old) });
             }
             reading = old.reading;
         }

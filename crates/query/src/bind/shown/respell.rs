@@ -39,7 +39,9 @@ pub(super) struct Respelling<'a> {
 }
 
 fn ident(name: &str) -> Ident {
-    if quote_identifier(name) == name { Ident::new(name) } else { Ident::with_quote('"', name) }
+    // The parser would take `SELECT top` for another dialect's clause.
+    let is_plain = quote_identifier(name) == name && name != "top";
+    if is_plain { Ident::new(name) } else { Ident::with_quote('"', name) }
 }
 
 fn named(expr: Expr, name: &str) -> SelectItem {
