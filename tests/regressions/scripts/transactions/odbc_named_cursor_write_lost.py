@@ -7,6 +7,7 @@ CONTROL=1 leaves the cursor's name to the driver.
 
 import os
 from ctypes import CDLL, byref, c_int, c_long, c_short, c_void_p
+from itertools import product
 
 from psycopg.conninfo import conninfo_to_dict
 from rig import Cluster, run
@@ -41,7 +42,7 @@ def check() -> list[str]:
         ).encode()
         environment, zero = allocate(ENVIRONMENT, None), c_int(0)
         assert succeeds("SQLSetEnvAttr", environment, VERSION, c_void_p(3), 0)
-        for bound in "0", "?":
+        for bound, locks in product("0?", (True, False)):
             db = allocate(CONNECTION, environment)
             assert succeeds("SQLDriverConnect", db, None, login, TERMINATED, None, 0, None, 0)
             rows, lock, write = (allocate(STATEMENT, db) for _ in range(3))
@@ -52,8 +53,8 @@ def check() -> list[str]:
             argument = (INPUT, INTEGER, INTEGER, c_long(0), 0, byref(zero), c_long(0), None)
             assert bound == "0" or succeeds("SQLBindParameter", rows, 1, *argument)
             assert succeeds("SQLExecute", rows) and succeeds("SQLFetch", rows)
-            # It is refused if the server knows the cursor for the driver's.
-            if execute(lock, "SELECT id FROM rx WHERE id = 1 FOR UPDATE"):
+            # Its refusal ends the block, so the write is also tried without it.
+            if locks and execute(lock, "SELECT id FROM rx WHERE id = 1 FOR UPDATE"):
                 assert succeeds("SQLCloseCursor", lock)
             other.execute("BEGIN; SELECT n FROM stock FOR UPDATE")
             is_told_saved = execute(write, "UPDATE stock SET n = n - 1")
