@@ -57,6 +57,12 @@ pub enum ArchiveError {
     )]
     OtherHistory(Position),
 
+    #[error(
+        "it reaches position {archive}, and the cluster has committed only {cluster}. The cluster may \
+         have been rolled back; keep the archive, which has the later entries"
+    )]
+    Ahead { archive: Position, cluster: Position },
+
     #[error("the cluster's log cannot be copied: {0}")]
     Log(#[from] EntriesError),
 
@@ -114,7 +120,7 @@ pub enum Damage {
     Unjoined,
     #[error("has entries that its checkpoint does not vouch for")]
     Unvouched,
-    #[error("starts inside another part")]
+    #[error("starts inside another part, and is not a sound one; no restore needs it")]
     Stray,
 }
 

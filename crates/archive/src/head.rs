@@ -1,5 +1,7 @@
 //! The file that says how far an archive goes. Without it, losing the last parts would go unnoticed.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use daybook_format::{ClusterId, Position, Tip};
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,10 @@ impl Head {
         Ok(Self { reached, joined: reached.position, ..Self::empty(cluster, true) })
     }
 
+    pub fn has_small_parts(&self) -> bool {
+        self.joined < self.reached.position
+    }
+
     fn encode(&self) -> Bytes {
         match self.is_plain {
             true => file::encode_plain(&(self.cluster, self.reached), &[]),
@@ -51,11 +57,17 @@ impl Head {
 
     /// A head that claims nothing, for an archive whose own is lost. `None` if it has no part.
     pub async fn make_up(objects: &impl Objects) -> Result<Option<Self>, ArchiveError> {
-        let Some(&(after, _)) = list_parts(objects, Position::ORIGIN, 1).await?.first() else {
-            return Ok(None);
-        };
-        let first = Stored::read(objects, None, after).await?;
-        Ok(Some(Self::empty(first.header.cluster, first.file.is_plain())))
+        let mut outcome = Ok(None);
+        for (after, _) in list_parts(objects, Position::ORIGIN, usize::MAX).await?.into_iter().rev()
+        {
+            match Stored::read(objects, None, after).await {
+                Err(error) if error.is_loss() => outcome = Err(error),
+                part => {
+                    return part.map(|it| Some(Self::empty(it.header.cluster, it.file.is_plain())));
+                }
+            }
+        }
+        outcome
     }
 
     /// The head of this cluster's archive. One that is lost or has decayed is written again, and
@@ -93,11 +105,14 @@ impl Head {
 
     /// Makes the stored head say at least what this one does. It never moves back, unless the stored
     /// one cannot be read and `may_be_lost`.
+    ///
+    /// Returns the head as it then stood, and whether this call is known to have made it so.
     pub async fn raise(
         &self,
         objects: &impl Objects,
         may_be_lost: bool,
-    ) -> Result<(), ArchiveError> {
+    ) -> Result<(Self, bool), ArchiveError> {
+        let outcome = Cell::new((*self, true));
         let change = |stored: Option<Bytes>| {
             let file = stored.ok_or(Damage::Missing.of(HEAD)).and_then(|it| File::check(HEAD, it));
             let (old, file) = match file.and_then(|file| Ok((Self::decode(&file)?, file))) {
@@ -112,15 +127,17 @@ impl Head {
             if (self.joined, self.last_part) > (old.joined, old.last_part) {
                 (new.joined, new.last_part) = (self.joined, self.last_part);
             }
+            outcome.set((new, new != old));
             Ok(Some(new.encode()).filter(|new| file.is_decayed || *new != file.bytes))
         };
-        for _ in 1..objects::READ_TRIES {
+        for _ in 0..objects::READ_TRIES {
             match objects.update(HEAD, change).await {
-                Err(error) if error.is_loss() => objects.pause(objects::READ_GAP).await,
-                outcome => return outcome,
+                // That was one answer. This fails if they all agree.
+                Err(error) if error.is_loss() => _ = Self::read(objects).await?,
+                updated => return updated.map(|()| outcome.get()),
             }
         }
-        objects.update(HEAD, change).await
+        Err(objects::differing(objects, HEAD))
     }
 }
 
