@@ -33,6 +33,22 @@ and again, while the simulated clock stood still. Mending that loop would have l
 I expected hash maps, whose seeds differ in each process and instance, to break the traces. In eight seeds of six racing sessions they did not. That is
 no proof: they are not seeded, and a wider workload may find one whose order shows.
 
+## What it cost
+
+The main job on 5 + 12 processes and 32 cores (AMD EPYC), with a million prescriptions: `scripts/benchmark --rates '25000 300000' --seconds 12 ladder cost`, the two
+builds in turn. The second has the runtime and also that day's fixes, so the runtime was not timed by itself. No request failed, and no answer was wrong.
+
+| | 0.4.0 (`4021efe`) | `82bc2ab` |
+|---|---|---|
+| At 25,000: writes' slowest 1%, ms | 9.41, 5.39, 5.50 | 5.97, 5.89, 5.79 |
+| Lookups' median, ms | 4.27, 4.04, 4.21 | 4.45, 4.41, 4.36 |
+| Lookups' slowest 1%, ms | 12.4, 7.45, 7.73 | 8.51, 8.30, 8.23 |
+| The same, in the later run for CPU | 8.30, 8.94, 8.54 | 8.61, 8.95, 8.59 |
+| All projections' CPU for a transaction, µs | 291, 291, 290 | 289, 303, 290 |
+| Acknowledged at saturation | 150,301; 162,156; 161,542 | 160,322; 152,558; 156,508 |
+
+CPU is level. The median at saturation is 3% lower, inside 0.4.0's range. The lookups' median is 0.2 ms higher in the first run, and level in the later one (4.41 and 4.37).
+
 ## Not built
 
 - Turns do not change inside a long statement, so a cancel never lands in the middle of one.
