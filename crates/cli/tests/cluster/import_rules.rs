@@ -162,6 +162,25 @@ async fn a_known_file_under_a_new_name_needs_again() {
 }
 
 #[tokio::test]
+async fn a_renamed_table_keeps_its_files_whatever_is_loaded_under_its_old_name() {
+    let form = Form::new(false).await;
+    form.save(1..6);
+    form.adds("", 5).await;
+    form.sql("ALTER TABLE t RENAME drug TO medicine; ALTER TABLE t RENAME TO u").await;
+    form.sql("CREATE TABLE t (n INT, drug TEXT); GRANT INSERT ON t TO loader").await;
+    form.adds("", 5).await;
+    let renamed = form.loader.replace("--table t", "--table u --rename drug=medicine");
+    form.refuses(&renamed, "--append u", "a second time").await;
+    form.save(7..9);
+    form.adds("--append t", 2).await;
+    form.refuses(&renamed, "", "needs an empty table").await;
+    for _ in 0..2 {
+        form.cluster.run(&format!("{renamed} --append u")).await;
+        assert_eq!(column(&form.cluster, "SELECT count(*) FROM u").await, ["7"]);
+    }
+}
+
+#[tokio::test]
 async fn a_stopped_load_holds_back_a_new_name_until_it_is_settled() {
     for is_dump in [false, true] {
         let form = Form::new(is_dump).await;

@@ -340,7 +340,9 @@ impl Moment {
 pub fn serial(text: &str) -> Option<f64> {
     let is_plain =
         text.len() < 24 && text.bytes().all(|b| b.is_ascii_digit() || b == b'.' || b == b',');
-    is_plain.then(|| text.replace(',', "."))?.parse().ok().filter(|serial| SERIALS.contains(serial))
+    // No spreadsheet pads one, so `01022024` is a date in another spelling.
+    let number = (is_plain && !text.starts_with('0')).then(|| text.replace(',', "."))?;
+    number.parse().ok().filter(|serial| SERIALS.contains(serial))
 }
 
 /// A time of day with nothing else.

@@ -52,8 +52,8 @@ pub enum ImportError {
     Known(String),
     #[error(
         "an earlier load into table {} has not finished, and this may be a corrected copy of its \
-         file. Let it end, or run its command again with the loaded lines as they were. If this \
-         file has none of those lines, keep --append, and give --again a new label", shown(.0)
+         file. Let it end, or run its command again with the loaded lines and the options as \
+         they were. If this file has none of those lines, keep --append, and give --again a new label", shown(.0)
     )]
     Unfinished(String),
     #[error(

@@ -86,6 +86,7 @@ impl<'a> Route<'a> {
                     return Ok(Self::Named(name, Claim { series, seed: String::new() }));
                 }
                 Standing::Known => rules.is_known |= label == options.label(),
+                Standing::Departs => rules.departs = true,
                 Standing::New => {}
             }
         }

@@ -9,9 +9,9 @@ use super::error::{ImportError, LineProblem};
 use super::mapping::simplified;
 use super::options::Options;
 use super::records::{Field, Record, Records};
-use super::survey::is_uuid;
+use super::survey::{is_bool, is_uuid};
 use super::{dates, numbers};
-use crate::{Column, formula};
+use crate::{Column, NULL_MARK, formula};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const SAMPLE_ROWS: usize = 200;
@@ -298,6 +298,12 @@ fn data_in(row: &Record) -> Option<&str> {
     row.filled().find(|text| is_data(text))
 }
 
+/// Whether its spelling makes it a value, rather than a name.
 fn is_data(text: &str) -> bool {
-    numbers::Spelling::of(text).is_some() || dates::Spelling::of(text).is_some() || is_uuid(text)
+    numbers::Spelling::of(text).is_some()
+        || dates::Spelling::of(text).is_some()
+        || dates::time_of_day(text).is_ok()
+        || is_uuid(text)
+        || is_bool(text)
+        || text == NULL_MARK
 }

@@ -74,6 +74,12 @@ pub enum LineProblem {
     )]
     Uneven { found: usize, other: u64, expected: usize },
     #[error(
+        "every row has {found} fields, not {expected}, and a separator that may be part of a \
+         value. Quote such values. If the rows only end with a separator, end the header with one \
+         too, or give --columns one more name and --ignore it"
+    )]
+    AllWide { found: usize, expected: usize },
+    #[error(
         "{} looks like a row of totals; leave it out with --skip-lines {line}, or load it with \
          --keep-last-row", shown(.label)
     )]

@@ -20,6 +20,8 @@ pub struct Rules {
     marks: Vec<String>,
     /// The role has loaded it with no name. Releases before 0.5.0 left no note of that.
     pub is_known: bool,
+    /// It starts as a load of the role's that had no name and has not ended. The same goes for that.
+    pub departs: bool,
 }
 
 /// How far a load has got.
@@ -32,7 +34,7 @@ pub enum State {
 impl Rules {
     pub fn new(options: &Options, marks: Vec<String>) -> Self {
         let (appends, label) = (options.append.is_some(), options.label().into());
-        Self { appends, label, marks, is_known: false }
+        Self { appends, label, marks, is_known: false, departs: false }
     }
 
     /// A file loads once with no label, and once for each.
@@ -59,7 +61,9 @@ impl Rules {
                 let sql = format!("SELECT daybook.load_objection({name}, {marks})");
                 match value(client, &sql).await?.as_deref() {
                     Some("known") => ImportError::Known(table.into()),
-                    Some(_) if self.label.is_empty() => ImportError::Unfinished(table.into()),
+                    objection if self.label.is_empty() && (objection.is_some() || self.departs) => {
+                        ImportError::Unfinished(table.into())
+                    }
                     _ => return Ok(None),
                 }
             }

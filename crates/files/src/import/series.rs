@@ -28,9 +28,12 @@ pub struct Series {
 /// What a file is to the loads that had no name.
 pub enum Standing {
     New,
-    /// It goes on from this series' last part.
+    /// It has this series' parts, and more. One with no more would add nothing, though its user
+    /// has asked to, and releases before 0.4.0 did not say which part was a load's last.
     Continues(String),
     Known,
+    /// It starts as a load that has not ended, but its parts are not that load's.
+    Departs,
 }
 
 impl Unnamed<'_> {
@@ -93,21 +96,21 @@ impl Unnamed<'_> {
         let ((roots, by_bytes), mut standing) = (self.roots(server).await?, Standing::New);
         for (number, root) in roots.iter().enumerate() {
             let Some((series, first)) = self.latest(server, root).await? else { continue };
-            let (mut same, mut is_open) = (0, true);
-            while let Some(receipt) = server.receipt(&series, same).await? {
-                let stamp = Stamp::read(&receipt.digest);
-                let is_same = self.file.stamps.get(same).is_some_and(|it| it.has_rows_of(&stamp));
-                same += usize::from(is_same);
-                is_open = is_same && !stamp.is_last;
-                if !is_open {
-                    break;
-                }
+            let mut loaded = Vec::new();
+            while let Some(receipt) = server.receipt(&series, loaded.len()).await? {
+                loaded.push(Stamp::read(&receipt.digest));
             }
-            if is_open && server.holds(&Condition::Stands(&first, &self.shape.table)).await? {
+            let pairs = self.file.stamps.iter().zip(&loaded);
+            let same = pairs.take_while(|(part, loaded)| part.has_rows_of(loaded)).count();
+            let is_all_there = same == self.file.stamps.len();
+            let is_open = !loaded.iter().any(|it| it.is_last)
+                && server.holds(&Condition::Stands(&first, &self.shape.table)).await?;
+            if is_open && same == loaded.len() && !is_all_there {
                 return Ok(Standing::Continues(series));
-            }
-            if number < by_bytes || same == self.file.stamps.len() {
+            } else if number < by_bytes || is_all_there {
                 standing = Standing::Known;
+            } else if is_open && matches!(standing, Standing::New) {
+                standing = Standing::Departs;
             }
         }
         Ok(standing)

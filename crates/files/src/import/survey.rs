@@ -135,7 +135,7 @@ impl Facts {
             }
             number.proves().inspect(|&mark| self.decimal.0[mark as usize].see(line, text));
             Kind::Number
-        } else if is_any(&["true", "false"]) {
+        } else if is_bool(text) {
             Kind::Bool
         } else if text.starts_with('#') || is_any(&PLACEHOLDERS) {
             Kind::Placeholder
@@ -179,6 +179,10 @@ impl Facts {
             None => Ok(kind),
         }
     }
+}
+
+pub fn is_bool(text: &str) -> bool {
+    ["true", "false"].iter().any(|word| word.eq_ignore_ascii_case(text))
 }
 
 pub fn is_uuid(text: &str) -> bool {

@@ -10,6 +10,9 @@ use daybook_value::{Result, Type, Value};
 use super::{SessionFunction, SessionHost};
 use crate::request::{self, Repeat};
 
+/// How many more rows are looked at, once one would do as proof.
+const CHOICES: usize = 4096;
+
 pub(super) const SUCCEEDED: SessionFunction = SessionFunction {
     schema: "daybook",
     name: "request_succeeded",
@@ -53,7 +56,7 @@ fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let (range, now) = (table.space().range(), host.view.snapshot().position());
     let recent = host.view.snapshot().history_within(&range, at.previous(), now)?;
     // One row is proof enough, so that each part of a load can ask beside other writers.
-    if let Some(key) = find_life(recent, |born, died| born == at && died.is_none())? {
+    if let Some(key) = quiet_survivor(recent, at)? {
         host.view.depend_on(KeyRange::single(&key));
         return Ok(Value::text("kept"));
     }
@@ -66,6 +69,21 @@ fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         () if may_have_moved(host, &range, at)? => "replaced",
         () => "unknown",
     }))
+}
+
+/// The key of a row that was inserted at `at` and is still there. Any write to it conflicts with the
+/// asker, so it is the one that has gone longest unchanged, and the last of equals, since jobs tend
+/// to work from the first key on.
+fn quiet_survivor(versions: Box<dyn Cursor>, at: Position) -> Result<Option<Vec<u8>>> {
+    let (mut best, mut seen) = (None::<(Position, Vec<u8>)>, 0);
+    visit_lives(versions, |key, Life { born, changed, died }| {
+        if born == at && died.is_none() && best.as_ref().is_none_or(|it| changed <= it.0) {
+            best = Some((changed, key.to_vec()));
+        }
+        seen += usize::from(best.is_some());
+        seen > CHOICES
+    })?;
+    Ok(best.map(|(_, key)| key))
 }
 
 /// Whether a row of today may be one inserted at `at`. A new key is a delete and an insert at once.
@@ -124,32 +142,42 @@ fn was_emptied(host: &SessionHost<'_>, range: &KeyRange, since: Position) -> Res
     Ok(!has_lasting_row && changes.into_values().any(leaves_none))
 }
 
+/// `test` gets the positions of a row's first version and its delete.
 fn any_life(
     versions: Box<dyn Cursor>,
-    test: impl FnMut(Position, Option<Position>) -> bool,
+    mut test: impl FnMut(Position, Option<Position>) -> bool,
 ) -> Result<bool> {
-    Ok(find_life(versions, test)?.is_some())
+    visit_lives(versions, |_, life| test(life.born, life.died))
 }
 
-/// The key of a row that passes `test`, which gets the positions of its first version and its delete.
-fn find_life(
+/// The positions of a row's first version, its last, and its delete.
+#[derive(Clone, Copy)]
+struct Life {
+    born: Position,
+    changed: Position,
+    died: Option<Position>,
+}
+
+/// Shows each row to `is_enough`, with its key, until that says so.
+fn visit_lives(
     mut versions: Box<dyn Cursor>,
-    mut test: impl FnMut(Position, Option<Position>) -> bool,
-) -> Result<Option<Vec<u8>>> {
-    let (mut key, mut born) = (Vec::new(), None);
+    mut is_enough: impl FnMut(&[u8], Life) -> bool,
+) -> Result<bool> {
+    let (mut key, mut life) = (Vec::new(), None::<Life>);
     while let Some(version) = versions.next()? {
         daybook_value::interrupt::check()?;
         if version.key != key {
-            if born.take().is_some_and(|born| test(born, None)) {
-                return Ok(Some(key));
+            if life.take().is_some_and(|it| is_enough(&key, it)) {
+                return Ok(true);
             }
             version.key.clone_into(&mut key);
         }
+        let at = version.position;
         if version.op != Op::Delete {
-            born.get_or_insert(version.position);
-        } else if born.take().is_some_and(|born| test(born, Some(version.position))) {
-            return Ok(Some(key));
+            life = Some(Life { born: life.map_or(at, |it| it.born), changed: at, died: None });
+        } else if life.take().is_some_and(|it| is_enough(&key, Life { died: Some(at), ..it })) {
+            return Ok(true);
         }
     }
-    Ok(born.is_some_and(|born| test(born, None)).then_some(key))
+    Ok(life.is_some_and(|it| is_enough(&key, it)))
 }

@@ -43,7 +43,7 @@ impl<'a> Loader<'a> {
                 }
                 Ok(Standing::Known) => self.rules.is_known |= label == options.label(),
                 Err(error) if !error.is_refusal() => return Err(error),
-                Ok(Standing::New) | Err(_) => {}
+                Ok(Standing::New | Standing::Departs) | Err(_) => {}
             }
         }
         Ok(None)
@@ -62,8 +62,8 @@ impl<'a> Loader<'a> {
             || !self.server.notes(&self.series).await?.is_empty();
         Ok(match () {
             () if self.is_first => Standing::New,
-            () if !is_ended && after.is_none() => Standing::Continues(self.series.clone()),
             () if self.queue.is_empty() => Standing::Known,
+            () if !is_ended && after.is_none() => Standing::Continues(self.series.clone()),
             () => Standing::New,
         })
     }

@@ -53,6 +53,26 @@ fn a_row_that_is_wider_than_its_fellows_is_refused() {
 }
 
 #[test]
+fn rows_that_are_all_too_wide_are_refused_if_each_could_have_split_a_value() {
+    for (row, separator) in
+        [("x,1,200,", ","), ("x,$12,000.50,", ","), ("x,Lee, Jr,", ","), ("x|day\\|night|", "|")]
+    {
+        let header = ["a", "b", "c"].join(separator);
+        let words = ["every row has 4 fields", "end the header", "--ignore"];
+        refused(format!("{header}\n{row}\n{row}\n"), "", "", &words);
+        refused(row, "", "--columns a,b,c", &words);
+        let texts = "a text, b text, c text";
+        let ended = rows(&format!("{header}{separator}\n{row}\n"), texts, "");
+        assert!(ended.starts_with("x|"), "{ended}");
+        assert_eq!(rows(row, texts, "--columns a,b,c,d --ignore d"), ended);
+    }
+    for second in ["y,1,20,", "y, 1, 20, ", "y,\"1\",20,"] {
+        assert_eq!(rows(&format!("a,b,c\nx,1,200,\n{second}\n"), "", ""), "x|1|200\ny|1|20");
+    }
+    assert_eq!(rows("x|1|200|", "", "--columns a,b,c"), "x|1|200");
+}
+
+#[test]
 fn a_guessed_type_settles_nothing_for_another_column() {
     for (file, option, settled, declared) in [
         ("a;b\n70,75;2.500\n", "--decimal", "70.75|2500", "numeric"),
@@ -96,7 +116,11 @@ fn a_header_whose_name_is_a_value_of_its_column_is_ambiguous() {
     refused("drug\nx\ndrug\n", "drug text", "", &["line 3", "--header-line 1"]);
     // As `export` writes it.
     assert_eq!(rows("drug\n\"drug\"\n", "", ""), "drug");
-    refused("9d188916-8390-282b-3ec2-73fce6e08649,Ann\n", "", "", &["line 1", "--columns"]);
+    for value in ["9d188916-8390-282b-3ec2-73fce6e08649", "TRUE", "08:30", "\\N"] {
+        let file = format!("Ann,{value}\nBo,x\n");
+        refused(&file, "", "", &["line 1", "--columns"]);
+        assert_eq!(rows(&file, "", "--header-line 1"), "Bo|x");
+    }
 }
 
 #[test]
@@ -131,6 +155,7 @@ fn a_date_column_takes_every_year_in_each_spelling() {
         ("01/02/0044 BC", "--dates"),
         ("31/03/12024 10:00", "time of day"),
         ("2024010112", "not a date"),
+        ("01022024", "not a date"),
         ("today", "not a date"),
         ("0000-01-01", "calendar"),
         ("29 Feb 10100", "out of range"),
