@@ -2,6 +2,7 @@
 
 Steps: each release in turn backs up a cluster of 0.4.0, into one folder, and 0.4.0 restores it. Then the cluster is upgraded.
 Expected: the next part is encrypted, this release restores all, and 0.4.0 refuses the backup by its version, not as forged.
+`archive set` is refused before the upgrade, and afterwards for that folder, but not for a new one.
 DAYBOOK_FOURTH names the binary of 0.4.0.
 """
 
@@ -25,13 +26,17 @@ def check() -> list[str]:
                 db.execute(f"CREATE TABLE t{number} (id INT)".encode())
                 daybook(*backup).check_returncode()
         daybook(*restore, c.scratch / "back").check_returncode()
+        rig.DAYBOOK = NEW
+        archive = ["archive", "set", "--config", c.config]
+        assert "upgrade every node first" in daybook(*archive, c.scratch / "archive").stderr
 
         c.stop(*c.ports)
-        rig.DAYBOOK = NEW
         c.start(*c.ports)
         c.settle()
         wait_for("the version to rise", lambda: "before the upgrade" in daybook(*backup).stderr)
         daybook(*restore, c.scratch / "on").check_returncode()
+        assert "is not encrypted" in daybook(*archive, folder).stderr
+        daybook(*archive, c.scratch / "archive").check_returncode()
         is_shut = "not checked: the entries" in daybook("verify", "--data", folder).stdout
         rig.DAYBOOK = OLD
         refusal = daybook(*restore, c.scratch / "late").stderr
