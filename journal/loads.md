@@ -35,6 +35,15 @@ It also had five ways for a stopped load to be settled. One is enough: a later l
   `request_rows` depended on the whole table, which would have made each part conflict with every writer. It now depends on the row that it found.
 - I counted a table as proved once a dump had reached it. With `ON CONFLICT DO NOTHING` the first part may add nothing, so a deleted later row went unseen. An existing test caught that.
 
+## What testing found
+
+- **Starved parts.** A part of 250,000 rows runs for 0.3 to 0.4 s, which is too long for the server to make others wait. So any busy key that it depends on ends the load with `YD003`.
+  There were three: the table's first row, as proof of the first part; all of the table's notes, beside a feed of small files; and a running load's parts, even under `--again`.
+  The proof is now the quietest of 4,096 rows. A note's id has its state and a mark, so a load watches only for its own file and for loads that are open. Under `--again` it does not ask about those.
+  Admitting a load in a small transaction of its own was the other way. Then one whose first part fails would count as begun.
+- **A name on an older load.** The upgrade step adds `--append` to every script. If 0.4.0's parts were now read or cut otherwise, and the bad line had been corrected, nothing matched, and the first parts were loaded twice.
+  And 0.3.0 marked no last part, so a name took over its whole loads and added nothing. Now an open load with the file's first row holds it back, and a name takes over only a load that has lines left.
+
 ## Left as it is
 
-An edited copy under a new name is added whole. A load that 0.4.0 stopped has no note, so only its own file finds it.
+An edited copy under a new name is added whole. A load that 0.4.0 stopped has no note, so only a file with its first row finds it.

@@ -307,7 +307,9 @@ async fn the_functions_show_a_role_no_more_than_its_loads_need() {
     cluster.sql("proj1", &format!("BEGIN; {secret}")).await;
     assert!(column(&cluster, "SELECT daybook.load_receipt('import/1/x/0')").await.is_empty());
     let url = format!("postgresql://loader:pw@127.0.0.1:{}/daybook", cluster.base_port);
-    for call in ["table_is_empty('secret')", "load_objection('secret','')"] {
+    for call in
+        ["table_is_empty('secret')", "load_is_known('secret','')", "load_is_unfinished('secret')"]
+    {
         let words = format!("sql --url {url} SELECT/**/daybook.{call}");
         cluster.expect_refusal(&words, "permission denied").await;
     }

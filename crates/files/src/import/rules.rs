@@ -16,7 +16,7 @@ pub struct Rules {
     appends: bool,
     /// Of `--again`, or empty.
     label: String,
-    /// Digests of the whole file.
+    /// One or two digests of the whole file.
     marks: Vec<String>,
     /// The role has loaded it with no name. Releases before 0.5.0 left no note of that.
     pub is_known: bool,
@@ -38,11 +38,11 @@ impl Rules {
     }
 
     /// A file loads once with no label, and once for each.
-    fn sought(&self) -> String {
+    fn sought(&self) -> Vec<String> {
         let labelled = |mark: &String| digest([&self.label, mark].map(|it| it.as_bytes()));
         match self.label.is_empty() {
-            true => self.marks.join(" "),
-            false => Vec::from_iter(self.marks.iter().map(labelled)).join(" "),
+            true => self.marks.clone(),
+            false => self.marks.iter().map(labelled).collect(),
         }
     }
 
@@ -52,24 +52,23 @@ impl Rules {
         client: &Client,
         table: &str,
     ) -> Result<Option<ImportError>, ClientError> {
-        let (name, marks) = (quote_literal(table), quote_literal(&self.sought()));
-        let unless_empty = match (self.appends, self.is_known) {
-            (false, false) => ImportError::HasRows(table.into()),
-            (false, true) => ImportError::Gone(table.into()),
-            (true, true) => ImportError::Known(table.into()),
-            (true, false) => {
-                let sql = format!("SELECT daybook.load_objection({name}, {marks})");
-                match value(client, &sql).await?.as_deref() {
-                    Some("known") => ImportError::Known(table.into()),
-                    objection if self.label.is_empty() && (objection.is_some() || self.departs) => {
-                        ImportError::Unfinished(table.into())
-                    }
-                    _ => return Ok(None),
-                }
-            }
+        let (name, marks) = (quote_literal(table), quote_literal(&self.sought().join(" ")));
+        let is = async |call: String| {
+            let answer = value(client, &format!("SELECT daybook.{call}")).await?;
+            Ok::<_, ClientError>(answer.as_deref() == Some("t"))
         };
-        let is_empty = value(client, &format!("SELECT daybook.table_is_empty({name})")).await?;
-        Ok((is_empty.as_deref() != Some("t")).then_some(unless_empty))
+        let unless_empty = if !self.appends {
+            (if self.is_known { ImportError::Gone } else { ImportError::HasRows })(table.into())
+        } else if self.is_known || is(format!("load_is_known({name}, {marks})")).await? {
+            ImportError::Known(table.into())
+        } else if self.label.is_empty()
+            && (self.departs || is(format!("load_is_unfinished({name})")).await?)
+        {
+            ImportError::Unfinished(table.into())
+        } else {
+            return Ok(None);
+        };
+        Ok((!is(format!("table_is_empty({name})")).await?).then_some(unless_empty))
     }
 
     /// `first` is the load's first part in the table, which need not have been sent.
@@ -82,9 +81,12 @@ impl Rules {
     ) -> Result<(), ImportError> {
         let id = server.identity(table).await?.ok_or(ImportError::Altered)?;
         let state = if let State::Whole = state { "whole" } else { "open" };
-        let text = format!("{state},{place},{receipt},{} {}", self.marks.join(" "), self.sought());
-        for scope in [id, format!("{}:{table}", table.len())] {
-            let series = format!("notes/{scope}/{}", digest([text.as_bytes()]));
+        let (marks, sought) = (self.marks.join(" "), self.sought());
+        let text = format!("{state},{place},{receipt},{marks} {}", sought.join(" "));
+        // Each mark is in the id of one note, where a racing load of the same file watches for it.
+        let scopes = [id, format!("{}:{table}", table.len())];
+        for (scope, mark) in scopes.iter().zip(sought.iter().cycle()) {
+            let series = format!("notes/{scope}/{state}/{mark}/{}", digest([text.as_bytes()]));
             server.put((&series, 0), &text, table, &[]).await?;
         }
         Ok(())

@@ -64,7 +64,8 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
     loads::IS_EMPTY,
     loads::RECEIPT,
     loads::NAME_IS_TAKEN,
-    loads::OBJECTION,
+    loads::IS_KNOWN,
+    loads::IS_UNFINISHED,
 ];
 
 pub(super) const SETTINGS: SessionTable = SessionTable {

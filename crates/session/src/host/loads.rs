@@ -1,7 +1,8 @@
 //! What `daybook import` asks before it writes. `docs/files.md` has the rules and the ids.
 //!
 //! A load's only state is the records of its requests, whose ids never expire. Each function makes
-//! its transaction depend on all that it looked at, so the answer still holds at the commit. Those
+//! its transaction depend on all that could overturn an answer which lets the load begin, so that it
+//! still holds at the commit. It depends on no more, or other loads would starve a large part. Those
 //! that look at other roles' records give a verdict alone, since a digest could betray its rows.
 
 use std::cmp::Reverse;
@@ -52,6 +53,7 @@ pub(super) const NAME_IS_TAKEN: SessionFunction =
         let Some(name) = args[0].as_str() else { return Ok(Value::Null) };
         let claim = format!("{PERMANENT}name/{}:{name}/0", name.len());
         for role in roles(host)?.filter(|role| *role != host.job.caller.role) {
+            watch(host, role, &claim);
             if !receipts(host, role, &claim)?.is_empty() {
                 return Ok(true.into());
             }
@@ -59,20 +61,29 @@ pub(super) const NAME_IS_TAKEN: SessionFunction =
         Ok(false.into())
     });
 
-/// `known` if a load into the table had one of the marks, or else `unfinished` if one has neither
-/// ended nor been followed by another.
-pub(super) const OBJECTION: SessionFunction =
-    function("load_objection", &[Type::Text, Type::Text], Type::Text, |host, args| {
+/// Whether a load into the table had one of the marks.
+pub(super) const IS_KNOWN: SessionFunction =
+    function("load_is_known", &[Type::Text, Type::Text], Type::Bool, |host, args| {
         let (Some(name), Some(marks)) = (args[0].as_str(), args[1].as_str()) else {
             return Ok(Value::Null);
         };
-        let notes = notes(host, &*target(host, name)?)?;
+        let rivals =
+            marks.split(' ').flat_map(|it| [format!("open/{it}/"), format!("whole/{it}/")]);
+        let notes = notes(host, &*target(host, name)?, &Vec::from_iter(rivals))?;
         for note in notes.iter().filter(|it| marks.split(' ').any(|mark| it.has_mark(mark))) {
-            if note.began_at(host)?.is_some() {
-                return Ok("known".into());
+            if note.has_begun(host)? {
+                return Ok(true.into());
             }
         }
-        Ok(if has_unfinished(host, &notes)? { "unfinished".into() } else { Value::Null })
+        Ok(false.into())
+    });
+
+/// Whether a load into the table has neither ended nor been followed by another.
+pub(super) const IS_UNFINISHED: SessionFunction =
+    function("load_is_unfinished", &[Type::Text], Type::Bool, |host, args| {
+        let Some(name) = args[0].as_str() else { return Ok(Value::Null) };
+        let notes = notes(host, &*target(host, name)?, &["open/".into()])?;
+        Ok(has_unfinished(host, &notes)?.into())
     });
 
 /// A table that the role may insert into. One that its own transaction made is not found.
@@ -116,12 +127,16 @@ fn receipt(record: &Record) -> Result<Option<String>> {
     Ok(table.and_then(|it| Some(it.rows.iter().next()?[0].as_str()?.to_owned())))
 }
 
+/// Makes the transaction depend on a role's parts whose ids start so.
+fn watch(host: &SessionHost<'_>, role: RoleId, start: &str) {
+    host.view.depend_on(KeyRange::prefixed(&request::key(role, start)));
+}
+
 /// Of a role's parts whose ids start so.
 fn receipts(host: &SessionHost<'_>, role: RoleId, start: &str) -> Result<Vec<(Position, String)>> {
     let prefix = request::key(role, start);
     let range = KeyRange::prefixed(&prefix);
     let (mut records, mut found) = (host.view.snapshot().scan(&range)?, Vec::new());
-    host.view.depend_on(range);
     while let Some(record) = records.next()? {
         interrupt::check()?;
         // A zero byte follows the id in the key of a mark, which is no outcome.
@@ -156,6 +171,11 @@ impl Note {
         self.marks.split(' ').any(|it| it == mark)
     }
 
+    fn has_begun(&self, host: &SessionHost<'_>) -> Result<bool> {
+        watch(host, self.role, &self.first.0);
+        Ok(self.began_at(host)?.is_some())
+    }
+
     /// `None` while its first part has not committed.
     fn began_at(&self, host: &SessionHost<'_>) -> Result<Option<Position>> {
         let tries = receipts(host, self.role, &self.first.0)?;
@@ -165,19 +185,23 @@ impl Note {
     /// The last position at which the load is known to have been running.
     fn ran_at(&self, host: &SessionHost<'_>) -> Result<Position> {
         let series = self.first.0.trim_end_matches(|c| c != '/');
+        watch(host, self.role, series);
         let parts = receipts(host, self.role, series)?;
         Ok(parts.into_iter().map(|it| it.0).fold(self.position, Position::max))
     }
 }
 
 /// Every role's, latest first. Those under the table's id outlast a renaming, and those under its
-/// name a migration by copying.
-fn notes(host: &SessionHost<'_>, table: &Table) -> Result<Vec<Note>> {
+/// name a migration by copying. A note's id goes on with its state and a mark, and a new one
+/// conflicts with the transaction if that starts as one of `rivals`.
+fn notes(host: &SessionHost<'_>, table: &Table, rivals: &[String]) -> Result<Vec<Note>> {
     let scopes = [table.id.0.to_string(), format!("{}:{}", table.name.len(), table.name)];
     let mut notes = Vec::new();
     for role in roles(host)? {
         for scope in &scopes {
-            let found = receipts(host, role, &format!("{PERMANENT}notes/{scope}/"))?;
+            let start = format!("{PERMANENT}notes/{scope}/");
+            rivals.iter().for_each(|rival| watch(host, role, &format!("{start}{rival}")));
+            let found = receipts(host, role, &start)?;
             notes.extend(found.into_iter().filter_map(|it| Note::read(role, it)));
         }
     }
@@ -191,7 +215,7 @@ fn has_unfinished(host: &SessionHost<'_>, notes: &[Note]) -> Result<bool> {
     let whole: BTreeSet<_> =
         notes.iter().filter(|it| it.is_whole).map(|it| (it.role, &it.first)).collect();
     'loads: for load in notes.iter().filter(|it| !whole.contains(&(it.role, &it.first))) {
-        if load.began_at(host)?.is_none() {
+        if !load.has_begun(host)? {
             continue;
         }
         let ran_at = load.ran_at(host)?;
