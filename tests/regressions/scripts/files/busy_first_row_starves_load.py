@@ -1,4 +1,4 @@
-"""A client keeps updating the first row of a table while a file of three large parts is loaded into it.
+"""A client keeps updating the first row of a table while a file of two large parts is loaded into it.
 
 Expected: every row is loaded, since the load neither reads nor writes that row again. CONTROL=1 updates none.
 """
@@ -10,14 +10,15 @@ from loading import load
 from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
-ROWS = 700_000
+#: Two parts, each of which takes too long for the server to make other writers wait.
+ROWS = 1_000_000
 
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as db, ThreadPoolExecutor() as pool:
         db.execute("CREATE TABLE t (n int PRIMARY KEY, v int)")
         text = "n,v\n" + "".join(f"{n},0\n" for n in range(ROWS))
-        loading = pool.submit(load, c, text, "--table", "t")
+        loading = pool.submit(load, c, text, "--table", "t", "--part-rows", ROWS // 2)
         while not (CONTROL or loading.done()):
             db.execute("UPDATE t SET v = v + 1 WHERE n = 0")
         done = loading.result()

@@ -1,4 +1,4 @@
-"""A file of two large parts is appended beside a load that is running, and beside a feed of small files.
+"""A file of one large part is appended beside a load that is running, and beside a feed of small files.
 
 Expected: each of its rows once, while the others go on. CONTROL=1 has no other loads.
 """
@@ -11,7 +11,8 @@ from itertools import count
 from rig import DAYBOOK, Cluster, daybook, run, wait_for
 
 CONTROL = os.environ.get("CONTROL") == "1"
-ROWS = 500_000
+#: One part, which takes too long for the server to make other writers wait.
+ROWS = 1_000_000
 
 
 def check() -> list[str]:
@@ -22,13 +23,14 @@ def check() -> list[str]:
         large.write_text("n\n" + "".join(f"{n}\n" for n in range(ROWS)))
         other.write_text("n\n" + "-1\n" * (1 if CONTROL else ROWS))
         load = ["import", "--url", c.url, "--table"]
+        whole = ["--part-rows", ROWS, large]
 
         with subprocess.Popen([DAYBOOK, *load, "t", "--part-rows", "10", other]) as running:
             wait_for("a part", lambda: db.execute("SELECT 1 FROM t LIMIT 1").fetchall())
-            beside = daybook(*load, "t", "--append", "t", "--again", "t", large)
+            beside = daybook(*load, "t", "--append", "t", "--again", "t", *whole)
             running.kill()
 
-        fed = pool.submit(daybook, *load, "u", "--append", "u", large)
+        fed = pool.submit(daybook, *load, "u", "--append", "u", *whole)
         for n in count(1):
             if CONTROL or fed.done():
                 break
