@@ -9,7 +9,9 @@ use daybook_value::{Result, Type, Value};
 
 use crate::arguments::{Arguments, Origin};
 use crate::copy::Invited;
+use crate::job::Job;
 use crate::plans::Source;
+use crate::request::SettingsRead;
 use crate::settings::Settings;
 use crate::syntax::Command;
 use crate::witness::Asked;
@@ -183,6 +185,8 @@ pub struct Call {
     pub(crate) expected: Expected,
     /// For a query that came by Bind, the settings of that moment.
     pub(crate) settings: Option<Arc<Settings>>,
+    /// Set if an earlier job was part of the same statement. Its next adds to what that has read.
+    pub(crate) settings_read: Option<SettingsRead>,
     /// Set for the query inside a `COPY ... TO`, whose threads may then encode its rows.
     pub(crate) copy: Option<Arc<CopyOptions>>,
     /// Set for a query that someone else may have written, which must act on nothing.
@@ -199,8 +203,21 @@ impl Call {
 
     pub(crate) fn with(statement: Statement, arguments: impl Into<Arc<Arguments>>) -> Self {
         let arguments = arguments.into();
-        let expected = Expected::Any;
-        Self { statement, arguments, expected, settings: None, copy: None, only_looks: false }
+        let (expected, settings, settings_read) = (Expected::Any, None, None);
+        Self {
+            statement,
+            arguments,
+            expected,
+            settings,
+            settings_read,
+            copy: None,
+            only_looks: false,
+        }
+    }
+
+    /// For a call that does more of the statement for which `job` was made.
+    pub(crate) fn continuing(self, job: &Job) -> Self {
+        Self { settings_read: Some(job.settings_read.clone()), ..self }
     }
 
     /// The call is refused, before it has any effect, if its result would have other columns.

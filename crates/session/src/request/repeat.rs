@@ -64,7 +64,12 @@ impl Repeat {
             Err(error) => is_again && is_transient(error),
         };
         let (place, step) = self.within_reach().find(|(place, step)| {
-            !self.given_asides.contains(place) && !is_passed(step) && step.fits(job, as_given)
+            // Drivers send their own queries at any point. In other circumstances, they really run.
+            let is_others = || step.part == Part::Aside && !self.has_same_circumstances(step, job);
+            !self.given_asides.contains(place)
+                && !is_passed(step)
+                && step.fits(job, as_given)
+                && !is_others()
         })?;
         if !self.has_same_circumstances(step, job) {
             return Some(Err(super::taken(&job.settings.request_id, self.position)));
@@ -99,8 +104,6 @@ impl Repeat {
 
     fn has_same_circumstances(&self, step: &Recorded, job: &Job) -> bool {
         match &step.circumstances {
-            // Drivers send their own queries at any point.
-            _ if step.part == Part::Aside => true,
             Some(circumstances) => circumstances.hold_for(job),
             // All that is known is the person of its writes.
             None => !job.call.is_write() || job.settings.person == self.person,

@@ -132,12 +132,13 @@ impl Session {
         let arguments = match is_short.then(|| evaluate(&job, texts, Pace::Brief)).flatten() {
             Some(arguments) => arguments,
             None => {
-                let texts = texts.to_vec();
+                let (job, texts) = (job.clone(), texts.to_vec());
                 let work = self.caller().on_thread(move || evaluate(&job, &texts, Pace::Patient));
                 work.await?.expect("a patient job always runs")
             }
         };
-        Ok(Call { settings, expected: outer.expected.clone(), ..Call::with(statement, arguments?) })
+        let call = Call::with(statement, arguments?).continuing(&job);
+        Ok(Call { settings, expected: outer.expected.clone(), ..call })
     }
 }
 

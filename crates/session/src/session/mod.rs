@@ -315,6 +315,7 @@ impl Session {
         if call.is_write() {
             self.check_label_not_spent()?;
             self.settings().check_label_is_not_spent(self.status != TransactionStatus::Idle)?;
+            self.scopes.note_write();
         }
         if self.may_be_drivers_block() {
             Box::pin(self.check_not_beside_result(&call, point)).await?;
@@ -487,8 +488,11 @@ impl Session {
         let (now, settings) = (self.now(), self.settings_of(&call));
         Job {
             caller: Arc::clone(&self.seat.0),
+            settings_read: call
+                .settings_read
+                .clone()
+                .unwrap_or_else(|| SettingsRead::under(&settings)),
             call,
-            settings_read: SettingsRead::under(&settings),
             settings,
             now,
             number: self.jobs,

@@ -57,17 +57,28 @@ impl Session {
     ) -> Result<()> {
         let is_first =
             std::mem::replace(&mut self.opening, Opening::DriversCursor) == Opening::DriversDeclare;
-        if is_first
-            || !self.cursors.values().any(|it| it.is_drivers)
-            || self.cannot_be_stale(call, point).await?
-        {
+        if is_first || !self.is_beside_result() || self.cannot_be_stale(call, point).await? {
+            return Ok(());
+        }
+        self.check_block_is_not_drivers()
+    }
+
+    fn is_beside_result(&self) -> bool {
+        self.may_be_drivers_block() && self.cursors.values().any(|it| it.is_drivers)
+    }
+
+    /// Call also for a local setting of Daybook's. In autocommit, the driver commits straight after
+    /// it, so a write would go without its id.
+    pub(super) fn check_block_is_not_drivers(&self) -> Result<()> {
+        if !self.is_beside_result() {
             return Ok(());
         }
         Err(SqlError::unsupported(
             "a statement beside the open result of psqlODBC that began its transaction",
         )
         .with_detail(
-            "In autocommit, the driver would read an old snapshot, and ignore a failed commit.",
+            "In autocommit, the driver would read an old snapshot, ignore a failed commit, and end \
+             a local setting at once.",
         )
         .with_hint(
             "Close the result first, or set UseDeclareFetch=0. With autocommit off, the \

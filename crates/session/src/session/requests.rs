@@ -58,7 +58,7 @@ impl Session {
             self.note_position(outcome.at);
             return Ok(Reply::Done(outcome));
         }
-        let reply = self.read(call, point).await;
+        let reply = self.read(call.continuing(&job), point).await;
         let work = self.work.as_mut().expect("a query ends no transaction");
         match &reply {
             Ok(Reply::Done(outcome)) => work.note_past(&job, Ok(outcome)),

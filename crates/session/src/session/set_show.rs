@@ -24,6 +24,9 @@ impl Session {
             self.set_mode(Some(value.map_or(Ok(default), boolean)?), true)?;
             return Ok(Outcome::of(tag));
         }
+        if is_local && Settings::is_daybooks(name) {
+            self.check_block_is_not_drivers()?;
+        }
         self.make_room_for_setting(name, value.unwrap_or_default())?;
         let baseline = Arc::clone(&self.baseline);
         self.change(is_local, |settings| match value {
@@ -34,8 +37,6 @@ impl Session {
         Ok(Outcome::of(tag))
     }
 
-    /// An entry has one person, who must be that of each of its writes. `ROLLBACK TO` can bring
-    /// back another only by undoing them all.
     fn change(
         &mut self,
         is_local: bool,
@@ -44,13 +45,8 @@ impl Session {
         let has_written = self.work.as_ref().is_some_and(Work::tried_to_write);
         let before = has_written.then(|| self.scopes.clone());
         self.scopes.change(is_local, change)?;
-        let Some(before) = before.filter(|it| it.current.person != self.settings().person) else {
-            return Ok(());
-        };
-        self.scopes = before;
-        let message = "daybook.person cannot change between a write and its commit";
-        Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message)
-            .with_hint("Set it before the first write. Commit each person's writes separately."))
+        let Some(before) = before else { return Ok(()) };
+        self.scopes.check_attribution_is_kept(&before.current).inspect_err(|_| self.scopes = before)
     }
 
     /// Sets the transaction's mode if `is_local`, and otherwise that of later ones.

@@ -13,6 +13,7 @@ use crate::request::succession;
 pub const POSITION: &str = "daybook.position";
 pub const REQUEST_ID: &str = "daybook.request_id";
 pub const REASON: &str = "daybook.reason";
+pub const PERSON: &str = "daybook.person";
 pub const READ_ONLY: &str = "transaction_read_only";
 pub const READ_ONLY_DEFAULT: &str = "default_transaction_read_only";
 
@@ -78,7 +79,7 @@ const EITHER: Rule = Rule::Met(&["on", "off", "true", "false", "yes", "no", "1",
 pub static KNOWN: &[Known] = &[
     setting(REQUEST_ID, "", Rule::Parsed(request_id)),
     setting(REASON, "", Rule::Parsed(reason)),
-    setting("daybook.person", "", Rule::Parsed(person)),
+    setting(PERSON, "", Rule::Parsed(person)),
     setting("daybook.min_position", "", Rule::Parsed(|s, value| position(&mut s.floor, value))),
     setting("daybook.as_of_position", "", Rule::Parsed(|s, value| position(&mut s.as_of, value))),
     setting("daybook.wait_limit", "5s", Rule::Parsed(wait_limit)),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use daybook_value::{Result, SqlError, SqlState};
 
-use super::known::{REASON, REQUEST_ID};
+use super::known::{PERSON, REASON, REQUEST_ID};
 use super::{Scopes, Settings};
 
 /// Which writes are refused for want of an id, or of a reason. Setting or resetting it ends that.
@@ -45,7 +45,7 @@ impl Usage {
                 self.has_local_id |= name == REQUEST_ID && !now.request_id.is_empty();
                 self.has_local_label = now.has_label();
             }
-            (_, true) => self.has_unused_local |= name.starts_with("daybook."),
+            (_, true) => self.has_unused_local |= Settings::is_daybooks(&name),
             (_, false) => {}
         }
     }
@@ -106,6 +106,25 @@ impl Settings {
 }
 
 impl Scopes {
+    /// Call before a write.
+    pub fn note_write(&mut self) {
+        self.nesting.has_used_reason |= !self.current.reason.is_empty();
+    }
+
+    /// An entry has one person and one reason, which must be those that its writes were made under.
+    /// `ROLLBACK TO` can bring back others only by undoing those writes.
+    pub fn check_attribution_is_kept(&self, before: &Settings) -> Result<()> {
+        let (name, hint) = if self.current.person != before.person {
+            (PERSON, "Set it before the first write. Commit each person's writes separately.")
+        } else if self.nesting.has_used_reason && self.current.reason != before.reason {
+            (REASON, "A transaction has one reason. Commit before you change or reset it.")
+        } else {
+            return Ok(());
+        };
+        let message = format!("{name} cannot change between a write and its commit");
+        Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message).with_hint(hint))
+    }
+
     /// Call after a transaction has ended. One that has written or failed uses up both.
     pub fn spend_label(&mut self, usage: &Usage) {
         if !usage.has_written && !usage.has_failed {

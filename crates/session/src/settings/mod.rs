@@ -156,7 +156,11 @@ impl Settings {
     /// Whether a name in lower case is one that the application may have for itself. A misspelt
     /// `daybook.request_id` must not pass for one.
     pub fn is_custom(name: &str) -> bool {
-        name.contains('.') && !name.starts_with("daybook.")
+        name.contains('.') && !Self::is_daybooks(name)
+    }
+
+    pub fn is_daybooks(name: &str) -> bool {
+        name.split_once('.').is_some_and(|(prefix, _)| prefix.eq_ignore_ascii_case("daybook"))
     }
 
     fn set_custom(&mut self, name: &str, value: &str) -> Result<()> {
@@ -217,6 +221,8 @@ pub struct Nesting {
     pub read_only_from: Option<usize>,
     /// In a savepoint's copy, the number of the first portal opened after it.
     pub next_portal: u64,
+    /// A write that has not been undone was made under the reason.
+    pub has_used_reason: bool,
 }
 
 #[derive(Clone, Debug)]
