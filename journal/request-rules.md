@@ -38,8 +38,17 @@ never rolls back. Any error uses it up. That needs no guess about which skipped 
 **The mark for settling is on the reads that can be settled.** Old records then clear nobody. Reusing the mark of a changed schema would have
 listed every read after a write as a possible read of every record.
 
+**A reason is fixed once a write has been made under it.** 0.4.0 took whatever was set at the commit. So `SET`, a write and `RESET` in one
+transaction stored none, and of two reasons the last went to both writes. Keeping the first would be a guess too. A first reason may still come late, as 0.4.0 promised.
+
+**A local reason or person outside `BEGIN` blocks no later write,** unlike an id. A JDBC batch of 700 in autocommit so leaves 446 rows without, as in 0.4.0.
+Blocking would refuse every program that gives only some writes a reason, and behind PgBouncer its neighbours' writes too.
+
 ## Wrong guesses
 
 - The `25P01` for an unused local id first counted as a use of it, and blocked the session's next write.
 - I took the withholding of a constraint's values to be needed only by resumed tries. A failed request's repeat showed them to a role
   that had lost `SELECT` but kept `UPDATE`, and so did 0.4.0's.
+- The settings that a statement read were kept with its job, but `EXECUTE` and a query of the past each have two jobs, and the record had the other's.
+  One shop's request still swallowed another's there. The call now carries them from one job to the next.
+- `BEGIN` was taken to show that a client has autocommit off. psqlODBC sends its own for a cursor, and commits after a `SET LOCAL`, so a retry wrote twice.
