@@ -59,6 +59,14 @@ impl Account {
         self.turnover_bytes.load(Relaxed) > self.allowance.turnover_bytes
     }
 
+    /// Whether `more_bytes` would take it, or the process, past two thirds of what is allowed.
+    pub(crate) fn is_short_of(&self, more_bytes: usize) -> bool {
+        let process = PROCESS_BYTES.load(Relaxed).max(0) as usize + more_bytes;
+        let bytes = self.bytes() + more_bytes;
+        bytes > self.allowance.bytes / 3 * 2
+            || bytes > ASSURED_BYTES / 2 && process > self.allowance.process_bytes / 3 * 2
+    }
+
     /// Takes one thread's news, and says whether the work must stop.
     pub(crate) fn add(&self, allocated: usize, freed: usize) -> Option<Exceeded> {
         let change = allocated.wrapping_sub(freed) as isize;

@@ -160,6 +160,11 @@ pub fn check() -> Result<(), Exceeded> {
     if TALLY.with(|tally| tally.verdict.get().is_none()) { Ok(()) } else { check_again() }
 }
 
+/// Whether work that can do with less memory should, rather than take `more_bytes`.
+pub fn is_short_of(more_bytes: usize) -> bool {
+    with_account(|account| account.is_some_and(|account| account.is_short_of(more_bytes)))
+}
+
 /// Counts as allocated until it is dropped. It stays on the thread that made it.
 pub struct Booking(usize, PhantomData<*const ()>);
 

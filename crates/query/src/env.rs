@@ -7,7 +7,7 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value, interrupt};
 
 use crate::exec::{PastCache, StampCache, StartCache, SubqueryCache};
-use crate::{Edition, Host, Limits, NoExtensions};
+use crate::{Edition, Host, Limits, NoExtensions, Scratch};
 
 /// What a session gives each of its statements.
 #[derive(Clone, Copy)]
@@ -16,12 +16,14 @@ pub struct Context<'a> {
     pub settings: &'a daybook_value::Context,
     pub limits: Limits,
     pub host: &'a dyn Host,
+    /// Where rows go that do not fit in memory. Without it the statement is refused.
+    pub scratch: Option<&'a Scratch>,
 }
 
 impl<'a> Context<'a> {
-    /// The default limits, and no host.
+    /// The default limits, and no host or disk.
     pub fn new(settings: &'a daybook_value::Context) -> Self {
-        Self { settings, limits: Limits::default(), host: &NoExtensions }
+        Self { settings, limits: Limits::default(), host: &NoExtensions, scratch: None }
     }
 }
 
@@ -84,7 +86,7 @@ impl<'a> Env<'a> {
 
     pub(crate) fn cores(&self) -> usize {
         match self.mode {
-            Mode::Parallel | Mode::Analyze => self.context.limits.cores.max(1),
+            Mode::Parallel | Mode::Analyze => self.context.limits.usable_cores(),
             Mode::Serial | Mode::Brief => 1,
         }
     }

@@ -28,6 +28,7 @@ mod lineage;
 mod parse;
 mod plan;
 mod reach;
+mod scratch;
 mod statement;
 mod target;
 mod tree;
@@ -47,6 +48,7 @@ pub use parse::{
     Carried, Parsed, ReadClause, ReadPoint, identifier, parse, parse_expr, parse_query,
     parse_tokens, tokenize,
 };
+pub use scratch::{Scratch, ScratchLimits};
 pub use sqlparser::{self, ast};
 pub use statement::{OutputColumn, Pack, Plan, Sink};
 pub use target::Target;

@@ -58,7 +58,7 @@ impl RowBytes {
     }
 
     #[cold]
-    fn exceeded() -> SqlError {
+    pub(crate) fn exceeded() -> SqlError {
         SqlError::limit(format!(
             "one row's values, or one call's arguments, may have at most {MAX_ROW_BYTES} bytes"
         ))
@@ -74,6 +74,9 @@ pub struct Limits {
     pub process_memory_bytes: usize,
     /// The most threads that one stage of a statement uses.
     pub cores: usize,
+    /// Makes each thread spill once it holds this much, however much memory is free. That only
+    /// costs time, so it is for tests, whose small tables then spill. See `journal/spilling.md`.
+    pub spill_above_bytes: Option<usize>,
     /// A running statement keeps the files that it reads from being deleted, so it must end.
     pub time: Duration,
     /// For the stored records of all definitions, roles and grants.
@@ -81,6 +84,12 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// Each thread has rows on their way to the next step, so little memory allows few threads.
+    pub(crate) fn usable_cores(&self) -> usize {
+        const BYTES_PER_THREAD: usize = 16 << 20;
+        self.cores.min(self.memory_bytes / BYTES_PER_THREAD).max(1)
+    }
+
     /// An account for one statement. The caller runs the statement under it.
     #[inline]
     pub fn account(&self) -> Account {
@@ -110,6 +119,7 @@ impl Default for Limits {
             memory_bytes: 1536 << 20,
             process_memory_bytes: 2 << 30,
             cores: *MACHINE_CORES,
+            spill_above_bytes: None,
             time: Duration::from_secs(15 * 60),
             catalog_bytes: 512 << 20,
         }

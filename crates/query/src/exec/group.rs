@@ -9,7 +9,8 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::records::{Records, head_of, put_sort_keys, values_in};
-use super::sort::{Pile, pile_up};
+use super::pile::Pile;
+use super::sort::{Order, sorted};
 use super::{Halt, Row, Stream};
 use crate::tree::{AggregateCall, Grouping, SortKey};
 use crate::{Env, Expr, Slot};
@@ -169,7 +170,7 @@ fn by_hash<'a>(
             // Going backward leaves the keys as the group's first row had them.
             let mut parts = SmallVec::<[&[Accumulator]; 8]>::new();
             for entry in group.iter().rev() {
-                let mut record = pile.record(entry);
+                let mut record = pile.record(entry).values;
                 let number = record.next_value().as_int().unwrap_or_default() as usize;
                 parts.push(&partials[entry.owner as usize][number * calls..][..calls]);
                 record.unpack(&grouping.keys, row);
@@ -194,28 +195,28 @@ fn by_sort<'a>(
 ) -> Result<Stream<'a>> {
     let keys: Vec<_> =
         grouping.keys.iter().copied().map(Expr::Slot).map(SortKey::ascending).collect();
-    pile_up(input, &keys, keys.len(), carried, row, env)?.into_stream(
-        env,
-        move |pile, entries, row, out| {
-            let mut feeds: Vec<_> =
-                grouping.calls.iter().map(|(_, call)| Feed::new(call)).collect();
-            for group in pile.groups(entries) {
-                for entry in group {
-                    row.tick(env)?;
-                    pile.record(entry).unpack(carried, row);
-                    feeds.iter_mut().try_for_each(|feed| feed.add(row, env))?;
+    let order = Order { keys: &keys, group_keys: keys.len(), first: None };
+    sorted(input, order, carried, row, env)?.into_stream(env, move |rows, row, out| {
+        let mut feeds: Vec<_> = grouping.calls.iter().map(|(_, call)| Feed::new(call)).collect();
+        // The keys as the group's first row had them.
+        let mut spellings = Vec::new();
+        while rows.next_group()? {
+            while let Some(mut record) = rows.next_in_group()? {
+                row.tick(env)?;
+                record.values.unpack(carried, row);
+                if grouping.has_spellings && spellings.is_empty() {
+                    spellings.extend(values_in(&grouping.keys, row).cloned());
                 }
-                if grouping.has_spellings {
-                    pile.record(&group[0]).unpack(carried, row);
-                }
-                for (feed, (slot, _)) in feeds.iter_mut().zip(&grouping.calls) {
-                    row[slot.0] = feed.finish(env)?;
-                }
-                out(row)?;
+                feeds.iter_mut().try_for_each(|feed| feed.add(row, env))?;
             }
-            Ok(())
-        },
-    )
+            grouping.keys.iter().zip(spellings.drain(..)).for_each(|(slot, it)| row[slot.0] = it);
+            for (feed, (slot, _)) in feeds.iter_mut().zip(&grouping.calls) {
+                row[slot.0] = feed.finish(env)?;
+            }
+            out(row)?;
+        }
+        Ok(())
+    })
 }
 
 /// One call's view of a group's rows, which it takes in order.

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::merge::Merge;
 use super::records::{Entry, Records, values_in};
-use super::sort::Pile;
+use super::pile::Pile;
 use super::watch::Sieve;
 use super::{Flow, Halt, Out, Row, Stream, open_for, parallel};
 use crate::env::Mode;
@@ -55,7 +55,7 @@ pub(super) fn open<'a>(
                             .merge_by(failed, |a, b| arrival(a) < arrival(b))
                             .try_for_each(|entry| {
                                 row.tick(env)?;
-                                table.pile.record(entry).unpack(&join.carried, row);
+                                table.pile.record(entry).values.unpack(&join.carried, row);
                                 found(row)
                             })
                     })

@@ -3,8 +3,11 @@
 //! A packed row takes about a quarter of the memory of its values, costs nothing to free, and
 //! can be read by many threads without their sharing a reference count.
 
-use daybook_value::{Date, Numeric, Result, Text, Timestamp, Value, key};
+use std::cmp::Ordering;
 
+use daybook_value::{Result, Value, key};
+
+use super::packing::{Packed, put_other, put_short};
 use crate::limits::RowBytes;
 use crate::tree::SortKey;
 use crate::{Env, Slot};
@@ -16,8 +19,10 @@ pub(super) struct Records {
     /// The chunk being filled, and the full ones. Growing one buffer would copy it again and again.
     bytes: Vec<u8>,
     chunks: Vec<Vec<u8>>,
-    /// The values that have no packed form. A record holds their index.
+    /// The values whose packed form would be long. A record holds their index.
     others: Vec<Value>,
+    /// The size of `chunks` and `others`.
+    settled_bytes: usize,
     pub entries: Vec<Entry>,
 }
 
@@ -25,7 +30,7 @@ pub(super) struct Records {
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
     /// The key's first bytes, or its hash, so that most comparisons need not read the record.
-    pub head: [u64; 2],
+    pub head: Head,
     /// The record's chunk, and where it starts there. Within one part, the order of arrival.
     pub at: (u32, u32),
     pub part: u32,
@@ -36,24 +41,11 @@ pub(super) struct Entry {
 const CHUNK_BYTES: usize = 56 << 10;
 const LENGTHS_BYTES: usize = 8;
 
-mod tag {
-    pub const NULL: u8 = 0;
-    pub const FALSE: u8 = 1;
-    pub const TRUE: u8 = 2;
-    pub const SMALL_INT: u8 = 3;
-    pub const INT: u8 = 4;
-    pub const NUMERIC: u8 = 5;
-    pub const DATE: u8 = 6;
-    pub const TIMESTAMP: u8 = 7;
-    pub const TIMESTAMPTZ: u8 = 8;
-    pub const UUID: u8 = 9;
-    pub const SHORT_TEXT: u8 = 10;
-    pub const OTHER: u8 = 11;
-}
+pub(super) type Head = [u64; 2];
 
 /// The first sixteen bytes of a key, as numbers that sort as it does.
 #[inline]
-pub(super) fn head_of(key: &[u8]) -> [u64; 2] {
+pub(super) fn head_of(key: &[u8]) -> Head {
     let mut bytes = [0; 16];
     match key.first_chunk() {
         Some(first) => bytes = *first,
@@ -92,13 +84,14 @@ impl Records {
     #[inline]
     pub fn push<'v>(
         &mut self,
-        head: [u64; 2],
+        head: Head,
         part: usize,
         key: &[u8],
         group: usize,
         values: impl IntoIterator<Item = &'v Value>,
     ) -> Result<()> {
         if self.bytes.len() >= CHUNK_BYTES {
+            self.settled_bytes += self.bytes.capacity();
             self.chunks.push(std::mem::replace(
                 &mut self.bytes,
                 Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 16),
@@ -116,37 +109,45 @@ impl Records {
         Ok(daybook_memory::check()?)
     }
 
+    /// Adds a record that came from a disk.
+    pub fn push_whole(&mut self, record: Record) -> Result<()> {
+        self.push(head_of(record.key), 0, record.key, record.group.len(), [])?;
+        self.bytes.extend_from_slice(record.values.bytes);
+        Ok(())
+    }
+
+    /// Keeps a little of its room.
+    pub fn clear(&mut self) {
+        if self.settled_bytes > 0 {
+            *self = Self::default();
+        }
+        self.bytes.clear();
+        self.entries.clear();
+    }
+
     #[inline]
     fn pack(&mut self, value: &Value) {
-        let bytes = &mut self.bytes;
-        let mut put = |tag: u8, body: &[u8]| {
-            bytes.push(tag);
-            bytes.extend_from_slice(body);
-        };
-        match value {
-            Value::Null => put(tag::NULL, &[]),
-            Value::Bool(truth) => put(if *truth { tag::TRUE } else { tag::FALSE }, &[]),
-            Value::Int(number) => match i32::try_from(*number) {
-                Ok(small) => put(tag::SMALL_INT, &small.to_le_bytes()),
-                Err(_) => put(tag::INT, &number.to_le_bytes()),
-            },
-            Value::Numeric(number) if let Some((coefficient, scale)) = number.as_small() => {
-                put(tag::NUMERIC, &coefficient.to_le_bytes());
-                bytes.extend_from_slice(&scale.to_le_bytes());
-            }
-            Value::Date(date) => put(tag::DATE, &date.0.to_le_bytes()),
-            Value::Timestamp(time) => put(tag::TIMESTAMP, &time.0.to_le_bytes()),
-            Value::TimestampTz(time) => put(tag::TIMESTAMPTZ, &time.0.to_le_bytes()),
-            Value::Uuid(uuid) => put(tag::UUID, uuid),
-            Value::Text(text) if let Ok(length) = u8::try_from(text.len()) => {
-                put(tag::SHORT_TEXT, &[length]);
-                bytes.extend_from_slice(text.as_bytes());
-            }
-            other => {
-                put(tag::OTHER, &self.others.len().to_le_bytes());
-                self.others.push(other.clone());
-            }
+        if !put_short(&mut self.bytes, value) {
+            put_other(&mut self.bytes, self.others.len());
+            self.settled_bytes += size_of::<Value>() + value.heap_bytes();
+            self.others.push(value.clone());
         }
+    }
+
+    /// About what it holds. A value that others share counts in full.
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.settled_bytes + self.bytes.len() + size_of_val(self.entries.as_slice())
+    }
+
+    pub fn sort(&self, entries: &mut [Entry]) {
+        entries.sort_unstable_by(|a, b| compare(a, b, |entry| self.record(entry).key));
+    }
+
+    /// Reads a little of each record, so that the cache misses overlap.
+    #[inline]
+    pub fn touch(&self, entries: &[Entry]) {
+        std::hint::black_box(entries.iter().fold(0, |sum, it| sum ^ self.record(it).key.len()));
     }
 
     #[inline]
@@ -157,68 +158,23 @@ impl Records {
             .expect("a record starts with its lengths");
         let lengths = u64::from_le_bytes(*lengths);
         let (key, packed) = rest.split_at((lengths >> 32) as usize);
-        Record { key, group: &key[..lengths as u32 as usize], packed, others: &self.others }
+        let values = Packed { bytes: packed, others: &self.others };
+        Record { key, group: &key[..lengths as u32 as usize], values }
     }
 }
 
 /// A record, and a place in its values.
+#[derive(Clone, Copy)]
 pub(super) struct Record<'r> {
     pub key: &'r [u8],
     pub group: &'r [u8],
-    packed: &'r [u8],
-    others: &'r [Value],
+    pub values: Packed<'r>,
 }
 
-impl Record<'_> {
-    #[inline]
-    fn take<const N: usize>(&mut self) -> [u8; N] {
-        let (taken, rest) =
-            self.packed.split_first_chunk().expect("no more values are read than were packed");
-        self.packed = rest;
-        *taken
-    }
-
-    #[inline]
-    pub fn next_value(&mut self) -> Value {
-        match self.take::<1>()[0] {
-            tag::NULL => Value::Null,
-            tag::FALSE => Value::Bool(false),
-            tag::TRUE => Value::Bool(true),
-            tag::SMALL_INT => Value::Int(i32::from_le_bytes(self.take()).into()),
-            tag::INT => Value::Int(i64::from_le_bytes(self.take())),
-            tag::NUMERIC => Value::Numeric(Numeric::new(
-                i64::from_le_bytes(self.take()),
-                u16::from_le_bytes(self.take()),
-            )),
-            tag::DATE => Value::Date(Date(i32::from_le_bytes(self.take()))),
-            tag::TIMESTAMP => Value::Timestamp(Timestamp(i64::from_le_bytes(self.take()))),
-            tag::TIMESTAMPTZ => Value::TimestampTz(Timestamp(i64::from_le_bytes(self.take()))),
-            tag::UUID => Value::Uuid(self.take()),
-            tag::SHORT_TEXT => {
-                let [length] = self.take();
-                let text;
-                (text, self.packed) = self.packed.split_at(length.into());
-                Value::Text(Text::new(str::from_utf8(text).expect("it was packed from text")))
-            }
-            _ => self.others[usize::from_le_bytes(self.take())].clone(),
-        }
-    }
-
-    #[inline]
-    pub fn unpack(&mut self, slots: &[Slot], row: &mut [Value]) {
-        for slot in slots {
-            // As when reading a table, changing a value in place is quicker than replacing it.
-            match (self.packed, &mut row[slot.0]) {
-                (&[tag::SMALL_INT, a, b, c, d, ref rest @ ..], Value::Int(number)) => {
-                    (*number, self.packed) = (i32::from_le_bytes([a, b, c, d]).into(), rest)
-                }
-                (&[tag::DATE, a, b, c, d, ref rest @ ..], Value::Date(date)) => {
-                    (date.0, self.packed) = (i32::from_le_bytes([a, b, c, d]), rest)
-                }
-                (_, place) => *place = self.next_value(),
-            }
-        }
-    }
+/// By head, key, and then order of arrival.
+#[inline]
+pub(super) fn compare<'r>(a: &Entry, b: &Entry, key: impl Fn(&Entry) -> &'r [u8]) -> Ordering {
+    a.head.cmp(&b.head).then_with(|| key(a).cmp(key(b))).then((a.part, a.at).cmp(&(b.part, b.at)))
 }
 
 #[inline]

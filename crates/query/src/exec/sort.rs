@@ -1,156 +1,22 @@
 //! Sorting, on which groups and windows also stand.
-//!
-//! Each thread packs the rows that it makes. A sample of their keys cuts them into buckets of
-//! rising keys, and each bucket is then one part: sorted, and passed on, by whoever runs it.
-
-use std::cmp::Ordering;
 
 use daybook_value::Result;
-use parking_lot::Mutex;
 
-use super::records::{Entry, Record, Records, head_of, put_sort_keys, values_in};
-use super::{Flow, Out, Row, Stream, parallel};
+use super::pile::Pile;
+use super::records::{Records, compare, head_of, put_sort_keys, values_in};
+use super::sorted::Sorted;
+use super::spill::{Pace, Spill};
+use super::{Row, Stream, parallel};
 use crate::tree::SortKey;
 use crate::{Env, Slot};
 
-/// Small enough that a bucket's entries stay in a core's own cache.
-const BUCKET_ROWS: usize = 8_192;
-const MOST_BUCKETS: usize = 2_048;
-const SAMPLES_PER_BUCKET: usize = 8;
-
-/// Every thread's records.
-pub(super) struct Pile(pub Vec<Records>);
-
-impl Pile {
-    #[inline]
-    pub fn record(&self, entry: &Entry) -> Record<'_> {
-        self.0[entry.owner as usize].record(entry)
-    }
-
-    pub fn len(&self) -> usize {
-        self.0.iter().map(|records| records.entries.len()).sum()
-    }
-
-    /// By head, key, and then order of arrival.
-    pub fn sort(&self, entries: &mut [Entry]) {
-        entries.sort_unstable_by(|a, b| compare(a, b, |entry| self.record(entry).key));
-    }
-
-    /// Takes all the entries, and gives each bucket its share from every thread.
-    pub fn deal(
-        &mut self,
-        buckets: usize,
-        env: &Env,
-        bucket_of: impl Fn(&Self, &Entry) -> usize + Sync,
-    ) -> Result<Vec<Vec<Vec<Entry>>>> {
-        let hands: Vec<_> = (0..)
-            .zip(&mut self.0)
-            .map(|(owner, records)| (owner, std::mem::take(&mut records.entries)))
-            .collect();
-        let dealt = parallel::map(hands, buckets > 1, env, |(owner, entries)| {
-            let likely = entries.len() / buckets;
-            let mut shares: Vec<_> =
-                (0..buckets).map(|_| Vec::with_capacity(likely + likely / 4)).collect();
-            for entry in entries.into_iter().map(|entry| Entry { owner, ..entry }) {
-                shares[bucket_of(self, &entry)].push(entry);
-            }
-            shares.iter_mut().for_each(Vec::shrink_to_fit);
-            Ok(shares)
-        })?;
-        let mut all = vec![Vec::new(); buckets];
-        for shares in dealt {
-            all.iter_mut().zip(shares).for_each(|(bucket, share)| bucket.push(share));
-        }
-        Ok(all)
-    }
-
-    /// Calls `give` with the sorted entries of each bucket. A group never spans two buckets.
-    pub fn into_stream<'a>(
-        mut self,
-        env: &'a Env,
-        give: impl Fn(&Self, &[Entry], &mut Row, &mut Out) -> Flow + Send + Sync + 'a,
-    ) -> Result<Stream<'a>> {
-        let cuts = self.cuts();
-        let buckets = self.deal(cuts.len() + 1, env, |pile, entry| {
-            let group = pile.record(entry).group;
-            let head = head_of(group);
-            cuts.partition_point(|(cut_head, cut)| {
-                cut_head.cmp(&head).then_with(|| cut.as_slice().cmp(group)).is_le()
-            })
-        })?;
-        let buckets: Vec<_> = buckets.into_iter().map(Mutex::new).collect();
-        Ok(Stream::new(buckets.len(), move |part, row, out| {
-            let mut entries = std::mem::take(&mut *buckets[part].lock()).concat();
-            // Touching each record first lets the cache misses overlap.
-            std::hint::black_box(
-                entries.iter().fold(0, |sum, entry| sum ^ self.record(entry).key.len()),
-            );
-            self.sort(&mut entries);
-            give(&self, &entries, row, out)
-        }))
-    }
-
-    /// The groups at which buckets start, with their heads.
-    fn cuts(&self) -> Vec<([u64; 2], Vec<u8>)> {
-        let buckets = (self.len() / BUCKET_ROWS).min(MOST_BUCKETS);
-        if buckets < 2 {
-            return Vec::new();
-        }
-        let stride = self.len() / (buckets * SAMPLES_PER_BUCKET);
-        let sampled = self.0.iter().flat_map(|records| {
-            records.entries.iter().step_by(stride).map(|entry| records.record(entry).group)
-        });
-        let mut sample: Vec<_> = sampled.collect();
-        sample.sort_unstable();
-        let mut cuts: Vec<_> = sample
-            .into_iter()
-            .step_by(SAMPLES_PER_BUCKET)
-            .skip(1)
-            .map(|cut| (head_of(cut), cut.to_vec()))
-            .collect();
-        cuts.dedup();
-        cuts
-    }
-
-    /// The runs of sorted entries that share a group.
-    pub fn groups<'e>(&'e self, entries: &'e [Entry]) -> impl Iterator<Item = &'e [Entry]> {
-        let mut rest = entries;
-        std::iter::from_fn(move || {
-            let group = self.record(rest.first()?).group;
-            let others = rest[1..].iter().take_while(|entry| self.record(entry).group == group);
-            rest.split_off(..1 + others.count())
-        })
-    }
-}
-
-#[inline]
-fn compare<'r>(a: &Entry, b: &Entry, key: impl Fn(&Entry) -> &'r [u8]) -> Ordering {
-    a.head.cmp(&b.head).then_with(|| key(a).cmp(key(b))).then((a.part, a.at).cmp(&(b.part, b.at)))
-}
-
-/// Packs a stream's rows under `keys`, of which the first `group_keys` name a row's group.
-pub(super) fn pile_up(
-    input: &Stream,
-    keys: &[SortKey],
-    group_keys: usize,
-    carried: &[Slot],
-    row: &Row,
-    env: &Env,
-) -> Result<Pile> {
-    let (group, rest) = keys.split_at(group_keys);
-    let piles = input.fold(
-        row,
-        env,
-        || (Records::default(), Vec::new()),
-        |(records, key), part, row| {
-            key.clear();
-            put_sort_keys(key, group, row, env)?;
-            let group_bytes = key.len();
-            put_sort_keys(key, rest, row, env)?;
-            records.push(head_of(key), part, key, group_bytes, values_in(carried, row))
-        },
-    )?;
-    Ok(Pile(piles.into_iter().map(|(records, _)| records).collect()))
+#[derive(Clone, Copy)]
+pub(super) struct Order<'k> {
+    pub keys: &'k [SortKey],
+    /// How many of the keys name a row's group.
+    pub group_keys: usize,
+    /// Only this many rows are wanted, so later ones may be left out. It is above zero.
+    pub first: Option<usize>,
 }
 
 pub(super) fn open<'a>(
@@ -162,85 +28,84 @@ pub(super) fn open<'a>(
     row: &Row,
     env: &'a Env,
 ) -> Result<Stream<'a>> {
-    let pile = match first.filter(|&first| first > 0) {
-        Some(first) => pile_up_least(&input, keys, carried, first, row, env)?,
-        None => pile_up(&input, keys, distinct_on.unwrap_or(keys.len()), carried, row, env)?,
-    };
+    let first = first.filter(|&first| first > 0);
+    let group_keys = distinct_on.filter(|_| first.is_none()).unwrap_or(keys.len());
+    let rows = sorted(&input, Order { keys, group_keys, first }, carried, row, env)?;
     drop(input);
-    pile.into_stream(env, move |pile, entries, row, out| {
-        let mut give = |entry: &Entry| {
+    rows.into_stream(env, move |rows, row, out| {
+        while distinct_on.is_none() || rows.next_group()? {
+            let Some(mut record) = rows.next()? else { break };
             row.tick(env)?;
-            pile.record(entry).unpack(carried, row);
-            out(row)
-        };
-        match distinct_on {
-            Some(_) => pile.groups(entries).try_for_each(|group| give(&group[0])),
-            None => entries.iter().try_for_each(give),
+            record.values.unpack(carried, row);
+            out(row)?;
         }
+        Ok(())
     })
 }
 
-/// One thread's least rows so far.
-struct Least {
-    records: Records,
-    /// Once enough rows are held, the greatest of their keys. Later rows must be below it.
-    bar: Option<Vec<u8>>,
-    key: Vec<u8>,
-}
-
-/// Like [`pile_up`], but each thread keeps only its `count` least rows.
-fn pile_up_least(
+/// Packs the `carried` slots of a stream's rows under their keys.
+pub(super) fn sorted<'a>(
     input: &Stream,
-    keys: &[SortKey],
+    order: Order,
     carried: &[Slot],
-    count: usize,
     row: &Row,
-    env: &Env,
-) -> Result<Pile> {
-    let start = || Least { records: Records::default(), bar: None, key: Vec::new() };
-    let piles = input.fold(row, env, start, |least, part, row| {
-        least.key.clear();
-        put_sort_keys(&mut least.key, keys, row, env)?;
-        if least.bar.as_ref().is_some_and(|bar| least.key >= *bar) {
+    env: &'a Env,
+) -> Result<Sorted<'a>> {
+    let spill = Spill::new(carried.len(), env);
+    let (group, rest) = order.keys.split_at(order.group_keys);
+    let hands = input.fold(row, env, Hand::default, |hand, part, row| {
+        let Hand { records, key, bar, pace } = hand;
+        key.clear();
+        put_sort_keys(key, group, row, env)?;
+        let group_bytes = key.len();
+        put_sort_keys(key, rest, row, env)?;
+        if bar.as_ref().is_some_and(|bar| *key >= *bar) {
             return Ok(());
         }
-        least.records.push(
-            head_of(&least.key),
-            part,
-            &least.key,
-            least.key.len(),
-            values_in(carried, row),
-        )?;
-        if least.records.entries.len() >= count.saturating_mul(2).max(256) {
-            least.trim(count, carried.len())
-        } else {
-            Ok(())
+        records.push(head_of(key), part, key, group_bytes, values_in(carried, row))?;
+        let (bytes, rows) = (records.held_bytes(), records.entries.len());
+        match order.first.filter(|count| rows >= count.saturating_mul(2).max(256)) {
+            Some(count) if !spill.is_due_before(bytes, bytes / 2) => hand.trim(count, carried.len()),
+            None if !spill.is_due(bytes, pace) => Ok(()),
+            _ => spill.write(std::mem::take(records)),
         }
     })?;
-    Ok(Pile(piles.into_iter().map(|least| least.records).collect()))
+    let held: Vec<_> = hands.into_iter().map(|hand| hand.records).collect();
+    if !spill.takes_the_rest(held.iter().map(Records::held_bytes).sum()) {
+        return Ok(Sorted::Held(Pile(held)));
+    }
+    parallel::map(held, true, env, |records| spill.write(records))?;
+    spill.finish().map(Sorted::Spilled)
 }
 
-impl Least {
+/// One thread's rows.
+#[derive(Default)]
+struct Hand {
+    records: Records,
+    key: Vec<u8>,
+    /// Once enough rows have been kept, the greatest of their keys. Later rows must be below it.
+    bar: Option<Vec<u8>>,
+    pace: Pace,
+}
+
+impl Hand {
+    /// Keeps only the `count` least.
     fn trim(&mut self, count: usize, width: usize) -> Result<()> {
         let mut entries = std::mem::take(&mut self.records.entries);
         let old = std::mem::take(&mut self.records);
         let (_, last, _) = entries
             .select_nth_unstable_by(count - 1, |a, b| compare(a, b, |entry| old.record(entry).key));
         self.bar = Some(old.record(last).key.to_vec());
+        self.pace = Pace::default();
         entries.truncate(count);
         entries.sort_unstable_by_key(|entry| entry.at);
         let mut values = Vec::new();
         for entry in entries {
             let mut record = old.record(&entry);
             values.clear();
-            values.extend((0..width).map(|_| record.next_value()));
-            self.records.push(
-                entry.head,
-                entry.part as usize,
-                record.key,
-                record.key.len(),
-                &values,
-            )?;
+            values.extend((0..width).map(|_| record.values.next_value()));
+            let (part, group) = (entry.part as usize, record.group.len());
+            self.records.push(entry.head, part, record.key, group, &values)?;
         }
         Ok(())
     }

@@ -7,7 +7,8 @@ use daybook_value::{Aggregate, Result, SqlError, SqlState, Value};
 use super::group::accumulate;
 use super::records::Entry;
 use super::sliding::Sliding;
-use super::sort::{Pile, pile_up};
+use super::pile::Pile;
+use super::sort::{Order, sorted};
 use super::{Row, Stream};
 use crate::tree::{Edge, SortKey, Window, WindowCall, WindowFunction};
 use crate::{Env, Expr, Slot};
@@ -30,11 +31,12 @@ pub(super) fn open<'a>(
     let read = crate::expr::slots_of(window.calls.iter().flat_map(|(_, call)| call.exprs()));
     let (inputs, others): (Vec<_>, Vec<_>) = carried.iter().partition(|slot| read.contains(slot));
     let (input_count, slots) = (inputs.len(), [inputs, others].concat());
-    let pile = pile_up(&input, &keys, window.partition.len(), &slots, row, env)?;
+    let order = Order { keys: &keys, group_keys: window.partition.len(), first: None };
+    let rows = sorted(&input, order, &slots, row, env)?;
     drop(input);
-    pile.into_stream(env, move |pile, entries, row, out| {
+    rows.into_stream(env, move |rows, row, out| {
         let (mut results, mut peers) = (Vec::new(), Vec::new());
-        for entries in pile.groups(entries) {
+        while let Some((pile, entries)) = rows.whole_group()? {
             peers.clear();
             peers.extend((0..entries.len()).filter(|&i| {
                 i == 0 || pile.record(&entries[i - 1]).key != pile.record(&entries[i]).key
@@ -56,7 +58,7 @@ pub(super) fn open<'a>(
             }
             for (index, entry) in entries.iter().enumerate() {
                 row.tick(env)?;
-                pile.record(entry).unpack(&slots, row);
+                pile.record(entry).values.unpack(&slots, row);
                 for (place, (slot, _)) in window.calls.iter().enumerate() {
                     row[slot.0] = std::mem::take(&mut results[place * entries.len() + index]);
                 }
@@ -88,7 +90,7 @@ struct Place {
 
 impl Partition<'_> {
     fn load(&mut self, index: usize) -> Result<()> {
-        self.pile.record(&self.entries[index]).unpack(self.inputs, self.row);
+        self.pile.record(&self.entries[index]).values.unpack(self.inputs, self.row);
         self.row.tick(self.env)
     }
 

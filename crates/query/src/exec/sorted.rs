@@ -1,0 +1,102 @@
+//! Reading sorted records, whether they are in memory or on disk.
+
+use daybook_value::Result;
+
+use super::pile::Pile;
+use super::records::{Entry, Record, Records};
+use super::spill::{Merger, Runs};
+use super::{Flow, Out, Row, Stream};
+use crate::Env;
+
+pub(super) enum Sorted<'a> {
+    Held(Pile),
+    Spilled(Runs<'a>),
+}
+
+impl<'a> Sorted<'a> {
+    /// Calls `give` with the records of each part. A group never spans two parts.
+    pub fn into_stream(
+        self,
+        env: &'a Env,
+        give: impl Fn(&mut Rows, &mut Row, &mut Out) -> Flow + Send + Sync + 'a,
+    ) -> Result<Stream<'a>> {
+        match self {
+            Self::Held(pile) => pile.into_stream(env, move |pile, entries, row, out| {
+                give(&mut Rows::Held { pile, entries, group: None }, row, out)
+            }),
+            Self::Spilled(runs) => Ok(Stream::new(runs.parts(), move |part, row, out| {
+                let (merger, gathered) = (runs.part(part, env)?, Pile(vec![Records::default()]));
+                give(&mut Rows::Spilled { merger, group: None, gathered }, row, out)
+            })),
+        }
+    }
+}
+
+/// What is left of one part's records. `group` is the one that it is in.
+pub(super) enum Rows<'r> {
+    Held { pile: &'r Pile, entries: &'r [Entry], group: Option<&'r [u8]> },
+    Spilled { merger: Merger<'r>, group: Option<Vec<u8>>, gathered: Pile },
+}
+
+impl Rows<'_> {
+    /// The next record, of any group.
+    #[inline]
+    pub fn next(&mut self) -> Result<Option<Record<'_>>> {
+        match self {
+            Self::Held { pile, entries, .. } => {
+                Ok(entries.split_off_first().map(|entry| pile.record(entry)))
+            }
+            Self::Spilled { merger, .. } => merger.next_if(|_| true),
+        }
+    }
+
+    #[inline]
+    pub fn next_in_group(&mut self) -> Result<Option<Record<'_>>> {
+        match self {
+            Self::Held { pile, entries, group } => {
+                let next = entries.first().map(|entry| pile.record(entry));
+                Ok(next.filter(|it| Some(it.group) == *group).inspect(|_| *entries = &entries[1..]))
+            }
+            Self::Spilled { merger, group, .. } => {
+                merger.next_if(|next| Some(next.group) == group.as_deref())
+            }
+        }
+    }
+
+    /// Skips what is left of this group, and enters the next if there is one.
+    #[inline]
+    pub fn next_group(&mut self) -> Result<bool> {
+        while self.next_in_group()?.is_some() {}
+        Ok(match self {
+            Self::Held { pile, entries, group } => {
+                *group = entries.first().map(|entry| pile.record(entry).group);
+                group.is_some()
+            }
+            Self::Spilled { merger, group, .. } => {
+                let next = merger.peek()?;
+                next.inspect(|it| it.group.clone_into(group.get_or_insert_default())).is_some()
+            }
+        })
+    }
+
+    /// All of the next group at once, so it must fit in memory.
+    pub fn whole_group(&mut self) -> Result<Option<(&Pile, &[Entry])>> {
+        match self {
+            Self::Held { pile, entries, .. } => {
+                let whole = pile.groups(entries).next();
+                Ok(whole.inspect(|it| *entries = &entries[it.len()..]).map(|it| (*pile, it)))
+            }
+            Self::Spilled { merger, group, gathered } => {
+                let Some(first) = merger.peek()? else { return Ok(None) };
+                let group = group.get_or_insert_default();
+                first.group.clone_into(group);
+                let records = &mut gathered.0[0];
+                records.clear();
+                while let Some(record) = merger.next_if(|next| next.group == group)? {
+                    records.push_whole(record)?;
+                }
+                Ok(Some((gathered, &gathered.0[0].entries)))
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! When rows go to disk, and how they come back in order.
+//!
+//! A thread that is short of memory sorts what it holds and writes it as a *run*. The runs are then
+//! merged, a range of keys to each part. Ties go by part and then by run, which is the order of
+//! arrival, so where the runs were cut changes nothing.
+
+mod merge;
+mod run;
+
+use std::sync::OnceLock;
+
+use daybook_value::Result;
+use parking_lot::Mutex;
+
+pub(super) use merge::{Merger, Runs};
+
+use self::run::{Run, RunWriter};
+use super::records::Records;
+use crate::Env;
+use crate::scratch::SpillFile;
+
+/// Sorting this many takes a fraction of a second, in which a cancel goes unseen.
+const MOST_RUN_ROWS: usize = 1 << 20;
+
+/// A thread asks whether memory is short each time that it has packed this much more.
+const LOOK_BYTES: usize = 64 << 10;
+
+/// What one thread of a step that spills may hold: a quarter of the statement's memory in all.
+fn share_bytes(env: &Env) -> usize {
+    let limits = &env.context.limits;
+    limits.spill_above_bytes.unwrap_or(limits.memory_bytes / 4 / env.cores())
+}
+
+/// Small enough that a share holds one each from hundreds of runs.
+fn block_bytes(env: &Env) -> usize {
+    let share = share_bytes(env);
+    (share / 512).clamp(4 << 10, 64 << 10).min(share / 4)
+}
+
+/// The runs of one step, while its threads write them.
+pub(super) struct Spill<'a> {
+    env: &'a Env<'a>,
+    /// The values in each record.
+    width: usize,
+    file: OnceLock<Result<SpillFile<'a>>>,
+    /// Each thread's are in the order that it wrote them.
+    runs: Mutex<Vec<Run>>,
+}
+
+/// Spaces out one thread's questions to [`Spill::is_due`].
+#[derive(Default)]
+pub(super) struct Pace {
+    next_bytes: usize,
+}
+
+impl<'a> Spill<'a> {
+    pub fn new(width: usize, env: &'a Env<'a>) -> Self {
+        Self { env, width, file: OnceLock::new(), runs: Mutex::default() }
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.file.get().is_some()
+    }
+
+    /// Whether a thread that holds `bytes` should write them now. It may be asked for each row.
+    #[inline]
+    pub fn is_due(&self, bytes: usize, pace: &mut Pace) -> bool {
+        if bytes < pace.next_bytes {
+            return false;
+        }
+        let is_due = self.is_due_before(bytes, 0);
+        pace.next_bytes = if is_due { 0 } else { bytes + LOOK_BYTES.min(share_bytes(self.env)) };
+        is_due
+    }
+
+    /// The same, for a thread that would otherwise take `more_bytes` at a stroke.
+    pub fn is_due_before(&self, bytes: usize, more_bytes: usize) -> bool {
+        let (context, share) = (self.env.context, share_bytes(self.env));
+        let keeps_to_share = self.has_begun() || context.limits.spill_above_bytes.is_some();
+        context.scratch.is_some()
+            && (keeps_to_share && bytes >= share
+                || bytes >= share / 16 && daybook_memory::is_short_of(more_bytes))
+    }
+
+    /// Whether a step that has had all its rows, and still holds `bytes`, should write those too.
+    /// Other steps may need the room before it is done with them.
+    pub fn takes_the_rest(&self, bytes: usize) -> bool {
+        self.has_begun()
+            || self.env.context.scratch.is_some()
+                && bytes >= LOOK_BYTES
+                && daybook_memory::is_short_of(0)
+    }
+
+    fn file(&self) -> Result<&SpillFile<'a>> {
+        self.env.may_wait()?;
+        let scratch = self.env.context.scratch.expect("nothing is due without a disk");
+        self.file.get_or_init(|| scratch.create()).as_ref().map_err(Clone::clone)
+    }
+
+    pub fn write(&self, mut records: Records) -> Result<()> {
+        let mut entries = std::mem::take(&mut records.entries);
+        for entries in entries.chunks_mut(MOST_RUN_ROWS) {
+            let mut run = RunWriter::new(self.file()?, self.env);
+            records.sort(entries);
+            for entries in entries.chunks(64) {
+                records.touch(entries);
+                for entry in entries {
+                    let mut record = records.record(entry);
+                    let (key, group) = (record.key, record.group.len());
+                    run.push(entry.part, key, group, |out| {
+                        record.values.copy_whole(self.width, out)
+                    })?;
+                }
+            }
+            let run = run.finish()?;
+            self.runs.lock().push(run);
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<Runs<'a>> {
+        self.file()?;
+        let file = self.file.into_inner().expect("it was just made")?;
+        Runs::new(file, self.runs.into_inner(), self.env)
+    }
+}
