@@ -43,8 +43,11 @@ pub struct Settings {
     pub store_memory_mib: usize,
     /// The share of one core that a projection spends comparing its rows with its peers'.
     pub compare_percent: u8,
-    /// What a projection's sorts, joins and groups may use together. One statement gets half.
+    /// What a projection's sorts, joins and groups may use together. One statement gets three quarters.
     pub query_memory_mib: usize,
+    /// What they may spill to its disk together. The default is not written, so 0.4.0 can read the file.
+    #[serde(skip_serializing_if = "is_usual_query_disk")]
+    pub query_disk_mib: u64,
     /// The longest that a statement may run.
     pub query_limit_seconds: u64,
     /// SQL sessions on one projection.
@@ -58,10 +61,15 @@ impl Default for Settings {
             store_memory_mib: 1216,
             compare_percent: 3,
             query_memory_mib: 2048,
+            query_disk_mib: 65_536,
             query_limit_seconds: 900,
             max_connections: 10_000,
         }
     }
+}
+
+fn is_usual_query_disk(mib: &u64) -> bool {
+    *mib == Settings::default().query_disk_mib
 }
 
 impl Settings {
@@ -75,6 +83,7 @@ impl Settings {
         within("stale_after_ms", self.stale_after_ms, 500, 3_600_000)?;
         within("store_memory_mib", self.store_memory_mib as u64, 64, 1 << 22)?;
         within("query_memory_mib", self.query_memory_mib as u64, 16, 1 << 22)?;
+        within("query_disk_mib", self.query_disk_mib, 0, 1 << 30)?;
         within("query_limit_seconds", self.query_limit_seconds, 1, 7 * 86_400)?;
         within("max_connections", self.max_connections as u64, 1, 1_000_000)
     }

@@ -26,6 +26,7 @@ const KEEPALIVE_PROBES: u32 = 6;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Descriptors {
     pub store_files: usize,
+    pub spill_files: usize,
     pub sessions: usize,
     pub http: usize,
     sockets: usize,
@@ -37,10 +38,11 @@ impl Descriptors {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let store_files = daybook_store::Options::default().max_open_files.min(limit / 4);
         let own = (OWN + OWN_PER_CORE * cores).min(limit / 2);
-        let sockets = limit - store_files - own;
+        let spill_files = daybook_session::Options::default().scratch.files.min(limit / 32);
+        let sockets = limit - store_files - spill_files - own;
         let spare = SPARE_SOCKETS.min(sockets / 2);
         let http = (spare / 2).max(MOST_HTTP_SOCKETS.min(sockets / 16));
-        Self { store_files, sessions: sockets - spare, http, sockets }
+        Self { store_files, spill_files, sessions: sockets - spare, http, sockets }
     }
 }
 

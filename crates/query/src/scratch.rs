@@ -105,7 +105,7 @@ impl Scratch {
             used_bytes: self.used_bytes.clone(),
         });
         files.push(Arc::downgrade(&space));
-        let key = UnboundKey::new(&AES_256_GCM, &daybook_runtime::random::<[u8; 32]>());
+        let key = UnboundKey::new(&AES_256_GCM, &rand::random::<[u8; 32]>());
         let key = LessSafeKey::new(key.expect("the key has the cipher's length"));
         Ok(SpillFile { scratch: self, space, key })
     }

@@ -8,7 +8,7 @@ use daybook_catalog::{Catalog, CatalogCache, ClusterKey};
 use daybook_disk::Disk;
 use daybook_projection::Projection;
 use daybook_proof::NoteKey;
-use daybook_query::Limits;
+use daybook_query::{Limits, Scratch, ScratchLimits};
 use daybook_read_log::{Folder, ReadLog};
 use daybook_value::Result;
 use daybook_write::Writer;
@@ -32,6 +32,8 @@ pub struct Options {
     pub max_long_statements: usize,
     /// Memory, cores and time for one statement.
     pub limits: Limits,
+    /// For what statements spill to `disk`.
+    pub scratch: ScratchLimits,
     /// What open transactions' statements, kept results and writes may take together.
     pub transaction_memory_bytes: usize,
     /// What all sessions' cursors, portals and unread rows may take together.
@@ -60,6 +62,7 @@ pub struct Options {
     pub read_log_bytes: usize,
     /// Where the read log keeps what has not committed, in case the process ends or the power
     /// fails. Without it nothing is kept, and only a role that is set to `strict` waits.
+    /// Statements spill there too.
     pub disk: Option<Arc<dyn Disk>>,
     /// A folder in memory that outlasts the process, for the sign that `disk` has lost records.
     pub memory: Option<Arc<dyn Disk>>,
@@ -75,6 +78,7 @@ impl Default for Options {
             max_connections: 10_000,
             max_long_statements: 256,
             limits: Limits::default(),
+            scratch: ScratchLimits::default(),
             transaction_memory_bytes: 2 << 30,
             cursor_memory_bytes: 1 << 30,
             statement_memory_bytes: 1 << 30,
@@ -116,6 +120,7 @@ pub(crate) struct Shared {
     pub holdings: Holdings,
     pub counts: Counts,
     pub read_log: ReadLog,
+    pub scratch: Option<Scratch>,
     /// Whether the last short read's commit point was the position that it had begun at.
     pub is_log_still: AtomicBool,
     /// The newest cluster version that has been read from the store.
@@ -146,6 +151,7 @@ impl Engine {
             holdings: Holdings::new(&options),
             counts: Counts::default(),
             read_log: ReadLog::new(options.name.clone(), folder, options.read_log_bytes),
+            scratch: options.disk.clone().map(|disk| Scratch::new(disk, options.scratch)),
             projection,
             options,
             key,

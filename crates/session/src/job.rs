@@ -201,6 +201,7 @@ impl Job {
             work(&daybook_query::Context {
                 settings: &self.context_with(kept),
                 limits: budget.limits,
+                scratch: self.shared().scratch.as_ref(),
                 host: &SessionHost { job: self, view: view.into(), today, catalog, budget },
             })
         })

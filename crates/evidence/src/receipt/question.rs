@@ -130,7 +130,7 @@ impl Question {
 }
 
 impl Prepared<'_> {
-    /// Only the limits, the deadline, the way to cancel and the log are taken from `within`.
+    /// Only the limits, the disk, the deadline, the way to cancel and the log are taken from `within`.
     pub fn answer(&self, within: &Context<'_>) -> Result<Answer> {
         self.answer_from(&|position| within.host.entry(position), within)
     }

@@ -265,6 +265,8 @@ fn session_options(settings: &Settings) -> daybook_session::Options {
     let mut options = daybook_session::Options { max_connections, ..Default::default() };
     options.limits.process_memory_bytes = settings.query_memory_mib << 20;
     options.limits.memory_bytes = options.limits.process_memory_bytes / 4 * 3;
+    options.scratch.bytes = settings.query_disk_mib << 20;
+    options.scratch.files = Descriptors::of_process().spill_files;
     options.limits.time = Duration::from_secs(settings.query_limit_seconds);
     options
 }
