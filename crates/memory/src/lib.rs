@@ -11,4 +11,4 @@ mod account;
 mod thread;
 
 pub use account::{Account, Allowance, Exceeded, Held};
-pub use thread::{Booking, Counting, book, check, is_short_of, uncharged, with_account};
+pub use thread::{Booking, Counting, Growth, book, check, is_short_of, uncharged, with_account};

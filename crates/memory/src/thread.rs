@@ -18,6 +18,8 @@ struct Tally {
     /// Both since the last report.
     allocated: Cell<usize>,
     freed: Cell<usize>,
+    /// The first less the second, over all earlier reports. It wraps.
+    reported: Cell<usize>,
     /// Invariant: set only while [`working_for`] holds a reference to that account.
     account: Cell<Option<NonNull<Account>>>,
     verdict: Cell<Option<Exceeded>>,
@@ -28,6 +30,7 @@ thread_local! {
         Tally {
             allocated: Cell::new(0),
             freed: Cell::new(0),
+            reported: Cell::new(0),
             account: Cell::new(None),
             verdict: Cell::new(None),
         }
@@ -60,6 +63,7 @@ impl Tally {
     #[cold]
     fn report(&self) {
         let (allocated, freed) = (self.allocated.take(), self.freed.take());
+        self.reported.set(self.reported.get().wrapping_add(allocated).wrapping_sub(freed));
         self.verdict.set(self.account().and_then(|account| account.add(allocated, freed)));
     }
 
@@ -163,6 +167,23 @@ pub fn check() -> Result<(), Exceeded> {
 /// Whether work that can do with less memory should, rather than take `more_bytes`.
 pub fn is_short_of(more_bytes: usize) -> bool {
     with_account(|account| account.is_some_and(|account| account.is_short_of(more_bytes)))
+}
+
+/// Measures how much more a thread holds than when it made this. Ask on that thread.
+pub struct Growth(usize);
+
+impl Growth {
+    #[inline]
+    pub fn from_now() -> Self {
+        Self(TALLY.with(|tally| {
+            tally.reported.get().wrapping_add(tally.allocated.get()).wrapping_sub(tally.freed.get())
+        }))
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        (Self::from_now().0.wrapping_sub(self.0) as isize).max(0) as usize
+    }
 }
 
 /// Counts as allocated until it is dropped. It stays on the thread that made it.

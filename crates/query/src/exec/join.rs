@@ -12,8 +12,8 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::merge::Merge;
-use super::records::{Entry, Records, values_in};
 use super::pile::Pile;
+use super::records::{Entry, Records, values_in};
 use super::watch::Sieve;
 use super::{Flow, Halt, Out, Row, Stream, open_for, parallel};
 use crate::env::Mode;

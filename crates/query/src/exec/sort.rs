@@ -51,7 +51,7 @@ pub(super) fn sorted<'a>(
     row: &Row,
     env: &'a Env,
 ) -> Result<Sorted<'a>> {
-    let spill = Spill::new(carried.len(), env);
+    let spill = Spill::new(env);
     let (group, rest) = order.keys.split_at(order.group_keys);
     let hands = input.fold(row, env, Hand::default, |hand, part, row| {
         let Hand { records, key, bar, pace } = hand;
@@ -65,16 +65,18 @@ pub(super) fn sorted<'a>(
         records.push(head_of(key), part, key, group_bytes, values_in(carried, row))?;
         let (bytes, rows) = (records.held_bytes(), records.entries.len());
         match order.first.filter(|count| rows >= count.saturating_mul(2).max(256)) {
-            Some(count) if !spill.is_due_before(bytes, bytes / 2) => hand.trim(count, carried.len()),
+            Some(count) if !spill.is_due_before(bytes, bytes / 2) => {
+                hand.trim(count, carried.len())
+            }
             None if !spill.is_due(bytes, pace) => Ok(()),
-            _ => spill.write(std::mem::take(records)),
+            _ => spill.write(std::mem::take(records), carried.len()),
         }
     })?;
     let held: Vec<_> = hands.into_iter().map(|hand| hand.records).collect();
     if !spill.takes_the_rest(held.iter().map(Records::held_bytes).sum()) {
         return Ok(Sorted::Held(Pile(held)));
     }
-    parallel::map(held, true, env, |records| spill.write(records))?;
+    parallel::map(held, true, env, |records| spill.write(records, carried.len()))?;
     spill.finish().map(Sorted::Spilled)
 }
 

@@ -5,9 +5,9 @@ use std::ops::Range;
 use daybook_value::{Aggregate, Result, SqlError, SqlState, Value};
 
 use super::group::accumulate;
+use super::pile::Pile;
 use super::records::Entry;
 use super::sliding::Sliding;
-use super::pile::Pile;
 use super::sort::{Order, sorted};
 use super::{Row, Stream};
 use crate::tree::{Edge, SortKey, Window, WindowCall, WindowFunction};

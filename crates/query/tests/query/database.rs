@@ -9,7 +9,8 @@ use daybook_format::{
     BatchBuilder, Body, Header, Kind, Label, Op, Position, Term, Timestamp, Write,
 };
 use daybook_query::{
-    Binder, Context, Env, Limits, NoExtensions, Plan, ReadPoint, ast, identifier, parse, type_from,
+    Binder, Context, Env, Limits, NoExtensions, Plan, ReadPoint, Scratch, ast, identifier, parse,
+    type_from,
 };
 use daybook_store::{Options, Reader, Snapshot, Store};
 use daybook_value::{Result, Type, Value, key, text};
@@ -272,8 +273,18 @@ pub fn answer(
     params: &[Value],
     limits: Limits,
 ) -> Result<Answer> {
+    answer_with(plan, reader, params, limits, None)
+}
+
+pub fn answer_with(
+    plan: &Plan,
+    reader: &dyn Reader,
+    params: &[Value],
+    limits: Limits,
+    scratch: Option<&Scratch>,
+) -> Result<Answer> {
     let settings = daybook_value::Context::default();
-    let (context, mut rows) = (Context { limits, ..Context::new(&settings) }, Vec::new());
+    let (context, mut rows) = (Context { limits, scratch, ..Context::new(&settings) }, Vec::new());
     plan.execute(&Env::new(reader, params, &context), &mut |row| {
         let mut texts = row.iter().zip(plan.columns()).map(|(value, column)| match value {
             Value::Null => "NULL".to_owned(),

@@ -12,7 +12,9 @@ mod refusals;
 mod same_rows;
 mod select1;
 mod shortcuts;
+mod spilling;
 mod versions;
+mod watched_disk;
 mod work;
 
 #[global_allocator]

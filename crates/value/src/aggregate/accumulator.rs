@@ -76,6 +76,41 @@ impl Accumulator {
         Ok(())
     }
 
+    /// The state as two values, for [`Accumulator::restore`].
+    ///
+    /// # Panics
+    ///
+    /// If the aggregate is `order_dependent`.
+    pub fn save(&self) -> [Value; 2] {
+        let state = match &self.state {
+            State::Value(value) => value.clone(),
+            State::Exact(moments) => {
+                Value::Array([moments.sum.clone().into(), moments.squares.clone().into()].into())
+            }
+            State::Interval(sum) => Value::bytes(sum.map(i128::to_le_bytes).as_flattened()),
+            State::Float(_) | State::Collection(_) => panic!("{:?} is fed in order", self.kind),
+        };
+        [Value::Int(self.count), state]
+    }
+
+    /// Takes the state that another of the same aggregate saved.
+    pub fn restore(&mut self, saved: [Value; 2]) -> Result<()> {
+        let wrong = || SqlError::internal("restored the state of a different aggregate");
+        let [count, state] = saved;
+        self.count = count.as_int().ok_or_else(wrong)?;
+        match (&mut self.state, state) {
+            (State::Value(so_far), value) => *so_far = value,
+            (State::Exact(moments), Value::Array(ref both)) if let [sum, squares] = &**both => {
+                **moments = ExactMoments { sum: exact(sum)?, squares: exact(squares)? }
+            }
+            (State::Interval(sum), Value::Bytes(bytes)) if let [a, b, c] = *bytes.as_chunks().0 => {
+                **sum = [a, b, c].map(i128::from_le_bytes)
+            }
+            _ => return Err(wrong()),
+        }
+        Ok(())
+    }
+
     /// The result so far; a window may go on updating afterwards.
     pub fn finish(&self) -> Result<Value> {
         let count = self.count;

@@ -25,8 +25,8 @@ impl Statistic {
 /// The sum of the values and of their squares.
 #[derive(Clone, Debug)]
 pub(super) struct ExactMoments {
-    sum: Numeric,
-    squares: Numeric,
+    pub sum: Numeric,
+    pub squares: Numeric,
 }
 
 impl Default for ExactMoments {

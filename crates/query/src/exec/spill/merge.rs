@@ -93,8 +93,15 @@ fn wide_head(key: &[u8]) -> u128 {
 }
 
 impl<'r> Merger<'r> {
-    fn new(file: &'r SpillFile, runs: &'r [Run], from: Head, until: Option<Head>, env: &'r Env) -> Result<Self> {
-        let mut merger = Self { readers: Vec::new(), heap: Vec::new(), has_given: false, until, env };
+    fn new(
+        file: &'r SpillFile,
+        runs: &'r [Run],
+        from: Head,
+        until: Option<Head>,
+        env: &'r Env,
+    ) -> Result<Self> {
+        let mut merger =
+            Self { readers: Vec::new(), heap: Vec::new(), has_given: false, until, env };
         for Run { blocks, .. } in runs {
             let start = blocks.partition_point(|(head, _)| *head < from).saturating_sub(1);
             let end = blocks.partition_point(|(head, _)| until.is_none_or(|until| *head < until));

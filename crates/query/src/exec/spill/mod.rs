@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 pub(super) use merge::{Merger, Runs};
 
 use self::run::{Run, RunWriter};
-use super::records::Records;
+use super::packing::Packed;
+use super::records::{Record, Records};
 use crate::Env;
 use crate::scratch::SpillFile;
 
@@ -40,8 +41,6 @@ fn block_bytes(env: &Env) -> usize {
 /// The runs of one step, while its threads write them.
 pub(super) struct Spill<'a> {
     env: &'a Env<'a>,
-    /// The values in each record.
-    width: usize,
     file: OnceLock<Result<SpillFile<'a>>>,
     /// Each thread's are in the order that it wrote them.
     runs: Mutex<Vec<Run>>,
@@ -54,8 +53,8 @@ pub(super) struct Pace {
 }
 
 impl<'a> Spill<'a> {
-    pub fn new(width: usize, env: &'a Env<'a>) -> Self {
-        Self { env, width, file: OnceLock::new(), runs: Mutex::default() }
+    pub fn new(env: &'a Env<'a>) -> Self {
+        Self { env, file: OnceLock::new(), runs: Mutex::default() }
     }
 
     pub fn has_begun(&self) -> bool {
@@ -65,15 +64,21 @@ impl<'a> Spill<'a> {
     /// Whether a thread that holds `bytes` should write them now. It may be asked for each row.
     #[inline]
     pub fn is_due(&self, bytes: usize, pace: &mut Pace) -> bool {
+        self.is_due_with(bytes, 0, pace)
+    }
+
+    /// The same, for a thread that must keep `more_bytes` within reach.
+    #[inline]
+    pub fn is_due_with(&self, bytes: usize, more_bytes: usize, pace: &mut Pace) -> bool {
         if bytes < pace.next_bytes {
             return false;
         }
-        let is_due = self.is_due_before(bytes, 0);
+        let is_due = self.is_due_before(bytes, more_bytes);
         pace.next_bytes = if is_due { 0 } else { bytes + LOOK_BYTES.min(share_bytes(self.env)) };
         is_due
     }
 
-    /// The same, for a thread that would otherwise take `more_bytes` at a stroke.
+    /// The same, for a thread that is about to take `more_bytes`.
     pub fn is_due_before(&self, bytes: usize, more_bytes: usize) -> bool {
         let (context, share) = (self.env.context, share_bytes(self.env));
         let keeps_to_share = self.has_begun() || context.limits.spill_above_bytes.is_some();
@@ -97,7 +102,17 @@ impl<'a> Spill<'a> {
         self.file.get_or_init(|| scratch.create()).as_ref().map_err(Clone::clone)
     }
 
-    pub fn write(&self, mut records: Records) -> Result<()> {
+    /// Writes records that have `width` values each.
+    pub fn write(&self, records: Records, width: usize) -> Result<()> {
+        self.write_with(records, |mut values, out| values.copy_whole(width, out))
+    }
+
+    /// Writes records, each with what `put_values` makes of its values.
+    pub fn write_with(
+        &self,
+        mut records: Records,
+        put_values: impl Fn(Packed, &mut Vec<u8>),
+    ) -> Result<()> {
         let mut entries = std::mem::take(&mut records.entries);
         for entries in entries.chunks_mut(MOST_RUN_ROWS) {
             let mut run = RunWriter::new(self.file()?, self.env);
@@ -105,11 +120,8 @@ impl<'a> Spill<'a> {
             for entries in entries.chunks(64) {
                 records.touch(entries);
                 for entry in entries {
-                    let mut record = records.record(entry);
-                    let (key, group) = (record.key, record.group.len());
-                    run.push(entry.part, key, group, |out| {
-                        record.values.copy_whole(self.width, out)
-                    })?;
+                    let Record { key, group, values } = records.record(entry);
+                    run.push(entry.part, key, group.len(), |out| put_values(values, out))?;
                 }
             }
             let run = run.finish()?;
