@@ -38,8 +38,9 @@ mod window;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use daybook_runtime::Instant;
 use daybook_value::{Result, SqlError, Value};
 
 pub(crate) use decode::Decoder;
