@@ -24,6 +24,7 @@ def capped(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
     config = folder / "cluster.toml"
     for name, value in SETTINGS.items():
         config.write_text(re.sub(rf"(?m)^{name} = \d+", f"{name} = {value}", config.read_text()))
+    config.write_text(config.read_text().replace("[settings]", "[settings]\nquery_disk_mib = 256"))
     with servers.daybook(folder, memory_cap=1536 * MIB) as url:
         yield url
 
@@ -73,8 +74,8 @@ STATEMENTS: dict[str, Callable[[], str]] = {
     "transaction of statements": lambda: numbered(
         f"INSERT INTO t VALUES ({{n}}, repeat('x', {MIB}))", 3000, ";"
     ),
-    "sort memory": lambda: "SELECT n FROM generate_series(1, 2000000000) n ORDER BY -n",
-    "group memory": lambda: "SELECT DISTINCT n FROM generate_series(1, 2000000000) n",
+    "sort disk": lambda: "SELECT n FROM generate_series(1, 2000000000) n ORDER BY -n",
+    "group disk": lambda: "SELECT DISTINCT n FROM generate_series(1, 2000000000) n",
     "aggregate memory": lambda: "SELECT array_agg(n) FROM generate_series(1, 2000000000) n",
     "wide result row": lambda: "SELECT " + numbered(f"repeat('x', {60 * MIB} + {{n}})", 100),
     "one value many times": lambda: f"SELECT {numbered('s', 100)} FROM {LARGE} s",

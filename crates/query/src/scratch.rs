@@ -105,7 +105,7 @@ impl Scratch {
             used_bytes: self.used_bytes.clone(),
         });
         files.push(Arc::downgrade(&space));
-        let key = UnboundKey::new(&AES_256_GCM, &rand::random::<[u8; 32]>());
+        let key = UnboundKey::new(&AES_256_GCM, &daybook_runtime::random::<[u8; 32]>());
         let key = LessSafeKey::new(key.expect("the key has the cipher's length"));
         Ok(SpillFile { scratch: self, space, key })
     }
@@ -216,5 +216,23 @@ fn failed(error: io::Error) -> SqlError {
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => no_room(),
         io::ErrorKind::UnexpectedEof => damaged(),
         _ => SqlError::new(SqlState::IO_ERROR, format!("could not use a spill file: {error}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_whole_block_in_the_place_of_another_does_not_open() {
+        let scratch = Scratch::new(Arc::new(daybook_disk::SimDisk::new(1)), Default::default());
+        let (file, mut buffer) = (scratch.create().unwrap(), Vec::new());
+        let [first, second] = [b"10 mg", b"99 mg"].map(|it| file.append(&mut it.to_vec()).unwrap());
+        let (raw, mut sealed) = (file.space.file.read().clone().unwrap(), vec![0; second.bytes]);
+        raw.read_at(second.offset, &mut sealed).unwrap();
+        raw.write_at(first.offset, &sealed).unwrap();
+        assert_eq!(file.read(first, &mut buffer), Err(damaged()));
+        file.read(second, &mut buffer).unwrap();
+        assert_eq!(buffer, b"99 mg");
     }
 }

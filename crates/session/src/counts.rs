@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use daybook_query::Scratch;
 use daybook_read_log::ReadLog;
 
 /// Figures for metrics. Counts run from when the process started.
@@ -20,6 +21,9 @@ pub struct Stats {
     pub errors: u64,
     /// Records of reads that have not committed yet.
     pub read_log_bytes: u64,
+    /// What running statements have on disk, and all that any have written there.
+    pub spill_bytes: u64,
+    pub spilled_bytes: u64,
 }
 
 #[derive(Default)]
@@ -33,7 +37,13 @@ pub(crate) struct Counts {
 }
 
 impl Counts {
-    pub fn stats(&self, connections: usize, long_statements: usize, read_log: &ReadLog) -> Stats {
+    pub fn stats(
+        &self,
+        connections: usize,
+        long_statements: usize,
+        read_log: &ReadLog,
+        scratch: Option<&Scratch>,
+    ) -> Stats {
         Stats {
             connections: connections as u64,
             long_statements: long_statements as u64,
@@ -44,6 +54,8 @@ impl Counts {
             reruns: self.reruns.load(Relaxed),
             errors: self.errors.load(Relaxed),
             read_log_bytes: read_log.waiting_bytes() as u64,
+            spill_bytes: scratch.map_or(0, Scratch::used_bytes),
+            spilled_bytes: scratch.map_or(0, Scratch::written_bytes),
         }
     }
 }

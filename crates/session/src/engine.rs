@@ -166,7 +166,12 @@ impl Engine {
 
     pub fn stats(&self) -> Stats {
         let long_statements = self.0.threads.running();
-        self.0.counts.stats(self.0.callers.count(), long_statements, &self.0.read_log)
+        self.0.counts.stats(
+            self.0.callers.count(),
+            long_statements,
+            &self.0.read_log,
+            self.0.scratch.as_ref(),
+        )
     }
 
     /// Returns once the read log has committed all that it has been given. It needs

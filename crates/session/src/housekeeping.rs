@@ -9,6 +9,7 @@ use daybook_catalog::spaces;
 use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{KeyRange, Label, Position};
 use daybook_projection::{Finish, State, Transaction};
+use daybook_query::Scratch;
 use daybook_read_log::wall_clock;
 use daybook_runtime::{Random, block_on, sleep, spawn_blocking};
 use daybook_store::Reader;
@@ -19,6 +20,8 @@ use rand::Rng;
 use crate::{Engine, request};
 
 const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
+/// The store cannot use up the disk's reserve in this time.
+const DISK_INTERVAL: Duration = Duration::from_millis(250);
 /// An expired id is ignored whether or not it has been deleted, so sweeps can be rare.
 const MEAN_SWEEP_INTERVAL: Duration = Duration::from_secs(86_400);
 const IDS_PER_SWEEP_STEP: usize = 2000;
@@ -57,7 +60,19 @@ impl Engine {
         };
         let read_log = self.0.read_log.deliver(&self.0.projection, &self.0.catalogs);
         let (lockouts, pins) = (self.end_locked_out_sessions(), self.limit_pins());
-        tokio::join!(read_log, retention, leftovers, sweeps, lockouts, pins);
+        tokio::join!(read_log, retention, leftovers, sweeps, lockouts, pins, self.guard_disk());
+    }
+
+    /// Takes back the room that statements have spilled to, if the disk comes to need it.
+    async fn guard_disk(&self) {
+        loop {
+            sleep(DISK_INTERVAL).await;
+            if self.0.scratch.as_ref().is_some_and(|scratch| scratch.used_bytes() > 0) {
+                let engine = self.clone();
+                _ = spawn_blocking(move || engine.0.scratch.iter().for_each(Scratch::give_way))
+                    .await;
+            }
+        }
     }
 
     async fn delete_leftovers(&self) -> Result<()> {
