@@ -2,7 +2,7 @@
 
 **Found by** a model, while H8 was being fixed. No record says which.
 
-**How it showed.** Beside many long sorts of one role, another role's sort gets `54000`.
+**How it showed.** Beside many long sorts of one role, another role's sort got `54000`. Sorts now spill, so it takes what cannot, such as `array_agg`.
 
 **Cause.** Running statements have a limit each and a total, but no share for each role, as idle holdings have.
 

@@ -79,9 +79,9 @@ fn code(outcome: Result<()>) -> String {
 #[test]
 fn generated_queries_give_the_same_bytes_wherever_they_spill() {
     let rig = Rig::new(TABLES, ScratchLimits::default());
-    let random = seeds(600).map(|seed| Generator::new(seed, true).query());
+    let random = seeds(1_000).map(|seed| Generator::new(seed, true).query());
     let queries = lines(CORPUS).map(str::to_owned).chain(random);
-    let spilled = queries.filter(|sql| rig.compare(sql, 4, 8..2_000)).count();
+    let spilled = queries.filter(|sql| rig.compare(sql, 4, 8..500)).count();
     assert!(spilled > 300, "only {spilled} queries spilled");
 }
 

@@ -1,5 +1,5 @@
-"""One role runs many long statements that each hold a sort. Expected: another role's modest sort still runs.
-CONTROL=1 runs one. `query_memory_mib` is lowered to keep the sorts small.
+"""One role runs many long statements that each hold a value, which cannot spill. Expected: another role's modest one still runs.
+CONTROL=1 runs one. `query_memory_mib` is lowered to keep the values small.
 """
 
 import os
@@ -12,7 +12,7 @@ import psycopg
 from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
-SORT = "SELECT repeat('x', 1000) || n FROM generate_series(1, {}) n ORDER BY 1"
+LINES = "SELECT array_agg(repeat('x', 1000) || n) FROM generate_series(1, {}) n"
 
 
 def prepare(c: Cluster) -> None:
@@ -21,9 +21,9 @@ def prepare(c: Cluster) -> None:
 
 
 def hold(db: psycopg.Connection) -> None:
-    slow = "SELECT count(*) FROM generate_series(1, 1000000000 + length(line))"
+    slow = "SELECT count(*) FROM generate_series(1, 1000000000 + cardinality(lines))"
     with suppress(psycopg.Error):
-        db.execute(f"SELECT ({slow}) FROM ({SORT.format(20_000)} OFFSET 1) sorted(line)")
+        db.execute(f"SELECT ({slow}) FROM ({LINES.format(20_000)}) held(lines)")
 
 
 def check() -> list[str]:
@@ -34,7 +34,7 @@ def check() -> list[str]:
             threading.Thread(target=hold, args=[db], daemon=True).start()
             time.sleep(0.5)
         try:
-            admin.execute(f"SELECT count(*) FROM ({SORT.format(30_000)} OFFSET 1) sorted")
+            admin.execute(f"SELECT cardinality(lines) FROM ({LINES.format(30_000)}) held(lines)")
         except psycopg.Error as error:
             return [f"beside one role's statements, another gets {error.sqlstate}"]
     return []
