@@ -24,7 +24,9 @@ def capped(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
     config = folder / "cluster.toml"
     for name, value in SETTINGS.items():
         config.write_text(re.sub(rf"(?m)^{name} = \d+", f"{name} = {value}", config.read_text()))
-    config.write_text(config.read_text().replace("[settings]", "[settings]\nquery_disk_mib = 256"))
+    config.write_text(
+        config.read_text().replace("\n[settings]", "\n[settings]\nquery_disk_mib = 256")
+    )
     with servers.daybook(folder, memory_cap=1536 * MIB) as url:
         yield url
 

@@ -1,0 +1,55 @@
+# Spilling
+
+## The problem
+
+In 0.4.0 everything that a sort or a group holds had to fit in 1.5 GiB. A stress run was refused an extract by patient at 15 million fills, and a
+`GROUP BY patient` at 7 million. A million groups passed on 2 cores and were refused on 8, since each thread keeps a table of its own.
+
+## Choices
+
+**Sorted runs, not hash partitions.** Groups must come out in the order of their keys anyway, so one mechanism serves sorts, groups, windows and the rows of
+`DISTINCT` and ordered aggregates. A hash group writes its partial sums and starts afresh, so it still sums what it can before the disk.
+
+**The same bytes.** Ties in memory go by part, then arrival. One part is run by one thread, whose runs are listed in the order written. So key, part and
+run give the same order wherever the runs are cut. A pass that makes fewer runs merges only neighbours, and keeps each record's part.
+
+**When.** At two thirds of the statement's memory or the process's, by the allocator's own count. A fixed budget for each step would spill what fits, and twenty steps would
+still not fit. After its first run a step keeps to a quarter of the limit, shared among its threads. A hash table asks before it doubles.
+
+**Parts of the merge** are cut at the first sixteen bytes of a group, so the index takes 32 bytes a block however long the keys are. Keys that share those
+bytes are merged by one thread. When one thread's share cannot hold a block of each run, it merges on one thread before it makes another pass, which takes the room twice.
+
+**Files without names.** A named file could be freed slowly by `disk`'s own thread, but would lie there from a crash until the next start. An unlinked one cannot.
+It is shortened 2 MiB at a time when it is dropped. The simulated disk does not count such files as room used, so the tests wrap it.
+
+**AES-256-GCM from `ring`,** which TLS already brings. The tag is the checksum, and the offset is the nonce, so a block in the wrong place fails too. What is decoded has
+therefore always been written by this process, and the decoder may treat a bad tag as a bug.
+
+**The store's room.** A check before each write is not enough: a statement that waits for its client writes nothing while the store grows. So a task looks four times a second,
+and frees spill files when less than 2 GiB is left. Reserving the store's whole size for a merge was not taken: a disk that is half full could then never spill.
+
+**Threads by memory.** Each thread may have about 3 MiB of rows on their way to the client. With 12 MiB and 32 cores that alone would be refused, so a statement gets a core for each 16 MiB.
+
+`Limits::spill_above_bytes` makes steps spill early. It is off, since it gains nothing but tests of small tables.
+
+## Measured
+
+Four million fills and a million patients, on eight cores of a machine with a load of 200, in the debug profile. Processor seconds, the least of five.
+So these show only that nothing large changed: the two columns in memory differ by up to 13%, in both directions.
+
+| Report | Before | After, in memory | After, with 129 MiB |
+|---|---|---|---|
+| Sort by patient | 2.10 | 2.03 | 2.14 |
+| The first 100 of that | 0.96 | 0.83 | 0.84 |
+| Group by patient | 4.30 | 3.76 | 4.48 |
+| 90 groups | 0.78 | 0.76 | 0.87 |
+| Float average, 90 groups | 3.27 | 3.54 | 2.91 |
+| `count(DISTINCT)`, 90 groups | 4.03 | 4.02 | 3.33 |
+| `lag()` by patient | 2.12 | 2.34 | 2.41 |
+
+The script `groups_outgrow_memory` sends 64 large groupings, 32 at a time. Before, 42 or more were refused. After, none was, in two runs, and the process peaked at 3,581 and 3,200 MiB, against 3,985.
+
+## Wrong guesses
+
+- The seeded test first compared with the undistorted plan, and failed on a `diff()` of a future position that only some plans reach. That is the plan's doing, so each plan is now compared with itself in memory.
+- A misdirected first write has nowhere to go in an empty file but its own place. A test that moves one whole block onto another replaced it.
