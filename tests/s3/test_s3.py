@@ -1,4 +1,4 @@
-"""`backup`, `verify` and `restore` against SeaweedFS. Every address here is on loopback."""
+"""`backup`, `archive`, `verify` and `restore` against SeaweedFS. Every address here is on loopback."""
 
 import base64
 import hashlib
@@ -7,17 +7,19 @@ import json
 import os
 import random
 import shutil
+import signal
 import socket
 import struct
 import subprocess
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Event, Thread
+from typing import Any
 
 import psycopg
 import pytest
@@ -41,17 +43,19 @@ class Server:
             command, input=line, text=True, cwd=self.folder, timeout=PATIENCE_SECONDS
         )
 
-    def daybook(self, *words: str | Path, **changed: str) -> subprocess.CompletedProcess[str]:
-        """Nothing of the caller's environment is passed on, so no real bucket can be reached."""
-        environment = {
+    def environment(self) -> dict[str, str]:
+        return {
             "AWS_ACCESS_KEY_ID": KEY,
             "AWS_SECRET_ACCESS_KEY": SECRET,
             "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.base + 6}",
             "AWS_ALLOW_HTTP": "true",
         }
+
+    def daybook(self, *words: str | Path, **changed: str) -> subprocess.CompletedProcess[str]:
+        """Nothing of the caller's environment is passed on, so no real bucket can be reached."""
         return subprocess.run(
             [os.environ["DAYBOOK"], *words],
-            env=environment | changed,
+            env=self.environment() | changed,
             capture_output=True,
             text=True,
             timeout=PATIENCE_SECONDS,
@@ -361,3 +365,121 @@ def test_an_encryption_header_is_sent_if_asked_for(server: Server, tmp_path: Pat
         settings = {"AWS_ENDPOINT_URL": endpoint, "AWS_SERVER_SIDE_ENCRYPTION": "AES256"}
         server.refuse("403", *backup, **settings)
     assert headers == ["AES256"]
+
+
+def give_nodes(monkeypatch: pytest.MonkeyPatch, environment: dict[str, str]) -> None:
+    """Clusters started from now on get these settings for S3, and none of the caller's."""
+    for name in [it for it in os.environ if it.startswith("AWS_") or it.upper().endswith("_PROXY")]:
+        monkeypatch.delenv(name)
+    for name, value in environment.items():
+        monkeypatch.setenv(name, value)
+
+
+def until(is_so: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not is_so():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def archive_status(server: Server, cluster: Path) -> Any:
+    return json.loads(server.succeed("archive", "status", "--json", "--config", cluster))
+
+
+def await_archived(server: Server, cluster: Path) -> int:
+    commit: int = archive_status(server, cluster)["commit_position"]
+    until(lambda: archive_status(server, cluster)["archived_position"] >= commit)
+    return commit
+
+
+def answers_at(db: psycopg.Connection[TupleRow], position: int) -> list[list[TupleRow]]:
+    queries = [
+        f"SELECT md5(image), _position, _time FROM scans AS OF POSITION {position} ORDER BY 2",
+        f"SELECT position, md5(bytes) FROM daybook.log WHERE position <= {position}",
+    ]
+    return [db.execute(query.encode()).fetchall() for query in queries]
+
+
+@pytest.mark.parametrize("bucket", ["records", "locked"])
+def test_a_site_is_lost_under_load_after_an_outage_and_comes_back(
+    server: Server, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, bucket: str
+) -> None:
+    """Every 20th request fails, and the locked bucket refuses every deletion too."""
+    old, new, url = tmp_path / "old", tmp_path / "new", f"s3://{bucket}/continuous"
+    is_out, deletions, leaks, saved = Event(), list[str](), list[str](), list[int]()
+    secret, chance = b"warfarin 5 mg, for Ada", random.Random(1)
+
+    def unsteady(request: BaseHTTPRequestHandler) -> None:
+        body = body_of(request)
+        deletions.extend([request.path] * (request.command in ("POST", "DELETE")))
+        leaks.extend([request.path] * (secret in body))
+        if is_out.is_set() or (request.command in ("POST", "DELETE") and bucket == "locked"):
+            return refuse_with(request, 403, "AccessDenied")
+        match chance.randrange(60):
+            case 0:
+                reset(request)
+            case 1:
+                pass_on(server, request, body)
+                reset(request)
+            case 2:
+                refuse_with(request, 503, "SlowDown")
+            case _:
+                pass_on(server, request, body)()
+
+    def load(address: str) -> None:
+        with psycopg.connect(address, autocommit=True) as db, suppress(psycopg.OperationalError):
+            while True:
+                db.execute("INSERT INTO scans VALUES (%s)", [secret + random.randbytes(200)])
+                saved.append(int(db.info.parameter_status("daybook.position") or 0))
+                time.sleep(0.005)
+
+    with mock(unsteady) as endpoint, ThreadPoolExecutor() as pool:
+        give_nodes(monkeypatch, server.environment() | {"AWS_ENDPOINT_URL": endpoint})
+        with servers.daybook(old, 3, 2) as address, psycopg.connect(address, autocommit=True) as db:
+            db.execute("CREATE TABLE scans (image BYTEA)")
+            server.succeed("archive", "set", url, "--config", old)
+            writers = [pool.submit(load, address) for _ in range(3)]
+            until(lambda: saved)
+            positions = [await_archived(server, old)]
+            is_out.set()
+            until(lambda: "403" in str(archive_status(server, old)["advice"]))
+            count = len(saved)
+            until(lambda: len(saved) > count + 100)
+            is_out.clear()
+            add_rows(db, 80, 500_000)
+            positions.append(await_archived(server, old))
+            until(lambda: deletions)
+            positions.append(await_archived(server, old))
+            until(lambda: not archive_status(server, old)["advice"])
+            assert archive_status(server, old)["archives"][0]["mended_files"] == 0
+            answers = [answers_at(db, position) for position in positions]
+            assert not any(writer.done() for writer in writers)
+            for node in json.loads(server.succeed("status", "--json", "--config", old))["nodes"]:
+                os.kill(node["pid"], signal.SIGKILL)
+    for node in ("log1", "log2", "log3", "proj1", "proj2"):
+        shutil.rmtree(old / node)
+
+    assert not leaks
+    give_nodes(monkeypatch, server.environment())
+    server.succeed("verify", "--data", url, "--keys", old)
+    port = ("--base-port", str(servers.reserve_ports()))
+    said = server.succeed("restore", "--from", url, "--keys", old, "--dir", new, *SMALLEST, *port)
+    end = int(said.split("restored cluster")[1].split()[3])
+    with running(new) as db:
+        assert [answers_at(db, position) for position in positions] == answers
+        found = {position for (position,) in db.execute("SELECT _position FROM scans")}
+        assert {position for position in saved if position <= end} <= found
+        assert archive_status(server, new)["archives"] == []
+
+
+def test_set_fails_if_the_projections_cannot_reach_the_bucket(
+    server: Server, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    old, words = tmp_path / "old", ("archive", "set", "s3://records/unreached", "--config")
+    give_nodes(monkeypatch, server.environment() | {"AWS_SECRET_ACCESS_KEY": ""})
+    with running(old):
+        done = server.daybook(*words, old)
+        assert done.returncode == 1 and "set AWS_SECRET_ACCESS_KEY" in done.stdout, done
+    give_nodes(monkeypatch, server.environment())
+    with running(old):
+        await_archived(server, old)
