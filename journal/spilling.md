@@ -28,6 +28,8 @@ therefore always been written by this process, and the decoder may treat a bad t
 **The store's room.** A check before each write is not enough: a statement that waits for its client writes nothing while the store grows. So a task looks four times a second,
 and frees spill files when less than 2 GiB is left. Reserving the store's whole size for a merge was not taken: a disk that is half full could then never spill.
 
+**A nearly full disk.** A statement that needs 80% of its memory was answered by 0.4.0, and must not now fail for want of disk. So a step begins to spill only if the disk has room for a whole memory limit.
+
 **Threads by memory.** Each thread may have about 3 MiB of rows on their way to the client. With 12 MiB and 32 cores that alone would be refused, so a statement gets a core for each 16 MiB.
 
 `Limits::spill_above_bytes` makes steps spill early. It is off, since it gains nothing but tests of small tables.

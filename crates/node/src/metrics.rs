@@ -191,5 +191,7 @@ fn clients(page: &mut Page, stats: daybook_session::Stats) {
     page.add("sql_commits_total", stats.commits, "Transactions committed.");
     page.add("sql_reruns_total", stats.reruns, "Times that a transaction was run again.");
     page.add("read_log_waiting_bytes", stats.read_log_bytes, "Records of reads that have not committed.");
+    page.add("sql_spill_bytes", stats.spill_bytes, "What running statements hold on disk.");
+    page.add("sql_spilled_bytes_total", stats.spilled_bytes, "Bytes that statements have written to disk.");
     page.add("sql_errors_total", stats.errors, "Errors sent to clients.");
 }

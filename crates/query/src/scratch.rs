@@ -88,6 +88,14 @@ impl Scratch {
         self.disk.free_bytes().is_none_or(|free| free >= self.limits.reserve_bytes + bytes)
     }
 
+    /// Whether a new file could grow to this size, as things stand.
+    pub(crate) fn could_take(&self, bytes: u64) -> bool {
+        let open = self.files.lock().iter().filter(|space| space.strong_count() > 0).count();
+        open < self.limits.files
+            && self.used_bytes() + bytes <= self.limits.bytes
+            && self.has_room_for(bytes)
+    }
+
     pub(crate) fn create(&self) -> Result<SpillFile<'_>> {
         let mut files = self.files.lock();
         files.retain(|space| space.strong_count() > 0);
@@ -107,7 +115,7 @@ impl Scratch {
         files.push(Arc::downgrade(&space));
         let key = UnboundKey::new(&AES_256_GCM, &daybook_runtime::random::<[u8; 32]>());
         let key = LessSafeKey::new(key.expect("the key has the cipher's length"));
-        Ok(SpillFile { scratch: self, space, key })
+        Ok(SpillFile { scratch: self, space, key: Box::new(key) })
     }
 
     fn claim(&self, bytes: u64) -> Result<()> {
@@ -149,7 +157,7 @@ impl Space {
 pub(crate) struct SpillFile<'a> {
     scratch: &'a Scratch,
     space: Arc<Space>,
-    key: LessSafeKey,
+    key: Box<LessSafeKey>,
 }
 
 /// Where a block is.

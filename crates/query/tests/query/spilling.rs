@@ -200,6 +200,24 @@ fn what_fits_in_memory_never_touches_the_disk() {
     assert_eq!(rig.disk.sim.changes(), changes);
 }
 
+#[test]
+fn what_nearly_fills_its_memory_is_answered_although_the_disk_has_no_room() {
+    let sql = "SELECT n FROM generate_series(100001, 330000) n ORDER BY -n OFFSET 229999";
+    let limits = Limits { memory_bytes: 16 << 20, ..Limits::default() };
+    for (bytes, reserve_bytes, spills) in
+        [(1 << 30, 0, true), (0, 0, false), (1 << 30, 1 << 60, false)]
+    {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Arc::new(daybook_disk::RealDisk::new(folder.path()).unwrap());
+        let scratch = Scratch::new(disk, ScratchLimits { bytes, reserve_bytes, files: 9 });
+        let (plan, _, snapshot) = Database::new(TABLES).prepare(sql).unwrap();
+        let found =
+            limits.account().charge(|| answer_with(&plan, &snapshot, &[], limits, Some(&scratch)));
+        assert_eq!(found.unwrap().rows, ["100001"]);
+        assert_eq!(scratch.written_bytes() > 0, spills);
+    }
+}
+
 fn contents(disk: &WatchedDisk) -> Vec<u8> {
     let [file] = &disk.open_files()[..] else { panic!("a sort has one file") };
     let mut bytes = vec![0; file.size().unwrap() as usize];

@@ -17,8 +17,8 @@ pub(super) use merge::{Merger, Runs};
 use self::run::{Run, RunWriter};
 use super::packing::Packed;
 use super::records::{Record, Records};
-use crate::Env;
 use crate::scratch::SpillFile;
+use crate::{Context, Env};
 
 /// Sorting this many takes a fraction of a second, in which a cancel goes unseen.
 const MOST_RUN_ROWS: usize = 1 << 20;
@@ -84,16 +84,21 @@ impl<'a> Spill<'a> {
         let keeps_to_share = self.has_begun() || context.limits.spill_above_bytes.is_some();
         context.scratch.is_some()
             && (keeps_to_share && bytes >= share
-                || bytes >= share / 16 && daybook_memory::is_short_of(more_bytes))
+                || bytes >= share / 16 && self.is_pressed(more_bytes))
+    }
+
+    /// A disk with less room than the statement has memory could fail one that would have fitted.
+    fn is_pressed(&self, more_bytes: usize) -> bool {
+        let Context { scratch, limits, .. } = self.env.context;
+        daybook_memory::is_short_of(more_bytes)
+            && (self.has_begun()
+                || scratch.is_some_and(|scratch| scratch.could_take(limits.memory_bytes as u64)))
     }
 
     /// Whether a step that has had all its rows, and still holds `bytes`, should write those too.
     /// Other steps may need the room before it is done with them.
     pub fn takes_the_rest(&self, bytes: usize) -> bool {
-        self.has_begun()
-            || self.env.context.scratch.is_some()
-                && bytes >= LOOK_BYTES
-                && daybook_memory::is_short_of(0)
+        self.has_begun() || bytes >= LOOK_BYTES && self.is_pressed(0)
     }
 
     fn file(&self) -> Result<&SpillFile<'a>> {
