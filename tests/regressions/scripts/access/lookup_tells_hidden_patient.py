@@ -1,8 +1,7 @@
 """A view that picks its rows by a staff table still tells its reader of a hidden patient, by YD002. CONTROL=1 sets no horizon."""
 
-import os
-
 import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
 
 LOOKUP = """incident i, LATERAL (SELECT n FROM history('rx') h WHERE h.id = i.rx AND h._position <= i.at
@@ -14,19 +13,11 @@ VIEWS = {
 }
 
 
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        return db.execute(sql).fetchall()
-    except psycopg.Error as error:
-        return error.sqlstate
-
-
 def position(db: psycopg.Connection) -> int:
     return int(db.info.parameter_status("daybook.position"))
 
 
 def check() -> list[str]:
-    wrong = []
     with Cluster() as c, c.connect() as db:
         db.execute(
             "CREATE TABLE rx (id int PRIMARY KEY, n int); INSERT INTO rx VALUES (1, 1), (2, 2)"
@@ -41,15 +32,13 @@ def check() -> list[str]:
             CREATE ROLE r LOGIN PASSWORD 'pw'""")
         for name, sql in VIEWS.items():
             db.execute(f"CREATE VIEW {name} AS {sql}; GRANT SELECT ON {name} TO r")
-        if os.environ.get("CONTROL") != "1":
-            db.execute(f"CALL daybook.advance_horizon({horizon})")
+        questions = [
+            f"SELECT * FROM {name} WHERE patient = '{it}'"
+            for name in VIEWS
+            for it in ("bob", "zed")
+        ]
         r = c.connect(user="r", password="pw")
-        for name in VIEWS:
-            bob, zed = (
-                ask(r, f"SELECT * FROM {name} WHERE patient = '{it}'") for it in ("bob", "zed")
-            )
-            wrong += [f"{name}: hidden bob gives {bob}, absent zed gives {zed}"] * (bob != zed)
-    return wrong
+        return check_expiry(db, questions, horizon, [], r, in_pairs=True)
 
 
 run(check)

@@ -1,11 +1,9 @@
 """A view's lookups in history() must not tell its reader of a row that it never showed. CONTROL=1 sets no horizon."""
 
-import os
-
 import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
 
-CONTROL = os.environ.get("CONTROL") == "1"
 LOOKUP = """SELECT n FROM history('rx') h WHERE h.id = i.rx AND h._position <= i.at AND shop = 'a'
     ORDER BY _position DESC LIMIT 1"""
 VIEWS = [
@@ -15,14 +13,6 @@ VIEWS = [
     f"SELECT * FROM (SELECT patient, ({LOOKUP}) AS n FROM incident i) x WHERE n IS NOT NULL",
     f"SELECT patient, ({LOOKUP}) AS n FROM incident i WHERE rx = 1",
 ]
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        result = db.execute(sql)
-        return result.fetchall() if result.description else []
-    except psycopg.Error as error:
-        return f"{error.sqlstate} {error}"
 
 
 def position(db: psycopg.Connection) -> int:
@@ -44,11 +34,9 @@ def check(view: str) -> list[str]:
             INSERT INTO incident VALUES (1, {position(db)}, 'ann'), (2, {old}, 'bob');
             CREATE VIEW shop_a AS {view};
             GRANT SELECT ON shop_a TO r""")
-        assert ask(r, "SELECT patient FROM shop_a") == [("ann",)]
-        if not CONTROL:
-            db.execute(f"CALL daybook.advance_horizon({horizon})")
-        bob, zed = (ask(r, f"SELECT * FROM shop_a WHERE patient = '{it}'") for it in ("bob", "zed"))
-        return [f"{view}: hidden bob gives {bob}, absent zed gives {zed}"] * (bob != zed)
+        assert r.execute("SELECT patient FROM shop_a").fetchall() == [("ann",)]
+        questions = [f"SELECT * FROM shop_a WHERE patient = '{it}'" for it in ("bob", "zed")]
+        return check_expiry(db, questions, horizon, [], r, in_pairs=True)
 
 
 run(lambda: [wrong for view in VIEWS for wrong in check(view)])

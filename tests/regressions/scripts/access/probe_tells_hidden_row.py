@@ -1,19 +1,8 @@
 """YD002 tells a view's reader the values of a row that the view never showed. CONTROL=1 sets no horizon."""
 
-import os
-
 import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        result = db.execute(sql)
-        return result.fetchall() if result.description else []
-    except psycopg.Error as error:
-        return f"{error.sqlstate} {error}"
 
 
 def position(db: psycopg.Connection) -> int:
@@ -36,11 +25,9 @@ def check() -> list[str]:
             CREATE VIEW shop_a AS SELECT patient, n FROM incident i
                 JOIN history('rx') h ON h.id = i.rx AND h._position = i.at WHERE shop = 'a';
             GRANT SELECT ON shop_a TO r""")
-        assert ask(r, "SELECT patient FROM shop_a") == [("ann",)]
-        if not CONTROL:
-            db.execute(f"CALL daybook.advance_horizon({horizon})")
-        bob, zed = (ask(r, f"SELECT * FROM shop_a WHERE patient = '{it}'") for it in ("bob", "zed"))
-        return [f"hidden bob gives {bob}, absent zed gives {zed}"] * (bob != zed)
+        assert r.execute("SELECT patient FROM shop_a").fetchall() == [("ann",)]
+        questions = [f"SELECT * FROM shop_a WHERE patient = '{it}'" for it in ("bob", "zed")]
+        return check_expiry(db, questions, horizon, [], r, in_pairs=True)
 
 
 run(check)

@@ -3,19 +3,8 @@
 Expected: the same outcome for bob, who has one, and zed, who has none. CONTROL=1 sets no horizon.
 """
 
-import os
-
-import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        return db.execute(sql).fetchall()
-    except psycopg.DatabaseError as error:
-        return error.sqlstate
 
 
 def check() -> list[str]:
@@ -45,17 +34,13 @@ def check() -> list[str]:
             db.execute(
                 f"CREATE VIEW by_{name} AS SELECT name, ({sql}) AS large FROM person p; GRANT SELECT ON by_{name} TO reader"
             )
-        if not CONTROL:
-            db.execute(f"CALL daybook.advance_horizon({horizon})")
-        wrong = []
-        with c.connect(user="reader", password="pw") as reader:
-            for name in columns:
-                bob, zed = (
-                    ask(reader, f"SELECT large FROM by_{name} WHERE name = '{it}'")
-                    for it in ("bob", "zed")
-                )
-                wrong += [f"by_{name}: bob gives {bob}, and zed {zed}"] * (bob != zed)
-        return wrong
+        questions = [
+            f"SELECT large FROM by_{name} WHERE name = '{it}'"
+            for name in columns
+            for it in ("bob", "zed")
+        ]
+        reader = c.connect(user="reader", password="pw")
+        return check_expiry(db, questions, horizon, [(0,)], reader, in_pairs=True)
 
 
 run(check)

@@ -1,15 +1,12 @@
 """An IN among the columns of a subquery, a view, a UNION or a DISTINCT gives false for an expired version.
 
 A view's window also leaves out a record that has wholly expired.
-Expected: the answer from before the horizon, or YD002. CONTROL=1 sets no horizon.
+Expected: YD002, and then the retained answer by its hint. CONTROL=1 sets no horizon.
 """
 
-import os
-
-import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
 
-CONTROL = os.environ.get("CONTROL") == "1"
 KNOWN = "at IN (SELECT _position FROM history('rx')) AS known FROM incident"
 QUESTIONS = [
     f"SELECT known FROM (SELECT {KNOWN}) s",
@@ -19,13 +16,6 @@ QUESTIONS = [
     "SELECT known FROM checked",
     "SELECT n FROM windowed",
 ]
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        return db.execute(sql).fetchall()
-    except psycopg.DatabaseError as error:
-        return error.sqlstate
 
 
 def check() -> list[str]:
@@ -38,14 +28,7 @@ def check() -> list[str]:
             CREATE VIEW checked AS SELECT {KNOWN};
             CREATE VIEW windowed AS SELECT max(n) FILTER (WHERE _position = at) OVER () AS n
                 FROM incident JOIN history('rx') ON id = 2""")
-        before = {sql: db.execute(sql).fetchall() for sql in QUESTIONS}
-        if not CONTROL:
-            db.execute(f"CALL daybook.advance_horizon({horizon})")
-        return [
-            f"{sql} gave {was}, and now {now}"
-            for sql, was in before.items()
-            if (now := ask(db, sql)) not in (was, "YD002")
-        ]
+        return check_expiry(db, QUESTIONS, horizon)
 
 
 run(check)

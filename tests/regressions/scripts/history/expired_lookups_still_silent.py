@@ -1,21 +1,10 @@
 """Questions about an expired version get other rows, and not YD002: two lookups of one record, a window, a column's IN.
 
-Expected: the answer from before the horizon, or YD002. CONTROL=1 sets no horizon.
+Expected: YD002, and then the retained answer by its hint. CONTROL=1 sets no horizon.
 """
 
-import os
-
-import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        return db.execute(sql).fetchall()
-    except psycopg.DatabaseError as error:
-        return error.sqlstate
 
 
 def check() -> list[str]:
@@ -42,15 +31,7 @@ def check() -> list[str]:
             f"SELECT DISTINCT max(CASE WHEN _position = {old} THEN n END) OVER (PARTITION BY id) FROM history('rx') WHERE id = 2",
             "SELECT at IN (SELECT _position FROM history('rx')) FROM incident WHERE patient = 'bob'",
         ]
-        before = [db.execute(sql).fetchall() for sql in questions]
-        if not CONTROL:
-            db.execute(f"CALL daybook.advance_horizon({horizon})")
-        after = [ask(db, sql) for sql in questions]
-        return [
-            f"{sql} gave {was}, and now {now}"
-            for sql, was, now in zip(questions, before, after)
-            if now not in (was, "YD002")
-        ]
+        return check_expiry(db, questions, horizon)
 
 
 run(check)

@@ -2,11 +2,11 @@
 
 Steps: change a record at position p, delete it, and move the horizon past both. Ask for the change at p by a join on key and
 position, by a range between another table's columns, and from outside a materialized query.
-Expected: YD002.
-Got: for the first and the last, no rows and no error, where before the horizon moved each gave the change.
+Expected: YD002, and then the retained answer by its hint.
+Got: for the first and the last, no rows and no error, where before the horizon moved each gave the change. CONTROL=1 sets no horizon.
 """
 
-import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
 
 QUESTIONS = [
@@ -26,15 +26,7 @@ def check() -> list[str]:
         )
         [(horizon,)] = db.execute("INSERT INTO rx VALUES (2, 5) RETURNING _position")
         questions = [question.format(p=p) for question in QUESTIONS]
-        assert all(db.execute(question).fetchall() == [(300,)] for question in questions)
-        db.execute("CALL daybook.advance_horizon(%s)", [horizon])
-        wrong = []
-        for question in questions:
-            try:
-                wrong.append(f"{question}: expected YD002, got {db.execute(question).fetchall()}")
-            except psycopg.DatabaseError as error:
-                assert error.sqlstate == "YD002", error
-        return wrong
+        return check_expiry(db, questions, horizon, [(300,)])
 
 
 run(check)

@@ -3,20 +3,11 @@
 CONTROL=1 sets no horizon.
 """
 
-import os
 from time import sleep
 
 import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        return db.execute(sql).fetchall()
-    except psycopg.Error as error:
-        return f"{error.sqlstate}: {str(error).splitlines()[0]}"
 
 
 def position(db: psycopg.Connection) -> int:
@@ -29,7 +20,7 @@ def check() -> list[str]:
         sleep(0.05)
         db.execute("BEGIN; SET LOCAL daybook.request_id = 'req'; UPDATE rx SET n = 31; COMMIT")
         old = position(db)
-        [(time,)] = ask(db, "SELECT _time::text FROM rx")
+        [(time,)] = db.execute("SELECT _time::text FROM rx")
         sleep(0.05)
         db.execute("UPDATE rx SET n = 32")
         horizon = position(db)
@@ -53,16 +44,8 @@ def check() -> list[str]:
             "SELECT count(*) FILTER (WHERE _position = at) FROM incident i JOIN history('rx') h ON h.id = i.id",
             f"SELECT DISTINCT count(*) FILTER (WHERE _position = {old}) OVER () FROM history('rx')",
         ]
-        before = [ask(db, sql) for sql in questions]
-        assert all(isinstance(rows, list) and rows for rows in before), before
-        if not CONTROL:
-            db.execute(f"CALL daybook.advance_horizon({horizon})")
-        after = [ask(db, sql) for sql in questions]
-        return [
-            f"{sql} gave {was}, and now gives {now}"
-            for sql, was, now in zip(questions, before, after)
-            if now != was and not str(now).startswith("YD002")
-        ]
+        assert all(db.execute(question).fetchall() for question in questions)
+        return check_expiry(db, questions, horizon)
 
 
 run(check)

@@ -3,19 +3,9 @@
 CONTROL=1 sets no horizon.
 """
 
-import os
-
 import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        return db.execute(sql).fetchall()
-    except psycopg.Error as error:
-        return f"{error.sqlstate}: {str(error).splitlines()[0]}"
 
 
 def position(db: psycopg.Connection) -> int:
@@ -42,16 +32,8 @@ def check() -> list[str]:
             "SELECT n FROM (SELECT id, n, _position + 0 AS p FROM history('rx')) h JOIN incident i ON p = at AND i.id = h.id",
             f"SELECT count(*) FILTER (WHERE _position BETWEEN {old} AND {old + 1}) FROM history('rx')",
         ]
-        before = [ask(db, sql) for sql in questions]
-        assert all(isinstance(rows, list) and rows for rows in before), before
-        if not CONTROL:
-            db.execute(f"CALL daybook.advance_horizon({horizon})")
-        after = [ask(db, sql) for sql in questions]
-        return [
-            f"{sql} gave {was}, and now gives {now}"
-            for sql, was, now in zip(questions, before, after)
-            if now != was and not str(now).startswith("YD002")
-        ]
+        assert all(db.execute(question).fetchall() for question in questions)
+        return check_expiry(db, questions, horizon)
 
 
 run(check)

@@ -1,19 +1,8 @@
 """Questions about an expired span get other rows, and not YD002. CONTROL=1 sets no horizon."""
 
-import os
-
 import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        result = db.execute(sql)
-        return result.fetchall() if result.description else []
-    except psycopg.Error as error:
-        return f"{error.sqlstate} {error}"
 
 
 def position(db: psycopg.Connection) -> int:
@@ -46,16 +35,7 @@ def check() -> list[str]:
             f"SELECT id FROM rx WHERE (SELECT min(_position) FROM {h} x WHERE x.id = rx.id) IN (1, {old})",
             f"SELECT id FROM (SELECT id, max(_position) OVER (PARTITION BY id ORDER BY _position) p FROM {h}) x WHERE p = {old}",
         ]
-        before = [ask(db, sql) for sql in questions]
-        assert all(isinstance(rows, list) for rows in before), before
-        if not CONTROL:
-            db.execute(f"CALL daybook.advance_horizon({horizon})")
-        after = [ask(db, sql) for sql in questions]
-        return [
-            f"{sql} gave {was}, and now gives {now}"
-            for sql, was, now in zip(questions, before, after)
-            if now != was and not str(now).startswith("YD002")
-        ]
+        return check_expiry(db, questions, horizon)
 
 
 run(check)

@@ -3,9 +3,7 @@
 Steps: change a record at a position, delete it, and move the horizon past both. CONTROL=1 sets no horizon.
 """
 
-import os
-
-import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
 
 QUESTIONS = [
@@ -22,16 +20,7 @@ def check() -> list[str]:
             f"CREATE TABLE incident (rx int, at bigint); INSERT INTO incident VALUES (1, {p})"
         )
         [(horizon,)] = db.execute("INSERT INTO rx VALUES (2, 5) RETURNING _position")
-        if os.environ.get("CONTROL") != "1":
-            db.execute("CALL daybook.advance_horizon(%s)", [horizon])
-        wrong = []
-        for question in QUESTIONS:
-            try:
-                got = db.execute(question).fetchall()
-                wrong += [f"{question}: expected YD002, got {got}"] * (got != [(300,)])
-            except psycopg.DatabaseError as error:
-                assert error.sqlstate == "YD002", error
-        return wrong
+        return check_expiry(db, QUESTIONS, horizon, [(300,)])
 
 
 run(check)

@@ -3,30 +3,20 @@
 CONTROL=1 sets no horizon.
 """
 
-import os
 from time import sleep
 
-import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        return db.execute(sql).fetchall()
-    except psycopg.Error as error:
-        return error.sqlstate
 
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as db:
         db.execute("CREATE TABLE rx (id int PRIMARY KEY, n int)")
         db.execute("INSERT INTO rx VALUES (1, 30)")
-        [(old, time)] = ask(db, "SELECT _position, _time::text FROM rx")
+        [(old, time)] = db.execute("SELECT _position, _time::text FROM rx")
         sleep(0.05)
         db.execute("UPDATE rx SET n = 31")
-        horizon = db.info.parameter_status("daybook.position")
+        horizon = int(db.info.parameter_status("daybook.position"))
         db.execute("UPDATE rx SET n = 32")
         questions = [
             f"SELECT id FROM history('rx') GROUP BY id HAVING min(_time) BETWEEN '{time}' AND '{time}'",
@@ -38,16 +28,7 @@ def check() -> list[str]:
             f"SELECT id FROM rx WHERE (SELECT min(_position) FROM history('rx') h WHERE h.id = rx.id) = {old}",
             f"WITH RECURSIVE w AS (SELECT n, _position AS p FROM history('rx') UNION SELECT * FROM w) SELECT n FROM w WHERE p = {old}",
         ]
-        before = [ask(db, sql) for sql in questions]
-        assert all(isinstance(rows, list) for rows in before), before
-        if not CONTROL:
-            db.execute(f"CALL daybook.advance_horizon({horizon})")
-        after = [ask(db, sql) for sql in questions]
-        return [
-            f"{sql} gave {was}, and now gives {now}"
-            for sql, was, now in zip(questions, before, after)
-            if now not in (was, "YD002")
-        ]
+        return check_expiry(db, questions, horizon)
 
 
 run(check)

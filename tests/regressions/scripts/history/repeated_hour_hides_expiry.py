@@ -3,7 +3,7 @@
 Steps: no fault. The nodes' clocks are set to the night on which New York's clocks go back (needs a C compiler). A row is
 changed at 01:30 summer time, and again 35 and 40 minutes later, at 01:05 and 01:10 winter time. The horizon moves to the last.
 Ask history() for the changes between 01:20 and 01:40, New York time.
-Expected: the change at 01:30, as before the horizon moved, or YD002.
+Expected: YD002, and then the retained answer by its hint.
 Got: no rows and no error.
 CONTROL=1 does the same one night earlier, when the later changes are at 02:05 and 02:10. That gives YD002.
 """
@@ -14,7 +14,7 @@ import subprocess
 import time
 from datetime import UTC, datetime, timedelta
 
-import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
 
 SHIFTED_CLOCK = r"""
@@ -45,7 +45,6 @@ QUESTIONS = [
 
 
 def check() -> list[str]:
-    wrong = []
     with Cluster() as c, open(c.scratch / "shift", "wb", buffering=0) as shift:
 
         def set_clocks(minutes: int) -> None:
@@ -71,17 +70,7 @@ def check() -> list[str]:
             change = "UPDATE rx SET quantity = %s RETURNING _position, _time"
             [(position, when)] = db.execute(change, [quantity])
             print(f"quantity {quantity} at {when}")
-        if any(db.execute(question).fetchall() != [(900,)] for question in QUESTIONS):
-            raise RuntimeError("the change was not dated as planned")
-        db.execute("CALL daybook.advance_horizon(%s)", [position])
-        for question in QUESTIONS:
-            try:
-                if (rows := db.execute(question).fetchall()) != [(900,)]:
-                    wrong.append(f"expected [(900,)] or YD002, got {rows}: {question}")
-            except psycopg.DatabaseError as error:
-                if error.sqlstate != "YD002":
-                    raise
-    return wrong
+        return check_expiry(db, QUESTIONS, position, [(900,)], moves=True)
 
 
 run(check)

@@ -1,21 +1,10 @@
 """Two views each look up a version, of two records that still exist. Joined, with a test of one's value, they lose bob silently.
 
-Expected: bob, as before the horizon, or YD002, as the build before gave. CONTROL=1 sets no horizon.
+Expected: YD002, and then the retained answer by its hint. CONTROL=1 sets no horizon.
 """
 
-import os
-
-import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        return db.execute(sql).fetchall()
-    except psycopg.DatabaseError as error:
-        return error.sqlstate
 
 
 def check() -> list[str]:
@@ -39,15 +28,7 @@ def check() -> list[str]:
             "SELECT patient FROM doses JOIN weights USING (patient) WHERE kg < 30",
             "SELECT patient FROM cases WHERE kg * 2 < 60",
         ]
-        assert all(ask(db, sql) == [("bob",)] for sql in questions)
-        if not CONTROL:
-            db.execute(f"CALL daybook.advance_horizon({horizon})")
-        got = {sql: ask(db, sql) for sql in questions}
-        return [
-            f"{sql}: expected bob or YD002, got {rows}"
-            for sql, rows in got.items()
-            if rows not in ([("bob",)], "YD002")
-        ]
+        return check_expiry(db, questions, horizon, [("bob",)])
 
 
 run(check)

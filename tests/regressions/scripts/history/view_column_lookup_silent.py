@@ -1,11 +1,10 @@
 """A view's subquery that gives a column answers NULL for an expired version, once a filter stands above a window, group or UNION (P27).
 
-Expected: 30 or YD002; sql.md says that such a subquery is always checked. CONTROL=1 sets no horizon.
+Expected: YD002, and then the retained answer by its hint. CONTROL=1 sets no horizon.
 """
 
-import os
-
 import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
 
 LOOKUP = """(SELECT n FROM history('rx') h WHERE h.id = i.rx AND h._position <= i.at AND status = 'active'
@@ -24,7 +23,6 @@ def position(db: psycopg.Connection) -> int:
 
 
 def check() -> list[str]:
-    wrong = []
     with Cluster() as c, c.connect() as db:
         db.execute("CREATE TABLE rx (id int PRIMARY KEY, n int, status text)")
         db.execute("INSERT INTO rx VALUES (1, 30, 'active')")
@@ -35,15 +33,7 @@ def check() -> list[str]:
         )
         for name, sql in VIEWS.items():
             db.execute(f"CREATE VIEW {name} AS {sql}")
-        if os.environ.get("CONTROL") != "1":
-            db.execute(f"CALL daybook.advance_horizon({position(db)})")
-        for name in VIEWS:
-            try:
-                if (got := db.execute(f"SELECT n FROM {name}").fetchall()) != [(30,)]:
-                    wrong.append(f"{name}: expected 30 or YD002, got {got}")
-            except psycopg.Error as error:
-                assert error.sqlstate == "YD002", error
-    return wrong
+        return check_expiry(db, [f"SELECT n FROM {name}" for name in VIEWS], position(db), [(30,)])
 
 
 run(check)

@@ -3,12 +3,10 @@
 CONTROL=1 sets no horizon.
 """
 
-import os
-
 import psycopg
+from expiry import check_expiry
 from rig import Cluster, run
 
-CONTROL = os.environ.get("CONTROL") == "1"
 LOOKUP = """SELECT n FROM history('rx') h WHERE h.id = i.rx AND h._position <= i.at AND status = 'active'
     ORDER BY _position DESC LIMIT 1"""
 VIEWS = {
@@ -21,7 +19,6 @@ def position(db: psycopg.Connection) -> int:
 
 
 def check() -> list[str]:
-    wrong = []
     with Cluster() as c, c.connect() as db:
         db.execute("CREATE TABLE rx (id int PRIMARY KEY, n int, status text)")
         db.execute("INSERT INTO rx VALUES (1, 30, 'active')")
@@ -32,15 +29,8 @@ def check() -> list[str]:
         )
         for name, sql in VIEWS.items():
             db.execute(f"CREATE VIEW {name} AS {sql}")
-        if not CONTROL:
-            db.execute(f"CALL daybook.advance_horizon({position(db)})")
-        for name in VIEWS:
-            try:
-                if (got := db.execute(f"SELECT n FROM {name} WHERE rx = 1").fetchall()) != [(30,)]:
-                    wrong.append(f"{name}: expected 30 or YD002, got {got}")
-            except psycopg.Error as error:
-                assert error.sqlstate == "YD002", error
-    return wrong
+        questions = [f"SELECT n FROM {name} WHERE rx = 1" for name in VIEWS]
+        return check_expiry(db, questions, position(db), [(30,)])
 
 
 run(check)
