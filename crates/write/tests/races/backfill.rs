@@ -5,6 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use daybook_format::{Position, ProjectionId};
+use daybook_query::Edition;
 use daybook_value::SqlState;
 use daybook_write::FollowUp;
 use rand::{Rng, SeedableRng};
@@ -221,4 +222,10 @@ fn a_key_changed_during_its_build_is_an_update_and_then_initial_past_the_horizon
     let last = daybook_store::Reader::position(&cluster.latest());
     cluster.ok(&format!("CALL daybook.advance_horizon({last})"));
     assert_eq!(cluster.ok(question), "initial");
+    // Before version 6, and in the replay of its receipts, the answer is 0.4.0's.
+    for edition in [Edition::Interim, Edition::Replayed] {
+        let mut open = cluster.begin();
+        open.edition = edition;
+        assert_eq!(open.run(question).unwrap(), "update");
+    }
 }

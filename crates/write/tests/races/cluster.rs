@@ -8,7 +8,7 @@ use daybook_catalog::{CatalogCache, ClusterKey, genesis};
 use daybook_format::{Label, Position};
 use daybook_projection::standalone::Standalone;
 use daybook_projection::{Attempts, Finish, Projection, ReadAt, Transaction};
-use daybook_query::{Binder, Context, Env, NoExtensions, parse};
+use daybook_query::{Binder, Bounds, Context, Edition, Env, Host, NoExtensions, parse};
 use daybook_runtime::block_on;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState, Type, Value, text};
@@ -38,6 +38,30 @@ pub struct Open<'a> {
     pub txn: Transaction,
     drawn: Drawn,
     pub follow_up: Option<FollowUp>,
+    pub edition: Edition,
+}
+
+/// It has no system tables, and cannot read the log.
+struct OfEdition(Edition);
+
+impl Host for OfEdition {
+    fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
+        NoExtensions.call(id, args)
+    }
+
+    fn rows(
+        &self,
+        id: u32,
+        args: &[Value],
+        bounds: &Bounds,
+        emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
+    ) -> Result<()> {
+        NoExtensions.rows(id, args, bounds, emit)
+    }
+
+    fn edition(&self) -> Result<Edition> {
+        Ok(self.0)
+    }
 }
 
 impl Cluster {
@@ -107,7 +131,15 @@ impl Node {
     pub fn begin<'a>(&'a self, role: &'a str) -> Open<'a> {
         let mut attempts = self.projection.attempts(WAIT_LIMIT);
         let txn = block_on(attempts.begin_fresh(Position::ORIGIN)).unwrap();
-        Open { node: self, role, attempts, txn, drawn: Drawn::default(), follow_up: None }
+        Open {
+            node: self,
+            role,
+            attempts,
+            txn,
+            drawn: Drawn::default(),
+            follow_up: None,
+            edition: Edition::Current,
+        }
     }
 
     /// Runs one statement until it commits or fails.
@@ -142,7 +174,7 @@ impl Open<'_> {
         let catalog = self.node.catalogs.read(&self.txn)?;
         let role = catalog.role_named(self.role).unwrap().id;
         let settings = daybook_value::Context::default();
-        let context = &Context::new(&settings);
+        let context = &Context { host: &OfEdition(self.edition), ..Context::new(&settings) };
         let show = |types: Vec<Type>, row: &[Value]| {
             let cells =
                 row.iter().zip(types).map(|(value, ty)| text::to_string(ty, value, &settings));
