@@ -8,7 +8,7 @@ use daybook_store::Reader;
 use daybook_value::Result;
 
 use crate::record::{decode, relations_range};
-use crate::{Relation, Table};
+use crate::{Relation, Table, spaces};
 
 /// A table's definitions, oldest first: the one in force at the horizon, and every later one.
 #[derive(Clone, Debug, Default)]
@@ -50,7 +50,11 @@ pub(crate) fn definition_key(table: Space) -> Vec<u8> {
 }
 
 /// Whether a table that exists at the reader's position was created by an earlier entry.
+/// Daybook's own tables have no definitions, and are as old as the log.
 pub fn existed_before(reader: &dyn Reader, table: Space) -> Result<bool> {
+    if table < spaces::FIRST_USER {
+        return Ok(reader.position() > Position::ORIGIN);
+    }
     let definition = reader.get(&definition_key(table))?;
     Ok(definition.is_some_and(|it| it.op != Op::Insert || it.position < reader.position()))
 }
@@ -94,8 +98,8 @@ pub fn bearers(reader: &dyn Reader, name: &str) -> Result<Vec<(Space, Range<Posi
     Ok(spans)
 }
 
-/// Each definition that an entry after `after` gave a table.
-pub fn tables_since(reader: &dyn Reader, after: Position) -> Result<Vec<Arc<Table>>> {
+/// Each definition that an entry after `after` gave a table, with that entry, oldest first.
+pub fn tables_since(reader: &dyn Reader, after: Position) -> Result<Vec<(Position, Arc<Table>)>> {
     let mut records = reader.history_within(&relations_range(), after, reader.position())?;
     let mut tables = Vec::new();
     while let Some(record) = records.next()? {
@@ -103,9 +107,10 @@ pub fn tables_since(reader: &dyn Reader, after: Position) -> Result<Vec<Arc<Tabl
             && record.op != Op::Delete
             && let Relation::Table(table) = decode(record.value)?
         {
-            tables.push(table);
+            tables.push((record.position, table));
         }
     }
+    tables.sort_by_key(|(position, _)| *position);
     Ok(tables)
 }
 

@@ -1,7 +1,7 @@
 //! Which release's answers a statement gives.
 //!
-//! What a table held at a position never changes. But 0.5.0 corrected `diff()`, `history()` and
-//! `now()`, and refuses some statements that 0.4.0 answered.
+//! What a table held at a position never changes. But 0.5.0 corrected `diff()`, `history()`, the
+//! feed and `now()`, and refuses some statements that 0.4.0 answered.
 
 use daybook_format::{ClusterVersion, key};
 use daybook_store::{Reader, Snapshot};

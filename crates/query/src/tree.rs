@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use daybook_catalog::Table;
-use daybook_value::{Aggregate, Function, SetFunction, Text};
+use daybook_value::{Aggregate, Function, SetFunction, Text, Value};
 
 use crate::expr::slots_of;
 use crate::{Expr, Slot, Slots, VirtualTable};
@@ -164,6 +164,9 @@ pub(crate) enum Source {
     Virtual {
         name: Text,
         table: VirtualTable,
+        /// The names of a feed's tables as a view's text has them, or NULL for one that is no
+        /// constant. The host gets them after the arguments, but they are no part of a lineage.
+        written: Vec<Value>,
     },
     /// The items of the one argument, an array, row after row.
     Work,

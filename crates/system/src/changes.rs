@@ -23,6 +23,7 @@ use daybook_value::{Result, SqlError, SqlState, Type, Value};
 use daybook_write::read_error;
 
 use crate::log::{position_value, role_in, text_or_null};
+use crate::named::Named;
 use crate::{Emit, System, SystemTable, document};
 
 pub(crate) const OF_ALL: SystemTable = SystemTable {
@@ -52,10 +53,7 @@ fn changes(
     emit: &mut Emit<'_>,
 ) -> Result<()> {
     let after = start(system.snapshot, &args[0])?;
-    let mut named =
-        args[1..].iter().map(|name| table_called(system, name)).collect::<Result<Vec<_>>>()?;
-    named.sort_by_key(|table| table.id);
-    named.dedup_by_key(|table| table.id);
+    let named = Named::all(system, &args[1..], after)?;
     let may_read_all = system.today.allows(system.role, spaces::FEED, Privileges::SELECT);
     let (feed, view) = (Feed { system, named, may_read_all }, system.snapshot.view());
     let last = Position::new((*bounds.of(0).end()).max(0) as u64);
@@ -99,7 +97,7 @@ pub(crate) fn table_called(system: &System<'_>, name: &Value) -> Result<Arc<Tabl
 struct Feed<'a> {
     system: &'a System<'a>,
     /// Empty in a feed of all tables.
-    named: Vec<Arc<Table>>,
+    named: Vec<Named>,
     may_read_all: bool,
 }
 
@@ -107,45 +105,60 @@ struct Feed<'a> {
 struct State {
     snapshot: Snapshot,
     catalog: Arc<Catalog>,
-    /// What each name follows here: the table that has it, or else the one that will.
+    /// The table that each name follows here.
     followed: Vec<Space>,
 }
 
 impl Feed<'_> {
+    /// A refusal calls the table what a `GRANT` must call it today.
     fn check_grant(&self, table: &Table) -> Result<()> {
         let System { today, role, .. } = self.system;
         if self.may_read_all {
             return Ok(());
         }
-        today.check(*role, table.id, &table.name, Privileges::SELECT)
+        let live = today.table_by_id(table.id).map(|it| &it.name);
+        let dropped = today.access(table.id).and_then(|it| it.dropped_as.as_ref());
+        let name = live.or(dropped).unwrap_or(&table.name);
+        today.check(*role, table.id, name, Privileges::SELECT).map_err(|error| {
+            let grant = if today.relation(name).is_some_and(|it| it.id() != table.id) {
+                "That table was dropped, and its name is used again. Grant SELECT on daybook.changes"
+            } else {
+                "Grant SELECT on that table or on daybook.changes"
+            };
+            let or_name = match self.named[..] {
+                [] => " Or name the tables: daybook.changes(position, 'a', 'b').",
+                _ => "",
+            };
+            error.with_hint(format!("{grant}, and ask again from the same position.{or_name}"))
+        })
     }
 
     /// For the entries after `after`, up to `last`.
     fn check_grants(&self, after: Position, last: Position) -> Result<()> {
         if self.may_read_all || !self.named.is_empty() {
-            return self.named.iter().try_for_each(|table| self.check_grant(table));
+            return self.named.iter().try_for_each(|named| self.check_grant(&named.table));
         }
         let view = self.system.snapshot.view();
         let first = self.system.catalogs.definitions(&view.at(after)?)?;
         let mut tables = Vec::from_iter(first.tables().cloned());
         if view.schema_changed() > after {
-            tables.extend(tables_since(&view.at(last)?, after)?);
+            tables.extend(tables_since(&view.at(last)?, after)?.into_iter().map(|it| it.1));
         }
         tables.iter().try_for_each(|table| self.check_grant(table)).map_err(|error| {
-            error.with_detail("A feed of all tables has every table that existed in its span.").with_hint(
-                "Grant SELECT on that table or on daybook.changes, and ask again from the same position. \
-                 Or name the tables: daybook.changes(position, 'a', 'b').",
-            )
+            error.with_detail("A feed of all tables has every table that existed in its span.")
         })
     }
 
     fn state(&self, snapshot: Snapshot) -> Result<State> {
-        let catalog = self.system.catalogs.definitions(&snapshot)?;
+        let (catalog, position) =
+            (self.system.catalogs.definitions(&snapshot)?, snapshot.position());
         let followed = self.named.iter().map(|named| {
-            let table = catalog.table(&named.name).unwrap_or(named);
+            let table = named.followed(&catalog, position);
             self.check_grant(table).map(|()| table.id).map_err(|error| {
-                let position = snapshot.position();
-                error.with_detail(format!("At position {position}, another table had that name."))
+                let name = &named.name;
+                error.with_detail(format!(
+                    "At position {position}, \"{name}\" stood for that table."
+                ))
             })
         });
         Ok(State { followed: followed.collect::<Result<_>>()?, snapshot, catalog })

@@ -6,6 +6,7 @@
 mod changes;
 mod document;
 mod log;
+mod named;
 mod proofs;
 mod schema_changes;
 mod waits;

@@ -1,7 +1,8 @@
-//! Reads that may have been answered before `diff()` was corrected.
+//! Reads that may have been answered before `diff()` and the feed were corrected.
 //!
-//! Such a statement may have picked its rows by a diff's hidden columns. Running it again today
-//! could miss a row that it showed, so it settles nothing.
+//! Such a statement may have picked its rows by a diff's hidden columns, or followed another table
+//! while none had its name. Running it again today could miss a row that it showed, so it settles
+//! nothing.
 
 use std::collections::BTreeSet;
 
@@ -21,11 +22,12 @@ pub fn corrected_at(snapshot: &Snapshot) -> Result<Position> {
     Ok(rise.map_or(Position::ORIGIN, |found| found.position))
 }
 
-/// Whether the statement, or a view beneath it, has that word.
-pub fn may_use_diff(sql: &str, catalog: &Catalog) -> bool {
+/// Whether the statement, or a view beneath it, has the name of either.
+pub fn was_corrected(sql: &str, catalog: &Catalog) -> bool {
     let names = |sql: &str| BTreeSet::from_iter(tokens(sql).iter().flatten().filter_map(name_in));
     let own = names(sql);
     let relations = own.iter().filter_map(|name| catalog.relation(name));
     let mut views = relations.flat_map(|relation| views_in(relation, catalog));
-    own.contains("diff") || views.any(|view| names(&view.sql).contains("diff"))
+    let has_either = |names: &BTreeSet<String>| names.contains("diff") || names.contains("changes");
+    has_either(&own) || views.any(|view| has_either(&names(&view.sql)))
 }

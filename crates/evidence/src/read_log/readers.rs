@@ -9,7 +9,7 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, key, mentions_clock, text};
 use foldhash::HashMap;
 
-use super::corrected::{corrected_at, may_use_diff};
+use super::corrected::{corrected_at, was_corrected};
 use super::kin::Kin;
 use super::reach::{Operand, Reach, Subject, is_like};
 use super::refusals::may_have_shown;
@@ -62,7 +62,7 @@ struct Era {
 struct Judged {
     reach: Reach,
     can_be_settled: bool,
-    may_use_diff: bool,
+    was_corrected: bool,
 }
 
 struct KeyPart {
@@ -154,7 +154,7 @@ impl<'a> Sieve<'a> {
         let Some(version) = self.version_at(position)? else { return Ok(false) };
         self.judge_statement(version, record.statement)?;
         let judged = &self.eras[&version].judged[record.statement];
-        Ok(!judged.can_be_settled || judged.may_use_diff && position < self.corrected_at)
+        Ok(!judged.can_be_settled || judged.was_corrected && position < self.corrected_at)
     }
 
     fn catalog_at(&self, position: Position) -> Result<Arc<Catalog>> {
@@ -202,7 +202,7 @@ impl<'a> Sieve<'a> {
         let judged = Judged {
             reach,
             can_be_settled: can_be_settled(sql, catalog, has_horizon),
-            may_use_diff: may_use_diff(sql, catalog),
+            was_corrected: was_corrected(sql, catalog),
         };
 
         self.judged_bytes += sql.len();

@@ -375,6 +375,9 @@ impl Binder<'_> {
     ) -> Result<Query> {
         let args = self.bind_exprs(args.iter().copied())?;
         let mut args = self.coerce_all(args, table.parameters.iter().copied())?;
+        let feeds_names = if name == "changes" { &args[1..] } else { &[] };
+        let written =
+            feeds_names.iter().map(|it| it.as_const().cloned().unwrap_or(Value::Null)).collect();
         for argument in args.iter_mut().take(table_arguments.end).skip(table_arguments.start) {
             self.follow_table(argument);
         }
@@ -384,7 +387,7 @@ impl Binder<'_> {
             columns.push(Column { hidden: column.starts_with('_'), ..found });
         }
         self.virtual_tables.push((table.id, self.open_view()));
-        let source = Source::Virtual { name: name.into(), table };
+        let source = Source::Virtual { name: name.into(), table, written };
         Ok(Query {
             node: Node::Generate(Generator { source, args, slots: slots_in(&columns) }),
             columns,

@@ -184,9 +184,10 @@ pub(super) fn generate(
                 give(values, row)
             })
         }
-        Source::Virtual { table, .. } => {
-            let (args, bounds) =
+        Source::Virtual { table, written, .. } => {
+            let (mut args, bounds) =
                 (Expr::eval_all(args, row, env)?, integer_bounds(bounds, row, env)?);
+            args.extend(written.iter().cloned());
             let mut flow = Ok(());
             env.context.host.rows(table.id, &args, &bounds, &mut |values| {
                 flow = give(values, row);

@@ -3,17 +3,10 @@
 import os
 
 import psycopg
+from feed import take_part
 from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        result = db.execute(sql)
-        return result.fetchall() if result.description else []
-    except psycopg.Error as error:
-        return f"{error.sqlstate} {error}"
 
 
 def position(db: psycopg.Connection) -> int:
@@ -28,16 +21,11 @@ def check() -> list[str]:
         db.execute("""CREATE ROLE f LOGIN PASSWORD 'pw';
             CREATE VIEW feed AS SELECT * FROM daybook.changes(0); GRANT SELECT ON feed TO f""")
         with c.connect(user="f", password="pw") as f:
-            first = ask(
-                f,
-                f"SELECT new ->> 'k' FROM {'daybook.changes(0)' if CONTROL else 'feed'} WHERE position <= {p}",
-            )
+            source = "daybook.changes(0)" if CONTROL else "feed"
+            got = take_part(db, f, f"SELECT new ->> 'k' FROM {source} WHERE position <= {p}")
             db.execute("GRANT SELECT ON t TO f")
-            rest = ask(f, f"SELECT new ->> 'k' FROM daybook.changes({p})")
-            if isinstance(first, str) or isinstance(rest, str):
-                return []
-            whole = ask(f, "SELECT new ->> 'k' FROM daybook.changes(0)")
-        return [f"the parts gave {first + rest}; the feed has {whole}"] * (first + rest != whole)
+            got += take_part(db, f, f"SELECT new ->> 'k' FROM daybook.changes({p})")
+        return [f"the parts gave {got}"] * (got != [("1",), ("2",)])
 
 
 run(check)

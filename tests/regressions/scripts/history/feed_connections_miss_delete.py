@@ -3,6 +3,7 @@
 import os
 
 import psycopg
+from feed import take_part
 from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -17,7 +18,7 @@ def check() -> list[str]:
 
         def part(rest: str) -> list[object]:
             with c.connect(user="r", password="pw") as r:
-                return r.execute(f"SELECT op FROM daybook.changes{rest}").fetchall()
+                return take_part(db, r, f"SELECT op FROM daybook.changes{rest}")
 
         db.execute("CREATE ROLE r LOGIN PASSWORD 'pw'; CREATE TABLE q (k int PRIMARY KEY)")
         start = position(db)
@@ -25,17 +26,13 @@ def check() -> list[str]:
         first = position(db)
         db.execute("DELETE FROM q")
         second = position(db)
-        try:
-            db.execute("GRANT SELECT ON q TO r")
-            got = part(f"({start}) WHERE position <= {first}")
-            if not CONTROL:
-                db.execute("REVOKE SELECT ON q FROM r")
-            got += part(f"({first}) WHERE position <= {second}")
-            db.execute("GRANT SELECT ON q TO r")
-            got += part(f"({second})")
-        except psycopg.Error as error:
-            assert not CONTROL and error.sqlstate in ("42501", "55000"), error
-            return []
+        db.execute("GRANT SELECT ON q TO r")
+        got = part(f"({start}) WHERE position <= {first}")
+        if not CONTROL:
+            db.execute("REVOKE SELECT ON q FROM r")
+        got += part(f"({first}) WHERE position <= {second}")
+        db.execute("GRANT SELECT ON q TO r")
+        got += part(f"({second})")
         return [f"the parts gave {got}"] * (got != [("insert",), ("delete",)])
 
 

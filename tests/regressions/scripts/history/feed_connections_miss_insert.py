@@ -3,6 +3,7 @@
 import os
 
 import psycopg
+from feed import take_part
 from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -17,7 +18,7 @@ def check() -> list[str]:
 
         def part(rest: str) -> list[object]:
             with c.connect(user="r", password="pw") as r:
-                return r.execute(f"SELECT op FROM daybook.changes{rest}").fetchall()
+                return take_part(db, r, f"SELECT op FROM daybook.changes{rest}")
 
         db.execute("CREATE ROLE r LOGIN PASSWORD 'pw'; CREATE TABLE q (k int PRIMARY KEY)")
         start = position(db)
@@ -25,16 +26,12 @@ def check() -> list[str]:
         first = position(db)
         db.execute("DELETE FROM q")
         second = position(db)
-        try:
-            if CONTROL:
-                db.execute("GRANT SELECT ON q TO r")
-            got = part(f"({start}) WHERE position <= {first}")
+        if CONTROL:
             db.execute("GRANT SELECT ON q TO r")
-            got += part(f"({first}) WHERE position <= {second}")
-            got += part(f"({second})")
-        except psycopg.Error as error:
-            assert not CONTROL and error.sqlstate in ("42501", "55000"), error
-            return []
+        got = part(f"({start}) WHERE position <= {first}")
+        db.execute("GRANT SELECT ON q TO r")
+        got += part(f"({first}) WHERE position <= {second}")
+        got += part(f"({second})")
         return [f"the parts gave {got}"] * (got != [("insert",), ("delete",)])
 
 

@@ -5,7 +5,7 @@ CONTROL=1 grants the table again before the first part, not between the parts.
 
 import os
 
-import psycopg
+from feed import take_part
 from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -31,23 +31,12 @@ def check():
                 db.execute(grant)
             f = c.connect(user=f"f{i}", password="pw")
             q = "SELECT position, table_name FROM daybook.changes(%d) "
-            try:
-                got = f.execute(
-                    q % start
-                    + (
-                        "ORDER BY position LIMIT 1"
-                        if how == "limit"
-                        else f"WHERE position <= {end}"
-                    )
-                ).fetchall()
-                if not CONTROL:
-                    db.execute(grant)
-                got += f.execute(q % (end if how == "exact" else got[-1][0])).fetchall()
-            except psycopg.Error as e:
-                print(how, "refused", e.sqlstate)
-                continue
-            whole = f.execute(q % start).fetchall()
-            print(how, got, whole)
+            bound = "ORDER BY position LIMIT 1" if how == "limit" else f"WHERE position <= {end}"
+            got = take_part(db, f, q % start + bound)
+            db.execute(grant)
+            got += take_part(db, f, q % (end if how == "exact" else got[-1][0]))
+            whole = db.execute(q % start).fetchall()
+            assert len(whole) == 4, whole
             if got != whole:
                 bad.append(f"{how}: got {got}, the feed has {whole}")
     return bad

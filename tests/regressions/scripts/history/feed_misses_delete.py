@@ -3,17 +3,10 @@
 import os
 
 import psycopg
+from feed import take_part
 from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        result = db.execute(sql)
-        return result.fetchall() if result.description else []
-    except psycopg.Error as error:
-        return f"{error.sqlstate} {error}"
 
 
 def position(db: psycopg.Connection) -> int:
@@ -30,18 +23,15 @@ def check() -> list[str]:
         first = position(db)
         db.execute("DELETE FROM q")
         second = position(db)
-        feed, parts = "SELECT op FROM daybook.changes", []
+        feed = "SELECT op FROM daybook.changes"
         db.execute("GRANT SELECT ON q TO r")
-        parts.append(ask(r, f"{feed}({start}) WHERE position <= {first}"))
+        got = take_part(db, r, f"{feed}({start}) WHERE position <= {first}")
         if not CONTROL:
             db.execute("REVOKE SELECT ON q FROM r")
-        parts.append(ask(r, f"{feed}({first}) WHERE position <= {second}"))
+        got += take_part(db, r, f"{feed}({first}) WHERE position <= {second}")
         db.execute("GRANT SELECT ON q TO r")
-        parts.append(ask(r, f"{feed}({second})"))
-        if any(isinstance(part, str) for part in parts):
-            return []
-        whole = ask(r, f"{feed}({start})")
-        return [f"the parts gave {parts}; the feed has {whole}"] * (sum(parts, []) != whole)
+        got += take_part(db, r, f"{feed}({second})")
+        return [f"the parts gave {got}"] * (got != [("insert",), ("delete",)])
 
 
 run(check)

@@ -7,16 +7,10 @@ import itertools
 import os
 
 import psycopg
+from feed import take_part
 from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def ask(db: psycopg.Connection, sql: str) -> object:
-    try:
-        return db.execute(sql).fetchall()
-    except psycopg.Error as error:
-        return f"{error.sqlstate}: {str(error).splitlines()[0]}"
 
 
 def position(db: psycopg.Connection) -> int:
@@ -41,16 +35,10 @@ def check() -> list[str]:
                 db.execute("REVOKE SELECT ON fill FROM follower")
             if number == 2:
                 db.execute("GRANT SELECT ON fill TO follower")
-            part = ask(
-                follower,
-                f"SELECT table_name, new->>'id' FROM daybook.changes({start}) WHERE position <= {end}",
-            )
-            print(start, end, part)
-            if isinstance(part, str):
-                assert part.startswith(("55000", "42501")) and not CONTROL, part
-                return []
-            got += part
-        return [f"no part was refused, and fill 2 never came: {got}"] * (("fill", "2") not in got)
+            part = f"SELECT table_name, new->>'id' FROM daybook.changes({start}) WHERE position <= {end}"
+            got += take_part(db, follower, part)
+        expected = [(table, n) for n in "123" for table in ("rx", "fill")]
+        return [f"the parts gave {got}"] * (got != expected)
 
 
 run(check)

@@ -1,13 +1,13 @@
 """A backlog in parts skips a table's changes, if the part between a REVOKE and a GRANT comes on a new connection.
 
 Steps: take three parts of the feed, each on a connection of its own. The role lacks one table during the second.
-Expected: that table's row, or a refusal. Got: neither. CONTROL=1 revokes nothing, and grants the table before it has rows.
+Expected: a refusal, and that table's row after the grant. Got: neither. CONTROL=1 revokes nothing, and grants the table before it has rows.
 """
 
 import itertools
 import os
 
-import psycopg
+from feed import take_part
 from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -31,12 +31,8 @@ def check() -> list[str]:
                 db.execute("GRANT SELECT ON fill TO follower")
             part = f"SELECT new->>'id' FROM daybook.changes({start}) WHERE position <= {end}"
             with c.connect(user="follower", password="pw") as follower:
-                try:
-                    got += follower.execute(part).fetchall()
-                except psycopg.Error as error:
-                    assert error.sqlstate in ("55000", "42501") and not CONTROL, error
-                    return []
-        return [] if ("2",) in got else [f"no part was refused, and row 2 never came: {got}"]
+                got += take_part(db, follower, part)
+        return [f"the parts gave {got}"] * (got != [("1",), ("2",), ("3",)])
 
 
 run(check)

@@ -1,4 +1,4 @@
-"""Beside a member of 0.4.0, a listing has other bytes than 0.4.0's, or something is stored that it cannot read.
+"""Beside a member of 0.4.0, a listing or a feed has other bytes than 0.4.0's, or something is stored that it cannot read.
 
 Steps: on 0.4.0, change keys and reload tables, and move the horizon past that. Upgrade the projection, and later the log replica.
 Expected in between: 0.4.0's listings, a start in a query, YD002 for a count, and 0A000 for a new form in a view, a grant or a receipt.
@@ -22,6 +22,12 @@ STORIES = {
     "keyed_late": [KEYLESS, FILL, "UPDATE @ SET id = -id WHERE id = 7;" + KEY],
     "widened": [KEYLESS + KEY, FILL, "ALTER TABLE @ ADD c INT DEFAULT 5"],
 }
+#: Until a table has the name, 0.4.0's feed follows the last one to take it, and not the next.
+SWAPS = [
+    "CREATE TABLE last (id INT); INSERT INTO last VALUES (2)",
+    "CREATE TABLE swapped (id INT); INSERT INTO swapped VALUES (1)",
+    "DROP TABLE swapped; ALTER TABLE last RENAME TO swapped",
+]
 STARTED = "SELECT count(*) FROM history('added', daybook.horizon())"
 STORING = [
     f"CREATE OR REPLACE VIEW started AS {STARTED}",
@@ -56,10 +62,14 @@ def check() -> list[str]:
                     db.execute(script.replace("@", table).encode())
             at = db.info.parameter_status("daybook.position")
             db.execute(f"CALL daybook.advance_horizon({at})".encode())
+            for script in SWAPS:
+                db.execute(script.encode())
+        swapped = f"SELECT op, new ->> 'id' FROM daybook.changes({at}, 'swapped')"
         listings = [f"SELECT * FROM history('{table}')" for table in STORIES]
         expected = {sql: ask(c, sql) for sql in listings}
         assert all(isinstance(rows, list) and len(rows) == 2000 for rows in expected.values())
         expected |= {STARTED: [(2000,)], "SELECT count(*) FROM history('added')": "YD002"}
+        expected |= {swapped: ask(c, swapped)}
         expected |= dict.fromkeys(STORING, "0A000")
         rig.DAYBOOK = NEW
         upgrade(c, *c.projections)
@@ -75,6 +85,9 @@ def check() -> list[str]:
         for table in STORIES:
             got = ask(c, f"SELECT _op FROM history('{table}')")
             wrong += [f"{table} has more than initial rows"] * (got != [("initial",)] * 2000)
+        got = ask(c, swapped)
+        is_corrected = got == [("insert", "1"), ("delete", None), ("insert", "2")]
+        wrong += [f"in version 6, {swapped} gave {got}"] * (not is_corrected)
         return wrong
 
 

@@ -162,3 +162,50 @@ async fn a_feeds_parts_add_up_to_a_superusers_feed() {
     println!("{refusals} parts were refused");
     assert!(refusals > 0);
 }
+
+/// Tables take each other's names, with gaps. Each part is asked for whenever its names exist.
+#[tokio::test]
+async fn parts_join_up_however_tables_are_swapped() {
+    for seed in super::seeds() {
+        let cluster = Cluster::start();
+        let (mut admin, mut random) =
+            (cluster.session(0, "admin").await, ChaCha8Rng::seed_from_u64(seed));
+        let mut followers = ["'a'", "'a', 'b'"].map(|names| (names, 0, Vec::new()));
+        let (mut story, mut now) = (format!("seed {seed}\n"), 0);
+        for step in 1..=STEPS {
+            let [name, other] = [(); 2].map(|()| ["a", "b", "c"].choose(&mut random).unwrap());
+            let sql = match random.random_range(0..10) {
+                _ if step == STEPS => "CREATE TABLE IF NOT EXISTS a (k INT); \
+                    CREATE TABLE IF NOT EXISTS b (k INT)"
+                    .to_owned(),
+                0..2 => format!("CREATE TABLE {name} (k INT PRIMARY KEY)"),
+                2 => format!("DROP TABLE {name}"),
+                3..6 => format!("ALTER TABLE {name} RENAME TO {other}"),
+                6 => format!("DELETE FROM {name} WHERE k % 2 = 0"),
+                _ => format!("INSERT INTO {name} VALUES ({step})"),
+            };
+            if !say(&mut admin, &sql).await[0].starts_with("error") {
+                now = admin.position().unwrap().get();
+                story += &format!("{now}: {sql}\n");
+            }
+            for (names, place, rows) in &mut followers {
+                let end = if step == STEPS { now } else { random.random_range(*place..=now) };
+                let sql = format!(
+                    "SELECT * FROM daybook.changes({place}, {names}) WHERE position <= {end}"
+                );
+                let part = say(&mut admin, &sql).await;
+                if part != ["error 42P01"] {
+                    story += &format!("{sql}\n");
+                    rows.extend(part);
+                    *place = end;
+                }
+            }
+        }
+        for (names, _, rows) in followers {
+            let whole =
+                say(&mut admin, &format!("SELECT * FROM daybook.changes(0, {names})")).await;
+            assert!(whole.len() > 1, "{story}");
+            assert_eq!(rows, whole, "{story}");
+        }
+    }
+}

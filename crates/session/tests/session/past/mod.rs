@@ -133,7 +133,7 @@ impl Trial {
                 self.check_diff(name, &table, [from, to, read]).await;
             }
             let after = self.retained(read);
-            self.check_feed(Some((name, table.id)), after, read).await;
+            self.check_feed(Some(name), after, read).await;
         }
         let after = self.retained(read);
         self.check_feed(None, after, read).await;
@@ -233,8 +233,8 @@ impl Trial {
     }
 
     /// Keeps a copy from the feed, and compares it after every entry.
-    async fn check_feed(&mut self, only: Option<(&'static str, Id)>, after: u64, read: u64) {
-        let argument = only.map_or(String::new(), |(name, _)| format!(", '{name}'"));
+    async fn check_feed(&mut self, only: Option<&'static str>, after: u64, read: u64) {
+        let argument = only.map_or(String::new(), |name| format!(", '{name}'"));
         let sql = format!(
             "SET daybook.as_of_position = {read}; SELECT position, table_name, op, old, new \
              FROM daybook.changes({after}{argument}); RESET daybook.as_of_position"
@@ -243,8 +243,9 @@ impl Trial {
         let shown = |position: u64| -> BTreeMap<&str, &Table> {
             let state = self.at(position);
             match only {
-                Some((name, id)) => {
-                    state.followed(name, id).map(|it| (name, it)).into_iter().collect()
+                Some(name) => {
+                    let next = (position..=read).find_map(|at| self.at(at).schema.tables.get(name));
+                    state.table(next.unwrap().id).map(|it| (name, it)).into_iter().collect()
                 }
                 None => state.schema.tables.iter().map(|(name, table)| (*name, table)).collect(),
             }
@@ -260,7 +261,7 @@ impl Trial {
         for position in after + 1..=read {
             let (mut taken, mut put) = (Vec::new(), Vec::new());
             while let Some(change) = changes.next_if(|it| it[0] == Some(position.to_string())) {
-                let name = only.map_or(change[1].as_deref().unwrap(), |(name, _)| name);
+                let name = only.unwrap_or(change[1].as_deref().unwrap());
                 let side = |document: &String, position| {
                     let (key, row) = parse_document(shown(position)[name], document);
                     ((name.to_owned(), key), row)
