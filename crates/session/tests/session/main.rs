@@ -30,6 +30,7 @@ mod seeded;
 mod shared_threads;
 mod shown;
 mod snapshots;
+mod spilling;
 mod stalled_disk;
 mod stories;
 mod tokens;
