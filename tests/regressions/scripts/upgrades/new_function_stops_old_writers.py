@@ -15,7 +15,8 @@ from rig import Cluster, run
 CONTROL = os.environ.get("CONTROL") == "1"
 CALLS = [
     "daybook.table_is_empty('t')",
-    "daybook.load_objection('t', '')",
+    "daybook.load_is_known('t', '')",
+    "daybook.load_is_unfinished('t')",
     "daybook.load_name_is_taken('a')",
     "daybook.load_receipt('')",
     "daybook.horizon()",
