@@ -3,7 +3,7 @@
 Steps: for each seed, random writes and renames on a table whose rows may share an id, until the duplicates are removed and
 the id becomes the key. More writes follow, and at last the horizon moves.
 Expected, for each id and position: the version in force is a delete only if the table had no row with that id, and
-otherwise has a value of such a row. Every rename between its first and last versions is listed.
+otherwise has a value of such a row. Each of those rows has its version. Every rename between its first and last versions is listed.
 CONTROL=1 declares the key in `CREATE TABLE`.
 """
 
@@ -73,6 +73,8 @@ class Story:
 
     def faults(self, key: int, events: list[dict[str, Any]], horizon: int) -> list[str]:
         versions = [it for it in events if it["op"] != "rename column"]
+        fields = [field for it in versions if it["op"] != "delete" for field in it["fields"]]
+        ever_shown = {int(it["new"]) for it in fields if it["name"] == "n"}
         wrong = []
         for at, rows in self.states.items():
             own = (
@@ -82,9 +84,10 @@ class Story:
             shown = [int(it["new"]) for it in in_force["fields"] if it["name"] == "n"]
             held = [n for id_, n in rows if id_ == key]
             # Up to the key, a row is also followed through the times when it had another id.
-            possible = held or [n for _, n in self.states.get(min(at, self.keyed), [])]
+            then = self.states.get(min(at, self.keyed), [])
+            possible = held or [n for id_, n in then if id_ != key]
             is_right = not held if in_force["op"] == "delete" else shown and shown[0] in possible
-            if at >= horizon and not is_right:
+            if at >= horizon and not (is_right and ever_shown.issuperset(held)):
                 wrong.append(f"{self.name}, id {key} at {at}: {in_force}, but the table had {rows}")
         places = [int(it["position"]) for it in versions] or [0]
         listed = [int(it["position"]) for it in events if it not in versions]
