@@ -15,6 +15,9 @@ use crate::plans::Plan;
 use crate::statement::Action;
 use crate::syntax::{Command, Hold};
 
+/// The driver sends this before it asks `pg_catalog` about a table. Its answer never changes.
+const SCHEMA_QUERY: &str = "select current_schema()";
+
 /// The application may have given it another name, with `SQLSetCursorName`.
 pub(super) fn is_drivers_cursor(name: &str, hold: Hold) -> bool {
     name.starts_with("SQL_CUR") || hold == Hold::AsPsqlodbc
@@ -90,12 +93,14 @@ impl Session {
         matches!(self.opening, Opening::DriversDeclare | Opening::DriversCursor)
     }
 
-    /// Whether it is a query of the past, or one with which the driver describes a result.
+    /// Whether it is a query of the past, or one with which the driver describes a result or a table.
     async fn cannot_be_stale(&self, call: &Call, point: Option<ReadPoint>) -> Result<bool> {
         let (Action::Planned(source), false) = (call.action(), call.is_write()) else {
             return Ok(false);
         };
-        if matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_))) {
+        if matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_)))
+            || &*source.sql == SCHEMA_QUERY
+        {
             return Ok(true);
         }
         let planned = unless_final(self.plan(source, self.catalog(true).await?).await)?;
