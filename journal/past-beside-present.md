@@ -39,3 +39,12 @@ A receipt's version says which edition made it. Signers that are on different si
 
 Renames and new columns can capture a name in many ways. Instead of a case for each, the result is bound against today's tables and its lineage compared.
 If today's names fail that, each changed table gets a list of aliases. Saving the shown text keeps the stored one, or a grant would stop covering the view's past.
+
+## What testing afterwards found
+
+- Pairing knew a column only by its output's name, so `coalesce(quantity, 0)` or a view's alias still swapped two columns. Where the target is laid out as
+  the changed table is today, such an output now stands for the column that had its place. Refusing every insert from a changed table would also have refused
+  `INSERT INTO licensed SELECT id ...`, the manual's way on.
+- `readers()` as of a position before the rise looked for the rise in its own snapshot, and found none. It now asks the edition.
+- Saving a shown definition kept the stored text only in the author's time zone. It now does in any, and only a view that depends on its zone closes its past.
+- About 12,000 generated diffs, with conditions on keys, indexes and `_position`, all named the right entry.

@@ -8,18 +8,22 @@ use std::collections::BTreeSet;
 
 use daybook_catalog::Catalog;
 use daybook_format::{ClusterVersion, Position, key};
+use daybook_query::Edition;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::Result;
 
 use crate::words::{name_in, tokens, views_in};
 
 /// A read of any earlier position may have had 0.4.0's answer. Until the version has risen, running
-/// it again gives that too, and this is the origin.
-pub fn corrected_at(snapshot: &Snapshot) -> Result<Position> {
+/// it again gives that too, and this is the origin. The rise may be later than the snapshot.
+pub fn corrected_at(snapshot: &Snapshot, edition: Edition) -> Result<Position> {
+    if !edition.is_corrected() {
+        return Ok(Position::ORIGIN);
+    }
     let has_risen =
         |value: &[u8]| ClusterVersion::decode(value).is_ok_and(|it| it >= ClusterVersion::SIXTH);
     let rise = snapshot.get(key::VERSION)?.filter(|found| has_risen(&found.value));
-    Ok(rise.map_or(Position::ORIGIN, |found| found.position))
+    Ok(rise.map_or(snapshot.position().next(), |found| found.position))
 }
 
 /// Whether the statement, or a view beneath it, has the name of either.

@@ -16,7 +16,7 @@ use std::ops::RangeInclusive;
 
 use daybook_catalog::CatalogCache;
 use daybook_format::{Actor, Position, Timestamp};
-use daybook_query::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
+use daybook_query::{Bounds, Edition, Extensions, HostFunction, VirtualTable};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, Type, Value};
 
@@ -116,13 +116,11 @@ struct Found<'a> {
     entry: Position,
 }
 
-impl Host for ReadLogRows<'_> {
-    fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
-        NoExtensions.call(id, args)
-    }
-
-    fn rows(
+impl ReadLogRows<'_> {
+    /// As [`daybook_query::Host::rows`].
+    pub fn rows(
         &self,
+        edition: Edition,
         id: u32,
         args: &[Value],
         bounds: &Bounds,
@@ -132,7 +130,7 @@ impl Host for ReadLogRows<'_> {
         if id == READS {
             return self.for_each(bounds, |found| emit(&found.row(READS_COLUMNS, "")?));
         }
-        let mut sieve = Sieve::new(self.snapshot, self.catalogs, args)?;
+        let mut sieve = Sieve::new(self.snapshot, self.catalogs, edition, args)?;
         self.for_each(bounds, |mut found| {
             let Some(certainty) = sieve.judge(&found.record, found.entry)? else { return Ok(true) };
             if certainty == Certainty::Possible && sieve.would_mislead(&found.record)? {
@@ -141,9 +139,7 @@ impl Host for ReadLogRows<'_> {
             emit(&found.row(READERS_COLUMNS, certainty.name())?)
         })
     }
-}
 
-impl ReadLogRows<'_> {
     /// Visits at least the records of these times and positions, until `visit` returns false.
     fn for_each(
         &self,

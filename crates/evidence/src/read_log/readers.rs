@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, CatalogCache, Column, Table};
 use daybook_format::Position;
+use daybook_query::Edition;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, key, mentions_clock, text};
 use foldhash::HashMap;
@@ -74,7 +75,12 @@ struct KeyPart {
 
 impl<'a> Sieve<'a> {
     /// `args` are the table's name, and then each value of its primary key.
-    pub fn new(snapshot: &'a Snapshot, catalogs: &'a CatalogCache, args: &[Value]) -> Result<Self> {
+    pub fn new(
+        snapshot: &'a Snapshot,
+        catalogs: &'a CatalogCache,
+        edition: Edition,
+        args: &[Value],
+    ) -> Result<Self> {
         let given = args.iter().map(Value::as_str).collect::<Option<Vec<_>>>();
         let given = given.ok_or_else(|| SqlError::invalid_parameter("a key cannot be NULL"))?;
         let (name, catalog) = (given[0], catalogs.of(snapshot)?);
@@ -99,7 +105,7 @@ impl<'a> Sieve<'a> {
             table,
             key,
             first_known,
-            corrected_at: corrected_at(snapshot)?,
+            corrected_at: corrected_at(snapshot, edition)?,
             eras: BTreeMap::new(),
             judged_bytes: 0,
         })

@@ -1,7 +1,7 @@
 //! All that a receipt's statement can reach outside its snapshot.
 
 use daybook_format::Position;
-use daybook_query::{Bounds, Edition, Host};
+use daybook_query::{Bounds, Edition, Host, NoExtensions};
 use daybook_value::{Result, Value};
 
 use crate::read_log::ReadLogRows;
@@ -17,7 +17,7 @@ pub(super) struct ReceiptHost<'a> {
 
 impl Host for ReceiptHost<'_> {
     fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
-        self.reads.call(id, args)
+        NoExtensions.call(id, args)
     }
 
     fn rows(
@@ -27,7 +27,7 @@ impl Host for ReceiptHost<'_> {
         bounds: &Bounds,
         emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
     ) -> Result<()> {
-        self.reads.rows(id, args, bounds, emit)
+        self.reads.rows(self.edition, id, args, bounds, emit)
     }
 
     fn entry(&self, position: Position) -> Result<Vec<u8>> {

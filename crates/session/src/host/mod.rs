@@ -232,7 +232,7 @@ impl Host for SessionHost<'_> {
             // Later reads, its own among them, come after the transaction. So do their batches.
             self.view.depend_on(keys_before(self.job.now.into()));
             let rows = ReadLogRows { snapshot: self.view.snapshot(), catalogs, check };
-            return rows.rows(id, args, bounds, emit);
+            return rows.rows(self.edition()?, id, args, bounds, emit);
         }
         if SystemNames::has(id) {
             return self.with_log(|log| log.rows(id, args, bounds, emit));

@@ -118,6 +118,7 @@ def check() -> list[str]:
             if not is_refused:
                 receipts.append((sign(c, f"mixed{n}", case, last), case, 1, case.old))
 
+        [(mixed,)] = c.connect().execute("SELECT max(entry) FROM daybook.reads")
         upgrade(c, "log1", "proj2")
         wait_for("version 6", lambda: all(version(c, node) == 2 for node in c.projections))
         for n, case in enumerate(cases):
@@ -131,6 +132,9 @@ def check() -> list[str]:
             settled = [at for (at,) in c.connect().execute(readers)]
             expect("the first read of a diff is settled at", settled[0], None)
             expect("a later one can be settled", any(settled), True)
+            earlier = readers.replace("WHERE", f"AS OF POSITION {mixed} WHERE")
+            got = ask(c, "proj1", earlier)
+            expect("as of before the rise, they are settled at", set(got), {(None,)})
 
         c.stop(*c.processes)
         verify = ("receipt", "verify", "--keys", c.config, "--log", c.dir / "log1")
