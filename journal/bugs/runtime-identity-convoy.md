@@ -12,4 +12,5 @@ Each session ran `INSERT ... SELECT generate_series(1, 20000)` five times, on on
 | 4 | 0.50 s, 0.57 s | 4.5 s, 3.7 s | 0.97 s, 0.89 s |
 | 8 | 1.0 s, 1.0 s | 13.0 s, 11.2 s | 1.5 s, 1.5 s |
 
-The values at hand now have an ordinary lock, which nobody holds while waiting. The columns were not measured under the same load, so small differences mean nothing.
+The values at hand now have an ordinary lock, which nobody holds while waiting.
+The columns were not measured under the same load. Run in turn afterwards, four times each, eight sessions took 0.9 to 1.2 s on 0.4.0, and 0.8 to 1.5 s with the fix.
