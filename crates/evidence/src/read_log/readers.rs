@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, CatalogCache, Column, Table};
 use daybook_format::Position;
+use daybook_query::Edition;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, key, mentions_clock, text};
 use foldhash::HashMap;
 
-use super::corrected::{corrected_at, may_use_diff};
+use super::corrected::{corrected_at, was_corrected};
 use super::kin::Kin;
 use super::reach::{Operand, Reach, Subject, is_like};
 use super::refusals::may_have_shown;
@@ -62,7 +63,7 @@ struct Era {
 struct Judged {
     reach: Reach,
     can_be_settled: bool,
-    may_use_diff: bool,
+    was_corrected: bool,
 }
 
 struct KeyPart {
@@ -74,7 +75,12 @@ struct KeyPart {
 
 impl<'a> Sieve<'a> {
     /// `args` are the table's name, and then each value of its primary key.
-    pub fn new(snapshot: &'a Snapshot, catalogs: &'a CatalogCache, args: &[Value]) -> Result<Self> {
+    pub fn new(
+        snapshot: &'a Snapshot,
+        catalogs: &'a CatalogCache,
+        edition: Edition,
+        args: &[Value],
+    ) -> Result<Self> {
         let given = args.iter().map(Value::as_str).collect::<Option<Vec<_>>>();
         let given = given.ok_or_else(|| SqlError::invalid_parameter("a key cannot be NULL"))?;
         let (name, catalog) = (given[0], catalogs.of(snapshot)?);
@@ -99,7 +105,7 @@ impl<'a> Sieve<'a> {
             table,
             key,
             first_known,
-            corrected_at: corrected_at(snapshot)?,
+            corrected_at: corrected_at(snapshot, edition)?,
             eras: BTreeMap::new(),
             judged_bytes: 0,
         })
@@ -154,7 +160,7 @@ impl<'a> Sieve<'a> {
         let Some(version) = self.version_at(position)? else { return Ok(false) };
         self.judge_statement(version, record.statement)?;
         let judged = &self.eras[&version].judged[record.statement];
-        Ok(!judged.can_be_settled || judged.may_use_diff && position < self.corrected_at)
+        Ok(!judged.can_be_settled || judged.was_corrected && position < self.corrected_at)
     }
 
     fn catalog_at(&self, position: Position) -> Result<Arc<Catalog>> {
@@ -202,7 +208,7 @@ impl<'a> Sieve<'a> {
         let judged = Judged {
             reach,
             can_be_settled: can_be_settled(sql, catalog, has_horizon),
-            may_use_diff: may_use_diff(sql, catalog),
+            was_corrected: was_corrected(sql, catalog),
         };
 
         self.judged_bytes += sql.len();

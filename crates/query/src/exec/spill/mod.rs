@@ -1,0 +1,143 @@
+//! When rows go to disk, and how they come back in order.
+//!
+//! A thread that is short of memory sorts what it holds and writes it as a *run*. The runs are then
+//! merged, a range of keys to each part. Ties go by part and then by run, which is the order of
+//! arrival, so where the runs were cut changes nothing.
+
+mod merge;
+mod run;
+
+use std::sync::OnceLock;
+
+use daybook_value::Result;
+use parking_lot::Mutex;
+
+pub(super) use merge::{Merger, Runs};
+
+use self::run::{Run, RunWriter};
+use super::packing::Packed;
+use super::records::{Record, Records};
+use crate::scratch::SpillFile;
+use crate::{Context, Env};
+
+/// Sorting this many takes a fraction of a second, in which a cancel goes unseen.
+const MOST_RUN_ROWS: usize = 1 << 20;
+
+/// A thread asks whether memory is short each time that it has packed this much more.
+const LOOK_BYTES: usize = 64 << 10;
+
+/// What one thread of a step that spills may hold: a quarter of the statement's memory in all.
+fn share_bytes(env: &Env) -> usize {
+    let limits = &env.context.limits;
+    limits.spill_above_bytes.unwrap_or(limits.memory_bytes / 4 / env.cores())
+}
+
+/// Small enough that a share holds one each from hundreds of runs.
+fn block_bytes(env: &Env) -> usize {
+    let share = share_bytes(env);
+    (share / 512).clamp(4 << 10, 64 << 10).min(share / 4)
+}
+
+/// The runs of one step, while its threads write them.
+pub(super) struct Spill<'a> {
+    env: &'a Env<'a>,
+    file: OnceLock<Result<SpillFile<'a>>>,
+    /// Each thread's are in the order that it wrote them.
+    runs: Mutex<Vec<Run>>,
+}
+
+/// Spaces out one thread's questions to [`Spill::is_due`].
+#[derive(Default)]
+pub(super) struct Pace {
+    next_bytes: usize,
+}
+
+impl<'a> Spill<'a> {
+    pub fn new(env: &'a Env<'a>) -> Self {
+        Self { env, file: OnceLock::new(), runs: Mutex::default() }
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.file.get().is_some()
+    }
+
+    /// Whether a thread that holds `bytes` should write them now. It may be asked for each row.
+    #[inline]
+    pub fn is_due(&self, bytes: usize, pace: &mut Pace) -> bool {
+        self.is_due_with(bytes, 0, pace)
+    }
+
+    /// The same, for a thread that must keep `more_bytes` within reach.
+    #[inline]
+    pub fn is_due_with(&self, bytes: usize, more_bytes: usize, pace: &mut Pace) -> bool {
+        if bytes < pace.next_bytes {
+            return false;
+        }
+        let is_due = self.is_due_before(bytes, more_bytes);
+        pace.next_bytes = if is_due { 0 } else { bytes + LOOK_BYTES.min(share_bytes(self.env)) };
+        is_due
+    }
+
+    /// The same, for a thread that is about to take `more_bytes`.
+    pub fn is_due_before(&self, bytes: usize, more_bytes: usize) -> bool {
+        let (context, share) = (self.env.context, share_bytes(self.env));
+        let keeps_to_share = self.has_begun() || context.limits.spill_above_bytes.is_some();
+        context.scratch.is_some()
+            && (keeps_to_share && bytes >= share
+                || bytes >= share / 16 && self.is_pressed(more_bytes))
+    }
+
+    /// A disk with less room than the statement has memory could fail one that would have fitted.
+    fn is_pressed(&self, more_bytes: usize) -> bool {
+        let Context { scratch, limits, .. } = self.env.context;
+        daybook_memory::is_short_of(more_bytes)
+            && (self.has_begun()
+                || scratch.is_some_and(|scratch| scratch.could_take(limits.memory_bytes as u64)))
+    }
+
+    /// Whether a step that has had all its rows, and still holds `bytes`, should write those too.
+    /// Other steps may need the room before it is done with them.
+    pub fn takes_the_rest(&self, bytes: usize) -> bool {
+        self.has_begun() || bytes >= LOOK_BYTES && self.is_pressed(0)
+    }
+
+    fn file(&self) -> Result<&SpillFile<'a>> {
+        self.env.may_wait()?;
+        let scratch = self.env.context.scratch.expect("nothing is due without a disk");
+        self.file.get_or_init(|| scratch.create()).as_ref().map_err(Clone::clone)
+    }
+
+    /// Writes records that have `width` values each.
+    pub fn write(&self, records: Records, width: usize) -> Result<()> {
+        self.write_with(records, |mut values, out| values.copy_whole(width, out))
+    }
+
+    /// Writes records, each with what `put_values` makes of its values.
+    pub fn write_with(
+        &self,
+        mut records: Records,
+        put_values: impl Fn(Packed, &mut Vec<u8>),
+    ) -> Result<()> {
+        let mut entries = std::mem::take(&mut records.entries);
+        for entries in entries.chunks_mut(MOST_RUN_ROWS) {
+            let mut run = RunWriter::new(self.file()?, self.env);
+            records.sort(entries);
+            for entries in entries.chunks(64) {
+                records.touch(entries);
+                for entry in entries {
+                    let Record { key, group, values } = records.record(entry);
+                    run.push(entry.part, key, group.len(), |out| put_values(values, out))?;
+                }
+            }
+            let run = run.finish()?;
+            self.runs.lock().push(run);
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<Runs<'a>> {
+        self.file()?;
+        let file = self.file.into_inner().expect("it was just made")?;
+        Runs::new(file, self.runs.into_inner(), self.env)
+    }
+}
