@@ -56,12 +56,15 @@ impl<'a> Feed<'a> {
         }
         self.held_bytes += bytes_of(&held);
         self.held.push(held);
-        if self.is_due() {
-            self.write()?;
-        } else if *distinct && self.held.len() >= self.tidy_at {
+        let (is_due, before) = (self.is_due(), self.held_bytes);
+        if *distinct && (is_due || self.held.len() >= self.tidy_at) {
             self.tidy();
             self.held_bytes = self.held.iter().map(bytes_of).sum();
             (self.tidy_at, self.pace) = (FIRST_TIDYING.max(4 * self.held.len()), Pace::default());
+        }
+        // If throwing out duplicates has made room, the disk is not needed.
+        if is_due && self.held_bytes > before / 4 * 3 {
+            self.write()?;
         }
         Ok(daybook_memory::check()?)
     }

@@ -140,6 +140,12 @@ impl Records {
         self.settled_bytes + self.bytes.len() + size_of_val(self.entries.as_slice())
     }
 
+    /// The same without the long values, which a copy would share.
+    pub fn packed_bytes(&self) -> usize {
+        let lists = size_of_val(self.entries.as_slice()) + size_of_val(self.others.as_slice());
+        self.chunks.iter().map(Vec::len).sum::<usize>() + self.bytes.len() + lists
+    }
+
     pub fn sort(&self, entries: &mut [Entry]) {
         entries.sort_unstable_by(|a, b| compare(a, b, |entry| self.record(entry).key));
     }

@@ -65,7 +65,7 @@ pub(super) fn sorted<'a>(
         records.push(head_of(key), part, key, group_bytes, values_in(carried, row))?;
         let (bytes, rows) = (records.held_bytes(), records.entries.len());
         match order.first.filter(|count| rows >= count.saturating_mul(2).max(256)) {
-            Some(count) if !spill.is_due_before(bytes, bytes / 2) => {
+            Some(count) if !spill.is_due_before(bytes, records.packed_bytes() / 2) => {
                 hand.trim(count, carried.len())
             }
             None if !spill.is_due(bytes, pace) => Ok(()),
