@@ -21,9 +21,11 @@ The last costs a flag for files with every field quoted, which 0.4.0 read as mos
 
 ## The rest
 
-- **Width.** Refusing every field past the header would refuse RxNorm's files, which end each row with a bar. So rows must agree with
-  each other. A file in which every row has the same slip, and an empty last column, has the bytes of such a file. It is refused if each row
-  has a separator as people write one in a value: `1,200`, `Lee, Jr`, or after a backslash. `12,50` is as likely two numbers, so it is still misread: `files/split_value_looks_like_row_ending`.
+- **Width.** RxNorm's files end each row with a bar, so at first rows only had to agree with each other. But a file in which every row has the same slip,
+  and an empty last column, has the same bytes. The second try refused those with a separator as people write one in a value (`1,200`, `Lee, Jr`), and still
+  misread `12,50` and `Lee,Ann`. No list can be whole. Now a row wider than the header is refused, and `--trailing-separators N` says how rows end.
+  It takes a number, since a bare flag would let the same slip through in a file that does end its rows so. It costs such files one option,
+  which the refusal names. It is no part of a load's digest, so one that 0.4.0 stopped goes on with it.
 - **Guessed types.** Taking away the guessed column's vote was not enough: `"12,5",1.234` would have gone from 1234 to 1.234 in silence.
   So a guess can still cast doubt. Under `--create` a table that exists counts as guessed, or a rerun would read the file otherwise than the run that made it.
 - **Far years** are read only where a date is expected, since `123-04-05` is more likely a part's number. `2024010112` stays refused, though SQL reads it as the year 202401.

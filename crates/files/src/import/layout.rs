@@ -33,8 +33,8 @@ pub struct Layout {
     pub names: Vec<String>,
     /// Zero if the names came from `--columns`.
     pub header_line: u64,
-    /// With any empty fields at its end.
-    pub header_width: Option<usize>,
+    /// The header's fields, with any empty ones at its end, or the names of `--columns`.
+    pub header_width: usize,
     /// Lines above the header that were not blank.
     pub has_title: bool,
     /// The header, if only its place says that it is no row of data.
@@ -91,7 +91,7 @@ impl Layout {
                 separator,
                 names: options.columns.clone(),
                 header_line: first_line - 1,
-                header_width: None,
+                header_width: options.columns.len(),
                 has_title: false,
                 presumed_header: None,
                 quotes_everything: sample.rows.first().is_some_and(quotes_everything),
@@ -128,7 +128,7 @@ impl Layout {
             separator,
             names: fields().map(|field| name(field.text)).collect(),
             header_line: header.line,
-            header_width: Some(header.width()),
+            header_width: header.width(),
             has_title: place > 0,
             presumed_header: (!is_sure).then(|| header.clone()),
             quotes_everything: quotes_everything(header),

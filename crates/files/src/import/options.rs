@@ -10,7 +10,7 @@ use encoding_rs::Encoding;
 #[command(group(clap::ArgGroup::new("csv").multiple(true).requires("table").args([
     "create", "encoding", "separator", "quotes", "empty_rows", "header_line", "columns", "skip_lines",
     "keep_last_row", "rename", "ignore", "decimal", "dates", "years_from", "time_zone", "nulls",
-    "round", "drop_zeros", "keep_apostrophes",
+    "round", "drop_zeros", "keep_apostrophes", "trailing_separators",
 ])))]
 pub struct Options {
     /// The table to load a CSV file into. Without it, the file is a plain dump of pg_dump
@@ -47,6 +47,9 @@ pub struct Options {
     /// The character between fields, or "tab" [default: found from the file]
     #[arg(long, value_name = "CHAR", value_parser = separator, help_heading = "Layout")]
     pub separator: Option<u8>,
+    /// How many separators follow each row's last column [default: no more than in the header]
+    #[arg(long, value_name = "N", help_heading = "Layout")]
+    pub trailing_separators: Option<u16>,
     /// What quotation marks mean [default: csv, unless the file leaves that open]
     #[arg(long, value_name = "STYLE", help_heading = "Layout")]
     pub quotes: Option<Quotes>,

@@ -74,11 +74,17 @@ pub enum LineProblem {
     )]
     Uneven { found: usize, other: u64, expected: usize },
     #[error(
-        "every row has {found} fields, not {expected}, and a separator that may be part of a \
-         value. Quote such values. If the rows only end with a separator, end the header with one \
-         too, or give --columns one more name and --ignore it"
+        "it has {found} fields, not {expected}. Quote values that hold the separator, or leave \
+         the line out with --skip-lines. If no value holds one, and every row ends with as many \
+         separators, add --trailing-separators {extra}"
     )]
-    AllWide { found: usize, expected: usize },
+    Wider { found: usize, expected: usize, extra: usize },
+    #[error(
+        "it has {extra} separator(s) after its last column, but --trailing-separators says \
+         {said}. Quote values that hold the separator, end each row alike, or leave the line out \
+         with --skip-lines"
+    )]
+    OtherEnding { extra: usize, said: usize },
     #[error(
         "{} looks like a row of totals; leave it out with --skip-lines {line}, or load it with \
          --keep-last-row", shown(.label)

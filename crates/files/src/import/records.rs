@@ -24,8 +24,6 @@ pub struct Record {
     pub line: u64,
     text: String,
     fields: Vec<(Range<usize>, bool)>,
-    /// How many of its separators have a space and then text after them.
-    pub spaced: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,9 +93,7 @@ impl Record {
         let (mut at, mut breaks) = (0, 1);
         self.text.clear();
         self.fields.clear();
-        self.spaced = 0;
         loop {
-            let is_spaced = at > 0 && bytes.get(at) == Some(&b' ');
             at = past_padding(at);
             let (start, is_quoted) = (self.text.len(), has_quotes && bytes.get(at) == Some(&b'"'));
             if is_quoted {
@@ -112,7 +108,6 @@ impl Record {
                 self.text.push_str(input[at..end].trim_end_matches([' ', '\t']));
                 at = end;
             }
-            self.spaced += usize::from(is_spaced && self.text.len() > start);
             self.fields.push((start..self.text.len(), is_quoted));
             match bytes[at..] {
                 _ if self.width() > MAX_FIELDS => return Err(LineProblem::TooWide(MAX_FIELDS)),

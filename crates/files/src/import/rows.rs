@@ -51,7 +51,7 @@ impl Source {
         while records.line() <= layout.header_line && self.pass_heading(&mut records)? {}
         let (mut record, mut blanks, mut totals, mut told) = (Record::default(), 0, None, 0);
         let mut torn: Option<Torn> = None;
-        let mut fellows = Fellows::new(layout, options);
+        let mut fellows = Fellows::new(options);
         loop {
             let mut first = records.line();
             let mut is_skipped = options.skip_lines.contains(&first);
@@ -101,7 +101,6 @@ impl Source {
                 watcher(Event::Progress { stage, bytes: told });
             }
         }
-        fellows.finish()?;
         match totals.filter(|_| !options.keep_last_row) {
             Some((label, line)) => Err(LineProblem::Totals { label, line }.at(line).into()),
             None => Ok(blanks),
@@ -138,8 +137,10 @@ impl Source {
             let is_open = self.layout.quotes_everything && self.options.quotes.is_none();
             return if is_open { Err(LineProblem::QuotedGap.at(record.line)) } else { Ok(false) };
         }
+        let width =
+            self.layout.names.len() + self.options.trailing_separators.map_or(0, usize::from);
         match self.options.empty_rows {
-            _ if record.width() != self.layout.names.len() => Ok(true),
+            _ if record.width() != width => Ok(true),
             Some(meaning) => Ok(meaning == EmptyRows::Skip),
             None if self.layout.is_plain && self.takes_null_rows => {
                 Err(LineProblem::GapOrNulls.at(record.line))
@@ -178,12 +179,26 @@ impl Source {
         record.fields().map(|field| field.text).collect::<Vec<_>>().join(&separator)
     }
 
+    /// A row that ends with a separator has the same bytes as one with a split value and an empty
+    /// last column. So only the header or the user can say that it does.
+    fn check_width(&self, record: &Record) -> Result<(), LineProblem> {
+        let (found, expected) = (record.width(), self.layout.names.len());
+        if found < expected || record.extent() > expected {
+            return Err(LineProblem::Width { start: self.joined(record), found, expected });
+        }
+        let extra = found - expected;
+        match self.options.trailing_separators.map(usize::from) {
+            Some(said) if said != extra => Err(LineProblem::OtherEnding { extra, said }),
+            None if found > self.layout.header_width => {
+                Err(LineProblem::Wider { found, expected: self.layout.header_width, extra })
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn check_shape(&self, record: &Record) -> Result<(), ImportError> {
         let (names, line) = (&self.layout.names, record.line);
-        if record.width() < names.len() || record.extent() > names.len() {
-            let (start, found, expected) = (self.joined(record), record.width(), names.len());
-            return Err(LineProblem::Width { start, found, expected }.at(line));
-        }
+        self.check_width(record).map_err(|problem| problem.at(line))?;
         let is_name =
             |(field, name): (Field<'_>, &String)| field.text == name && !self.is_literal(field);
         let first = record.field(0);

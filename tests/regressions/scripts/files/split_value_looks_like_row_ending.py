@@ -1,6 +1,6 @@
-"""Every row has a bare decimal comma, and an empty last column. Those are also the bytes of rows that end with a separator.
+"""Every row has a bare comma in a value, and an empty last column. Those are also the bytes of rows that end with a separator.
 
-Expected: a refusal, or the value whole. Got: a quantity of 12 and a copay of 50. CONTROL=1 quotes the value.
+Expected: a refusal that loads nothing, and names the option for rows that do end so. CONTROL=1 quotes the value, and expects it.
 """
 
 import os
@@ -8,15 +8,26 @@ import os
 from loading import load
 from rig import Cluster, run
 
-FIELD = '"12,50"' if os.environ.get("CONTROL") == "1" else "12,50"
+CONTROL = os.environ.get("CONTROL") == "1"
+TAKE = "DELETE FROM t RETURNING a, b"
 
 
 def check() -> list[str]:
+    wrong = []
     with Cluster() as c, c.connect() as db:
-        db.execute("CREATE TABLE t (rx int, quantity numeric, copay numeric)")
-        load(c, f"rx,quantity,copay\n1,{FIELD},\n2,{FIELD},\n", "--table", "t")
-        found = db.execute("SELECT * FROM t WHERE copay IS NOT NULL").fetchall()
-    return [f"the table has {found}"] * bool(found)
+        for n, value in enumerate(["12,50", "Lee,Ann"] * 2):
+            db.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (rx int, a text, b text)")
+            header, flags = ("rx,a,b\n", []) if n < 2 else ("", ["--columns", "rx,a,b"])
+            field = f'"{value}"' if CONTROL else value
+            text = f"{header}1,{field},\n2,{field},\n"
+            done, found = load(c, text, "--table", "t", *flags), db.execute(TAKE).fetchall()
+            if (done.returncode, found) != ((0, [(value, None)] * 2) if CONTROL else (1, [])):
+                wrong.append(f"{text!r}: {found} after {done.stderr!r}")
+            elif not CONTROL:
+                assert "--trailing-separators 1" in done.stderr, done.stderr
+                load(c, text, "--table", "t", *flags, "--trailing-separators", "1")
+                assert db.execute(TAKE).fetchall() == [tuple(value.split(","))] * 2
+    return wrong
 
 
 run(check)

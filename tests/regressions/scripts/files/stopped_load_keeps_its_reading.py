@@ -18,6 +18,8 @@ CASES: list[tuple[str, str, str, list[str], list[str], str | None]] = [
     ('"n","v","w"', '{},"",', "TEXT", [], ["--quotes", "all"], None),
     ("n,v,w", '{},5" pad,x', "TEXT", [], ["--quotes", "outer"], '5" pad'),
     ("n,v,w", '{},2.500,"70,75"', "NUMERIC", ["--create"], ["--decimal", "comma"], "2500"),
+    ("n,v,w", "{},12,50,", "TEXT", [], ["--trailing-separators", "1"], "12"),
+    ("n|v|w", "{}|a|b||", "TEXT", [], ["--trailing-separators", "2"], "a"),
 ]
 
 

@@ -175,10 +175,6 @@ impl Case {
                 rows[place / types.len()][place % types.len()] = [text, text];
             }
         }
-        // With no header, a row needs another for a fellow.
-        if options.contains(&"--columns") {
-            rows.push(types.iter().map(|(_, shared)| [shared[0]; 2]).collect());
-        }
         let columns = types.iter().enumerate().map(|(n, it)| (format!("c{n}"), it.0)).collect();
         let separator = if types.len() > 1 { *b",,;\t|".choose(random).unwrap() } else { b',' };
         let ending = *["\n", "\r\n", "\r"].choose(random).unwrap();

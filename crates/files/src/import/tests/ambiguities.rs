@@ -42,34 +42,39 @@ fn a_row_that_is_wider_than_its_fellows_is_refused() {
         ("a,b,c\n2,1,200,\n1,30,\n3,30,\n", "", 2),
         ("a,b,c,\n1,30,,\n2,1,200,,\n3,30,,\n", "", 3),
         ("a,b,c,\n1,30,,\n2,1,200\n3,30,,\n", "", 3),
-        ("a,b,c\n1,30,,\n2,1,200,,\n3,30,,\n", "", 3),
-        ("2,1,200,,\n1,30,,\n3,30,,\n", "--columns a,b,c", 1),
+        ("a,b,c\n1,30,,\n2,1,200,,\n3,30,,\n", "--trailing-separators 1", 3),
+        ("a,b,c\n1,30,,\n2,30,\n3,30,,\n", "--trailing-separators 1", 3),
+        ("2,1,200,,\n1,30,,\n3,30,,\n", "--columns a,b,c --trailing-separators 1", 1),
     ] {
         refused(file, "", flags, &[&format!("line {line}: it has"), "--skip-lines"]);
         let flags = format!("{flags} --skip-lines {line}");
         assert_eq!(rows(file, "", &flags), "1|30|NULL\n3|30|NULL");
     }
-    refused("a,b,c\n2,1,200,\n", "", "", &["line 2: it has 4 fields, but line 1 has 3"]);
+    refused("a,b,c\n2,1,200,\n", "", "", &["line 2: it has 4 fields, not 3"]);
 }
 
 #[test]
-fn rows_that_are_all_too_wide_are_refused_if_each_could_have_split_a_value() {
-    for (row, separator) in
-        [("x,1,200,", ","), ("x,$12,000.50,", ","), ("x,Lee, Jr,", ","), ("x|day\\|night|", "|")]
-    {
+fn only_the_header_or_the_user_can_say_that_rows_end_with_a_separator() {
+    let texts = "a text, b text, c text";
+    for row in ["x,1,200", "x,12,50", "x,Lee,Ann", "x,Lee, Jr", "x|day\\|night", "x;\"1\";2"] {
+        let separator = &row[1..2];
         let header = ["a", "b", "c"].join(separator);
-        let words = ["every row has 4 fields", "end the header", "--ignore"];
-        refused(format!("{header}\n{row}\n{row}\n"), "", "", &words);
-        refused(row, "", "--columns a,b,c", &words);
-        let texts = "a text, b text, c text";
-        let ended = rows(&format!("{header}{separator}\n{row}\n"), texts, "");
-        assert!(ended.starts_with("x|"), "{ended}");
-        assert_eq!(rows(row, texts, "--columns a,b,c,d --ignore d"), ended);
+        let wanted = rows(&format!("{header}\n{row}\n{row}\n"), texts, "");
+        for count in [1, 2] {
+            let (end, option) = (separator.repeat(count), format!("--trailing-separators {count}"));
+            let data = format!("{row}{end}\n{row}{end}\n");
+            for (file, flags) in
+                [(format!("{header}\n{data}"), ""), (data.clone(), "--columns a,b,c")]
+            {
+                refused(&file, texts, flags, &["fields, not 3", &option]);
+                refused(&file, texts, &format!("{flags} --trailing-separators 3"), &["says 3"]);
+                assert_eq!(rows(&file, texts, &format!("{flags} {option}")), wanted);
+            }
+            assert_eq!(rows(&format!("{header}{end}\n{data}"), texts, ""), wanted);
+        }
     }
-    for second in ["y,1,20,", "y, 1, 20, ", "y,\"1\",20,"] {
-        assert_eq!(rows(&format!("a,b,c\nx,1,200,\n{second}\n"), "", ""), "x|1|200\ny|1|20");
-    }
-    assert_eq!(rows("x|1|200|", "", "--columns a,b,c"), "x|1|200");
+    let flags = "--trailing-separators 1 --empty-rows null";
+    assert_eq!(rows("a,b\nx,y,\n,,\n", "", flags), "x|y\nNULL|NULL");
 }
 
 #[test]
