@@ -21,3 +21,6 @@ It also stopped psqlODBC with `UseDeclareFetch=1`, used as the manual says: `SET
 Tracking rows would spare the first, but not the second.
 
 **Fix.** The rows flow, and the position is `none`, which fails as a token. An empty value would have passed for no token. A cursor that shows an own write beside `history()` or the feed is the same case, and had also reported its snapshot's.
+
+**Hidden columns.** A row's `_position`, `_time`, `_actor`, `_reason` and `_person` are NULL until its commit, so the commit itself changes what such a cursor read, and its position was false (`held_cursor_shows_null_position`).
+The binder now notes each table of which one is named, in any clause or view, since a condition on it chooses other rows too. If the transaction had changed that table, the position is `none`. Filling the values in afterwards would not mend a condition or a sum.

@@ -105,6 +105,11 @@ impl Needs {
         self.bound.live_tables.contains(&table)
     }
 
+    /// The tables of which it reads a column that only a commit fills.
+    pub(crate) fn stamped_tables(&self) -> impl Iterator<Item = Space> {
+        self.bound.stamped_tables.iter().copied()
+    }
+
     /// Whether it reads history, the feed or a log, which have only what has committed.
     pub(crate) fn reads_committed_past(&self) -> bool {
         !self.bound.history.is_empty() || self.beyond != Beyond::Nothing

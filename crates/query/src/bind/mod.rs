@@ -91,6 +91,7 @@ pub struct Binder<'a> {
     new_form: Option<&'static str>,
     reads_versions: bool,
     live_tables: BTreeSet<Space>,
+    stamped_tables: BTreeSet<Space>,
     zoned_views: BTreeSet<Space>,
     /// Whether a collation has been named under which only ASCII letters have case.
     has_ascii_collation: bool,
@@ -150,6 +151,8 @@ pub struct Bound {
     pub reads_versions: bool,
     /// The tables whose rows it reads as they stand, and not only their versions.
     pub live_tables: BTreeSet<Space>,
+    /// The tables of which it names a column that only a commit fills, such as `_position`.
+    pub stamped_tables: BTreeSet<Space>,
     /// Whether it converts a value to or from an object's name, such as a `regclass`.
     pub uses_names: bool,
     /// The tables whose names its own text gives to system functions, which check their own privileges.
@@ -280,6 +283,7 @@ impl<'a> Binder<'a> {
             new_form: None,
             reads_versions: false,
             live_tables: BTreeSet::new(),
+            stamped_tables: BTreeSet::new(),
             zoned_views: BTreeSet::new(),
             has_ascii_collation: false,
             purpose: Purpose::Statement,
@@ -448,6 +452,7 @@ impl<'a> Binder<'a> {
             new_form: self.new_form,
             reads_versions: self.reads_versions,
             live_tables: self.live_tables,
+            stamped_tables: self.stamped_tables,
             uses_names: self.uses_names,
             named_tables: self.named_tables,
             unrecorded_sources: self.unrecorded_sources,

@@ -281,11 +281,13 @@ impl Binder<'_> {
     pub(super) fn note_use(&mut self, value: &Typed) {
         let Some(slot) = value.expr.as_slot() else { return };
         let earlier = self.scanned.partition_point(|(slots, ..)| slots.first <= slot.0);
-        if let Some((slots, table, through)) = self.scanned[..earlier].last()
-            && let Some(place) = slots.place(slot)
-        {
+        let Some((slots, table, through)) = self.scanned[..earlier].last() else { return };
+        if let Some(place) = slots.place(slot) {
             let cell = table.columns[place].cell;
             self.columns.insert(ColumnUse { table: table.id, cell, through: *through });
+        } else if [slots.position(), slots.time()].contains(&slot) || slots.label().contains(&slot)
+        {
+            self.stamped_tables.insert(table.id);
         }
     }
 

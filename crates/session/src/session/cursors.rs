@@ -27,6 +27,8 @@ pub(super) struct Cursor {
     _claim: Option<Claim>,
     /// If it may show writes that have no position yet, the number of the last job before it opened.
     awaits_position: Option<u64>,
+    /// It may show NULL for what the commit fills in, such as `_position`.
+    lacks_stamps: bool,
     /// psqlODBC has declared it for a query.
     pub is_drivers: bool,
     /// It gives no more rows, and is kept only because psqlODBC takes it for open.
@@ -131,7 +133,7 @@ impl Session {
                 && let Some((work, needs)) = self.work.as_ref().zip(cursor.rows.needs())
                 && let Some(position) = landed
             {
-                let is_between = work.may_have_changed(needs, job);
+                let is_between = cursor.lacks_stamps || work.may_have_changed(needs, job);
                 let basis = if is_between { Basis::Between } else { Basis::Present };
                 cursor.rows.at = Some(TrueAt { position, basis });
             }
@@ -167,11 +169,21 @@ impl Session {
         let life = if with_hold { Life::SessionIfCommitted } else { Life::Transaction };
         self.set_aside(&mut rows)?;
         let _claim = self.claim_portal(name, call)?;
-        let shows_own = rows.at.is_none_or(|at| at.basis != Basis::Past)
-            && self.work.as_ref().zip(rows.needs()).is_some_and(|(work, it)| work.shows_own(it));
-        let awaits_position = shows_own.then_some(self.jobs);
-        let cursor =
-            Cursor { rows, number, life, _claim, awaits_position, is_drivers, has_failed: false };
+        let is_present = rows.at.is_none_or(|at| at.basis != Basis::Past);
+        let read = self.work.as_ref().zip(rows.needs()).filter(|_| is_present);
+        let awaits_position =
+            read.is_some_and(|(work, it)| work.shows_own(it)).then_some(self.jobs);
+        let lacks_stamps = read.is_some_and(|(work, it)| work.shows_own_stamps(it));
+        let cursor = Cursor {
+            rows,
+            number,
+            life,
+            _claim,
+            awaits_position,
+            lacks_stamps,
+            is_drivers,
+            has_failed: false,
+        };
         self.cursors.insert(name.into(), cursor);
         Ok(Outcome::of("DECLARE CURSOR"))
     }

@@ -1,6 +1,7 @@
 //! Which of a transaction's writes a query shows, for the position of a cursor that outlives it.
 
 use daybook_catalog::{Action, ForeignKey, Relation};
+use daybook_format::Space;
 
 use super::Work;
 use crate::permit::Needs;
@@ -8,14 +9,20 @@ use crate::permit::Needs;
 impl Work {
     /// Whether a query that runs now may show the transaction's changes.
     pub fn shows_own(&self, needs: &Needs) -> bool {
-        let Some(run) = self.run.as_ref().or(self.lent.as_deref()) else { return false };
-        let is_changed = |id| {
-            run.catalog.relation_by_id(id) != run.committed.relation_by_id(id)
-                || needs.reads_rows_of(id)
-                    && run.catalog.table_by_id(id).is_some_and(|it| run.txn.writes_in(it.space()))
-        };
         let shows_schema = self.own_catalog.is_some() && needs.reads_system_tables();
-        shows_schema || needs.relations().any(is_changed)
+        shows_schema || needs.relations().any(|id| self.has_changed(needs, id))
+    }
+
+    /// Whether it may show those with NULL for what the commit will fill in, such as `_position`.
+    pub fn shows_own_stamps(&self, needs: &Needs) -> bool {
+        needs.stamped_tables().any(|id| self.has_changed(needs, id))
+    }
+
+    fn has_changed(&self, needs: &Needs, id: Space) -> bool {
+        let Some(run) = self.run.as_ref().or(self.lent.as_deref()) else { return false };
+        run.catalog.relation_by_id(id) != run.committed.relation_by_id(id)
+            || needs.reads_rows_of(id)
+                && run.catalog.table_by_id(id).is_some_and(|it| run.txn.writes_in(it.space()))
     }
 
     /// Whether the commit, or a write after the job of this number, may change what a query read.
