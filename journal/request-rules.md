@@ -43,6 +43,15 @@ transaction stored none, and of two reasons the last went to both writes. Keepin
 
 **A local reason or person outside `BEGIN` blocks no later write,** unlike an id. A JDBC batch of 700 in autocommit so leaves 446 rows without, as in 0.4.0.
 Blocking would refuse every program that gives only some writes a reason, and behind PgBouncer its neighbours' writes too.
+We looked again for a rule that spares those programs, and there is none:
+
+- 0.4.0's manual says that `SET LOCAL` works as in PostgreSQL, and asks no write for a reason. So `SET LOCAL daybook.reason = ...; UPDATE ...` and then a plain write follows it.
+  Our own tests do that in `changes.txt`, `labels.txt` and `corrections_wait_for_version`. For a pooler it says to use the local form, and a block would stay on the server's connection, for whoever gets it next.
+- Blocking only after the extended protocol would spare psql. But JDBC sends the same messages for one batch that it cuts, and for a batch with a reason and then another without.
+- Blocking only after exactly 255 statements is knowing a driver's batches, which is what the rules replaced.
+
+An id is worth that break, since a write without it is saved twice. Here each row is saved once, with its role, and a NULL that says what the server was told.
+It stays open as `transactions/batch_loses_local_reason`. Closing it takes a break on purpose: `25P01` for every local reason or person on a write outside `BEGIN`, which would at least leave a pooler's other clients alone.
 
 ## Wrong guesses
 
