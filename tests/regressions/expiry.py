@@ -97,6 +97,7 @@ def check_expiry(
     """
     reader = reader or db
     before = [ask(reader, it) for it in questions]
+    assert not any(isinstance(it, Refusal) for it in before), before
     assert expected is None or all(it == expected for it in before), before
 
     def told_apart(answers: Sequence[object]) -> list[str]:

@@ -6,6 +6,7 @@ from typing import Any
 import psycopg
 
 Db = psycopg.Connection[Any]
+HOLDS = "SELECT 1 FROM pg_class WHERE has_table_privilege(oid, 'SELECT') AND relname = %s"
 
 
 def take_part(admin: Db, follower: Db, part: str) -> list[tuple[Any, ...]]:
@@ -22,8 +23,9 @@ def take_part(admin: Db, follower: Db, part: str) -> list[tuple[Any, ...]]:
             name = "daybook.changes"
         else:
             return [("no way on", message)]
-        if name in granted:
-            return [("refused again after the grant", message)]
+        held = follower.execute(HOLDS, [name]).fetchall()
+        if name in granted or held:
+            return [("refused despite the grant", message)]
         granted.add(name)
         admin.execute(f"GRANT SELECT ON {name} TO {follower.info.user}".encode())
 
