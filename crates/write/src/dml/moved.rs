@@ -38,10 +38,9 @@ impl Pairing<'_> {
             return Ok(());
         }
         let cell = |columns: &Columns, name| columns.iter().find(|it| it.0 == name).map(|it| it.1);
-        let is_like_target =
-            !is_gone && now.iter().map(|it| it.0).eq(self.target.columns.iter().map(|it| &it.name));
         for (output, &place) in self.outputs.iter().zip(self.given) {
             let (name, to) = (output.name.as_str(), self.target.columns[place].name.as_str());
+            let is_like_target = !is_gone && now.get(place).is_some_and(|it| it.0 == to);
             // An expression or an alias has only its place to say which column it stands for.
             let is_unnamed = is_like_target && name != to && cell(&then, name).is_none();
             let from = then.get(place).filter(|_| is_unnamed).map_or(name, |it| it.0);

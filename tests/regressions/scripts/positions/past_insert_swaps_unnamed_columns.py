@@ -1,7 +1,7 @@
 """An INSERT from the past puts one column's values into another, if they pass through an expression or an alias.
 
 Steps: a prescription has 30 tablets and 2 refills. `quantity` is dropped and added again, which moves it to the end. The old
-row is copied back by place, to the table and to a copy of today's.
+row is copied back by place, to the table, to a copy of today's, and to a copy with one more column.
 Expected: 0A000, and the right values once the columns are named on both sides.
 Got: 2 tablets and 30 refills.
 CONTROL=1 moves no column.
@@ -32,8 +32,9 @@ def check() -> list[str]:
             db.execute("DROP VIEW short; ALTER TABLE rx DROP quantity, ADD quantity INT")
         order = "quantity INT, refills INT" if CONTROL else "refills INT, quantity INT"
         db.execute(f"CREATE TABLE rx_copy (id INT, {order})")
+        db.execute(f"CREATE TABLE rx_noted (id INT, {order}, note TEXT)")
         wrong = []
-        for target in "rx", "rx_copy":
+        for target in "rx", "rx_copy", "rx_noted":
             for query in [*QUERIES, NAMED]:
                 sql = f"INSERT INTO {target} {query.format(then=then)} RETURNING quantity, refills"
                 try:
