@@ -16,5 +16,8 @@ A view had the same fault by another road: it passed on its table's name of toda
 
 **A wrong first try.** The written names were more arguments of the call. Those count in a view's lineage, so a renamed table's view had no shown definition. They now travel beside the arguments.
 
+**A second wrong try.** The view's name stayed with its table from the last entry in which that took it. Undoing a swap moved that entry, and so changed rows that the view had given.
+The first such entry would move with the horizon. It is now the entry that saved the view with that table, which later renames cannot move: `history/view_of_feed_changes_after_swap_back`.
+
 It changes answers, so it waits for cluster version 6, and an earlier read of the feed is not settled.
 Tests: `history/feed_parts_across_swaps`, `history/view_of_feed_takes_namesake`, and `parts_join_up_however_tables_are_swapped`.

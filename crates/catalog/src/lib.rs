@@ -31,7 +31,8 @@ pub use cache::CatalogCache;
 pub use catalog::{Catalog, Relation};
 pub use genesis::{genesis, genesis_after, is_key_of_genesis, is_password_of_genesis};
 pub use lineage::{
-    Lineage, all_definitions, bearers, defined_by, existed_before, namesakes, tables_since,
+    Lineage, all_definitions, bearers, defined_by, existed_before, meant_since, namesakes,
+    tables_since,
 };
 pub use record::{CATALOG_VERSION, Change, RecordOf};
 pub use replay::Replay;

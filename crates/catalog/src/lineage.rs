@@ -59,6 +59,19 @@ pub fn existed_before(reader: &dyn Reader, table: Space) -> Result<bool> {
     Ok(definition.is_some_and(|it| it.op != Op::Insert || it.position < reader.position()))
 }
 
+/// The entry since which a view has meant `table` by `name`, or [`Position::UNCOMMITTED`].
+pub fn meant_since(reader: &dyn Reader, view: Space, name: &str, table: Space) -> Result<Position> {
+    let mut records = reader.history(&KeyRange::single(&definition_key(view)))?;
+    let mut since = Position::UNCOMMITTED;
+    while let Some(record) = records.next()? {
+        let means_it = record.op != Op::Delete
+            && matches!(decode(record.value)?, Relation::View(view)
+                if view.sources.iter().any(|it| it.id == table && it.name == name));
+        since = if means_it { since.min(record.position) } else { Position::UNCOMMITTED };
+    }
+    Ok(since)
+}
+
 /// The definition that an entry gave a table, if it gave one.
 pub fn defined_by(entry: &Body<'_>, table: Space) -> Result<Option<Arc<Table>>> {
     let key = definition_key(table);

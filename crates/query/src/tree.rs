@@ -165,7 +165,8 @@ pub(crate) enum Source {
         name: Text,
         table: VirtualTable,
         /// The names of a feed's tables as a view's text has them, or NULL for one that is no
-        /// constant. The host gets them after the arguments, but they are no part of a lineage.
+        /// constant, and then that view's id or NULL. The host gets them after the arguments, but
+        /// they are no part of a lineage.
         written: Vec<Value>,
     },
     /// The items of the one argument, an array, row after row.

@@ -2,12 +2,12 @@
 //!
 //! It is the table that had the name then, or else the next one to take it. That does not depend on
 //! the position read, so parts join up however often the table is swapped in between.
-//! A view's name stays with its table from the entry in which that took it.
+//! A view's name stays with its table from the entry that saved the view with it.
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Lineage, Table, tables_since};
-use daybook_format::Position;
+use daybook_catalog::{Catalog, Table, meant_since, tables_since};
+use daybook_format::{Position, Space};
 use daybook_query::Edition;
 use daybook_value::{Result, Value};
 
@@ -21,17 +21,21 @@ pub(crate) struct Named {
     pub table: Arc<Table>,
     /// The name stands for `table` from here on.
     since: Position,
-    /// The definitions that have the name, from the feed's start, oldest first.
+    /// The definitions that have the name, from the feed's start up to `since`, oldest first.
     bearers: Vec<(Position, Arc<Table>)>,
 }
 
 impl Named {
-    /// `args` has the tables' names at the position read, and then each as it was written, or NULL.
+    /// `args` has the tables' names at the position read, then each as it was written, and last the
+    /// id of the view that has the call. All but the first kind may be NULL.
     pub fn all(system: &System<'_>, args: &[Value], after: Position) -> Result<Vec<Self>> {
+        let (view, args) = args.split_last().expect("the binder adds it");
+        let view = view.as_int().map(|id| Space(id as u32));
         let (today, written) = args.split_at(args.len() / 2);
         let mut all = Vec::new();
         for (today, written) in today.iter().zip(written) {
-            all.push(Self::new(system, table_called(system, today)?, written.as_str(), after)?);
+            let table = table_called(system, today)?;
+            all.push(Self::new(system, table, view.zip(written.as_str()), after)?);
         }
         all.sort_by_key(|named| named.table.id);
         all.dedup_by_key(|named| named.table.id);
@@ -41,7 +45,7 @@ impl Named {
     fn new(
         system: &System<'_>,
         table: Arc<Table>,
-        written: Option<&str>,
+        in_view: Option<(Space, &str)>,
         after: Position,
     ) -> Result<Self> {
         let (snapshot, name) = (system.snapshot, table.name.clone());
@@ -51,22 +55,13 @@ impl Named {
         {
             return Ok(named);
         }
-        if let Some(written) = written {
+        if let Some((view, written)) = in_view {
             named.name = written.to_owned();
-        }
-        let lineage = Lineage::read(snapshot, named.table.id)?;
-        let mut had_it = false;
-        named.since = Position::ORIGIN;
-        for (position, definition) in lineage.definitions() {
-            let has_it = definition.name == named.name;
-            if has_it && !had_it {
-                named.since = *position;
-            }
-            had_it = has_it;
+            named.since = meant_since(snapshot, view, written, named.table.id)?;
         }
         if named.since > after {
             named.bearers = tables_since(snapshot, after)?;
-            named.bearers.retain(|(_, table)| table.name == named.name);
+            named.bearers.retain(|(at, table)| table.name == named.name && *at <= named.since);
         }
         Ok(named)
     }

@@ -375,9 +375,12 @@ impl Binder<'_> {
     ) -> Result<Query> {
         let args = self.bind_exprs(args.iter().copied())?;
         let mut args = self.coerce_all(args, table.parameters.iter().copied())?;
-        let feeds_names = if name == "changes" { &args[1..] } else { &[] };
-        let written =
-            feeds_names.iter().map(|it| it.as_const().cloned().unwrap_or(Value::Null)).collect();
+        let mut written = Vec::new();
+        if name == "changes" {
+            written
+                .extend(args[1..].iter().map(|it| it.as_const().cloned().unwrap_or(Value::Null)));
+            written.push(self.open_view().map(|view| i64::from(view.0)).into());
+        }
         for argument in args.iter_mut().take(table_arguments.end).skip(table_arguments.start) {
             self.follow_table(argument);
         }
