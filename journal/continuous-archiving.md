@@ -42,4 +42,18 @@ The lag is the larger `lag_ms` of the two, sampled about three times a second.
 | | | Two | 22 | 0.68 | 4.9 |
 
 In the pair that ran at once, the archives' threads took 3.8 s of about 61 s of processor time. The runs at 10,000 were not at the same time, so they cannot tell the archives' cost from the machine's other work.
-They must be repeated on a quiet machine, as must 25,000 a second.
+
+Release builds of `570340f`, on 5 + 12 processes and 32 cores (AMD EPYC) with a million prescriptions, in turn with and without two archives in folders on the nodes' own disk:
+`scripts/benchmark --rates '25000 300000' --seconds 12 ladder`, and `archive`. No request failed, and no answer was wrong. The host withheld 211 and 276 s of processor time in the first pair,
+and 44 s in the second run without. The others lost under 1 s.
+
+| | None | Two archives |
+|---|---|---|
+| At 25,000: writes' slowest 1%, ms | 22.5, 9.8, 5.65 | 25.0, 7.34, 6.78 |
+| Lookups' slowest 1%, ms | 123, 14.5, 7.93 | 804, 10.1, 9.53 |
+| Lag, median and longest, s | | 1.4 and 2.1; 0.7 and 1.8; 0.7 and 1.6 |
+| Acknowledged at saturation | 97,144; 145,961; 156,550 | 93,838; 144,997; 149,976 |
+| Longest lag at saturation, s | | 7.6, 9.2, 9.0 |
+
+Only the last pair is clean. There the archives cost 4% at saturation, and 1.6 ms of the lookups' slowest 1%, which leaves almost nothing under the limit of 10.
+At saturation they fall seconds behind, which has not been traced. No delay was added to their requests, so this says nothing of S3.
