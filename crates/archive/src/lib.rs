@@ -32,7 +32,7 @@ mod write;
 
 pub use copies::Copies;
 pub use error::{ArchiveError, Damage};
-pub use head::claim;
+pub use head::{claim, reached};
 pub use keys::{KeyId, Keyring};
 pub use objects::{Listed, Objects, blocking};
 pub use part::Part;

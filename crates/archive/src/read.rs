@@ -103,7 +103,11 @@ impl<O: Objects + Sync> Archive<O> {
         let starts = self.listed.keys().next_back().into_iter().chain(&self.head.last_part);
         let mut part = None;
         for after in starts.copied().collect::<BTreeSet<_>>() {
-            let found = Some(self.stored(after)?.header);
+            let found = match self.stored(after) {
+                // It starts inside a sound part, so only `check_strays` minds.
+                Err(ArchiveError::Damaged { .. }) if after < end_of(&part) => continue,
+                stored => Some(stored?.header),
+            };
             part = if end_of(&found) > end_of(&part) { found } else { part };
         }
         let mut fault = None;

@@ -168,6 +168,9 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
         end: &mut Option<End>,
     ) -> Result<Position, ArchiveError> {
         let part = match self.writer.load(after).await {
+            Err(error) if error.is_loss() && self.writer.is_plain => {
+                return Err(ArchiveError::PlainLoss(part_name(after)));
+            }
             Err(error @ ArchiveError::Damaged { damage, .. }) if error.is_loss() => {
                 let start = match end.take() {
                     Some(end) => end,

@@ -92,7 +92,8 @@ pub struct Writer<'a, O, L> {
     /// At most [`PART_BYTES`].
     pub part_bytes: usize,
     /// Whether to write as 0.4.0 does, with no encryption or parity. That is for a cluster whose
-    /// version has not yet risen, and which may therefore go back to that release.
+    /// version has not yet risen, and which may therefore go back to that release. It also
+    /// mends no older part, since each plain one states the size of all before it.
     pub is_plain: bool,
 }
 
@@ -111,9 +112,12 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
             Some(after) => self.foothold(after).await?,
             None => None,
         };
-        let end = match last.filter(|end| end.tip.position >= head.joined) {
-            Some(end) => end,
-            None => End { last_part: head.last_part, ..self.end_at(head.joined).await? },
+        let end = match (last.filter(|end| end.tip.position >= head.joined), last_part) {
+            (Some(end), _) => end,
+            // The head does not know of that damaged part. One written across its start would leave
+            // it where no round of checks comes.
+            (None, Some(after)) if after > head.joined => self.end_at(after).await?,
+            (None, _) => End { last_part: head.last_part, ..self.end_at(head.joined).await? },
         };
         let furthest =
             if head.reached.position > end.tip.position { head.reached } else { end.tip };
@@ -142,6 +146,9 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
                 end = found;
                 break;
             }
+        }
+        if self.is_plain && end.tip.position < position {
+            return Err(ArchiveError::PlainLoss(part_name(end.tip.position)));
         }
         while end.tip.position < position {
             let (stretch, leaves) = self.fetch(end.tip, position).await?;

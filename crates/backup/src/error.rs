@@ -39,6 +39,12 @@ pub enum BackupError {
     #[error("{0} is not an archive's key; put it back from a copy")]
     BadArchiveKey(PathBuf),
 
+    #[error(
+        "the cluster already has an archive, and there is no {0}. Copy that file from where \
+         `archive set` was run. If it is lost, run `daybook archive stop`, and then set new places"
+    )]
+    KeyElsewhere(PathBuf),
+
     #[error("a cluster may have at most {0} archives")]
     ManyArchives(usize),
 

@@ -12,7 +12,7 @@ mod live;
 mod restore;
 mod saved;
 
-pub use archiving::Archiving;
+pub use archiving::{Archiving, Stopped};
 pub use back_up::{Added, Source, back_up};
 pub use error::BackupError;
 pub use keys::operators_keys;

@@ -1,10 +1,11 @@
 //! `daybook archive`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{bail, ensure};
-use daybook_backup::{Archiving, operators_keys};
+use daybook_archive::{Place, blocking, reached};
+use daybook_backup::{Archiving, Stopped, operators_keys};
 use daybook_cluster::{Home, KeyFile, Peer};
 use daybook_node::Survey;
 use daybook_node::advice::{self, Advice};
@@ -13,6 +14,7 @@ use daybook_node::report::ArchiveState;
 use crate::backup::S3_HELP;
 use crate::common::{ConfigArg, block_on, say};
 use crate::operator::lock_keys;
+use crate::output::remark;
 use crate::status::tell;
 
 /// How long `set` waits to see each archive added to.
@@ -48,7 +50,7 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Stop archiving, and leave what has been archived
+    /// Stop archiving once the writes so far are archived, and leave the archives as they are
     Stop,
     /// Print the keys that open this cluster's backups and archives, for an auditor
     ///
@@ -65,13 +67,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let key = home.key_path(Peer::Operator, KeyFile::Archive);
             say!("Nothing can be restored from an archive without {}.", key.display());
             say!("Keep a copy of keys/operator/ and cluster.toml off the site, and apart from it.");
-            block_on(await_start(&home, &names))?;
+            await_start(&home, &names)?;
             names.iter().for_each(|name| say!("archiving to {name}"));
         }
         Command::Status { json } => status(&home, json)?,
         Command::Stop => {
             let _lock = lock_keys(&home)?;
-            Archiving::open(&home)?.stop()?;
+            let Stopped { commit, archives } = Archiving::open(&home)?.stop()?;
+            for ArchiveState { whole, .. } in archives {
+                let (url, position) = (whole.url, whole.archived_position);
+                match position >= commit.get() {
+                    true => say!("The archive {url} reaches position {position}."),
+                    false => remark!(
+                        "warning: the archive {url} may lack positions {} to {commit}; `daybook \
+                         backup` saves them",
+                        position + 1
+                    ),
+                }
+            }
             say!("Archiving has stopped.");
         }
         Command::Key => {
@@ -94,14 +107,18 @@ async fn survey(home: &Home) -> anyhow::Result<Survey> {
     Ok(Survey::take(config.cluster, &config.roster).await)
 }
 
-/// That the operator reaches a place does not show that a projection does.
-async fn await_start(home: &Home, names: &[String]) -> anyhow::Result<()> {
+/// That the operator reaches a place does not show that a projection does. And what a projection
+/// last saw there may be of an archive that has since been lost.
+fn await_start(home: &Home, names: &[String]) -> anyhow::Result<()> {
     let deadline = Instant::now() + START_LIMIT;
     loop {
-        let survey = survey(home).await?;
+        let survey = block_on(survey(home))?;
         let archives = survey.archives();
-        let has_begun =
-            |it: &ArchiveState| it.whole.archived_position > 0 && !it.working.is_empty();
+        let has_begun = |it: &ArchiveState| {
+            let head = Place::open(Path::new(&it.whole.url)).and_then(|it| blocking(reached(&it)));
+            let is_written = head.is_ok_and(|position| position.get() > 0);
+            is_written && it.whole.archived_position > 0 && !it.working.is_empty()
+        };
         if archives.iter().filter(|it| has_begun(it)).map(|it| &it.whole.url).eq(names) {
             return Ok(());
         }
@@ -112,7 +129,7 @@ async fn await_start(home: &Home, names: &[String]) -> anyhow::Result<()> {
                  {START_LIMIT:?}. The projections keep trying; see `daybook archive status`"
             );
         }
-        tokio::time::sleep(POLL_GAP).await;
+        std::thread::sleep(POLL_GAP);
     }
 }
 

@@ -114,6 +114,11 @@ impl Place {
     /// Returns false if the mode's condition does not hold.
     fn put(&self, file: &str, bytes: Bytes, mode: PutMode) -> Result<bool, ArchiveError> {
         use object_store::Error::{AlreadyExists, Precondition};
+        // The folder may have been unmounted since its head was read. A part left in its stead would
+        // pass for an archive that has lost its head, and be mended into a whole one.
+        if let Some(folder) = self.folder.as_ref().filter(|_| file != HEAD) {
+            fs::metadata(folder.join(HEAD)).map_err(self.failed("find", HEAD))?;
+        }
         let key = Key::from(file);
         match self.runtime.block_on(self.store.put_opts(&key, bytes.into(), mode.into())) {
             Err(AlreadyExists { .. } | Precondition { .. }) => Ok(false),

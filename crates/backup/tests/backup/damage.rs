@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use daybook_archive::{ArchiveError, Damage, Keyring};
+use daybook_archive::{ArchiveError, Damage, Keyring, PART_BYTES};
 use daybook_backup::BackupError::{self, Archive};
 use daybook_format::{ClusterId, Position};
 use daybook_fuzz::{mangle, with_seeds};
@@ -254,4 +254,33 @@ fn mangled_files_are_named_and_under_a_new_checksum_give_no_wrong_entry() {
         }
         fs::write(path, sound).unwrap();
     });
+}
+
+#[test]
+fn parts_that_are_lost_or_cut_with_the_head_are_written_again() {
+    let (site, log) = Site::filled();
+    let sound = site.contents();
+    // The first part stays, to show whose backup it is.
+    for faults in 0..3_u64.pow(4) {
+        fs::remove_file(site.file("head")).unwrap();
+        for at in 0..4 {
+            let path = site.file(&part(u64::from(at) * 10 + 11));
+            match faults / 3_u64.pow(at) % 3 {
+                1 => fs::remove_file(path).unwrap(),
+                2 => fs::write(path, "cut").unwrap(),
+                _ => {}
+            }
+        }
+        site.back_up_with(&log, PART_BYTES, TODAY, |_| {}).unwrap();
+        assert_eq!(site.checked().unwrap().tip(), log.tips[50], "{faults}");
+        sound.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    }
+}
+
+#[test]
+fn a_damaged_file_inside_the_last_part_is_named_and_stops_no_restore() {
+    let (site, log) = Site::filled();
+    fs::write(site.file(&part(45)), "cut").unwrap();
+    assert_eq!(named(site.checked()), (part(45), Damage::Stray));
+    assert_eq!(site.restore("new", None).unwrap().tip, log.tips[50]);
 }
