@@ -157,6 +157,7 @@ def batch_is_refused_or_whole(
     if not CONTROL:
         wrong += differs("the first run in autocommit", send(f"{table}-cut", True), "55000")
         [(part, _)] = rows_of(c, counts)
+        wrong += [f"its first transaction saved {part} of {rows} rows"] * (not 0 < part < rows)
         wrong += differs("its repeat", send(f"{table}-cut", True), "55000")
         wrong += differs("rows and distinct rows after it", rows_of(c, counts), [(part, part)])
         with c.connect() as db:

@@ -146,15 +146,21 @@ async fn a_repeat_is_described_as_its_first_try_was() {
 
 #[tokio::test]
 async fn the_rest_of_a_batch_is_refused_on_its_first_run_and_on_every_repeat() {
-    const OTHER: &str = "?DELETE FROM held";
-    for (statements, between, is_refused) in [
-        (1, "", true),
-        (2, LOOKUP, true),
-        (200, "BEGIN", true),
-        (2, "SET daybook.reason = 'other'", true),
-        (2, "RESET daybook.request_id", false),
-        (2, "SET daybook.request_id = 'next'", false),
-        (2, "RESET ALL", false),
+    const OTHER: &str = "DELETE FROM held";
+    for (statements, between, next, is_refused) in [
+        (1, "", ADD, true),
+        (1, "", OTHER, true),
+        (1, "BEGIN", ADD, true),
+        (2, "", "DELETE FROM held RETURNING k", true),
+        (2, LOOKUP, ADD, true),
+        (2, "SET daybook.reason = 'other'", ADD, true),
+        (200, "", OTHER, true),
+        (200, "SELECT 1", ADD, true),
+        (200, "BEGIN", ADD, true),
+        (200, "COMMIT", ADD, true),
+        (200, "RESET daybook.request_id", OTHER, false),
+        (200, "SET daybook.request_id = 'next'", OTHER, false),
+        (200, "RESET ALL", OTHER, false),
     ] {
         let (cluster, mut admin) = start().await;
         for projection in 0..2 {
@@ -167,7 +173,7 @@ async fn the_rest_of_a_batch_is_refused_on_its_first_run_and_on_every_repeat() {
             session.sync().await.unwrap();
             assert_eq!(session.take_released().len(), statements);
             session.query(between).await.unwrap();
-            let answer = ask(session, OTHER).await;
+            let answer = ask(session, &format!("?{next}")).await;
             assert_eq!(answer == ["error 55000"], is_refused, "{between}: {answer:?}");
         }
         let saved = say(&mut admin, "SELECT v FROM t; SELECT count(*) FROM held").await;

@@ -9,6 +9,7 @@
 //! 3. What `request_succeeded` has said stays so.
 //! 4. A try's answers are all true of one state. Those of the one that commits are true then.
 //! 5. Once nothing changes, the program ends with a commit or an error of its own.
+//! 6. An id is closed only after a try of it has met an error in a savepoint.
 //!
 //! Some programs branch on a lock that they may be refused, which sends tries different ways.
 
@@ -117,6 +118,8 @@ struct Request<'a> {
     committed: Option<(Vec<Seen>, Vec<String>)>,
     /// The ids that a try has given up for an error.
     failed: BTreeSet<String>,
+    /// The ids under which a try has met an error in a savepoint.
+    reserved: BTreeSet<String>,
     said: BTreeMap<String, String>,
     story: Vec<String>,
 }
@@ -198,6 +201,7 @@ impl Request<'_> {
                 let place = self.ids.iter().position(|id| *id == it.id).unwrap();
                 let next = format!("{}#try-{}", self.ids[0], place + 2);
                 self.check(error.detail.as_deref() == Some(&next), "another id is the next");
+                self.check(self.reserved.contains(&it.id), "6: it is closed for nothing");
                 if place + 1 == self.ids.len() {
                     self.ids.push(next);
                 }
@@ -301,6 +305,9 @@ impl Request<'_> {
                 serial = answer[2..].into();
             }
             it.seen.push(Seen::Slot(slot, is_taken));
+            if is_taken && on_error != OnError::FailWithoutSavepoint {
+                self.reserved.insert(id.clone());
+            }
             if is_taken && on_error != OnError::GoOn {
                 self.failed.insert(id.clone());
             }
@@ -473,6 +480,7 @@ async fn try_programs(has_branches: bool) {
             stalled: Vec::new(),
             committed: None,
             failed: BTreeSet::new(),
+            reserved: BTreeSet::new(),
             said: BTreeMap::new(),
             story: Vec::new(),
         };

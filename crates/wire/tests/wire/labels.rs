@@ -41,5 +41,9 @@ async fn a_failed_transactions_label_is_neither_passed_on_nor_dropped() {
         assert_eq!(kept, [false; 2], "{number}");
         let next = a.script("INSERT INTO t VALUES (1)").answer().await;
         assert_eq!(next, "error 55000, ready I", "{number}");
+        let next = a.script("RESET ALL; INSERT INTO t VALUES (1)").answer().await;
+        assert!(next.ends_with("INSERT 0 1, ready I"), "{number}: {next}");
     }
+    let saved = a.script("SELECT count(*), count(_reason) FROM t").answer().await;
+    assert!(saved.contains(&format!("[{} 0]", FAILING.len())), "{saved}");
 }
