@@ -7,7 +7,7 @@ use daybook_format::{
 };
 use daybook_proof::{Entries, EntriesError, Frontier, PublicKeys, Walk};
 
-use crate::file::{File, part_name};
+use crate::file::{File, Kind, part_name};
 use crate::head::Head;
 use crate::objects::{self, list_parts};
 use crate::part::{BLOCK_BYTES, Part};
@@ -98,7 +98,7 @@ pub struct Writer<'a, O, L> {
 
 impl<O: Objects, L: Log> Writer<'_, O, L> {
     /// Where the parts end. That may be short of the truth, which [`Writer::add`] then finds.
-    /// Also returns how far the head says that the archive goes.
+    /// Also returns how far the archive is known to go, with its small parts.
     pub async fn resume(&self) -> Result<(End, Tip), ArchiveError> {
         let head = Head::open(self.objects, self.log.cluster()).await?.0;
         let last_part = match head.last_part {
@@ -115,7 +115,9 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
             Some(end) => end,
             None => End { last_part: head.last_part, ..self.end_at(head.joined).await? },
         };
-        Ok((end, head.reached))
+        let furthest =
+            if head.reached.position > end.tip.position { head.reached } else { end.tip };
+        Ok((end, furthest))
     }
 
     /// The end of the part that follows `after`, unless it is lost or cold.
@@ -126,7 +128,8 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         }
     }
 
-    /// The state at a position where a part ends, even if that part cannot be read.
+    /// The state at a position where a part ends, even if that part cannot be read. If it was lost,
+    /// and has been written again together with the next, this is the end of that.
     pub(crate) async fn end_at(&self, position: Position) -> Result<End, ArchiveError> {
         if position == Position::ORIGIN {
             return Ok(End::default());
@@ -135,9 +138,7 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         starts.retain(|&(after, _)| after < position);
         let mut end = End::default();
         for &(after, _) in starts.iter().rev().take(FOOTHOLD_TRIES) {
-            if let Some(found) =
-                self.foothold(after).await?.filter(|it| it.tip.position <= position)
-            {
+            if let Some(found) = self.foothold(after).await? {
                 end = found;
                 break;
             }
@@ -165,9 +166,17 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
     /// writer has come first. Returns the part's size, once it has been read back.
     pub async fn add(&self, end: &mut End, goal: Position) -> Result<u64, ArchiveError> {
         let after = end.tip.position;
-        let (header, bytes) = self.gather(end, goal).await?;
+        let (header, bytes) = self.gather(Kind::Part, end, goal).await?;
         let decode = |file| self.open(file, after);
-        let part = objects::store(self.objects, &part_name(after), &bytes, decode).await?;
+        let name = part_name(after);
+        let part = match objects::store(self.objects, &name, &bytes, decode).await {
+            // It may lie beyond the head, where no round of checks would reach it.
+            Err(error) if error.is_loss() => {
+                self.replace(&name, &bytes).await?;
+                self.load(after).await?
+            }
+            part => part?,
+        };
         if part.header.after != header.after {
             self.check_history(part.header.after).await?;
         }
@@ -206,7 +215,7 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
     }
 
     pub(crate) fn open(&self, file: File, after: Position) -> Result<Part, ArchiveError> {
-        let stored = Stored::decode(file, Some(self.log.cluster()), after)?;
+        let stored = Stored::decode(file, Kind::Part, Some(self.log.cluster()), after)?;
         stored.header.check_signature(self.log.keys())?;
         Part::open(stored, self.keys)
     }
@@ -232,6 +241,7 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
     /// The part that follows `end`. Its bytes do not depend on how the log cuts its answers.
     pub(crate) async fn gather(
         &self,
+        kind: Kind,
         end: &End,
         goal: Position,
     ) -> Result<(Header, Bytes), ArchiveError> {
@@ -274,7 +284,7 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
             && !blocks.iter().flat_map(|block| block.entries.entries().flatten()).any(leaves_plain);
         let bytes = match is_plain {
             true => header.encode_plain(&blocks, end.plain_bytes),
-            false => header.encode(&blocks, self.keys).ok_or(ArchiveError::Keyless)?,
+            false => header.encode(kind, &blocks, self.keys).ok_or(ArchiveError::Keyless)?,
         };
         Ok((header, bytes))
     }

@@ -15,6 +15,9 @@ use crate::plans::Plan;
 use crate::statement::Action;
 use crate::syntax::{Command, Hold};
 
+/// The driver sends this before it asks `pg_catalog` about a table. Its answer never changes.
+const SCHEMA_QUERY: &str = "select current_schema()";
+
 /// The application may have given it another name, with `SQLSetCursorName`.
 pub(super) fn is_drivers_cursor(name: &str, hold: Hold) -> bool {
     name.starts_with("SQL_CUR") || hold == Hold::AsPsqlodbc
@@ -57,17 +60,28 @@ impl Session {
     ) -> Result<()> {
         let is_first =
             std::mem::replace(&mut self.opening, Opening::DriversCursor) == Opening::DriversDeclare;
-        if is_first
-            || !self.cursors.values().any(|it| it.is_drivers)
-            || self.cannot_be_stale(call, point).await?
-        {
+        if is_first || !self.is_beside_result() || self.cannot_be_stale(call, point).await? {
+            return Ok(());
+        }
+        self.check_block_is_not_drivers()
+    }
+
+    fn is_beside_result(&self) -> bool {
+        self.may_be_drivers_block() && self.cursors.values().any(|it| it.is_drivers)
+    }
+
+    /// Call also for a local setting of Daybook's. In autocommit, the driver commits straight after
+    /// it, so a write would go without its id.
+    pub(super) fn check_block_is_not_drivers(&self) -> Result<()> {
+        if !self.is_beside_result() {
             return Ok(());
         }
         Err(SqlError::unsupported(
             "a statement beside the open result of psqlODBC that began its transaction",
         )
         .with_detail(
-            "In autocommit, the driver would read an old snapshot, and ignore a failed commit.",
+            "In autocommit, the driver would read an old snapshot, ignore a failed commit, and end \
+             a local setting at once.",
         )
         .with_hint(
             "Close the result first, or set UseDeclareFetch=0. With autocommit off, the \
@@ -79,12 +93,14 @@ impl Session {
         matches!(self.opening, Opening::DriversDeclare | Opening::DriversCursor)
     }
 
-    /// Whether it is a query of the past, or one with which the driver describes a result.
+    /// Whether it is a query of the past, or one with which the driver describes a result or a table.
     async fn cannot_be_stale(&self, call: &Call, point: Option<ReadPoint>) -> Result<bool> {
         let (Action::Planned(source), false) = (call.action(), call.is_write()) else {
             return Ok(false);
         };
-        if matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_))) {
+        if matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_)))
+            || &*source.sql == SCHEMA_QUERY
+        {
             return Ok(true);
         }
         let planned = unless_final(self.plan(source, self.catalog(true).await?).await)?;
