@@ -55,3 +55,12 @@ The script `groups_outgrow_memory` sends 64 large groupings, 32 at a time. Befor
 
 - The seeded test first compared with the undistorted plan, and failed on a `diff()` of a future position that only some plans reach. That is the plan's doing, so each plan is now compared with itself in memory.
 - A misdirected first write has nowhere to go in an empty file but its own place. A test that moves one whole block onto another replaced it.
+
+## Found by a tester
+
+Three reports that 0.4.0 answered were refused. Each joins to a table of long texts, which the rows share in memory but not on disk.
+
+- `count(DISTINCT)` and `ORDER BY ... LIMIT` counted a shared text once a row in what they were about to take, spilled with no need, and then wrote every row.
+  Now duplicates are thrown out before a write, and a trim asks only for what it copies (`repeated_texts_fill_spill_disk`).
+- A window's partition is read back whole, with a copy of the text in each row. With no `PARTITION BY` the disk cannot help, so it is not used (`whole_window_outgrows_memory`).
+- With one large partition that stays open (`spilled_partition_outgrows_memory`). It needs windows that read a partition from disk.

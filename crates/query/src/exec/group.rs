@@ -114,7 +114,7 @@ fn by_sort<'a>(
 ) -> Result<Stream<'a>> {
     let keys: Vec<_> =
         grouping.keys.iter().copied().map(Expr::Slot).map(SortKey::ascending).collect();
-    let order = Order { keys: &keys, group_keys: keys.len(), first: None };
+    let order = Order { keys: &keys, group_keys: keys.len(), first: None, is_read_whole: false };
     sorted(input, order, carried, row, env)?.into_stream(env, move |rows, row, out| {
         let mut feeds: Vec<_> =
             grouping.calls.iter().map(|(_, call)| Feed::new(call, env)).collect();

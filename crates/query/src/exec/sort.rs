@@ -17,6 +17,8 @@ pub(super) struct Order<'k> {
     pub group_keys: usize,
     /// Only this many rows are wanted, so later ones may be left out. It is above zero.
     pub first: Option<usize>,
+    /// The reader needs all the rows in memory at once, so a disk could only make them larger.
+    pub is_read_whole: bool,
 }
 
 pub(super) fn open<'a>(
@@ -30,7 +32,8 @@ pub(super) fn open<'a>(
 ) -> Result<Stream<'a>> {
     let first = first.filter(|&first| first > 0);
     let group_keys = distinct_on.filter(|_| first.is_none()).unwrap_or(keys.len());
-    let rows = sorted(&input, Order { keys, group_keys, first }, carried, row, env)?;
+    let order = Order { keys, group_keys, first, is_read_whole: false };
+    let rows = sorted(&input, order, carried, row, env)?;
     drop(input);
     rows.into_stream(env, move |rows, row, out| {
         while distinct_on.is_none() || rows.next_group()? {
@@ -68,12 +71,12 @@ pub(super) fn sorted<'a>(
             Some(count) if !spill.is_due_before(bytes, records.packed_bytes() / 2) => {
                 hand.trim(count, carried.len())
             }
-            None if !spill.is_due(bytes, pace) => Ok(()),
+            None if order.is_read_whole || !spill.is_due(bytes, pace) => Ok(()),
             _ => spill.write(std::mem::take(records), carried.len()),
         }
     })?;
     let held: Vec<_> = hands.into_iter().map(|hand| hand.records).collect();
-    if !spill.takes_the_rest(held.iter().map(Records::held_bytes).sum()) {
+    if order.is_read_whole || !spill.takes_the_rest(held.iter().map(Records::held_bytes).sum()) {
         return Ok(Sorted::Held(Pile(held)));
     }
     parallel::map(held, true, env, |records| spill.write(records, carried.len()))?;

@@ -31,7 +31,8 @@ pub(super) fn open<'a>(
     let read = crate::expr::slots_of(window.calls.iter().flat_map(|(_, call)| call.exprs()));
     let (inputs, others): (Vec<_>, Vec<_>) = carried.iter().partition(|slot| read.contains(slot));
     let (input_count, slots) = (inputs.len(), [inputs, others].concat());
-    let order = Order { keys: &keys, group_keys: window.partition.len(), first: None };
+    let group_keys = window.partition.len();
+    let order = Order { keys: &keys, group_keys, first: None, is_read_whole: group_keys == 0 };
     let rows = sorted(&input, order, &slots, row, env)?;
     drop(input);
     rows.into_stream(env, move |rows, row, out| {

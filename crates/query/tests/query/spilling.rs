@@ -105,7 +105,7 @@ fn ties_spellings_and_sums_of_floats_survive_many_runs_and_parts() {
         "SELECT DISTINCT k % 5000, n FROM big",
         "SELECT k + n FROM big EXCEPT SELECT id * 2 FROM big",
         "SELECT id, lag(id) OVER (PARTITION BY k % 999 ORDER BY n) FROM big",
-        "SELECT id, rank() OVER w, sum(k) OVER w FROM big WINDOW w AS (ORDER BY k % 77)",
+        "SELECT id, rank() OVER w, sum(k) OVER w FROM big WINDOW w AS (PARTITION BY id > 9 ORDER BY k % 77)",
     ] {
         assert!(rig.compare(sql, 6, 50_000..400_000), "{sql} did not spill");
     }
