@@ -84,6 +84,9 @@ fn crowded() -> SqlError {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicU32;
+    use std::sync::atomic::Ordering::Relaxed;
+
     use daybook_runtime::{Simulated, block_on, sleep, spawn_blocking};
 
     use super::*;
@@ -105,13 +108,15 @@ mod tests {
     }
 
     /// How many of a hundred attempts at once are judged, and how long they all take.
+    /// They are numbered in the order of their turns.
     fn crowd(is_wrong: fn(u32) -> bool) -> (usize, Duration) {
         let (turnstiles, began) = (Arc::new(Turnstiles::default()), Instant::now());
-        let attempts = Vec::from_iter((0..100).map(|number| {
-            let turnstiles = Arc::clone(&turnstiles);
+        let judged = Arc::new(AtomicU32::new(0));
+        let attempts = Vec::from_iter((0..100).map(|_| {
+            let (turnstiles, judged) = (Arc::clone(&turnstiles), Arc::clone(&judged));
             let attempt = async move {
                 let turn = turnstiles.enter("here", "ann").await.ok()?;
-                match is_wrong(number) {
+                match is_wrong(judged.fetch_add(1, Relaxed)) {
                     true => _ = turn.fail(),
                     false => sleep(WAIT_LIMIT / 10).await,
                 }
