@@ -57,3 +57,12 @@ and 44 s in the second run without. The others lost under 1 s.
 
 Only the last pair is clean. There the archives cost 4% at saturation, and 1.6 ms of the lookups' slowest 1%, which leaves almost nothing under the limit of 10.
 At saturation they fall seconds behind, which has not been traced. No delay was added to their requests, so this says nothing of S3.
+
+## A taken name that looks like a reset
+
+The test of a lost site failed once, on the locked bucket: for two minutes the server hung up on every write of one large part, and nothing more was archived.
+Its answer was not kept, and four more runs did not show it. The likely course is that the part was stored and its reply lost. Each later try sent it again, since a writer resumes
+from the head, and the server refused the taken name before it had read the body. A client that is still sending may see only the reset.
+
+Making the test's relay pass that early answer on would have hidden a stall that never ends. So the writer now looks for a large file before it sends it, which costs one request for each part,
+and the relay is unchanged. A new test forces that course. I expected another projection to step in at once, but it can join the race before the part exists. Both then try for 45 s, so the stall is bounded by that, and not removed.

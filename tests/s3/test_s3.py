@@ -400,6 +400,36 @@ def answers_at(db: psycopg.Connection[TupleRow], position: int) -> list[list[Tup
     return [db.execute(query.encode()).fetchall() for query in queries]
 
 
+def test_an_archive_goes_on_if_the_server_hangs_up_on_a_part_that_it_has(
+    server: Server, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A part's first reply is lost. Its name is then taken, and that refusal comes as a reset."""
+    cluster, stored = tmp_path / "cluster", set[str]()
+
+    def hang_up(request: BaseHTTPRequestHandler) -> None:
+        body = body_of(request)
+        if "/part-" not in request.path or len(body) < 1 << 20:
+            return pass_on(server, request, body)()
+        if request.path not in stored:
+            stored.add(request.path)
+            pass_on(server, request, body)
+        reset(request)
+
+    with mock(hang_up) as endpoint:
+        give_nodes(monkeypatch, server.environment() | {"AWS_ENDPOINT_URL": endpoint})
+        with (
+            servers.daybook(cluster, 1, 2) as address,
+            psycopg.connect(address, autocommit=True) as db,
+        ):
+            db.execute("CREATE TABLE scans (image BYTEA)")
+            add_rows(db, 4, 500_000)
+            # The command may stop waiting before a writer has given up its tries.
+            done = server.daybook("archive", "set", "s3://records/taken", "--config", cluster)
+            assert done.returncode == 0 or "keep trying" in done.stderr, done.stderr
+            await_archived(server, cluster)
+    assert stored
+
+
 @pytest.mark.parametrize("bucket", ["records", "locked"])
 def test_a_site_is_lost_under_load_after_an_outage_and_comes_back(
     server: Server, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, bucket: str

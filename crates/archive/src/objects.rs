@@ -16,6 +16,9 @@ const MOST_READS: usize = 12;
 pub(crate) const READ_GAP: Duration = Duration::from_millis(200);
 /// S3 may call a name taken while another write to it is under way, and that write may fail.
 const PUT_TRIES: usize = 10;
+/// A server may refuse a taken name before it has read a file this large, and hang up. The writer
+/// then sees only a reset, at every try. So it looks first.
+const LARGE_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Listed {
@@ -108,7 +111,9 @@ pub(crate) async fn store<T>(
     decode: impl Fn(File) -> Result<T, ArchiveError>,
 ) -> Result<T, ArchiveError> {
     for _ in 0..PUT_TRIES {
-        objects.create(name, bytes.clone()).await?;
+        if bytes.len() < LARGE_BYTES || objects.get(name).await?.is_none() {
+            objects.create(name, bytes.clone()).await?;
+        }
         if let Some(found) = if_there(read(objects, name, &decode).await)? {
             return Ok(found);
         }
