@@ -422,12 +422,13 @@ def test_an_archive_goes_on_if_the_server_hangs_up_on_a_part_that_it_has(
             psycopg.connect(address, autocommit=True) as db,
         ):
             db.execute("CREATE TABLE scans (image BYTEA)")
-            add_rows(db, 4, 500_000)
-            # The command may stop waiting before a writer has given up its tries.
-            done = server.daybook("archive", "set", "s3://records/taken", "--config", cluster)
-            assert done.returncode == 0 or "keep trying" in done.stderr, done.stderr
+            server.succeed("archive", "set", "s3://records/taken", "--config", cluster)
+            # A writer finds an archive's first part by listing, and no later one.
             await_archived(server, cluster)
-    assert stored
+            add_rows(db, 80, 500_000)
+            until(lambda: stored)
+            add_rows(db, 1, 100)
+            await_archived(server, cluster)
 
 
 @pytest.mark.parametrize("bucket", ["records", "locked"])
