@@ -84,3 +84,49 @@ P14 and P42 are now marked as stronger than the manual.
 | `batch_is_refused_or_whole` | A first run that saved nothing passed | Its first transaction must be saved |
 
 The others are as strict. `old_true_retry_with_serial_refused` now expects the refusal that it used to call a bug, which is why P14 is marked.
+
+## The repeat, after the last fixes
+
+By the `t-final` tester, a model, which wrote none of the code. A release build of `35941bb9`, on the same machine. Runs 8 to 10 ran at once, beside others' builds at the lowest priority.
+Every run but 10 had an archive in a folder.
+
+**No run showed a lost write, a write saved twice, a wrong answer or a leak. Runs 8 and 9 failed,** on rules about time alone. Every run is listed.
+
+| Run | Seed | Load average | Nodes; faults | Requests; entries | Flagged |
+|---|---|---|---|---|---|
+| 8 | 31814 | 74 to 161 | 5 + 12; 31 of the 62 | 871,537; 903,613 | `bystander` 2,392, `available` 849, `wait-limit` 259, `wait-for-record` 11 |
+| 9 | 14861 | The same | 5 + 12; the other 31 | 839,865; 862,067 | `bystander` 3,557, `available` 706, `wait-limit` 230, `wait-for-record` 67 |
+| 10, `tests/faults` | 17890 | The same | 5 + 12; 34 | 971,762; 560,589 | **Passed.** All 384 catch-ups met the bound |
+| 11, 25,000 writes a second | 30919 | 27 at the start, 8 at the end | 5 + 12; the requirements' 3 | 117,864; 1,358,303 | **Passed.** 2,833 entries discarded; 1,213,446 caught up in 0.45 s, against 5.06 |
+| 12, alone, to trace 8 and 9 | 14861 | 5 at the start, 6 at the end | 5 + 12; 4 | 188,224; 206,371 | Nothing. It does not replace them |
+
+```sh
+run $full --verify --archive --faults pause-logs,leader-clock-ahead,renew,full-projections-paused-log,stop-leader,replace-leader,narrow-projection,cut-projections-from-log,leader-clock-behind,hung-leader-disk,slow-log-disks,full-disks,fall-behind,replace-projection,cut-every-link,full-log-disks,kill-all,projection-clocks,stop-projections,empty-disks,mute-leader,stutter-leader,riddle,slow-leader-disk,handovers,lead,pause-leader,majority-forgets,pause-projections,reboot-all-lose-two,stutter-logs  # 8
+run $full --verify --archive --faults slow-quorum,kill-leader,slow-leader,third-failure,lead-and-kill,calm,kill-followers,slow-projection-disks,narrow-leader,hung-projection-disks,damage,old-disks,discard,cut-projections,stop-deaf-projections,lossy-links,damaged-donor,kill-projections,cut-leader-with-projections,reboot-all,slow-disks,storm,bridge,crash-in-catch-up,hung-follower-disks,slow-quorum-restarts,empty-projection,deaf-leader,cut-projections-from-leader,failed-syncs,cut-leader-from-followers  # 9
+python tests/faults/runner.py --dir "$dir" --seconds 0 --probes --seed "$seed" --faults usual reads  # 10
+run --projections 12 --bench 25000 --connections 3000 --no-backup --verify --archive --faults discard,crash-in-catch-up,third-failure  # 11
+run $full --archive --no-backup --faults calm,kill-leader,hung-leader-disk,narrow-projection  # 12
+```
+
+Only 138 of the 8,071 flags came during a known failure's fault: 91 under B, where writes stopped for 2.10 s, and 47 under C.
+**The rest are not in the list of known failures.** They fit A. Of the 6,722 writes that `bystander` and `available` flagged, 92% had a key among the eight busiest, against 44% of all writes.
+Run 12 had the same clients and an archive, and four faults during which runs 8 and 9 had about 2,300 flags. It had none, but it also took no backups.
+The other faults were not traced. The longest wait was 1.5 s past its limit.
+
+So P54 to P56 and P96 were **missed**, as before. P62, P64, P65 and P87, which the first check broke, held, and so did every other promise that these runs check. `edges.py` and the probes were not repeated.
+
+The archives of runs 8 and 9 passed `verify` and replayed a receipt. Clusters restored from them, at 886,635 and 840,744, gave the right rows and hashes. Run 11's passed `verify`, with 1,358,366 entries.
+That is part of P147. No rule judges an archive's lag, and S3, spilling and P148 to P150 were not checked.
+
+### Changed tests
+
+These were read, and not run.
+
+| Commit | As strict? |
+|---|---|
+| `51e1719e`, `ae3012d4`, `3e2a0b4d` | Stricter |
+| `3db9750a` | Stricter, but `repeats.rs` now sends the batch's own statement, and no longer another write, after a lookup, `BEGIN` or a new reason |
+| `fd42aca1` | Yes. The wrong password now always comes first, with 99 behind it |
+| `eedbd506` | Yes, for the new rule. One unit test takes its expected rows from the reader itself, where some were literal. The regression scripts have literal ones |
+| `1a873920` | Yes. One partition has 29,991 of the 30,000 rows, and the query must still spill. The corpus still compares windows with no partitions |
+| `c149891f`, `35941bb9` | New. It shows that the archive goes on, but trusts `archived_position`, and never verifies or restores it |
