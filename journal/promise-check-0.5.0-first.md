@@ -110,7 +110,7 @@ run $full --archive --no-backup --faults calm,kill-leader,hung-leader-disk,narro
 
 Only 138 of the 8,071 flags came during a known failure's fault: 91 under B, where writes stopped for 2.10 s, and 47 under C.
 **The rest are not in the list of known failures.** They fit A. Of the 6,722 writes that `bystander` and `available` flagged, 92% had a key among the eight busiest, against 44% of all writes.
-Run 12 had the same clients and an archive, and four faults during which runs 8 and 9 had about 2,300 flags. It had none, but it also took no backups.
+Run 12 had the same clients and an archive, and four faults during which runs 8 and 9 had 2,127 flags. It had none, but it also took no backups.
 The other faults were not traced. The longest wait was 1.5 s past its limit.
 
 So P54 to P56 and P96 were **missed**, as before. P62, P64, P65 and P87, which the first check broke, held, and so did every other promise that these runs check. `edges.py` and the probes were not repeated.
