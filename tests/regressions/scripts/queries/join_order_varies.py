@@ -30,7 +30,7 @@ ALL_ROWS = {(patient, rule) for patient in range(PATIENTS) for rule in (1, 2, 3)
 
 def over_the_limit(clause: str = "") -> str:
     totals = f"(SELECT patient, sum(quantity) AS total FROM dispensing {clause} GROUP BY patient) t"
-    tables = f"rule r JOIN {totals}" if CONTROL else f"{totals} JOIN rule r"
+    tables = f"rule {clause} r JOIN {totals}" if CONTROL else f"{totals} JOIN rule {clause} r"
     return f"SELECT t.patient, r.id FROM {tables} ON t.total > r.most WHERE r.kind = 'opioid' AND r.state = 'NY' AND r.active"
 
 
