@@ -167,6 +167,17 @@ pub(crate) struct Block {
     pub bytes: usize,
 }
 
+impl Block {
+    pub fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.offset) << 64 | self.bytes as u128).to_le_bytes()
+    }
+
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
+        let both = u128::from_le_bytes(bytes);
+        Self { offset: (both >> 64) as u64, bytes: both as u64 as usize }
+    }
+}
+
 impl SpillFile<'_> {
     /// Takes the contents of `buffer`, and leaves it empty.
     pub fn append(&self, buffer: &mut Vec<u8>) -> Result<Block> {

@@ -5,6 +5,7 @@ use daybook_store::VersionRef;
 use daybook_value::{Result, Text, Value, cell, key};
 
 use super::Row;
+use super::packing::{Packed, put_bytes, put_whole};
 use super::past::Past;
 use crate::tree::{Scan, Versions};
 use crate::{Env, Slots};
@@ -67,6 +68,30 @@ impl Row {
         };
         held.set(version);
         held.until = until;
+    }
+
+    /// Appends the version that it holds of the scan.
+    pub(super) fn save_held(&self, scan: &Scan, out: &mut Vec<u8>) {
+        let (_, held) = self
+            .held
+            .iter()
+            .find(|it| it.0 == scan.slots.first)
+            .expect("the scan holds its versions");
+        let number = |position: Position| Value::Int(position.get() as i64);
+        put_bytes(out, held.get().key);
+        put_bytes(out, held.get().value);
+        put_whole(out, &number(held.position));
+        put_whole(out, &Value::Int(held.op as i64));
+        put_whole(out, &held.until.map_or(Value::Null, number));
+    }
+
+    pub(super) fn restore_held(&mut self, scan: &Scan, saved: &mut Packed) -> Result<()> {
+        let (key, value) = (saved.next_bytes(), saved.next_bytes());
+        let position = Position::new(saved.next_number() as u64);
+        let op = Op::try_from(saved.next_number() as u8)?;
+        let until = saved.next_value().as_int().map(|until| Position::new(until as u64));
+        self.hold(scan, &VersionRef { key, position, op, value }, until);
+        Ok(())
     }
 }
 

@@ -37,7 +37,7 @@ pub(super) fn open<'a>(
         }
         groups.add(grouping, part, row, env)
     })?;
-    if !spill.takes_the_rest(threads.iter().map(|groups| groups.bytes).sum()) {
+    if !spill.takes_the_rest(threads.iter().map(|groups| groups.bytes).sum(), 0) {
         return from_memory(threads, grouping, env);
     }
     parallel::map(threads, true, env, |groups| groups.write(grouping, &spill))?;
@@ -109,7 +109,7 @@ impl Groups {
         let calls = grouping.calls.len();
         drop(self.numbers);
         spill.write_with(self.records, |mut values, out| {
-            let number = values.next_value().as_int().unwrap_or_default() as usize;
+            let number = values.next_number();
             values.copy_whole(grouping.keys.len(), out);
             for accumulator in &self.accumulators[number * calls..][..calls] {
                 accumulator.save().iter().for_each(|value| put_whole(out, value));
@@ -133,7 +133,7 @@ fn from_memory<'a>(
             let mut parts = SmallVec::<[&[Accumulator]; 8]>::new();
             for entry in group.iter().rev() {
                 let mut values = pile.record(entry).values;
-                let number = values.next_value().as_int().unwrap_or_default() as usize;
+                let number = values.next_number();
                 parts.push(&partials[entry.owner as usize][number * calls..][..calls]);
                 values.unpack(&grouping.keys, row);
             }

@@ -24,7 +24,6 @@ mod rescan;
 mod row_keys;
 mod scan;
 mod simple;
-mod sliding;
 mod sort;
 mod sorted;
 mod spill;

@@ -87,7 +87,7 @@ pub(super) fn put_whole(bytes: &mut Vec<u8>, value: &Value) {
         Value::Text(text) => put_long(bytes, tag::LONG_TEXT, text.as_bytes()),
         Value::Numeric(number) => put_long(bytes, tag::LONG_NUMERIC, number.to_string().as_bytes()),
         Value::Padded(text) => put_long(bytes, tag::PADDED, text.as_bytes()),
-        Value::Bytes(body) => put_long(bytes, tag::BYTES, body),
+        Value::Bytes(body) => put_bytes(bytes, body),
         Value::Json(text) => put_long(bytes, tag::JSON, text.as_bytes()),
         Value::Jsonb(json) => {
             bytes.push(tag::JSONB);
@@ -141,6 +141,11 @@ fn put_long(bytes: &mut Vec<u8>, tag: u8, body: &[u8]) {
     bytes.extend_from_slice(body);
 }
 
+/// Appends bytes for [`Packed::next_bytes`].
+pub(super) fn put_bytes(bytes: &mut Vec<u8>, body: &[u8]) {
+    put_long(bytes, tag::BYTES, body);
+}
+
 /// A place among packed values.
 #[derive(Clone, Copy)]
 pub(super) struct Packed<'r> {
@@ -149,6 +154,24 @@ pub(super) struct Packed<'r> {
 }
 
 impl<'r> Packed<'r> {
+    /// Values that were packed whole.
+    pub fn whole(bytes: &'r [u8]) -> Self {
+        Self { bytes, others: &[] }
+    }
+
+    #[inline]
+    pub fn next_bytes(&mut self) -> &'r [u8] {
+        assert_eq!(self.take(), [tag::BYTES]);
+        let length = self.count();
+        self.slice(length)
+    }
+
+    /// A number that was packed as a `Value::Int`.
+    #[inline]
+    pub fn next_number(&mut self) -> usize {
+        self.next_value().as_int().expect("a number was packed") as usize
+    }
+
     #[inline]
     fn take<const N: usize>(&mut self) -> [u8; N] {
         let (taken, rest) =
@@ -276,6 +299,9 @@ impl<'r> Packed<'r> {
                 tag::NUMERIC => 10,
                 tag::UUID | tag::INTERVAL => 16,
                 tag::SHORT_TEXT => 1 + usize::from(self.bytes[same + 1]),
+                tag::LONG_TEXT..=tag::JSON => {
+                    size_of::<usize>() + Self::whole(&self.bytes[same + 1..]).count()
+                }
                 _ => {
                     out.extend_from_slice(self.slice(std::mem::take(&mut same)));
                     put_whole(out, &self.next_value());

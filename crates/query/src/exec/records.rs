@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 
 use daybook_value::{Result, Value, key};
 
-use super::packing::{Packed, put_other, put_short};
+use super::packing::{Packed, put_bytes, put_other, put_short};
 use crate::limits::RowBytes;
 use crate::tree::SortKey;
 use crate::{Env, Slot};
@@ -109,20 +109,18 @@ impl Records {
         Ok(daybook_memory::check()?)
     }
 
-    /// Adds a record that came from a disk.
-    pub fn push_whole(&mut self, record: Record) -> Result<()> {
-        self.push(head_of(record.key), 0, record.key, record.group.len(), [])?;
-        self.bytes.extend_from_slice(record.values.bytes);
+    /// Adds a record whose values are strings of bytes. Its key must be the only one of its kind.
+    pub fn push_bytes(&mut self, key: &[u8], group: usize, values: &[&[u8]]) -> Result<()> {
+        self.push(head_of(key), 0, key, group, [])?;
+        values.iter().for_each(|value| put_bytes(&mut self.bytes, value));
         Ok(())
     }
 
-    /// Keeps a little of its room.
-    pub fn clear(&mut self) {
-        if self.settled_bytes > 0 {
-            *self = Self::default();
+    /// Makes each entry's head that of its key, in place of a hash.
+    pub fn restore_heads(&mut self) {
+        for index in 0..self.entries.len() {
+            self.entries[index].head = head_of(self.record(&self.entries[index]).key);
         }
-        self.bytes.clear();
-        self.entries.clear();
     }
 
     #[inline]

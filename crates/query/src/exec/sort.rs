@@ -2,11 +2,10 @@
 
 use daybook_value::Result;
 
-use super::pile::Pile;
 use super::records::{Records, compare, head_of, put_sort_keys, values_in};
 use super::sorted::Sorted;
 use super::spill::{Pace, Spill};
-use super::{Row, Stream, parallel};
+use super::{Row, Stream};
 use crate::tree::SortKey;
 use crate::{Env, Slot};
 
@@ -68,16 +67,11 @@ pub(super) fn sorted<'a>(
             Some(count) if !spill.is_due_before(bytes, bytes / 2) => {
                 hand.trim(count, carried.len())
             }
-            None if !spill.is_due(bytes, pace) => Ok(()),
-            _ => spill.write(std::mem::take(records), carried.len()),
+            None => spill.relieve(records, carried.len(), pace),
+            Some(_) => spill.write(std::mem::take(records), carried.len()),
         }
     })?;
-    let held: Vec<_> = hands.into_iter().map(|hand| hand.records).collect();
-    if !spill.takes_the_rest(held.iter().map(Records::held_bytes).sum()) {
-        return Ok(Sorted::Held(Pile(held)));
-    }
-    parallel::map(held, true, env, |records| spill.write(records, carried.len()))?;
-    spill.finish().map(Sorted::Spilled)
+    spill.sorted(hands.into_iter().map(|hand| hand.records).collect(), carried.len())
 }
 
 /// One thread's rows.

@@ -3,7 +3,7 @@
 use daybook_value::Result;
 
 use super::pile::Pile;
-use super::records::{Entry, Record, Records};
+use super::records::{Entry, Record};
 use super::spill::{Merger, Runs};
 use super::{Flow, Out, Row, Stream};
 use crate::Env;
@@ -25,8 +25,7 @@ impl<'a> Sorted<'a> {
                 give(&mut Rows::Held { pile, entries, group: None }, row, out)
             }),
             Self::Spilled(runs) => Ok(Stream::new(runs.parts(), move |part, row, out| {
-                let (merger, gathered) = (runs.part(part, env)?, Pile(vec![Records::default()]));
-                give(&mut Rows::Spilled { merger, group: None, gathered }, row, out)
+                give(&mut Rows::Spilled { merger: runs.part(part, env)?, group: None }, row, out)
             })),
         }
     }
@@ -35,10 +34,10 @@ impl<'a> Sorted<'a> {
 /// What is left of one part's records. `group` is the one that it is in.
 pub(super) enum Rows<'r> {
     Held { pile: &'r Pile, entries: &'r [Entry], group: Option<&'r [u8]> },
-    Spilled { merger: Merger<'r>, group: Option<Vec<u8>>, gathered: Pile },
+    Spilled { merger: Merger<'r>, group: Option<Vec<u8>> },
 }
 
-impl Rows<'_> {
+impl<'r> Rows<'r> {
     /// The next record, of any group.
     #[inline]
     pub fn next(&mut self) -> Result<Option<Record<'_>>> {
@@ -57,7 +56,7 @@ impl Rows<'_> {
                 let next = entries.first().map(|entry| pile.record(entry));
                 Ok(next.filter(|it| Some(it.group) == *group).inspect(|_| *entries = &entries[1..]))
             }
-            Self::Spilled { merger, group, .. } => {
+            Self::Spilled { merger, group } => {
                 merger.next_if(|next| Some(next.group) == group.as_deref())
             }
         }
@@ -72,31 +71,21 @@ impl Rows<'_> {
                 *group = entries.first().map(|entry| pile.record(entry).group);
                 group.is_some()
             }
-            Self::Spilled { merger, group, .. } => {
+            Self::Spilled { merger, group } => {
                 let next = merger.peek()?;
                 next.inspect(|it| it.group.clone_into(group.get_or_insert_default())).is_some()
             }
         })
     }
 
-    /// All of the next group at once, so it must fit in memory.
-    pub fn whole_group(&mut self) -> Result<Option<(&Pile, &[Entry])>> {
-        match self {
-            Self::Held { pile, entries, .. } => {
-                let whole = pile.groups(entries).next();
-                Ok(whole.inspect(|it| *entries = &entries[it.len()..]).map(|it| (*pile, it)))
-            }
-            Self::Spilled { merger, group, gathered } => {
-                let Some(first) = merger.peek()? else { return Ok(None) };
-                let group = group.get_or_insert_default();
-                first.group.clone_into(group);
-                let records = &mut gathered.0[0];
-                records.clear();
-                while let Some(record) = merger.next_if(|next| next.group == group)? {
-                    records.push_whole(record)?;
-                }
-                Ok(Some((gathered, &gathered.0[0].entries)))
-            }
-        }
+    /// All of the next group at once, if it is in memory and its number of rows is `wanted`.
+    pub fn whole_group_if(
+        &mut self,
+        wanted: impl FnOnce(usize) -> bool,
+    ) -> Option<(&'r Pile, &'r [Entry])> {
+        let Self::Held { pile, entries, .. } = self else { return None };
+        let whole = pile.groups(entries).next().filter(|whole| wanted(whole.len()))?;
+        *entries = &entries[whole.len()..];
+        Some((pile, whole))
     }
 }

@@ -190,7 +190,7 @@ impl Planner<'_> {
         let (later, mut first_scan) = (deferred(&graph, &choices, &slots), None);
         let all_later: Slots = later.iter().flatten().copied().collect();
         let mut relations: Vec<_> = graph.relations.into_iter().map(Some).collect();
-        let mut outer: Option<Step> = None;
+        let (mut outer, mut earlier): (Option<Step>, Vec<Slot>) = (None, Vec::new());
         for (choice, later) in choices.into_iter().zip(later) {
             let Choice { member, access, mut conditions, guards, afterwards, rows, cost, .. } =
                 choice;
@@ -222,6 +222,8 @@ impl Planner<'_> {
                 }
                 carried.push(ordinal);
             }
+            let (outer_carried, deferred) = (earlier.clone(), first_scan.clone());
+            earlier.extend(&carried);
             if let (None, Op::Scan(plan), false) = (&outer, &mut inner.op, all_later.is_empty()) {
                 plan.defer(&slots, &all_later);
                 first_scan = Some(plan.scan.clone());
@@ -233,8 +235,18 @@ impl Planner<'_> {
                 _ => {
                     let outer = outer.unwrap_or_else(|| Step::new(Op::OneRow, 1.0, 0.0));
                     let (order, cost) = (outer.order.clone(), outer.cost + cost);
-                    let join =
-                        JoinStep { outer, inner, kind, method, conditions, guards, whole, carried };
+                    let join = JoinStep {
+                        outer,
+                        inner,
+                        kind,
+                        method,
+                        conditions,
+                        guards,
+                        whole,
+                        carried,
+                        outer_carried,
+                        deferred,
+                    };
                     Step { order, ..Step::new(Op::Join(Box::new(join)), rows, cost) }
                 }
             }

@@ -139,6 +139,9 @@ pub(crate) struct JoinStep {
     pub whole: Option<Step>,
     /// The inner side's wanted slots.
     pub carried: Vec<Slot>,
+    /// The outer side's, and the scan that some of them are yet to be decoded from.
+    pub outer_carried: Vec<Slot>,
+    pub deferred: Option<Scan>,
 }
 
 #[derive(Debug)]

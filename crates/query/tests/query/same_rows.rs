@@ -128,7 +128,7 @@ fn a_condition_that_fails_only_on_rows_that_the_join_drops_fails_in_no_plan() {
 }
 
 /// Row 5 of `rx` has a code that is no number, and no fill. Fills 290 and up have such days.
-const ODD_VALUES: &str = "
+pub const ODD_VALUES: &str = "
     CREATE TABLE rx (id INT, code TEXT, patient INT, PRIMARY KEY (id));
     CREATE INDEX rx_patient ON rx (patient);
     CREATE TABLE fill (id INT, rx INT, code INT, days TEXT, PRIMARY KEY (id));

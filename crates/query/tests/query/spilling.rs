@@ -13,6 +13,7 @@ use crate::agreement::{CORPUS, lines};
 use crate::database::{Database, answer, answer_with};
 use crate::distorted::Distorted;
 use crate::random::{Generator, TABLES, seeds};
+use crate::same_rows::ODD_VALUES;
 use crate::watched_disk::WatchedDisk;
 
 struct Rig {
@@ -106,8 +107,40 @@ fn ties_spellings_and_sums_of_floats_survive_many_runs_and_parts() {
         "SELECT k + n FROM big EXCEPT SELECT id * 2 FROM big",
         "SELECT id, lag(id) OVER (PARTITION BY k % 999 ORDER BY n) FROM big",
         "SELECT id, rank() OVER w, sum(k) OVER w FROM big WINDOW w AS (ORDER BY k % 77)",
+        "SELECT id, sum(id) OVER (ORDER BY k RANGE BETWEEN 30 PRECEDING AND 2 FOLLOWING) FROM big",
+        "SELECT lead(id, k % 9000) OVER w, ntile(7) OVER w, cume_dist() OVER w,
+           last_value(id) OVER (w GROUPS BETWEEN 1 PRECEDING AND 40 FOLLOWING)
+         FROM big WINDOW w AS (PARTITION BY id % 10 = 0 ORDER BY k / 3)",
+        "SELECT x.id, y.id FROM big x JOIN big y USING (k)",
+        "SELECT x.id, x.n, y.n FROM big x FULL JOIN big y ON nullif(x.k, x.id % 900) = y.k + 5000",
+        "SELECT x.id, y.id FROM big x LEFT JOIN big y ON x.k = y.k % 40 AND x.id % 7 = y.id % 7",
+        "SELECT id FROM big x WHERE NOT EXISTS (SELECT FROM big y WHERE y.k / 2 = x.k)",
+        "SELECT id FROM big x WHERE EXISTS (SELECT FROM big y WHERE y.k / 400 = x.k AND y.id > x.id)",
     ] {
         assert!(rig.compare(sql, 6, 50_000..400_000), "{sql} did not spill");
+    }
+}
+
+#[test]
+fn a_join_on_disk_meets_errors_where_one_in_memory_does() {
+    let rig = Rig::new(ODD_VALUES, ScratchLimits::default());
+    let (rx, fill) = ("(SELECT * FROM rx OFFSET 0) rx", "(SELECT * FROM fill OFFSET 0) f");
+    let failing = "(SELECT id, 1 / (200 - id) AS one FROM rx OFFSET 0) rx";
+    for from in [
+        format!("{rx} JOIN {fill} ON rx.code::int = f.code"),
+        format!("{rx} LEFT JOIN {fill} ON rx.id >= f.rx + 5 AND rx.code::int = f.code - 5"),
+        format!("{rx} JOIN {fill} ON rx.id > f.rx AND rx.code::int = f.code + 5"),
+        format!("{fill} JOIN {rx} ON rx.id >= f.rx AND rx.code::int = f.code"),
+        format!(
+            "{fill} JOIN {rx} ON rx.id <= f.rx AND rx.id + 3 > f.rx AND rx.code::int = f.days::int"
+        ),
+        format!("{failing} JOIN {fill} ON rx.id + rx.one = f.rx"),
+        format!("{failing} JOIN {fill} ON rx.id = f.rx AND rx.one >= 0"),
+    ] {
+        for limit in ["1", "4", "150", "250", "ALL"] {
+            let sql = format!("SELECT rx.id, f.id FROM {from} LIMIT {limit}");
+            assert!(rig.compare(&sql, 8, 8..4_000), "{sql} did not spill");
+        }
     }
 }
 
@@ -167,6 +200,10 @@ fn what_passes_the_memory_limit_is_answered_on_any_number_of_cores() {
         format!("SELECT count(DISTINCT n), count(DISTINCT {text}) FROM {many}"),
         format!(
             "SELECT sum(l) FROM (SELECT lag(n) OVER (PARTITION BY n % 999 ORDER BY {text}) l FROM {many}) w"
+        ),
+        format!("SELECT sum(l) FROM (SELECT lag(n) OVER (ORDER BY {text}) l FROM {many}) w"),
+        format!(
+            "SELECT max(u.t), sum(t.n) FROM {many} LEFT JOIN (SELECT n, {text} AS t FROM {many} OFFSET 0) u USING (n)"
         ),
     ] {
         let (plan, _, snapshot) = rig.database.prepare(&sql).unwrap();

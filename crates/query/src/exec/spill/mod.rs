@@ -6,6 +6,7 @@
 
 mod merge;
 mod run;
+mod tape;
 
 use std::sync::OnceLock;
 
@@ -13,10 +14,14 @@ use daybook_value::Result;
 use parking_lot::Mutex;
 
 pub(super) use merge::{Merger, Runs};
+pub(super) use tape::Tape;
 
 use self::run::{Run, RunWriter};
 use super::packing::Packed;
+use super::parallel;
+use super::pile::Pile;
 use super::records::{Record, Records};
+use super::sorted::Sorted;
 use crate::scratch::SpillFile;
 use crate::{Context, Env};
 
@@ -27,13 +32,13 @@ const MOST_RUN_ROWS: usize = 1 << 20;
 const LOOK_BYTES: usize = 64 << 10;
 
 /// What one thread of a step that spills may hold: a quarter of the statement's memory in all.
-fn share_bytes(env: &Env) -> usize {
+pub(super) fn share_bytes(env: &Env) -> usize {
     let limits = &env.context.limits;
     limits.spill_above_bytes.unwrap_or(limits.memory_bytes / 4 / env.cores())
 }
 
 /// Small enough that a share holds one each from hundreds of runs.
-fn block_bytes(env: &Env) -> usize {
+pub(super) fn block_bytes(env: &Env) -> usize {
     let share = share_bytes(env);
     (share / 512).clamp(4 << 10, 64 << 10).min(share / 4)
 }
@@ -88,7 +93,7 @@ impl<'a> Spill<'a> {
     }
 
     /// A disk with less room than the statement has memory could fail one that would have fitted.
-    fn is_pressed(&self, more_bytes: usize) -> bool {
+    pub fn is_pressed(&self, more_bytes: usize) -> bool {
         let Context { scratch, limits, .. } = self.env.context;
         daybook_memory::is_short_of(more_bytes)
             && (self.has_begun()
@@ -96,12 +101,12 @@ impl<'a> Spill<'a> {
     }
 
     /// Whether a step that has had all its rows, and still holds `bytes`, should write those too.
-    /// Other steps may need the room before it is done with them.
-    pub fn takes_the_rest(&self, bytes: usize) -> bool {
-        self.has_begun() || bytes >= LOOK_BYTES && self.is_pressed(0)
+    /// Other steps may need the room before it is done with them. To keep them takes `more_bytes`.
+    pub fn takes_the_rest(&self, bytes: usize, more_bytes: usize) -> bool {
+        self.has_begun() || bytes >= LOOK_BYTES && self.is_pressed(more_bytes)
     }
 
-    fn file(&self) -> Result<&SpillFile<'a>> {
+    pub fn file(&self) -> Result<&SpillFile<'a>> {
         self.env.may_wait()?;
         let scratch = self.env.context.scratch.expect("nothing is due without a disk");
         self.file.get_or_init(|| scratch.create()).as_ref().map_err(Clone::clone)
@@ -133,6 +138,24 @@ impl<'a> Spill<'a> {
             self.runs.lock().push(run);
         }
         Ok(())
+    }
+
+    /// Writes a thread's records if they are due.
+    #[inline]
+    pub fn relieve(&self, records: &mut Records, width: usize, pace: &mut Pace) -> Result<()> {
+        if !self.is_due(records.held_bytes(), pace) {
+            return Ok(());
+        }
+        self.write(std::mem::take(records), width)
+    }
+
+    /// All that was written, and what the threads still hold.
+    pub fn sorted(self, held: Vec<Records>, width: usize) -> Result<Sorted<'a>> {
+        if !self.takes_the_rest(held.iter().map(Records::held_bytes).sum(), 0) {
+            return Ok(Sorted::Held(Pile(held)));
+        }
+        parallel::map(held, true, self.env, |records| self.write(records, width))?;
+        self.finish().map(Sorted::Spilled)
     }
 
     pub fn finish(self) -> Result<Runs<'a>> {

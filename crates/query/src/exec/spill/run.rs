@@ -121,7 +121,7 @@ impl<'r> RunReader<'r> {
 
     #[inline]
     pub fn record(&self) -> Record<'_> {
-        let values = Packed { bytes: &self.buffer[self.key.end..self.end], others: &[] };
+        let values = Packed::whole(&self.buffer[self.key.end..self.end]);
         Record { key: self.key(), group: &self.key()[..self.group_bytes], values }
     }
 }

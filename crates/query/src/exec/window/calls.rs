@@ -1,84 +1,23 @@
-//! Window functions. The rows are sorted, and each partition is worked out on its own.
+//! What each window function gives for the rows of one partition.
 
 use std::ops::Range;
 
 use daybook_value::{Aggregate, Result, SqlError, SqlState, Value};
 
-use super::group::accumulate;
-use super::pile::Pile;
-use super::records::Entry;
 use super::sliding::Sliding;
-use super::sort::{Order, sorted};
-use super::{Row, Stream};
-use crate::tree::{Edge, SortKey, Window, WindowCall, WindowFunction};
+use super::store::Store;
+use crate::exec::Row;
+use crate::exec::group::accumulate;
+use crate::tree::{Edge, WindowCall, WindowFunction};
 use crate::{Env, Expr, Slot};
 
-pub(super) fn open<'a>(
-    input: Stream,
-    window: &'a Window,
-    carried: &'a [Slot],
-    row: &Row,
-    env: &'a Env,
-) -> Result<Stream<'a>> {
-    let keys: Vec<_> = window
-        .partition
-        .iter()
-        .cloned()
-        .map(SortKey::ascending)
-        .chain(window.order.iter().cloned())
-        .collect();
-    // What the calls read comes first in each record, so that it can be unpacked alone.
-    let read = crate::expr::slots_of(window.calls.iter().flat_map(|(_, call)| call.exprs()));
-    let (inputs, others): (Vec<_>, Vec<_>) = carried.iter().partition(|slot| read.contains(slot));
-    let (input_count, slots) = (inputs.len(), [inputs, others].concat());
-    let order = Order { keys: &keys, group_keys: window.partition.len(), first: None };
-    let rows = sorted(&input, order, &slots, row, env)?;
-    drop(input);
-    rows.into_stream(env, move |rows, row, out| {
-        let (mut results, mut peers) = (Vec::new(), Vec::new());
-        while let Some((pile, entries)) = rows.whole_group()? {
-            peers.clear();
-            peers.extend((0..entries.len()).filter(|&i| {
-                i == 0 || pile.record(&entries[i - 1]).key != pile.record(&entries[i]).key
-            }));
-            peers.push(entries.len());
-            let descending = window.order.first().is_some_and(|key| key.descending);
-            let mut partition = Partition {
-                pile,
-                entries,
-                peers: &peers,
-                inputs: &slots[..input_count],
-                descending,
-                row,
-                env,
-            };
-            results.clear();
-            for (_, call) in &window.calls {
-                partition.work_out(call, &mut results)?;
-            }
-            for (index, entry) in entries.iter().enumerate() {
-                row.tick(env)?;
-                pile.record(entry).values.unpack(&slots, row);
-                for (place, (slot, _)) in window.calls.iter().enumerate() {
-                    row[slot.0] = std::mem::take(&mut results[place * entries.len() + index]);
-                }
-                out(row)?;
-            }
-        }
-        Ok(())
-    })
-}
-
-struct Partition<'p> {
-    pile: &'p Pile,
-    entries: &'p [Entry],
-    /// Where each group of peers starts, and then the number of rows.
-    peers: &'p [usize],
-    inputs: &'p [Slot],
-    descending: bool,
+pub(super) struct Partition<'p, S> {
+    pub store: &'p mut S,
+    pub inputs: &'p [Slot],
+    pub descending: bool,
     /// Scratch space for evaluating.
-    row: &'p mut Row,
-    env: &'p Env<'p>,
+    pub row: &'p mut Row,
+    pub env: &'p Env<'p>,
 }
 
 /// A row, and the number of its group of peers.
@@ -88,9 +27,9 @@ struct Place {
     group: usize,
 }
 
-impl Partition<'_> {
+impl<S: Store> Partition<'_, S> {
     fn load(&mut self, index: usize) -> Result<()> {
-        self.pile.record(&self.entries[index]).values.unpack(self.inputs, self.row);
+        self.store.load(index, self.inputs, self.row)?;
         self.row.tick(self.env)
     }
 
@@ -101,24 +40,25 @@ impl Partition<'_> {
         expr.eval(self.row, self.env)
     }
 
-    /// Appends the call's result for each row.
-    fn work_out(&mut self, call: &WindowCall, results: &mut Vec<Value>) -> Result<()> {
+    /// Stores the result for each row of the call at this `place`.
+    pub fn work_out(&mut self, call: &WindowCall, place: usize) -> Result<()> {
         if call.function == WindowFunction::Ntile {
-            return self.tiles(&call.args[0], results);
+            return self.tiles(&call.args[0], place);
         }
         let mut running = None;
-        for (group, bounds) in self.peers.windows(2).enumerate() {
-            for index in bounds[0]..bounds[1] {
+        for group in 0..self.store.groups() {
+            for index in self.store.start_of(group)?..self.store.start_of(group + 1)? {
                 self.row.tick(self.env)?;
-                results.push(self.result(call, Place { index, group }, &mut running)?);
+                let result = self.result(call, Place { index, group }, &mut running)?;
+                self.store.push_result(place, result)?;
             }
         }
         Ok(())
     }
 
     /// As in PostgreSQL, the numbering starts at the first row whose argument is not NULL.
-    fn tiles(&mut self, argument: &Expr, results: &mut Vec<Value>) -> Result<()> {
-        let (count, mut start) = (self.entries.len(), None);
+    fn tiles(&mut self, argument: &Expr, place: usize) -> Result<()> {
+        let (count, mut start) = (self.store.rows(), None);
         for index in 0..count {
             self.row.tick(self.env)?;
             if start.is_none() {
@@ -127,7 +67,8 @@ impl Partition<'_> {
                 start = tiles.map(|tiles| (index, tiles));
             }
             let tile = start.map(|(first, tiles)| tile_of(index - first, count, tiles));
-            results.push(tile.map_or(Value::Null, |tile| Value::Int(tile as i64 + 1)));
+            let tile = tile.map_or(Value::Null, |tile| Value::Int(tile as i64 + 1));
+            self.store.push_result(place, tile)?;
         }
         Ok(())
     }
@@ -139,17 +80,17 @@ impl Partition<'_> {
         running: &mut Option<Sliding>,
     ) -> Result<Value> {
         let (Place { index, group }, count, args) =
-            (place, self.entries.len(), call.args.as_slice());
+            (place, self.store.rows(), call.args.as_slice());
         let number = |from_zero: usize| Value::Int(from_zero as i64 + 1);
         let chosen = match &call.function {
             WindowFunction::RowNumber => return Ok(number(index)),
-            WindowFunction::Rank => return Ok(number(self.peers[group])),
+            WindowFunction::Rank => return Ok(number(self.store.start_of(group)?)),
             WindowFunction::DenseRank => return Ok(number(group)),
             WindowFunction::PercentRank => {
-                return Ok((self.peers[group] as f64 / (count - 1).max(1) as f64).into());
+                return Ok((self.store.start_of(group)? as f64 / (count - 1).max(1) as f64).into());
             }
             WindowFunction::CumeDist => {
-                return Ok((self.peers[group + 1] as f64 / count as f64).into());
+                return Ok((self.store.start_of(group + 1)? as f64 / count as f64).into());
             }
             WindowFunction::Ntile => unreachable!("tiles are numbered all at once"),
             WindowFunction::Aggregate(function) => {
@@ -201,7 +142,7 @@ impl Partition<'_> {
 
     /// The frame's first row, or with `is_end` the row after its last.
     fn edge(&mut self, edge: &Edge, is_end: bool, place: Place) -> Result<usize> {
-        let (count, past) = (self.entries.len(), usize::from(is_end));
+        let (count, past) = (self.store.rows(), usize::from(is_end));
         let mut step = |from: usize, distance: &Expr, preceding: bool| {
             let distance = self.distance(distance)?.as_int().unwrap_or_default() as usize;
             Ok::<_, SqlError>(if preceding {
@@ -217,12 +158,12 @@ impl Partition<'_> {
             }
             Edge::Groups { distance, preceding } => {
                 let group = step(place.group, distance, *preceding)?;
-                Ok(self.peers.get(group).copied().unwrap_or(count))
+                self.store.start_of(group)
             }
             Edge::Range { key, distance, shift } => {
                 let args = [self.at(key, place.index)?, self.distance(distance)?];
                 if args[0].is_null() {
-                    return Ok(self.peers[place.group + past]);
+                    return self.store.start_of(place.group + past);
                 }
                 self.search(
                     key,
@@ -236,7 +177,7 @@ impl Partition<'_> {
 
     /// The first row whose key reaches `bound`, or with `is_end` passes it. Row `own` is not NULL.
     fn search(&mut self, key: &Expr, bound: &Value, is_end: bool, own: usize) -> Result<usize> {
-        let (mut low, mut high) = (0, self.entries.len());
+        let (mut low, mut high) = (0, self.store.rows());
         while low < high {
             let middle = low.midpoint(high);
             let side = match self.at(key, middle)? {
