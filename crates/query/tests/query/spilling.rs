@@ -107,7 +107,7 @@ fn ties_spellings_and_sums_of_floats_survive_many_runs_and_parts() {
         "SELECT k + n FROM big EXCEPT SELECT id * 2 FROM big",
         "SELECT id, lag(id) OVER (PARTITION BY k % 999 ORDER BY n) FROM big",
         "SELECT id, rank() OVER w, sum(k) OVER w FROM big WINDOW w AS (ORDER BY k % 77)",
-        "SELECT id, sum(id) OVER (ORDER BY k RANGE BETWEEN 30 PRECEDING AND 2 FOLLOWING) FROM big",
+        "SELECT id, sum(id) OVER (ORDER BY k RANGE BETWEEN 30 PRECEDING AND 2 FOLLOWING) FROM big WHERE id < 9000",
         "SELECT lead(id, k % 9000) OVER w, ntile(7) OVER w, cume_dist() OVER w,
            last_value(id) OVER (w GROUPS BETWEEN 1 PRECEDING AND 40 FOLLOWING)
          FROM big WINDOW w AS (PARTITION BY id % 10 = 0 ORDER BY k / 3)",
@@ -115,7 +115,7 @@ fn ties_spellings_and_sums_of_floats_survive_many_runs_and_parts() {
         "SELECT x.id, x.n, y.n FROM big x FULL JOIN big y ON nullif(x.k, x.id % 900) = y.k + 5000",
         "SELECT x.id, y.id FROM big x LEFT JOIN big y ON x.k = y.k % 40 AND x.id % 7 = y.id % 7",
         "SELECT id FROM big x WHERE NOT EXISTS (SELECT FROM big y WHERE y.k / 2 = x.k)",
-        "SELECT id FROM big x WHERE EXISTS (SELECT FROM big y WHERE y.k / 400 = x.k AND y.id > x.id)",
+        "SELECT id FROM big x WHERE id < 300 AND EXISTS (SELECT FROM big y WHERE y.k / 400 = x.k / 300 AND y.id > x.id * 101)",
     ] {
         assert!(rig.compare(sql, 6, 50_000..400_000), "{sql} did not spill");
     }
@@ -134,10 +134,13 @@ fn a_join_on_disk_meets_errors_where_one_in_memory_does() {
         format!(
             "{fill} JOIN {rx} ON rx.id <= f.rx AND rx.id + 3 > f.rx AND rx.code::int = f.days::int"
         ),
+        format!("{fill} LEFT JOIN {rx} ON rx.id + f.rx > 12 AND rx.code::int = f.code"),
+        format!("{fill} LEFT JOIN {rx} ON rx.id + f.rx <> 5 + f.id AND rx.code::int = f.code"),
+        format!("{fill} LEFT JOIN {rx} ON f.rx > 2 AND rx.code::int % 10 = f.days::int + 4"),
         format!("{failing} JOIN {fill} ON rx.id + rx.one = f.rx"),
         format!("{failing} JOIN {fill} ON rx.id = f.rx AND rx.one >= 0"),
     ] {
-        for limit in ["1", "4", "150", "250", "ALL"] {
+        for limit in ["1", "3", "4", "6", "150", "250", "ALL"] {
             let sql = format!("SELECT rx.id, f.id FROM {from} LIMIT {limit}");
             assert!(rig.compare(&sql, 8, 8..4_000), "{sql} did not spill");
         }
