@@ -30,6 +30,16 @@ and frees spill files when less than 2 GiB is left. Reserving the store's whole 
 
 **A nearly full disk.** A statement that needs 80% of its memory was answered by 0.4.0, and must not now fail for want of disk. So a step begins to spill only if the disk has room for a whole memory limit.
 
+**Joins sort twice.** A join's rows must come in its outer side's order, and hash partitions lose that. So outer rows are numbered, sorted among the inner rows by key, given
+a copy of their matches, and sorted back. Matches of over 512 bytes are written once and pointed to, so no key need fit in memory. Pairing comes last, and an outer row's error waits for its place.
+Not taken: probing a table on disk costs a random read for each row, and running the outer side twice doubles with each join. The outer side is made whole before any row is given, which would
+change what `nextval` draws, so such statements' joins do not spill.
+
+**Windows** read a partition in any order, so one that is large goes on paged lists, with a cache. Results are still worked out call by call, so the same error comes first.
+
+**Wide rows.** A part could run sixteen batches ahead, and a batch holds at least one row. Rows of 2 MB passed in 128 MiB on one core and were refused on eight. A wide row now counts as several batches.
+Each thread still holds one.
+
 **Threads by memory.** Each thread may have about 3 MiB of rows on their way to the client. With 12 MiB and 32 cores that alone would be refused, so a statement gets a core for each 16 MiB.
 
 `Limits::spill_above_bytes` makes steps spill early. It is off, since it gains nothing but tests of small tables.
@@ -48,6 +58,8 @@ So these show only that nothing large changed: the two columns in memory differ 
 | Float average, 90 groups | 3.27 | 3.54 | 2.91 |
 | `count(DISTINCT)`, 90 groups | 4.03 | 4.02 | 3.33 |
 | `lag()` by patient | 2.12 | 2.34 | 2.41 |
+
+A later run, at a load of 80, had a self-join at 8.81, 8.63 and 9.02, and one window over all rows at 5.00, 4.98 and 3.89. It had the grouping at 3.94, 4.84 and 5.57, so the noise is at least that large.
 
 The script `groups_outgrow_memory` sends 64 large groupings, 32 at a time. Before, 42 or more were refused. After, none was, in two runs, and the process peaked at 3,581 and 3,200 MiB, against 3,985.
 

@@ -172,6 +172,13 @@ struct Batch<T> {
     bytes: usize,
 }
 
+impl<T> Batch<T> {
+    #[inline]
+    fn size(&self) -> usize {
+        size_of_val(self.items.as_slice()) + self.bytes + self.rows
+    }
+}
+
 /// Appends a row's values to `values`, and returns the memory that they hold besides.
 #[inline]
 fn put_values(values: &mut Vec<Value>, outputs: &[Expr], row: &Row, env: &Env) -> Result<usize> {
@@ -307,7 +314,12 @@ impl Stream<'_> {
                 };
                 drop(guard);
                 // A send fails only when the consumer has gone, and then nobody wants the rest.
-                let send = &mut |batch| sender.send(Ok(batch)).map_err(|_| Halt::Enough);
+                let send = &mut |batch: Batch<T>| {
+                    // A wide row takes the places of as many batches as it is worth.
+                    let places = (batch.size() / BATCH_BYTES).min(BATCHES_AHEAD + 1);
+                    let mut all = [batch].into_iter().chain((1..places).map(|_| Batch::default()));
+                    all.try_for_each(|batch| sender.send(Ok(batch))).map_err(|_| Halt::Enough)
+                };
                 if let Err(Halt::Failed(error)) = self.produce(part, &mut row, put, send) {
                     drop(sender.send(Err(error)));
                 }
@@ -318,7 +330,9 @@ impl Stream<'_> {
             for batch in channels.iter().take(self.parts - first).flatten() {
                 let batch = batch?;
                 env.check()?;
-                take(batch)?;
+                if batch.rows > 0 {
+                    take(batch)?;
+                }
             }
             Ok(())
         })
@@ -336,7 +350,7 @@ impl Stream<'_> {
         let flow = (self.run)(part, row, &mut |row| {
             batch.bytes += put(&mut batch.items, row)?;
             batch.rows += 1;
-            if size_of_val(batch.items.as_slice()) + batch.bytes + batch.rows < BATCH_BYTES {
+            if batch.size() < BATCH_BYTES {
                 return Ok(());
             }
             let items = Vec::with_capacity(BATCH_BYTES * 9 / 8 / size_of::<T>());

@@ -132,6 +132,25 @@ fn a_sort_whose_rows_take_two_thirds_of_the_limit_fits() {
     }
 }
 
+#[test]
+fn wide_rows_that_wait_for_a_slow_client_fit_on_any_number_of_cores() {
+    let database = Database::new(TABLES);
+    let arm = "SELECT repeat('x', 2000000 + n) FROM generate_series(1, 20) n";
+    let (plan, _, snapshot) = database.prepare(&[arm; 8].join(" UNION ALL ")).unwrap();
+    let settings = daybook_value::Context::default();
+    for cores in [1, 8] {
+        let limits = Limits { memory_bytes: 128 << 20, cores, ..Limits::default() };
+        let context = Context { limits, ..Context::new(&settings) };
+        let rows = limits.account().charge(|| {
+            plan.execute(&Env::new(&snapshot, &[], &context), &mut |_| {
+                std::thread::sleep(Duration::from_millis(5));
+                Ok(())
+            })
+        });
+        assert_eq!(rows, Ok(160), "{cores}");
+    }
+}
+
 const ENDLESS: &str = "SELECT a.a FROM two a, two b, two c, two d, two e, two f, two g";
 
 #[test]

@@ -148,6 +148,19 @@ fn a_join_on_disk_meets_errors_where_one_in_memory_does() {
 }
 
 #[test]
+fn a_join_on_disk_gives_no_row_from_beyond_an_error() {
+    let rig = Rig::new(BIG, ScratchLimits::default());
+    let outer = "SELECT n + 0 / (20000 - n) AS id FROM generate_series(1, 20000) n
+        UNION ALL SELECT generate_series(1, 100)";
+    for limit in [19_999, 20_000] {
+        let join = "LEFT JOIN (SELECT id, k FROM big OFFSET 0) y USING (id)";
+        let sql = format!("SELECT k FROM (SELECT * FROM ({outer}) x {join}) t LIMIT {limit}");
+        assert_eq!(rig.database.run(&sql).is_ok(), limit < 20_000);
+        assert!(rig.compare(&sql, 6, 50_000..400_000));
+    }
+}
+
+#[test]
 fn values_of_every_type_come_back_from_disk_as_they_were() {
     let rig = Rig::new(TABLES, ScratchLimits::default());
     for value in [

@@ -1,6 +1,6 @@
 """Reports larger than `query_memory_mib` are answered, and their spill files do not outlast them.
 
-Steps: with 32 MiB of memory, sort, group and number 600,000 fills, and check each answer here. Then hold a spilled
+Steps: with 32 MiB of memory, sort, group, join and number 600,000 fills, and check each answer here. Then hold a spilled
 sort open, and cancel it, end its session, and kill its projection. Then pass `query_disk_mib`.
 Expected: the right rows; a file with no name and no plaintext, gone each time; 54000 at the limit.
 
@@ -57,6 +57,12 @@ def wrong_answers(db: psycopg.Connection) -> list[str]:
         ],
         "SELECT id, lag(id) OVER (PARTITION BY drug) FROM fill": [
             (fill[0], last[0] if last[2] == fill[2] else None) for last, fill in before
+        ],
+        "SELECT id, row_number() OVER (ORDER BY patient), drug FROM fill": [
+            (n, number, drug) for number, (n, _, drug) in enumerate(extract, 1)
+        ],
+        "SELECT a.id, b.drug FROM fill a LEFT JOIN (SELECT * FROM fill OFFSET 0) b ON b.id = a.patient": [
+            (n, FILLS[patient - 1][2] if patient else None) for n, patient, _ in FILLS
         ],
     }
     return [sql for sql, rows in expected.items() if db.execute(sql.encode()).fetchall() != rows]
