@@ -1,31 +1,22 @@
-//! What no row shows alone: that it is wider than the others, or that its quotation mark has a partner.
+//! What no row shows alone: that it ends unlike the others, or that its quotation mark has a partner.
 
 use super::error::{ImportError, LineProblem};
-use super::layout::Layout;
 use super::options::{Options, Quotes};
 use super::records::Record;
 
-/// A row's line, and its number of fields.
-#[derive(Clone, Copy)]
-struct Width {
-    line: u64,
-    fields: usize,
-}
-
 /// The rows of one pass so far.
-pub struct Fellows<'a> {
-    layout: &'a Layout,
+pub struct Fellows {
     keeps_inner_quotes: bool,
-    first: Option<Width>,
-    rows: u64,
+    /// The first row's number of fields, and its line.
+    first: Option<(usize, u64)>,
     /// Quotation marks inside fields that are not quoted.
     inner_quotes: usize,
 }
 
-impl<'a> Fellows<'a> {
-    pub fn new(layout: &'a Layout, options: &Options) -> Self {
+impl Fellows {
+    pub fn new(options: &Options) -> Self {
         let keeps_inner_quotes = options.quotes.is_some_and(|style| style != Quotes::Csv);
-        Self { layout, keeps_inner_quotes, first: None, rows: 0, inner_quotes: 0 }
+        Self { keeps_inner_quotes, first: None, inner_quotes: 0 }
     }
 
     pub fn admit(&mut self, record: &Record) -> Result<(), ImportError> {
@@ -36,32 +27,13 @@ impl<'a> Fellows<'a> {
                 return Err(LineProblem::InnerQuotes(text.into()).at(record.line));
             }
         }
-        self.rows += 1;
-        let this = Width { line: record.line, fields: record.width() };
+        // Under a header that ends with separators, all rows have as many, or all leave them out.
+        let this = (record.width(), record.line);
         let first = *self.first.get_or_insert(this);
-        let is_like_header = |row: Width| self.header().is_some_and(|it| it.fields == row.fields);
-        match this.fields == first.fields {
+        let ((found, line), (expected, other)) = (this.min(first), this.max(first));
+        match found == expected {
             true => Ok(()),
-            false if is_like_header(first) => Err(uneven(this, first)),
-            false if is_like_header(this) || first.fields > this.fields => Err(uneven(first, this)),
-            false => Err(uneven(this, first)),
+            false => Err(LineProblem::Uneven { found, other, expected }.at(line)),
         }
     }
-
-    /// A lone row has only the header for a fellow.
-    pub fn finish(self) -> Result<(), ImportError> {
-        match (self.rows, self.first, self.header()) {
-            (1, Some(row), Some(header)) if row.fields > header.fields => Err(uneven(row, header)),
-            _ => Ok(()),
-        }
-    }
-
-    fn header(&self) -> Option<Width> {
-        self.layout.header_width.map(|fields| Width { line: self.layout.header_line, fields })
-    }
-}
-
-fn uneven(odd: Width, other: Width) -> ImportError {
-    LineProblem::Uneven { found: odd.fields, other: other.line, expected: other.fields }
-        .at(odd.line)
 }

@@ -42,14 +42,39 @@ fn a_row_that_is_wider_than_its_fellows_is_refused() {
         ("a,b,c\n2,1,200,\n1,30,\n3,30,\n", "", 2),
         ("a,b,c,\n1,30,,\n2,1,200,,\n3,30,,\n", "", 3),
         ("a,b,c,\n1,30,,\n2,1,200\n3,30,,\n", "", 3),
-        ("a,b,c\n1,30,,\n2,1,200,,\n3,30,,\n", "", 3),
-        ("2,1,200,,\n1,30,,\n3,30,,\n", "--columns a,b,c", 1),
+        ("a,b,c\n1,30,,\n2,1,200,,\n3,30,,\n", "--trailing-separators 1", 3),
+        ("a,b,c\n1,30,,\n2,30,\n3,30,,\n", "--trailing-separators 1", 3),
+        ("2,1,200,,\n1,30,,\n3,30,,\n", "--columns a,b,c --trailing-separators 1", 1),
     ] {
         refused(file, "", flags, &[&format!("line {line}: it has"), "--skip-lines"]);
         let flags = format!("{flags} --skip-lines {line}");
         assert_eq!(rows(file, "", &flags), "1|30|NULL\n3|30|NULL");
     }
-    refused("a,b,c\n2,1,200,\n", "", "", &["line 2: it has 4 fields, but line 1 has 3"]);
+    refused("a,b,c\n2,1,200,\n", "", "", &["line 2: it has 4 fields, not 3"]);
+}
+
+#[test]
+fn only_the_header_or_the_user_can_say_that_rows_end_with_a_separator() {
+    let texts = "a text, b text, c text";
+    for row in ["x,1,200", "x,12,50", "x,Lee,Ann", "x,Lee, Jr", "x|day\\|night", "x;\"1\";2"] {
+        let separator = &row[1..2];
+        let header = ["a", "b", "c"].join(separator);
+        let wanted = rows(&format!("{header}\n{row}\n{row}\n"), texts, "");
+        for count in [1, 2] {
+            let (end, option) = (separator.repeat(count), format!("--trailing-separators {count}"));
+            let data = format!("{row}{end}\n{row}{end}\n");
+            for (file, flags) in
+                [(format!("{header}\n{data}"), ""), (data.clone(), "--columns a,b,c")]
+            {
+                refused(&file, texts, flags, &["fields, not 3", &option]);
+                refused(&file, texts, &format!("{flags} --trailing-separators 3"), &["says 3"]);
+                assert_eq!(rows(&file, texts, &format!("{flags} {option}")), wanted);
+            }
+            assert_eq!(rows(&format!("{header}{end}\n{data}"), texts, ""), wanted);
+        }
+    }
+    let flags = "--trailing-separators 1 --empty-rows null";
+    assert_eq!(rows("a,b\nx,y,\n,,\n", "", flags), "x|y\nNULL|NULL");
 }
 
 #[test]
@@ -96,7 +121,11 @@ fn a_header_whose_name_is_a_value_of_its_column_is_ambiguous() {
     refused("drug\nx\ndrug\n", "drug text", "", &["line 3", "--header-line 1"]);
     // As `export` writes it.
     assert_eq!(rows("drug\n\"drug\"\n", "", ""), "drug");
-    refused("9d188916-8390-282b-3ec2-73fce6e08649,Ann\n", "", "", &["line 1", "--columns"]);
+    for value in ["9d188916-8390-282b-3ec2-73fce6e08649", "TRUE", "08:30", "\\N"] {
+        let file = format!("Ann,{value}\nBo,x\n");
+        refused(&file, "", "", &["line 1", "--columns"]);
+        assert_eq!(rows(&file, "", "--header-line 1"), "Bo|x");
+    }
 }
 
 #[test]
@@ -131,6 +160,7 @@ fn a_date_column_takes_every_year_in_each_spelling() {
         ("01/02/0044 BC", "--dates"),
         ("31/03/12024 10:00", "time of day"),
         ("2024010112", "not a date"),
+        ("01022024", "not a date"),
         ("today", "not a date"),
         ("0000-01-01", "calendar"),
         ("29 Feb 10100", "out of range"),
