@@ -61,6 +61,14 @@ So these show only that nothing large changed: the two columns in memory differ 
 
 A later run, at a load of 80, had a self-join at 8.81, 8.63 and 9.02, and one window over all rows at 5.00, 4.98 and 3.89. It had the grouping at 3.94, 4.84 and 5.57, so the noise is at least that large.
 
+To lessen it, both builds took turns on one core, 21 times, with 300,000 fills in memory. The median ratio of new to old was 1.04 for the sort, 1.06 for the join, 1.03 and 1.02 for the
+float average and `count(DISTINCT)`, and 0.97 to 1.01 for the other five. So sorts and joins may pay a few percent in this profile. The release profile has not been measured.
+
+With 30 million fills, default settings and eight cores, one run each took 3.3 s for the sort, 6.9 for 7.5 million groups, 4.8 for the float average, 5.9 for `count(DISTINCT)`,
+4.0 for `lag()` by patient, 11.2 for a self-join and 15.8 for one window over all rows, which runs on one thread.
+
+Twelve shapes of report, each at 19 sizes that span the point where they start to spill, were all answered with 12 MiB and with 96.
+
 The script `groups_outgrow_memory` sends 64 large groupings, 32 at a time. Before, 42 or more were refused. After, none was, in two runs, and the process peaked at 3,581 and 3,200 MiB, against 3,985.
 
 ## Wrong guesses
