@@ -2,11 +2,10 @@
 
 use daybook_value::Result;
 
-use super::pile::Pile;
 use super::records::{Records, compare, head_of, put_sort_keys, values_in};
 use super::sorted::Sorted;
 use super::spill::{Pace, Spill};
-use super::{Row, Stream, parallel};
+use super::{Row, Stream};
 use crate::tree::SortKey;
 use crate::{Env, Slot};
 
@@ -17,8 +16,6 @@ pub(super) struct Order<'k> {
     pub group_keys: usize,
     /// Only this many rows are wanted, so later ones may be left out. It is above zero.
     pub first: Option<usize>,
-    /// The reader needs all the rows in memory at once, so a disk could only make them larger.
-    pub is_read_whole: bool,
 }
 
 pub(super) fn open<'a>(
@@ -32,8 +29,7 @@ pub(super) fn open<'a>(
 ) -> Result<Stream<'a>> {
     let first = first.filter(|&first| first > 0);
     let group_keys = distinct_on.filter(|_| first.is_none()).unwrap_or(keys.len());
-    let order = Order { keys, group_keys, first, is_read_whole: false };
-    let rows = sorted(&input, order, carried, row, env)?;
+    let rows = sorted(&input, Order { keys, group_keys, first }, carried, row, env)?;
     drop(input);
     rows.into_stream(env, move |rows, row, out| {
         while distinct_on.is_none() || rows.next_group()? {
@@ -71,16 +67,11 @@ pub(super) fn sorted<'a>(
             Some(count) if !spill.is_due_before(bytes, records.packed_bytes() / 2) => {
                 hand.trim(count, carried.len())
             }
-            None if order.is_read_whole || !spill.is_due(bytes, pace) => Ok(()),
-            _ => spill.write(std::mem::take(records), carried.len()),
+            None => spill.relieve(records, carried.len(), pace),
+            Some(_) => spill.write(std::mem::take(records), carried.len()),
         }
     })?;
-    let held: Vec<_> = hands.into_iter().map(|hand| hand.records).collect();
-    if order.is_read_whole || !spill.takes_the_rest(held.iter().map(Records::held_bytes).sum()) {
-        return Ok(Sorted::Held(Pile(held)));
-    }
-    parallel::map(held, true, env, |records| spill.write(records, carried.len()))?;
-    spill.finish().map(Sorted::Spilled)
+    spill.sorted(hands.into_iter().map(|hand| hand.records).collect(), carried.len())
 }
 
 /// One thread's rows.
