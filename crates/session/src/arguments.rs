@@ -156,10 +156,11 @@ impl Arguments {
         }
         let ((given, values), (read, _)) = (self.given(), self.typed());
         let recorded = |((&from, &to), value): ((&Type, &Type), &Value)| {
-            let cast = Cast::resolve(from, to, Coercion::Assignment).ok();
-            let reads_clock =
-                cast.is_some_and(|it| it.dependence_for(value) > Dependence::Settings);
-            if from == Type::Unknown && reads_clock { from } else { to }
+            let reads_clock = || {
+                let cast = Cast::resolve(from, to, Coercion::Assignment);
+                cast.is_ok_and(|it| it.dependence_for(value) > Dependence::Settings)
+            };
+            if from == Type::Unknown && reads_clock() { from } else { to }
         };
         given.iter().zip(read).zip(values).map(recorded).collect()
     }

@@ -107,8 +107,9 @@ impl Identity {
     /// Call it once the job has run, and so has read its arguments.
     pub fn of(job: &Job, as_given: Fingerprint) -> Self {
         let argument_types = job.call.arguments.types_to_record();
-        let as_read =
-            (!argument_types.is_empty()).then(|| Fingerprint::read_as(job, &argument_types));
+        let is_converted =
+            !argument_types.is_empty() && argument_types != job.call.arguments.given().0;
+        let as_read = is_converted.then(|| Fingerprint::read_as(job, &argument_types));
         let fingerprint = as_read.flatten().unwrap_or(as_given);
         Self {
             fingerprint,
