@@ -1,6 +1,6 @@
 //! Parsed statements and their plans, shared by every session.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
@@ -14,6 +14,7 @@ use crate::derived::{Derived, Keeper};
 use crate::host::WatchedNames;
 use crate::permit::Needs;
 use crate::pool::CommonShare;
+use crate::request::Fingerprint;
 use crate::{Column, Layout, Outcome, Rows, Tag, syntax};
 
 /// For the statements' texts. Their trees and plans are the [`Keeper`]'s.
@@ -28,6 +29,8 @@ pub struct Source {
     pub sql: Box<str>,
     pub at: Option<ReadClause>,
     pub outline: syntax::Outline,
+    /// See [`Fingerprint::shape_of`].
+    pub shape: OnceLock<Fingerprint>,
     pub is_write: bool,
     is_insert: bool,
     /// It is a query with `FOR UPDATE`.
@@ -166,6 +169,7 @@ impl Source {
             has_parameter_as_key: syntax::has_parameter_as_key(&statement),
             at,
             outline: syntax::Outline::of(sql),
+            shape: OnceLock::new(),
             is_write: daybook_write::is_write(&statement),
             is_insert: daybook_write::is_insert(&statement),
             is_shared,

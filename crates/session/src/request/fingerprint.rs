@@ -111,7 +111,7 @@ impl Fingerprint {
 
     pub fn shape_of(job: &Job) -> Option<Self> {
         let Action::Planned(source) = job.call.action() else { return None };
-        Some(Self::shape(job.shared(), &source.outline))
+        Some(*source.shape.get_or_init(|| Self::shape(job.shared(), &source.outline)))
     }
 
     /// Whether a record of version 1 or 2 could have this for a `COPY` or a `LOCK`. Those hashed
