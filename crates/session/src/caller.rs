@@ -26,6 +26,7 @@ use crate::holdings::SessionHoldings;
 use crate::lockout::Admission;
 use crate::permit::Standing;
 use crate::pins::Pins;
+use crate::request::UsualDigest;
 use crate::witness::Unsent;
 use crate::{Engine, errors};
 
@@ -63,6 +64,7 @@ pub(crate) struct Caller {
     pub activity: Mutex<Activity>,
     /// For its statements' random values.
     pub seed: [u8; 32],
+    pub usual_digest: UsualDigest,
     pub unsent: Unsent,
     /// Each thread that is working for the caller holds a clone.
     pub long_work: Arc<()>,
@@ -226,6 +228,7 @@ impl Engine {
                     task: Mutex::default(),
                     activity: Mutex::new(Activity::new()),
                     seed: random(),
+                    usual_digest: UsualDigest::default(),
                     unsent: Unsent::default(),
                     long_work: Arc::default(),
                 })))));

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daybook_lock::Mutex;
+use daybook_value::Text;
 use serde::{Deserialize, Serialize};
 
 use super::Fingerprint;
@@ -32,6 +33,10 @@ impl SettingsRead {
     }
 }
 
+/// A session's latest digest of a statement that read no setting, with the person that it was for.
+#[derive(Default)]
+pub struct UsualDigest(Mutex<Option<(Text, Fingerprint)>>);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Circumstances {
     settings: Vec<String>,
@@ -44,10 +49,20 @@ impl Circumstances {
     pub fn of(job: &Job) -> Self {
         let names = job.settings_read.0.as_ref();
         let settings = names.map_or_else(Vec::new, |it| it.lock().iter().cloned().collect());
-        Self { digest: Fingerprint::of_circumstances(job, &settings), settings }
+        Self { digest: digest(job, &settings), settings }
     }
 
     pub fn hold_for(&self, job: &Job) -> bool {
-        self.digest == Fingerprint::of_circumstances(job, &self.settings)
+        self.digest == digest(job, &self.settings)
     }
+}
+
+fn digest(job: &Job, settings: &[String]) -> Fingerprint {
+    let hash = || Fingerprint::of_circumstances(job, settings);
+    if !settings.is_empty() {
+        return hash();
+    }
+    let (mut usual, person) = (job.caller.usual_digest.0.lock(), &job.settings.person);
+    usual.take_if(|(known, _)| known != person);
+    usual.get_or_insert_with(|| (person.clone(), hash())).1
 }
