@@ -15,6 +15,7 @@ use crate::host::WatchedNames;
 use crate::permit::Needs;
 use crate::pool::CommonShare;
 use crate::request::Fingerprint;
+use crate::transaction::Binding;
 use crate::{Column, Layout, Outcome, Rows, Tag, syntax};
 
 /// For the statements' texts. Their trees and plans are the [`Keeper`]'s.
@@ -60,6 +61,8 @@ pub struct Planned {
     /// That catalog, kept only if the statement asks about it.
     pub catalog: Option<Arc<Catalog>>,
     pub plan: Plan,
+    /// Set for a write whose catalog had committed. It runs under no other version of that.
+    pub binding: Option<Arc<Binding>>,
     pub needs: Arc<Needs>,
     pub parameters: Vec<Type>,
     pub columns: Option<Arc<[Column]>>,
@@ -308,12 +311,19 @@ impl Source {
         let kept = (uses_names || names.reads_catalog.get()).then(|| Arc::clone(catalog));
         let whole_version = (self.is_write || kept.is_some()).then(|| catalog.version());
         let (definitions_id, made_at) = (catalog.definitions_id(), catalog.version());
+        let binding = match &plan {
+            Plan::Write(write) if made_at != Position::UNCOMMITTED => {
+                Some(Arc::new(Binding::of_plan(write, catalog, past.is_some())))
+            }
+            _ => None,
+        };
         Ok(Planned {
             definitions_id,
             made_at,
             whole_version,
             catalog: kept,
             plan,
+            binding,
             needs,
             parameters,
             columns,

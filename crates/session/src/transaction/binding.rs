@@ -4,6 +4,7 @@
 //! get other ids in each run, and is vouched for by the step that made it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Column, Relation, RoleId, Table};
 use daybook_format::Space;
@@ -47,21 +48,8 @@ impl Binding {
         }
     }
 
-    pub fn of_write(
-        plan: &daybook_write::Plan,
-        done: &daybook_write::Outcome,
-        (committed, before): (&Catalog, &Catalog),
-        reads_past: bool,
-    ) -> Self {
-        let is_committed = |id: &&Space| committed.relation_by_id(**id).is_some();
-        let changed = match &done.catalog {
-            // Whether it changes the catalog depends on the number of rows.
-            _ if !done.emptied.is_empty() => {
-                done.emptied.iter().filter(is_committed).map(|&id| Changed::Relation(id)).collect()
-            }
-            Some(after) => changes(committed, before, after),
-            None => BTreeSet::new(),
-        };
+    /// The part that is the same whenever the plan runs in a transaction that began with `committed`.
+    pub fn of_plan(plan: &daybook_write::Plan, committed: &Catalog, reads_past: bool) -> Self {
         let used = plan.bound().relations.iter().filter(|_| !reads_past);
         let columns = plan.bound().columns.iter().filter(|_| !reads_past).filter_map(|used| {
             let table = committed.table_by_id(used.table)?;
@@ -71,10 +59,27 @@ impl Binding {
         Self {
             columns: columns.collect(),
             sources: used.filter_map(|used| committed.relation_by_id(used.id).cloned()).collect(),
-            changed,
-            notices: done.notices.clone(),
             ..plan.target().map(|target| Self::of_rows(target, committed)).unwrap_or_default()
         }
+    }
+
+    /// That part, with what one run of the plan has done. Most runs add nothing.
+    pub fn with_outcome(
+        self: Arc<Self>,
+        done: &daybook_write::Outcome,
+        (committed, before): (&Catalog, &Catalog),
+    ) -> Arc<Self> {
+        let is_committed = |id: &&Space| committed.relation_by_id(**id).is_some();
+        let changed = match &done.catalog {
+            // Whether it changes the catalog depends on the number of rows.
+            _ if !done.emptied.is_empty() => {
+                done.emptied.iter().filter(is_committed).map(|&id| Changed::Relation(id)).collect()
+            }
+            Some(after) => changes(committed, before, after),
+            None if done.notices.is_empty() => return self,
+            None => BTreeSet::new(),
+        };
+        Arc::new(Self { changed, notices: done.notices.clone(), ..Arc::unwrap_or_clone(self) })
     }
 
     /// The table whose rows it writes, if that had committed.

@@ -41,7 +41,7 @@ pub struct Effect {
     /// Stands for rows that were streamed to the client and not kept.
     pub streamed: Option<Prefix>,
     /// `None` unless it is a write that really ran, and may be answered before its commit.
-    pub binding: Option<Box<Binding>>,
+    pub binding: Option<Arc<Binding>>,
     /// It is a query such as drivers send unasked.
     pub is_drivers: bool,
     /// It is a write that needs a thread only to draw values, which a later run has.
@@ -362,9 +362,11 @@ impl Attempt {
             job.write(Target { pace, ..self.target(order) }, arguments, |run| plan.execute(run));
         let matched = job.witness_write((plan, done.as_ref()), standing);
         let done = done?;
-        let (catalogs, reads_past) = ((&*self.committed, &*self.catalog), order.past.is_some());
-        let binding = (!order.is_alone)
-            .then(|| Box::new(Binding::of_write(plan, &done, catalogs, reads_past)));
+        let binding = (!order.is_alone).then(|| {
+            let bind = || Arc::new(Binding::of_plan(plan, &self.committed, order.past.is_some()));
+            let binding = planned.binding.clone().unwrap_or_else(bind);
+            binding.with_outcome(&done, (&self.committed, &self.catalog))
+        });
         if let Some(catalog) = done.catalog {
             self.catalog = catalog;
         }
