@@ -192,6 +192,9 @@ impl Arguments {
 
     /// The types to declare, if a plan that inferred `planned` cannot take these arguments.
     pub fn types_to_declare(&self, prepared: &[Type], planned: &[Type]) -> Option<Vec<Type>> {
+        if self.given.types == planned {
+            return None;
+        }
         let kept = self.given.types.iter().zip(planned).zip(prepared).map(
             |((&given, &planned), &prepared)| match given {
                 Type::Unknown => Type::Unknown,

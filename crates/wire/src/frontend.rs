@@ -57,6 +57,11 @@ impl<'a> Fields<'a> {
 
     /// Text that ends in a zero byte.
     pub fn text(&mut self) -> Result<&'a str> {
+        // Most portals have no name.
+        if let [0, rest @ ..] = self.0 {
+            self.0 = rest;
+            return Ok("");
+        }
         let end = memchr::memchr(0, self.0).ok_or_else(too_short)?;
         text::utf8(&self.take(end + 1)?[..end])
     }

@@ -147,7 +147,9 @@ fn decode(
     arguments: &[Argument<'_>],
     context: &Context,
 ) -> Result<(Vec<Type>, Vec<Value>)> {
-    let read = |(place, &argument)| {
+    let count = arguments.len();
+    let (mut types, mut values) = (Vec::with_capacity(count), Vec::with_capacity(count));
+    for (place, &argument) in arguments.iter().enumerate() {
         let declared = statement.declared_type(place);
         let (ty, value) = match argument {
             Argument::Null => (declared, Ok(Value::Null)),
@@ -160,9 +162,10 @@ fn decode(
             }
         };
         daybook_memory::check()?;
-        Ok((ty, value.map_err(|error| about_parameter(error, place))?))
-    };
-    arguments.iter().enumerate().map(read).collect()
+        values.push(value.map_err(|error| about_parameter(error, place))?);
+        types.push(ty);
+    }
+    Ok((types, values))
 }
 
 /// `None` if the arguments may take too long for this pace.

@@ -359,12 +359,13 @@ fn read_arguments<'a>(fields: &mut Fields<'a>, needed: usize) -> Result<Vec<Argu
         return Err(violation(format!("bind message has {count} parameters, not {needed}")));
     }
     formats.check_count(count, "parameters")?;
-    let read = |place| {
-        Ok(match (fields.sized()?, formats.of(place)) {
+    let mut arguments = Vec::with_capacity(count);
+    for place in 0..count {
+        arguments.push(match (fields.sized()?, formats.of(place)) {
             (None, _) => Argument::Null,
             (Some(bytes), Format::Binary) => Argument::Binary(bytes),
             (Some(bytes), Format::Text) => Argument::Text(bytes),
-        })
-    };
-    (0..count).map(read).collect()
+        });
+    }
+    Ok(arguments)
 }
