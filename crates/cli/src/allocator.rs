@@ -1,15 +1,57 @@
 //! The program's allocator.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use daybook_memory::Counting;
-use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_malloc, mi_option_set_default, mi_option_t, mi_realloc};
 use mimalloc::MiMalloc;
 
 #[global_allocator]
-static ALLOCATOR: Counting<MiMalloc> = Counting(MiMalloc);
+static ALLOCATOR: Counting<WordAligned> = Counting(WordAligned);
+
+/// mimalloc, by its plain calls wherever a word's alignment is enough. [`MiMalloc`] always makes the
+/// aligned ones, which take twice the instructions: see `journal/cheap-path.md`.
+struct WordAligned;
+
+// SAFETY: each of mimalloc's blocks is aligned to a word, and one call frees both kinds.
+unsafe impl GlobalAlloc for WordAligned {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are those that either needs.
+        unsafe {
+            match layout.align() <= align_of::<usize>() {
+                true => mi_malloc(layout.size()).cast(),
+                false => MiMalloc.alloc(layout),
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as above.
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: as above.
+        unsafe {
+            match layout.align() <= align_of::<usize>() {
+                true => mi_realloc(block.cast(), size).cast(),
+                false => MiMalloc.realloc(block, layout, size),
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: as above.
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+}
 
 /// `mi_option_purge_delay` in `mimalloc.h`. The bindings have no name for it.
 const PURGE_DELAY: mi_option_t = 15;
