@@ -55,8 +55,13 @@ pub async fn unless_stalled<T>(
     mut write: impl FnMut(Pin<&mut Stream>, &mut Context<'_>) -> Poll<io::Result<T>>,
 ) -> io::Result<T> {
     while stall.idle_looks < LOOKS_PER_LIMIT {
-        let written = poll_fn(|task| write(Pin::new(&mut *stream), task));
-        if let Ok(written) = timeout(limit / LOOKS_PER_LIMIT, written).await {
+        let mut write = poll_fn(|task| write(Pin::new(&mut *stream), task));
+        // Nearly all are done at once, and need no timer.
+        let written = match poll_fn(|task| Poll::Ready(Pin::new(&mut write).poll(task))).await {
+            Poll::Ready(written) => Ok(written),
+            Poll::Pending => timeout(limit / LOOKS_PER_LIMIT, write).await,
+        };
+        if let Ok(written) = written {
             *stall = Stall::default();
             return written;
         }
