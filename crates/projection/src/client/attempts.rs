@@ -81,10 +81,20 @@ impl Attempts {
     /// so no result may leave before [`crate::Script`] has passed it.
     pub async fn begin(&mut self, floor: Position) -> Result<Transaction, ReadError> {
         let view = self.waits.at_least(self.floor.max(floor)).await?;
+        Ok(self.begin_on(&view, floor))
+    }
+
+    /// The same, if it takes no wait.
+    pub fn try_begin(&mut self, floor: Position) -> Option<Transaction> {
+        let view = self.waits.at_hand(self.floor.max(floor)).ok()?;
+        Some(self.begin_on(&view, floor))
+    }
+
+    fn begin_on(&mut self, view: &View, floor: Position) -> Transaction {
         self.floor = self.floor.max(floor);
         self.is_fresh = self.fresh.is_some();
         self.begun = self.waits.now();
-        Ok(Transaction::new(view.latest()))
+        Transaction::new(view.latest())
     }
 
     /// Starts a run at a fresh commit point, so that its results may leave as they come.

@@ -155,20 +155,26 @@ impl Waits {
 
     /// A view that has `floor`, without asking any other node if that can be avoided.
     pub async fn at_least(&mut self, floor: Position) -> Result<View, ReadError> {
-        let floor = if planted("token-ignored") { Position::ORIGIN } else { floor };
-        let local = |waits: &Self| {
-            let desk = waits.projection.0.desk.lock();
-            desk.serving_lately(floor, waits.now()).cloned().ok_or_else(|| desk.commit())
-        };
-        match local(self) {
+        let floor = heeded(floor);
+        match self.at_hand(floor) {
             Ok(view) => return Ok(view),
             // It is on its way, most likely because it is this client's own last write.
             Err(commit) if floor <= commit => self.applied(floor).await?,
             Err(_) => return self.fresh(floor).await,
         };
-        match local(self) {
+        match self.at_hand(floor) {
             Ok(view) => Ok(view),
             Err(_) => self.fresh(floor).await,
         }
     }
+
+    /// That view if it takes no wait, or else the commit point that is known here.
+    pub fn at_hand(&self, floor: Position) -> Result<View, Position> {
+        let desk = self.projection.0.desk.lock();
+        desk.serving_lately(heeded(floor), self.now()).cloned().ok_or_else(|| desk.commit())
+    }
+}
+
+fn heeded(floor: Position) -> Position {
+    if planted("token-ignored") { Position::ORIGIN } else { floor }
 }

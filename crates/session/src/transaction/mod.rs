@@ -237,7 +237,10 @@ impl Work {
             Box::pin(self.leave_expired_snapshot(horizon)).await?;
         }
         if self.steps.is_empty() && !self.attempts.is_fresh() {
-            let txn = self.begin(false).await?;
+            let txn = match self.attempts.try_begin(self.floor) {
+                Some(txn) => txn,
+                None => Box::pin(self.begin(false)).await?,
+            };
             self.run = Some(self.new_run(txn)?);
         } else if order.changes_savepoints() && self.run.is_some() {
             // It reads nothing, and drivers count on its success.
