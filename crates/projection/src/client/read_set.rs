@@ -71,7 +71,8 @@ impl ReadSet {
             return self.spaces_add(Space::of(key));
         }
         if self.keys.is_empty() {
-            self.bytes.reserve(128);
+            // Enough for a few rows and a request id.
+            (self.bytes, self.keys) = (Vec::with_capacity(256), Vec::with_capacity(8));
         }
         self.bytes.extend_from_slice(key);
         self.keys.push(KeyRead { end: self.bytes.len(), kind });
@@ -151,7 +152,8 @@ impl ReadSet {
 
     /// The reads to certify. `is_rebased` says whether a key's update still has its rebase.
     pub fn for_leader(&self, is_rebased: impl Fn(&[u8]) -> bool) -> Reads {
-        let mut reads = Reads { ranges: self.all_ranges().collect(), ..Reads::default() };
+        let (keys, ranges) = (Vec::with_capacity(self.keys.len()), self.all_ranges().collect());
+        let mut reads = Reads { keys, ranges, ..Reads::default() };
         for (index, read) in self.keys.iter().enumerate() {
             let key = self.key(index);
             match read.kind {

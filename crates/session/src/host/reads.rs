@@ -35,7 +35,7 @@ impl HostReads {
         let notes = self.0.lock();
         notes.ranges.iter().for_each(|range| txn.depend_on(range));
         for &counter in notes.counters.iter().filter(|&&counter| is_checked(counter)) {
-            txn.depend_on(&KeyRange::single(&daybook_write::counter_key(counter)));
+            txn.depend_on_key(&daybook_write::counter_key(counter));
         }
     }
 }

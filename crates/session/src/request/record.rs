@@ -11,6 +11,8 @@ use crate::job::Job;
 use crate::transaction::Effect;
 
 const VERSION: u8 = 4;
+/// The record of a few writes fits.
+const USUAL_BYTES: usize = 256;
 
 /// The byte after the version. 0.4.0 also reserved an id with 1 and 4.
 #[derive(Clone, Copy)]
@@ -303,5 +305,7 @@ pub(super) fn is_release(mark: &[u8]) -> bool {
 }
 
 fn encode(kind: Kind, contents: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(contents, vec![VERSION, kind as u8]).expect("a record always encodes")
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    bytes.extend([VERSION, kind as u8]);
+    postcard::to_extend(contents, bytes).expect("a record always encodes")
 }

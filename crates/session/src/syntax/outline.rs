@@ -39,8 +39,9 @@ impl Outline {
 
     /// Gives `emit` the bytes in parts, with each argument in its places.
     pub fn fill(&self, types: &[Type], arguments: &[Value], mut emit: impl FnMut(&[u8])) {
-        let (mut values, mut ends) = (Vec::with_capacity(256), vec![0]);
-        let mut scratch = Vec::with_capacity(64);
+        let (mut values, mut scratch) = (Vec::with_capacity(512), Vec::with_capacity(128));
+        let mut ends = Vec::with_capacity(arguments.len() + 1);
+        ends.push(0);
         for (&ty, value) in types.iter().zip(arguments) {
             put_value(&mut values, ty, value, &mut scratch);
             ends.push(values.len());

@@ -33,7 +33,7 @@ impl Work {
     pub(super) fn record(&mut self, steps: usize) -> Record {
         let (steps, mut asides) =
             (&self.steps[..steps], self.request.asides.told.iter().peekable());
-        let mut recorded = Vec::new();
+        let mut recorded = Vec::with_capacity(steps.len() + asides.len());
         for (place, (step, is_kept)) in steps.iter().zip(kept(steps)).enumerate() {
             while let Some((_, aside)) = asides.next_if(|(before, _)| *before <= place) {
                 recorded.push(aside.clone());
@@ -116,12 +116,12 @@ impl Work {
 
 /// For each step, whether no `ROLLBACK TO` has undone it.
 fn kept(steps: &[Step]) -> Vec<bool> {
-    let (mut savepoints, mut live) = (Vec::new(), Vec::new());
+    let (mut savepoints, mut kept) = (Vec::new(), vec![false; steps.len()]);
     for (place, step) in steps.iter().enumerate() {
         let newest = |name| savepoints.iter().rposition(|&(open, _)| open == name);
         match (step.order.job.call.action(), &step.result) {
             (Action::Command(Command::Savepoint(name)), Ok(_)) => {
-                savepoints.push((name, live.len()))
+                savepoints.push((name, place))
             }
             (Action::Command(Command::Release(name)), Ok(_)) if let Some(open) = newest(name) => {
                 savepoints.truncate(open);
@@ -130,12 +130,12 @@ fn kept(steps: &[Step]) -> Vec<bool> {
                 if let Some(open) = newest(name) =>
             {
                 savepoints.truncate(open + 1);
-                live.truncate(savepoints[open].1);
+                // A later return to this savepoint need not pass over these steps again.
+                let since = std::mem::replace(&mut savepoints[open].1, place);
+                kept[since..place].fill(false);
             }
-            _ => live.push(place),
+            _ => kept[place] = true,
         }
     }
-    let mut kept = vec![false; steps.len()];
-    live.into_iter().for_each(|place| kept[place] = true);
     kept
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
-use daybook_format::{KeyRange, Position};
+use daybook_format::Position;
 use daybook_projection::{Lock, Savepoint, Transaction};
 use daybook_query::Sink;
 use daybook_store::Reader;
@@ -460,7 +460,7 @@ impl Attempt {
         let (reader, snapshot): (&dyn Reader, _) =
             if self.txn.snapshot().view().expired_at().is_some() {
                 // Its own snapshot has been let go of, and it will leave that before it writes.
-                self.txn.depend_on(&KeyRange::single(&key));
+                self.txn.depend_on_key(&key);
                 today = job.shared().projection.view().latest();
                 (&today, &today)
             } else {

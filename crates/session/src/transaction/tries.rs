@@ -6,7 +6,7 @@
 //!   request has not failed, and the id is free again.
 //! - Any other try closes the id. That is an outcome too, so nothing can commit under it later.
 
-use daybook_format::{KeyRange, Label, Position};
+use daybook_format::{Label, Position};
 use daybook_projection::{CommitError, Transaction};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Text};
@@ -145,8 +145,8 @@ impl Work {
 
     /// Makes the run lose to any mark that it does not know of.
     pub(super) fn depend_on_marks(&self, request: &[u8]) {
-        let next = KeyRange::single(&Marks::key(request, self.next_mark()));
-        self.run.iter().for_each(|run| run.txn.depend_on(&next));
+        let next = Marks::key(request, self.next_mark());
+        self.run.iter().for_each(|run| run.txn.depend_on_key(&next));
     }
 
     /// Its own mark may be newer than the run.

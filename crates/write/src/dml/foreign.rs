@@ -11,7 +11,7 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::holders::{holder, is_held};
 use super::rules::{Referrer, Rules, with_key};
-use super::staging::differ;
+use super::staging::{KEY_CAPACITY, differ};
 use crate::Execution;
 
 /// Parent keys that went, each with the values that took its place, or `None` for a delete.
@@ -61,7 +61,7 @@ pub(crate) fn parent_key(foreign: &ForeignKey, child: &[Value]) -> Option<Vec<u8
 pub(super) fn key_over(space: Space, places: &[usize], row: &[Value]) -> Option<Vec<u8>> {
     let parts = places.iter().map(|&place| &row[place]);
     (!parts.clone().any(Value::is_null)).then(|| {
-        let mut key = Vec::new();
+        let mut key = Vec::with_capacity(KEY_CAPACITY);
         encode_key(space, parts, &mut key);
         key
     })

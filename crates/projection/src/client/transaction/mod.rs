@@ -177,9 +177,13 @@ impl Transaction {
     /// Records a read of this range that was made through [`Transaction::snapshot`].
     pub fn depend_on(&self, range: &KeyRange) {
         match range.as_single() {
-            Some(key) => self.reads.lock().add_key(key, ReadKind::Whole),
+            Some(key) => self.depend_on_key(key),
             None => self.record(range, None),
         }
+    }
+
+    pub fn depend_on_key(&self, key: &[u8]) {
+        self.reads.lock().add_key(key, ReadKind::Whole);
     }
 
     /// Notes a lock that must be held before the results so far may leave.
@@ -409,7 +413,8 @@ impl Transaction {
         turned: &Turned,
     ) -> Result<Proposal, TooLarge> {
         let by_key = &self.writes.by_key;
-        let mut body = Vec::with_capacity(self.writes.bytes + 32);
+        let label_bytes = label.actor.len() + label.request_id.len() + label.reason.len();
+        let mut body = Vec::with_capacity(self.writes.bytes + label_bytes + WRITE_FRAME_BYTES);
         let writes = by_key.iter().map(|(key, own)| Write {
             op: own.logged_op(key, turned),
             key,
