@@ -4,7 +4,8 @@ const SUFFIX: &str = "#try-";
 
 /// The first id of its series, and its number there.
 pub fn split(id: &str) -> (&str, u64) {
-    let numbered = id.rsplit_once(SUFFIX).and_then(|(stem, digits)| {
+    let numbered = id.rfind('#').and_then(|at| {
+        let (stem, digits) = (&id[..at], id[at..].strip_prefix(SUFFIX)?);
         let number = digits.parse().ok().filter(|it| (2..u64::MAX).contains(it))?;
         (digits == format!("{number}")).then_some((stem, number))
     });

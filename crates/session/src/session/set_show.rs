@@ -1,9 +1,10 @@
 //! SET, RESET and SHOW, and the functions that do the same.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use daybook_value::setting::boolean;
-use daybook_value::{Result, SqlError, SqlState, Value, text};
+use daybook_value::{Result, SqlError, SqlState, Type, Value, text};
 
 use super::{Session, TransactionStatus};
 use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, Settings};
@@ -155,13 +156,14 @@ impl Session {
     }
 
     /// Makes any change that the function asks for, and gives the setting's name.
-    fn setting_call(&mut self, each: &SettingCall, call: &Call) -> Result<String> {
+    fn setting_call<'a>(&mut self, each: &'a SettingCall, call: &'a Call) -> Result<Cow<'a, str>> {
         let (context, (types, values)) = (self.context(), call.arguments.given());
-        let text_of = |operand: &Operand| match *operand {
-            Operand::Constant(ref constant) => Ok(constant.clone()),
+        let text_of = |operand: &'a Operand| match *operand {
+            Operand::Constant(ref constant) => Ok(constant.as_deref().map(Cow::from)),
             Operand::Parameter(place) => match values.get(place) {
                 Some(Value::Null) => Ok(None),
-                Some(value) => Ok(Some(text::to_string(types[place], value, &context))),
+                Some(value) if types[place] == Type::Text => Ok(value.as_str().map(Cow::from)),
+                Some(value) => Ok(Some(text::to_string(types[place], value, &context).into())),
                 None => Err(SqlError::new(
                     SqlState::UNDEFINED_PARAMETER,
                     format!("there is no parameter ${}", place + 1),

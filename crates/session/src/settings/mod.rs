@@ -156,11 +156,12 @@ impl Settings {
     /// Whether a name in lower case is one that the application may have for itself. A misspelt
     /// `daybook.request_id` must not pass for one.
     pub fn is_custom(name: &str) -> bool {
-        name.contains('.') && !Self::is_daybooks(name)
+        !Self::is_daybooks(name) && name.contains('.')
     }
 
     pub fn is_daybooks(name: &str) -> bool {
-        name.split_once('.').is_some_and(|(prefix, _)| prefix.eq_ignore_ascii_case("daybook"))
+        const PREFIX: &str = "daybook.";
+        name.get(..PREFIX.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(PREFIX))
     }
 
     fn set_custom(&mut self, name: &str, value: &str) -> Result<()> {
