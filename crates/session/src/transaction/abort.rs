@@ -6,7 +6,7 @@
 use daybook_projection::Script;
 use daybook_value::{Result, SqlError, SqlState};
 
-use super::{Logged, Order, Work, run};
+use super::{Logged, Order, Stage, Work, run};
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
 use crate::request::{self, Fingerprint, Part, Recorded};
@@ -33,8 +33,8 @@ pub struct Replaced {
 
 impl Work {
     pub async fn abort(&mut self, mut error: SqlError, released: &mut Vec<Outcome>) -> Aborted {
-        let mut are_true = self.failure.is_some() && !is_transient(&error);
-        if self.failure.is_none() && self.may_confirm_before(&error) {
+        let mut are_true = self.steps.has_failed() && !is_transient(&error);
+        if !self.steps.has_failed() && self.may_confirm_before(&error) {
             match self.confirm_before(&error).await {
                 Ok(()) => are_true = true,
                 Err(earlier) if !is_transient(&earlier) => (error, are_true) = (earlier, true),
@@ -42,19 +42,20 @@ impl Work {
                 Err(_) => {}
             }
         }
-        let must_replace = std::mem::take(&mut self.has_failed_output) && self.failure.is_none();
+        let must_replace = self.stage == Stage::OutputFailed && !self.steps.has_failed();
         if are_true && self.attempts.is_fresh() {
             let recorded = self.record_results(false).await;
             let mut end = self.steps.len();
             if must_replace || recorded.is_err() {
                 // Commands about savepoints show nothing, so they need no record.
-                let held = self.steps[self.seen..end.saturating_sub(1).max(self.seen)].iter();
-                end = self.seen + held.take_while(|step| step.order.changes_savepoints()).count();
+                let held = self.steps.held().iter().rev().skip(1).rev();
+                end = self.steps.seen()
+                    + held.take_while(|step| step.order.changes_savepoints()).count();
             }
             error = recorded.err().filter(|_| !is_transient(&error)).unwrap_or(error);
             // From a savepoint, it could go on to commit rows that it has not been given.
-            let reached = self.failure.map_or(end, |failure| failure.min(end));
-            if let Some(early) = self.first_stamped().filter(|&it| it < reached)
+            let reached = self.steps.failure().map_or(end, |failure| failure.min(end));
+            if let Some(early) = self.steps.first_stamped().filter(|&it| it < reached)
                 && self.steps[early..reached].iter().any(|step| step.order.is_savepoint())
             {
                 (end, error) = (early, run::stamp_too_early());
@@ -64,32 +65,33 @@ impl Work {
         if self.steps.iter().all(|step| !step.order.is_savepoint()) {
             self.attempts.unlock();
         }
-        let is_at_fault = self.failure.take() == Some(self.seen) && !is_transient(&error);
-        let replaced = self.steps.get(self.seen).map(|step| Replaced {
+        let is_at_fault =
+            self.steps.take_failure() == Some(self.steps.seen()) && !is_transient(&error);
+        let replaced = self.steps.held().first().map(|step| Replaced {
             call: step.order.job.call.clone(),
             is_in_block: step.order.is_in_block,
             is_at_fault,
-            loses_savepoint: self.holds_savepoint_command(),
+            loses_savepoint: self.steps.holds_savepoint_command(),
         });
         // A repeat is given the same error, so that it goes on in the same way.
-        let held = self.steps.get(self.seen).map(|step| step.order.clone());
-        let taken_back = self.request.taken_back.take();
+        let held = self.steps.held().first().map(|step| step.order.clone());
+        let taken_back = self.request.taken_back.take().map(|order| *order);
         let failed = held
             .or(taken_back)
             .filter(|it| is_transient(&error) && !it.job.settings.request_id.is_empty());
-        self.request.asides.forget_after(self.seen);
-        self.schema_errors.forget_after(self.seen);
+        self.request.asides.forget_after(self.steps.seen());
+        self.schema_errors.forget_after(self.steps.seen());
         if is_at_fault {
-            self.seen += 1;
+            self.steps.see(1);
         } else if replaced.is_some() {
-            self.run = None;
+            self.run.spoil();
         }
-        self.steps.truncate(self.seen);
+        self.steps.forget_held();
         self.forget_unseen_stream();
         if let Some(Order { job, .. }) = &failed {
             self.note_aside(Recorded::new(job, Fingerprint::of(job), Part::Aside, Err(&error)));
         }
-        let was_ending = std::mem::take(&mut self.is_ending);
+        let was_ending = std::mem::take(&mut self.stage) == Stage::Ending;
         if error == request::contested() {
             error = self.close_id().await.unwrap_or(error);
         } else if was_ending && error.code == SqlState::SERIALIZATION_FAILURE {
@@ -102,40 +104,39 @@ impl Work {
         }
     }
 
-    /// Call when the error under way has no statement of its own. It then takes the place of a held
-    /// result, even if that could be given by now.
+    /// Call when the error under way has no statement of its own.
     pub fn note_failed_output(&mut self) {
-        self.has_failed_output = true;
+        self.stage = Stage::OutputFailed;
     }
 
     /// Goes on past a query that has failed, if it is all that the client has not seen. Its error
     /// is final, so every later run must give it too.
     pub fn pass_over_failure(&mut self) {
-        if let Some(place) = self.failure.take() {
-            assert_eq!((place, place + 1), (self.seen, self.steps.len()), "results are held");
+        if let Some(place) = self.steps.take_failure() {
+            assert_eq!(
+                (place, place + 1),
+                (self.steps.seen(), self.steps.len()),
+                "results are held"
+            );
             self.attempts.rely_on_locks();
-            self.seen += 1;
+            self.steps.see(1);
         }
     }
 
     /// A transient error is not kept waiting for results that nothing can come to depend on.
     fn may_confirm_before(&self, error: &SqlError) -> bool {
-        if self.seen == self.steps.len() || self.fate != Fate::Unwritten {
+        if self.steps.held().is_empty() || self.fate != Fate::Unwritten {
             return false;
         }
-        let is_at_hand = self.attempts.is_fresh() && self.run.is_some();
-        let may_go_on = !self.is_ending && !ends_transaction(error);
-        !is_transient(error) || may_go_on && (is_at_hand || self.holds_savepoint_command())
+        let is_at_hand = self.attempts.is_fresh() && self.run.own().is_some();
+        let may_go_on = self.stage != Stage::Ending && !ends_transaction(error);
+        !is_transient(error) || may_go_on && (is_at_hand || self.steps.holds_savepoint_command())
     }
 
     async fn confirm_before(&mut self, error: &SqlError) -> Result<()> {
-        if is_transient(error) && self.run.is_none() {
+        if is_transient(error) && self.run.own().is_none() {
             self.run_again().await?;
         }
         self.confirm().await
-    }
-
-    fn holds_savepoint_command(&self) -> bool {
-        self.steps[self.seen..].iter().any(|step| step.order.changes_savepoints())
     }
 }

@@ -11,11 +11,11 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{Stamp, Stopped, commit_error, read_error, write_error};
 
-use super::{LARGE_BYTES, Logged, Step, Work};
+use super::{Current, Intent, LARGE_BYTES, Logged, Stage, Step, Work};
+use crate::Outcome;
 use crate::fate::Fate;
 use crate::request;
 use crate::settings::Settings;
-use crate::{Outcome, TrueAt};
 
 /// A speculative run never yields, and others wait for it.
 const MAX_SPECULATIVE_STEPS: usize = 32;
@@ -27,12 +27,12 @@ impl Work {
         if self.request.id.is_empty() {
             return Ok(true);
         }
-        self.current().txn.discard_writes();
+        self.run.get_mut().txn.discard_writes();
         let finish = self.propose(steps).await;
         // Without its writes, the run no longer matches the steps.
-        self.run = None;
+        self.run.spoil();
         let Finish::Committed(position) = finish? else { return Ok(false) };
-        (self.position, self.request.logged) = (Some(position), Some(Logged::AsOutcome));
+        (self.report.landed, self.request.logged) = (Some(position), Some(Logged::AsOutcome));
         Ok(true)
     }
 
@@ -43,14 +43,14 @@ impl Work {
         let ack = if self.steps.iter().any(needs_entry) { Ack::OnApply } else { Ack::OnNotice };
         self.attempts.set_ack(ack);
         let is_brief = !self.is_long && self.steps.len() <= MAX_SPECULATIVE_STEPS;
-        let may_speculate = is_brief && self.seen == 0 && self.failure.is_none();
+        let may_speculate = is_brief && self.steps.seen() == 0 && !self.steps.has_failed();
         self.attempts.set_speculation(may_speculate.then_some(spaces::FIRST_USER));
         let record = (!self.request.id.is_empty()).then(|| {
             let key = self.request_key();
             self.depend_on_marks(&key);
             (key, self.record(steps))
         });
-        let run = self.run.as_mut().expect("a run has begun");
+        let run = self.run.get_mut();
         let has_own_schema = run.catalog.version() == Position::UNCOMMITTED;
         // Its own inserts move a counter on. That matters only if it may have set the counter too.
         let is_checked = |counter| has_own_schema || !self.drawn.has_drawn(counter);
@@ -76,17 +76,18 @@ impl Work {
     }
 
     fn settle_follow_ups(&mut self) {
-        let catalog = &self.run.as_ref().expect("a run has begun").catalog;
-        let effects = self.steps.iter_mut().flat_map(|step| &mut step.result);
+        let catalog = &self.run.get().catalog;
+        let effects = self.steps.effects_mut();
         effects.flat_map(|effect| &mut effect.follow_up).for_each(|it| it.settle(catalog));
     }
 
     /// Lets a lone statement take its result from the commit, if nobody has that result yet and
     /// no request's record needs it.
     fn choose_late_row(&mut self) {
-        let may_wait = self.steps.len() == 1 && self.seen == 0 && self.request.id.is_empty();
-        let txn = &mut self.run.as_mut().expect("a run has begun").txn;
-        for effect in self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok()) {
+        let may_wait =
+            self.steps.len() == 1 && self.steps.seen() == 0 && self.request.id.is_empty();
+        let txn = &mut self.run.get_mut().txn;
+        for effect in self.steps.effects_mut() {
             effect.late.take_if(|late| !(may_wait && late.accept(txn)));
         }
     }
@@ -95,7 +96,7 @@ impl Work {
         let settings = Arc::clone(&self.settings);
         let stand_in = self.caller.engine.0.projection.attempts(Duration::ZERO);
         let mut attempts = std::mem::replace(&mut self.attempts, stand_in);
-        let run = self.run.take().expect("a run has begun");
+        let run = self.run.take();
         let (caller, request_id) = (Arc::clone(&self.caller), self.request.id.clone());
         // Its connection looks for this only when its own task is polled.
         let _long_work = Arc::clone(&caller.long_work);
@@ -106,21 +107,20 @@ impl Work {
         });
         let (finish, attempts, run) =
             proposed.await.map_err(|_| commit_error(CommitError::Unknown))?;
-        (self.attempts, self.run) = (attempts, Some(run));
+        (self.attempts, self.run) = (attempts, Current::Own(run));
         finish.map_err(commit_error)
     }
 
-    /// Call when it has declared a cursor `WITH HOLD`. In autocommit, psqlODBC opens a block for
-    /// one, commits after the next write, and ignores the commit's answer.
+    /// Call when it has declared a cursor `WITH HOLD`.
     pub fn note_held_cursor(&mut self) {
-        self.may_commit_unheard = !self.tried_to_write;
+        self.intent.note_held_cursor();
     }
 
     /// Gives the last statement the error that a commit would get now.
     pub(super) async fn foresee_commit(&mut self) -> Result<()> {
         self.fresh_run().await?;
         let Self { caller, attempts, run, .. } = self;
-        let txn = &run.as_ref().expect("a run has begun").txn;
+        let txn = &run.get().txn;
         *attempts.wait_left() = caller.waits.left();
         let holds = async {
             attempts.await_holders(txn).await.map_err(commit_error)?;
@@ -136,7 +136,7 @@ impl Work {
             self.run_again().await?;
             self.settle().await?;
         }
-        self.may_commit_unheard = false;
+        self.intent = Intent::Writes;
         Ok(())
     }
 
@@ -147,17 +147,17 @@ impl Work {
         released: &mut Vec<Outcome>,
     ) -> Result<()> {
         self.attempts.set_wait_limit(settings.wait_limit);
-        (self.settings, self.is_ending) = (Arc::clone(settings), true);
+        (self.settings, self.stage) = (Arc::clone(settings), Stage::Ending);
         if !self.streams.is_empty() && self.note_rows_taken() {
             Box::pin(self.run_again()).await?;
             Box::pin(self.settle()).await?;
         }
-        if !self.tried_to_write {
+        if !self.intent.writes() {
             return Box::pin(self.commit_reads(released)).await;
         }
         self.name_request(settings)?;
         let position = self.commit().await?;
-        self.position = Some(position);
+        self.report.landed = Some(position);
         let mut finished = Ok(());
         if self.steps.iter().any(has_more) {
             let filled = async {
@@ -168,7 +168,7 @@ impl Work {
             finished = Box::pin(self.follow_up(position, settings)).await;
         }
         // Without a `COMMIT` to carry the error, it takes the place of the results.
-        if finished.is_ok() || self.steps.last().is_some_and(|last| last.order.is_in_block) {
+        if finished.is_ok() || self.steps.ends_in_block() {
             self.record_results(true).await?;
             self.hand_over(released, self.steps.len(), true);
         }
@@ -180,18 +180,17 @@ impl Work {
         self.confirm().await?;
         let has_looked = self.attempts.is_locking()
             || self.schema_errors.has_any()
-            || self.has_met_lock
             || self.steps.iter().any(|it| it.result.is_err());
         let Self { caller, settings, attempts, .. } = self;
         let label = Label { actor: &caller.actor(&settings.person), ..Label::default() };
         attempts.finish_locks(label).await.map_err(commit_error)?;
         self.release(released).await?;
         // A lock, or an error that was handled, has no rows to bring its position.
-        if let Some((position, last)) = self.read_position().zip(self.steps.last())
-            && has_looked
-            && !self.has_given_position
-        {
-            self.last_read = Some((TrueAt::present(position), last.order.job.number));
+        if has_looked {
+            self.report.owe();
+        }
+        if let Some((position, last)) = self.read_position().zip(self.steps.last()) {
+            self.report.pay(position, last.order.job.number);
         }
         match self.repeat() {
             // Its reads were answered from the record of a transaction that went on to write.
@@ -203,7 +202,7 @@ impl Work {
     }
 
     fn fill_stamps(&mut self, position: Position) -> Result<()> {
-        if self.steps.iter().flat_map(|step| &step.result).all(|it| it.stamps.is_empty()) {
+        if self.steps.effects().all(|it| it.stamps.is_empty()) {
             return Ok(());
         }
         let time = match self.attempts.commit_time() {
@@ -211,7 +210,7 @@ impl Work {
             // It wrote nothing, or an earlier attempt at its request did.
             None => self.caller.engine.0.projection.view().latest().stamp(position)?.time,
         };
-        for effect in self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok()) {
+        for effect in self.steps.effects_mut() {
             let Some(table) = &mut effect.outcome.table else { continue };
             for &(column, stamp) in &effect.stamps {
                 let value = match stamp {
@@ -248,7 +247,7 @@ impl Work {
     async fn follow_up(&mut self, mut position: Position, settings: &Arc<Settings>) -> Result<()> {
         // Only then does undoing a statement leave nothing of its transaction.
         let is_alone = self.steps.len() == 1 && self.request.id.is_empty();
-        let effects = self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok());
+        let effects = self.steps.effects_mut();
         let mut follow_ups: Vec<_> = effects.filter_map(|effect| effect.follow_up.take()).collect();
         let committed = position;
         self.caller.engine.0.writer.await_everywhere(&mut follow_ups, committed).await;
@@ -270,7 +269,7 @@ impl Work {
                 work.await.map_err(failed).flatten().map_err(|stopped| match stopped {
                     Stopped::Undone(error) if is_alone => {
                         self.fate = Fate::Unwritten;
-                        self.steps.truncate(self.seen);
+                        self.steps.forget_held();
                         error
                     }
                     Stopped::Undone(cause) => unfinished(position, &cause, "Add it again."),
@@ -283,7 +282,7 @@ impl Work {
         }
         // A repeat can only know the first position, so a request with an id is told that one.
         if self.request.id.is_empty() {
-            self.position = Some(position);
+            self.report.landed = Some(position);
         }
         Ok(())
     }

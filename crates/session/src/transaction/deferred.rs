@@ -27,7 +27,7 @@ impl Work {
         };
         // With no `COMMIT`, the refusal names a statement that need not name the quoted row's table.
         if let Some(last) = self.steps.last().filter(|last| !last.order.is_in_block) {
-            last.order.job.witness_late(self.run.as_ref().map(Attempt::position), true);
+            last.order.job.witness_late(self.run.own().map(Attempt::position), true);
         }
         self.request.commit_error = Some(error.clone());
         match self.record_only(self.steps.len()).await? {
@@ -38,8 +38,8 @@ impl Work {
 
     /// Without a `COMMIT` to carry the error, no result may say that its statement succeeded.
     pub(super) fn fail_commit(&mut self, error: SqlError) -> SqlError {
-        if !self.steps.last().is_some_and(|last| last.order.is_in_block) {
-            self.steps.truncate(self.seen);
+        if !self.steps.ends_in_block() {
+            self.steps.forget_held();
         }
         error
     }

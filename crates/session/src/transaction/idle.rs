@@ -1,7 +1,5 @@
 //! A transaction between its statements: see [`crate::pins`].
 
-use std::sync::Arc;
-
 use daybook_format::Position;
 
 use super::Work;
@@ -9,21 +7,21 @@ use super::Work;
 impl Work {
     /// The horizon for which the run has let go of its snapshot, if it has.
     pub(super) fn expired_at(&self) -> Option<Position> {
-        self.run.as_ref()?.txn.snapshot().view().expired_at()
+        self.run.own()?.txn.snapshot().view().expired_at()
     }
 
     /// Reads the same state from the store's newest files. Pins whatever cannot be moved.
     pub fn renew_snapshot(&mut self) {
         let newest = self.caller.engine.0.projection.view();
         // Past the horizon, such a transaction reads no more until it has left its snapshot.
-        let only_reads = !self.tried_to_write
+        let only_reads = !self.intent.writes()
             && self.request.id.is_empty()
             && self.attempts.is_fresh()
-            && self.seen == self.steps.len();
+            && self.steps.held().is_empty();
         self.drop_spent_rechecks();
         let mut kept = Vec::new();
         // A query that still shares the run has its own pin.
-        if let Some(run) = self.run.as_mut().or(self.lent.as_mut().and_then(Arc::get_mut)) {
+        if let Some(run) = self.run.unshared() {
             let may_expire = only_reads && !run.txn.has_locks();
             if !run.txn.renew(&newest, may_expire) {
                 kept.push(run.txn.snapshot().view());

@@ -19,7 +19,7 @@ impl Work {
     }
 
     fn has_changed(&self, needs: &Needs, id: Space) -> bool {
-        let Some(run) = self.run.as_ref().or(self.lent.as_deref()) else { return false };
+        let Some(run) = self.run.any() else { return false };
         run.catalog.relation_by_id(id) != run.committed.relation_by_id(id)
             || needs.reads_rows_of(id)
                 && run.catalog.table_by_id(id).is_some_and(|it| run.txn.writes_in(it.space()))
@@ -27,7 +27,7 @@ impl Work {
 
     /// Whether the commit, or a write after the job of this number, may change what a query read.
     pub fn may_have_changed(&self, needs: &Needs, job: u64) -> bool {
-        let Some(run) = self.run.as_ref().filter(|_| !needs.reads_committed_past()) else {
+        let Some(run) = self.run.own().filter(|_| !needs.reads_committed_past()) else {
             return true;
         };
         let cascades = |key: &ForeignKey| {

@@ -49,7 +49,7 @@ impl Work {
             let fingerprint = order.fingerprint.filter(|_| is_wanted);
             let Some(fingerprint) = fingerprint else { continue };
             let mut step = Recorded::new(&order.job, fingerprint, part, result.as_ref());
-            let needs = self.run.as_ref().and_then(|run| run.needs.get(&order.job.number));
+            let needs = self.run.own().and_then(|run| run.needs.get(&order.job.number));
             step.relations = needs.and_then(|needs| needs.to_record());
             recorded.push(step);
         }
@@ -76,7 +76,7 @@ impl Work {
 
     /// Call when text has failed before it had arguments.
     pub fn note_unprepared(&mut self, text: Fingerprint, error: &SqlError) {
-        match self.run.as_mut().map(|run| &mut run.earlier) {
+        match self.run.own_mut().map(|run| &mut run.earlier) {
             Some(Earlier::Repeat(repeat)) => repeat.pass_unprepared(text),
             _ => self.note_aside(Recorded::unprepared(text, error.clone())),
         }
@@ -110,7 +110,7 @@ impl Work {
 
     /// The record that it is being answered from.
     pub fn repeat(&self) -> Option<&Repeat> {
-        self.run.as_ref()?.repeat()
+        self.run.own()?.repeat()
     }
 }
 
@@ -120,9 +120,7 @@ fn kept(steps: &[Step]) -> Vec<bool> {
     for (place, step) in steps.iter().enumerate() {
         let newest = |name| savepoints.iter().rposition(|&(open, _)| open == name);
         match (step.order.job.call.action(), &step.result) {
-            (Action::Command(Command::Savepoint(name)), Ok(_)) => {
-                savepoints.push((name, place))
-            }
+            (Action::Command(Command::Savepoint(name)), Ok(_)) => savepoints.push((name, place)),
             (Action::Command(Command::Release(name)), Ok(_)) if let Some(open) = newest(name) => {
                 savepoints.truncate(open);
             }

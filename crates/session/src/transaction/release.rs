@@ -16,9 +16,8 @@ impl Work {
     /// Confirms the results, for a client that is about to be given them.
     pub async fn release(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
         self.confirm().await?;
-        if let Some(early) = self.first_stamped() {
-            self.failure = Some(early);
-            self.steps[early].result = Err(run::stamp_too_early());
+        if let Some(early) = self.steps.first_stamped() {
+            self.steps.replace(early, Err(run::stamp_too_early()));
             return Err(run::stamp_too_early());
         }
         self.record_results(false).await?;
@@ -26,17 +25,11 @@ impl Work {
         Ok(())
     }
 
-    /// The place of the first held result that needs the commit's position or time.
-    pub(super) fn first_stamped(&self) -> Option<usize> {
-        let is_stamped = |step: &Step| step.result.as_ref().is_ok_and(|e| !e.stamps.is_empty());
-        self.steps[self.seen..].iter().position(is_stamped).map(|it| self.seen + it)
-    }
-
     /// Call before [`Work::hand_over`]. It cannot fail once the transaction has written.
     pub(super) async fn record_results(&mut self, has_committed: bool) -> Result<()> {
         let is_kept = has_committed && self.steps.iter().all(|step| step.order.scopes.is_none());
         let mut has_results = false;
-        for step in &self.steps[self.seen..] {
+        for step in self.steps.held() {
             let Ok(effect) = &step.result else { break };
             has_results |= !step.order.changes_savepoints();
             if let Some(matched) = effect.matched.filter(|it| it.rows == 0 || !is_kept) {
@@ -62,17 +55,15 @@ impl Work {
         end: usize,
         has_committed: bool,
     ) {
-        if end > self.seen || end == self.steps.len() {
+        if end > self.steps.seen() || end == self.steps.len() {
             self.attempts.rely_on_locks();
         }
         let position = self.shown_position().filter(|_| !has_committed);
-        for step in &self.steps[self.seen..end] {
+        for place in self.steps.seen()..end {
+            let step = &self.steps[place];
             let at = position.and_then(|position| step.true_at(position));
-            // A driver's own query does not hide the position of the result before it.
-            if let Some(at) = at.filter(|at| at.basis != Basis::Catalog || self.last_read.is_none())
-            {
-                self.last_read = Some((at, step.order.job.number));
-                self.has_given_position |= at.basis != Basis::Catalog && step.result.is_ok();
+            if let Some(at) = at {
+                self.report.note_result(at, step.order.job.number, step.result.is_ok());
             }
             let Ok(effect) = &step.result else { break };
             let outcome = || {
@@ -84,13 +75,13 @@ impl Work {
                 outcome
             };
             released.extend(effect.streamed.is_none().then(outcome));
-            self.seen += 1;
+            self.steps.see(1);
         }
     }
 
     /// The position that goes with the results of a transaction that is still open.
     fn shown_position(&self) -> Option<Position> {
-        let run = self.run.as_ref().or(self.lent.as_deref())?;
+        let run = self.run.any()?;
         let repeat = run.repeat().filter(|repeat| !repeat.has_strayed);
         Some(repeat.map_or(run.position(), Repeat::true_at))
     }

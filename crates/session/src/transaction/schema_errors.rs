@@ -48,7 +48,7 @@ impl Work {
         (bytes, is_write): (usize, bool),
     ) -> Result<T> {
         let position = self.fresh_run().await?.position();
-        if self.tried_to_write || is_write {
+        if self.intent.writes() || is_write {
             let today = self.caller.snapshot(ReadAt::AtLeast(self.floor)).await?;
             if position < today.view().schema_changed() {
                 self.run_again().await?;
@@ -87,7 +87,7 @@ impl Work {
         &mut self,
         question: Arc<impl Question<T> + ?Sized>,
     ) -> Result<T> {
-        let run = self.current();
+        let run = self.run.get();
         let (own, committed) = (Arc::clone(&run.catalog), Arc::clone(&run.committed));
         self.caller.on_thread(move || question(&own, &committed)).await?
     }

@@ -7,7 +7,7 @@ use daybook_value::{Result, SqlError};
 use daybook_write::{FollowUp, commit_error};
 
 use super::run::{Attempt, Earlier};
-use super::{Effect, Order, Work, perform_patiently};
+use super::{Current, Effect, Order, Work, perform_patiently};
 use crate::errors::is_transient;
 use crate::fate::Fate;
 use crate::job::Pace;
@@ -26,12 +26,12 @@ impl Script for Work {
     }
 
     fn parts(&mut self) -> (&mut Attempts, Option<&Transaction>) {
-        (&mut self.attempts, self.run.as_ref().map(|run| &run.txn))
+        (&mut self.attempts, self.run.own().map(|run| &run.txn))
     }
 
     async fn replay(&mut self, txn: Transaction) -> Result<()> {
-        self.run = Some(self.next_run(txn)?);
-        self.perform_steps().await.inspect_err(|_| self.run = None)
+        self.run = Current::Own(self.next_run(txn)?);
+        self.perform_steps().await.inspect_err(|_| self.run.spoil())
     }
 
     async fn replay_briefly(&mut self, txn: Transaction) -> Result<bool> {
@@ -47,17 +47,17 @@ impl Script for Work {
             && !run.host_reads.has_used_snapshot();
         let Some(effects) = effects.filter(|_| is_plain) else { return Ok(false) };
         self.steps.iter_mut().zip(effects).for_each(|(step, effect)| step.result = Ok(effect));
-        self.run = Some(run);
+        self.run = Current::Own(run);
         Ok(true)
     }
 
     fn has_failed(&self) -> bool {
-        self.failure.is_some()
+        self.steps.has_failed()
     }
 
     /// If the request has an id, the error is recorded first.
     async fn fail(&mut self) -> Result<()> {
-        let place = self.failure.expect("the run has failed");
+        let place = self.steps.failure().expect("the run has failed");
         if Box::pin(self.record_failure(place)).await? {
             return self.steps[place].result.as_ref().map(drop).map_err(Clone::clone);
         }
@@ -65,11 +65,11 @@ impl Script for Work {
     }
 
     async fn finish(&mut self) -> Result<Finish> {
-        if let Earlier::Barred(error) = &self.current().earlier {
+        if let Earlier::Barred(error) = &self.run.get().earlier {
             let error = error.clone();
             return Err(self.fail_commit(error));
         }
-        if let Some(repeat) = self.run.as_ref().and_then(Attempt::repeat) {
+        if let Some(repeat) = self.run.own().and_then(Attempt::repeat) {
             match repeat.commit() {
                 None => {
                     return Err(
@@ -86,8 +86,9 @@ impl Script for Work {
                 }
                 Some(Ok(())) => {}
             }
-            let mut effects = self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok());
-            if let Some(effect) = effects.next().filter(|_| repeat.record.has_follow_up) {
+            if let Some(effect) =
+                self.steps.effects_mut().next().filter(|_| repeat.record.has_follow_up)
+            {
                 effect.follow_up =
                     Some(Box::new(FollowUp::of_repeat(repeat.record.builds.as_deref())));
             }
@@ -114,7 +115,7 @@ impl Script for Work {
 
     async fn lock(&mut self) -> Result<bool> {
         let Self { caller, attempts, run, .. } = self;
-        let txn = &run.as_ref().expect("a run has asked for the locks").txn;
+        let txn = &run.get().txn;
         *attempts.wait_left() = caller.waits.left();
         let lock = async { attempts.lock(txn).await.map_err(commit_error) };
         let is_current = caller.unless_canceled(lock).await;
@@ -126,17 +127,17 @@ impl Script for Work {
 }
 
 impl Work {
-    fn next_run(&mut self, txn: Transaction) -> Result<Attempt> {
+    fn next_run(&mut self, txn: Transaction) -> Result<Box<Attempt>> {
         assert_eq!(self.fate, Fate::Unwritten, "what may have committed is never run again");
-        self.run = None;
+        self.run.spoil();
         self.caller.witness(Event::RunAgain);
         self.new_run(txn)
     }
 
     /// Performs every step, up to an error that the client has not seen.
     async fn perform_steps(&mut self) -> Result<()> {
-        self.failure = None;
-        self.current().is_again = true;
+        self.steps.take_failure();
+        self.run.get_mut().is_again = true;
         for place in 0..self.steps.len() {
             if place % STEPS_PER_YIELD == STEPS_PER_YIELD - 1 {
                 yield_now().await;
@@ -144,35 +145,33 @@ impl Work {
             self.check_schema_errors(place).await?;
             let mark = self.caller.unsent.mark();
             let result = self.perform_again(place).await;
-            if place < self.seen {
+            if place < self.steps.seen() {
                 self.caller.unsent.forget_since(mark);
             }
-            let step = &mut self.steps[place];
-            let is_same = match (&step.result, &result) {
+            let is_same = match (&self.steps[place].result, &result) {
                 (_, Err(error)) if is_transient(error) => return Err(error.clone()),
                 (Ok(before), Ok(now)) => before.is_identical(now),
                 (before, now) => before.as_ref().err() == now.as_ref().err(),
             };
-            if place < self.seen && !is_same {
+            if place < self.steps.seen() && !is_same {
                 return Err(commit_error(CommitError::Changed));
             }
-            step.result = result;
-            if place >= self.seen && step.result.is_err() {
-                self.failure = Some(place);
+            self.steps.replace(place, result);
+            if self.steps.has_failed() {
                 break;
             }
         }
-        if self.failure.is_none() {
+        if !self.steps.has_failed() {
             self.check_schema_errors(self.steps.len()).await?;
         }
-        self.current().is_again = false;
+        self.run.get_mut().is_again = false;
         self.note_catalog();
         Ok(())
     }
 
     async fn perform_again(&mut self, place: usize) -> Result<Effect> {
         self.prepare_recheck(place);
-        let (step, run) = (&self.steps[place], self.run.as_mut().expect("a run has begun"));
+        let (step, run) = (&self.steps[place], self.run.get_mut());
         if let Ok(Effect { streamed: Some(earlier), .. }) = step.result {
             let repeat = move |run: &mut Attempt, order: &Order| {
                 let digest = Digest::new(order.job.layout(&run.query(&order.job)?.1).columns);
@@ -190,7 +189,7 @@ impl Work {
 
     /// The run's reads were recorded at its snapshot, which does not have the rows that they show.
     fn witness_speculative_reads(&self, committed: Position) {
-        if self.run.as_ref().is_some_and(|run| run.txn.has_speculated()) {
+        if self.run.own().is_some_and(|run| run.txn.has_speculated()) {
             let showing =
                 self.steps.iter().filter(|step| step.result.as_ref().is_ok_and(Effect::shows_rows));
             showing.for_each(|step| step.order.job.witness_late(Some(committed.previous()), false));

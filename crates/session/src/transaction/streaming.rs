@@ -15,7 +15,7 @@ use daybook_write::{commit_error, read_error};
 
 use super::recheck::Recheck;
 use super::run::Attempt;
-use super::{Effect, Step, Work};
+use super::{Current, Effect, Stage, Step, Work};
 use crate::host::is_drivers_query;
 use crate::job::Job;
 use crate::plans::Plan;
@@ -37,18 +37,21 @@ pub struct Streaming {
 
 impl Work {
     /// A result that turns out to be short is an ordinary one, and can still be replaced.
-    pub(super) async fn start_stream(&mut self, job: &Job) -> Result<(Effect, Option<RowStream>)> {
+    pub(super) async fn start_stream(
+        &mut self,
+        job: &Job,
+    ) -> Result<(Effect, Option<Box<RowStream>>)> {
         let Action::Planned(source) = job.call.action() else { unreachable!("a query has a plan") };
-        let planned = job.plan_anywhere(source, &self.current().catalog).await?;
+        let planned = job.plan_anywhere(source, &self.run.get().catalog).await?;
         let Plan::Read(plan) = &planned.plan else { unreachable!("only queries stream") };
         let is_drivers = is_drivers_query(source, plan);
         if let Some(copy) = job.call.copy.as_deref() {
             CopyEncoder::new(copy.clone(), job.layout(&planned))?;
         }
-        let notices = job.notices(plan, self.current().txn.snapshot())?;
-        let claim = Claim::new(&job.caller, self.current().txn.held_bytes())?;
-        let pin = job.caller.pins.add(self.current().txn.snapshot().view());
-        let run = Arc::new(self.run.take().expect("a run has begun"));
+        let notices = job.notices(plan, self.run.get().txn.snapshot())?;
+        let claim = Claim::new(&job.caller, self.run.get().txn.held_bytes())?;
+        let pin = job.caller.pins.add(self.run.get().txn.snapshot().view());
+        let run = Arc::<Attempt>::from(self.run.take());
         let (position, layout) = (run.position(), job.layout(&planned));
         let (lent, moved) = (Arc::clone(&run), job.clone());
         let source = Source {
@@ -67,36 +70,37 @@ impl Work {
                 (rows.at, rows.notices) = (Some(TrueAt { position, basis }), notices);
                 let place = self.steps.len();
                 self.streams.push(Streaming { place, position, seen, confirmed: None });
-                self.lent = Some(run);
-                return Ok((effect, Some(*rows)));
+                self.run = Current::Lent(run);
+                return Ok((effect, Some(rows)));
             }
             Ok(Start::Whole(rows)) => Ok(rows),
             Err(error) => Err(error),
         };
-        self.run = Some(take_back(run));
+        self.run = Current::taken_back(run);
         let outcome = Outcome { notices, ..plan.outcome(layout, whole?) };
         Ok((Effect { is_drivers, ..outcome.into() }, None))
     }
 
     /// Takes the run back from the last query, if that has it.
     pub(super) fn reclaim(&mut self) {
-        let (Some(run), Some(last)) = (self.lent.take(), self.streams.last()) else { return };
-        self.steps[last.place].result = Ok(Effect::of_stream(*last.seen.lock()));
-        self.run = Some(take_back(run));
+        if self.run.reclaim() {
+            let last = self.streams.last().expect("a run is lent to the last query");
+            self.steps[last.place].result = Ok(Effect::of_stream(*last.seen.lock()));
+        }
     }
 
     /// Call when steps have been dropped. A run that was lent for one of them is ahead of the rest.
     pub(super) fn forget_unseen_stream(&mut self) {
         if self.streams.pop_if(|last| last.place >= self.steps.len()).is_some() {
-            self.lent = None;
+            self.run.forget_lent();
         }
     }
 
     /// Call before a later run performs this step.
     pub(super) fn prepare_recheck(&mut self, place: usize) {
         let Ok(found) = self.streams.binary_search_by_key(&place, |it| it.place) else { return };
-        let (stream, run) = (&self.streams[found], self.run.as_mut().expect("a run has begun"));
-        let may_go_on = Arc::strong_count(&stream.seen) > 1 && !self.is_ending;
+        let (stream, run) = (&self.streams[found], self.run.get_mut());
+        let may_go_on = Arc::strong_count(&stream.seen) > 1 && self.stage != Stage::Ending;
         if may_go_on && stream.position != run.position() {
             run.rechecks.push(Arc::new(Recheck::new(place, run)));
         }
@@ -104,7 +108,7 @@ impl Work {
 
     /// Drops the rechecks of queries that have ended with no rows left to compare.
     pub(super) fn drop_spent_rechecks(&mut self) {
-        let Some(run) = self.run.as_mut().or(self.lent.as_mut().and_then(Arc::get_mut)) else {
+        let Some(run) = self.run.unshared() else {
             return;
         };
         let is_spent = |Streaming { place, seen, confirmed, .. }: &Streaming| {
@@ -120,7 +124,7 @@ impl Work {
     /// Call before more of a query's rows leave. They must be true of the transaction's snapshot.
     /// After an error, drop the query: the rows that were refused no longer count as taken.
     pub async fn confirm_rows(&mut self) -> Result<()> {
-        let run = self.run.as_ref().or(self.lent.as_deref());
+        let run = self.run.any();
         for Streaming { place, position, seen, confirmed } in &mut self.streams {
             let (Step { order, result }, taken) = (&self.steps[*place], *seen.lock());
             let Ok(effect) = result else { continue };
@@ -140,7 +144,7 @@ impl Work {
             }
             if !verdict? {
                 let (requested, horizon) = (*position, run.txn.snapshot().horizon());
-                let only_reads = !self.tried_to_write && !run.txn.has_locks();
+                let only_reads = !self.intent.writes() && !run.txn.has_locks();
                 return Err(match only_reads && requested < horizon {
                     true => read_error(ReadError::BeforeHorizon { requested, horizon }),
                     false => commit_error(CommitError::Changed),
@@ -161,12 +165,12 @@ impl Work {
                 let taken = *seen.lock();
                 let has_grown = effect.streamed.replace(taken) != Some(taken);
                 let is_confirmed = confirmed.take() == Some(taken);
-                let is_checked = self.run.as_ref().is_some_and(|run| {
+                let is_checked = self.run.own().is_some_and(|run| {
                     run.position() == *position
                         || is_confirmed
                         || recheck_of(run, *place).is_some_and(|it| it.verdict(taken).is_some())
                 });
-                is_behind |= has_grown && (self.tried_to_write || !is_checked);
+                is_behind |= has_grown && (self.intent.writes() || !is_checked);
             }
         }
         is_behind
@@ -175,8 +179,4 @@ impl Work {
 
 fn recheck_of(run: &Attempt, place: usize) -> Option<&Arc<Recheck>> {
     run.rechecks.iter().find(|it| it.place == place)
-}
-
-fn take_back(run: Arc<Attempt>) -> Attempt {
-    Arc::try_unwrap(run).unwrap_or_else(|lent| lent.fork())
 }

@@ -30,7 +30,7 @@ pub struct Try {
     pub reservation: Option<u32>,
     pub asides: Asides,
     /// The statement that has just failed with a transient error.
-    pub taken_back: Option<Order>,
+    pub taken_back: Option<Box<Order>>,
     /// The broken constraint that the next record must end with.
     pub commit_error: Option<SqlError>,
     /// Set if the error under way has been committed.
@@ -50,7 +50,7 @@ impl Work {
         if self.request.id == settings.request_id {
             return Ok(());
         }
-        if self.tried_to_write || !self.request.id.is_empty() {
+        if self.intent.writes() || !self.request.id.is_empty() {
             let message =
                 "daybook.request_id can be set only once in a transaction, before it writes";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
@@ -85,8 +85,8 @@ impl Work {
     fn binds_request(&self, Step { order, result }: &Step) -> bool {
         order.fingerprint.is_some()
             && result.as_ref().is_err_and(has_run)
-            && (self.tried_to_write || !order.job.settings.is_read_only())
-            && self.run.as_ref().is_some_and(|run| matches!(run.earlier, Earlier::Nothing(_)))
+            && (self.intent.writes() || !order.job.settings.is_read_only())
+            && self.run.own().is_some_and(|run| matches!(run.earlier, Earlier::Nothing(_)))
     }
 
     /// Returns false if another try has come first.
@@ -116,13 +116,13 @@ impl Work {
     /// Call when its client rolls back. Straight after an error, that fails the request. Should
     /// this fail, the next try closes the id.
     pub async fn give_up(&mut self) {
-        let (Some(own), Some(run)) = (self.request.reservation, &self.run) else { return };
+        let (Some(own), Some(run)) = (self.request.reservation, self.run.own()) else { return };
         let Some(last) = self.steps.last().filter(|last| self.binds_request(last)) else { return };
         self.settings = last.order.job.settings.clone();
         let record = Record { read_at: Some(run.position()), ..self.record(self.steps.len()) };
         let outcome = Put::Outcome(record.encode());
         if let Ok((true, at)) = self.put_unless_overtaken(own + 1, outcome).await {
-            self.position = Some(at);
+            self.report.landed = Some(at);
         }
     }
 
@@ -146,12 +146,12 @@ impl Work {
     /// Makes the run lose to any mark that it does not know of.
     pub(super) fn depend_on_marks(&self, request: &[u8]) {
         let next = Marks::key(request, self.next_mark());
-        self.run.iter().for_each(|run| run.txn.depend_on_key(&next));
+        self.run.get().txn.depend_on_key(&next);
     }
 
     /// Its own mark may be newer than the run.
     fn next_mark(&self) -> u32 {
-        let found = match self.run.as_ref().map(|run| &run.earlier) {
+        let found = match self.run.own().map(|run| &run.earlier) {
             Some(Earlier::Nothing(marks)) => marks.count,
             _ => 0,
         };
