@@ -1,7 +1,7 @@
-"""Prints a callgrind profile for each request: `report.py FILE [self|total|callers NAME] [LINES]`."""
+"""Prints a callgrind profile, divided by the number of requests."""
 
+import argparse
 import re
-import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -19,19 +19,23 @@ class Profile:
     cost_from: defaultdict[str, Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
 
 
-def read(path: Path) -> Profile:
+def read(path: Path, events: list[str]) -> Profile:
     profile, names = Profile(), dict[str, str]()
     caller, callee, is_call = "", "", False
+    columns: list[int] = []
     for line in path.read_text().splitlines():
         if named := re.match(r"(c?fn)=\((\d+)\) ?(.*)", line):
             name = names.setdefault(named[2], re.sub(r"'\d+$|daybook_", "", named[3]))
             caller, callee = (name, callee) if named[1] == "fn" else (caller, name)
+        elif line.startswith("events:"):
+            columns = [line.split().index(event) for event in events]
         elif line.startswith("calls="):
             count, is_call = int(line[6:].split()[0]), True
             profile.calls[callee] += count
             profile.calls_from[callee][caller] += count
         elif re.match(r"[\d+*-]\S* \d", line):
-            cost = int(line.split()[1])
+            fields = line.split()
+            cost = sum(int(fields[column]) for column in columns if column < len(fields))
             profile.total[caller] += cost if not is_call or callee != caller else 0
             if is_call:
                 profile.cost_from[callee][caller] += cost
@@ -42,13 +46,18 @@ def read(path: Path) -> Profile:
 
 
 def main() -> None:
-    profile, view = read(Path(sys.argv[1])), sys.argv[2:]
-    # Each request is sent once, when it has been answered.
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("file", type=Path)
+    parser.add_argument("view", nargs="*", help="self, total, or callers PATTERN; then a length")
+    parser.add_argument("--events", default="Ir", help="callgrind's names, such as DLmr+DLmw")
+    options = parser.parse_args()
+    profile, view = read(options.file, options.events.split("+")), options.view
+    # A session rests once for each request.
     requests = max(n for name, n in profile.calls.items() if name.endswith("Session::rest"))
     allocations = sum(n for name, n in profile.calls.items() if ALLOCATIONS.match(name))
     serving = max(n for name, n in profile.total.items() if "ClientThreads::serve" in name)
     print(
-        f"{requests} requests; each: {serving / requests:.0f} instructions in its connection,"
+        f"{requests} requests; each: {serving / requests:.0f} {options.events} in its connection,"
         f" {profile.own.total() / requests:.0f} in the process,"
         f" {allocations / requests:.1f} allocations in the process"
     )
