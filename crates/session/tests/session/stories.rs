@@ -72,6 +72,7 @@ stories!(
     past_after_changes,
     past_beside_present,
     past_inserts,
+    persons,
     positions,
     privileges,
     reloads,
