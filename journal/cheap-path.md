@@ -107,7 +107,7 @@ But it may explain why a profile-guided build [gained 6 to 15%](request-cost.md#
 ## Next
 
 1. Clients and links on one thread until that is 80% busy, which saved 10 to 25% in the trial, and a profile-guided build. Both need timings.
-2. A connection's state. Copying, and the futures of `Session::add` and the wire, make over half of the second level's misses. The async functions pass `Call`, `Order` and
+2. A connection's state. Copying, and the futures of `Session::add` and the wire, make about 260 of the process's 574 misses of the second level. The async functions pass `Call`, `Order` and
    `Effect` down by value, and each `Box::pin` of a lookup or a command copies its whole future.
 3. A lookup's record. Searching the statement's text for passwords takes 3,600 of its 43,400 instructions each time, though the text never changes. Its wait takes 3,200.
 4. The lookup's row is cloned twice on its way from the scan to the message.
