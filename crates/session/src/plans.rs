@@ -1,6 +1,6 @@
 //! Parsed statements and their plans, shared by every session.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
@@ -14,6 +14,8 @@ use crate::derived::{Derived, Keeper};
 use crate::host::WatchedNames;
 use crate::permit::Needs;
 use crate::pool::CommonShare;
+use crate::request::Fingerprint;
+use crate::transaction::Binding;
 use crate::{Column, Layout, Outcome, Rows, Tag, syntax};
 
 /// For the statements' texts. Their trees and plans are the [`Keeper`]'s.
@@ -28,6 +30,8 @@ pub struct Source {
     pub sql: Box<str>,
     pub at: Option<ReadClause>,
     pub outline: syntax::Outline,
+    /// See [`Fingerprint::shape_of`].
+    pub shape: OnceLock<Fingerprint>,
     pub is_write: bool,
     is_insert: bool,
     /// It is a query with `FOR UPDATE`.
@@ -57,6 +61,8 @@ pub struct Planned {
     /// That catalog, kept only if the statement asks about it.
     pub catalog: Option<Arc<Catalog>>,
     pub plan: Plan,
+    /// Set for a write whose catalog had committed. It runs under no other version of that.
+    pub binding: Option<Arc<Binding>>,
     pub needs: Arc<Needs>,
     pub parameters: Vec<Type>,
     pub columns: Option<Arc<[Column]>>,
@@ -166,6 +172,7 @@ impl Source {
             has_parameter_as_key: syntax::has_parameter_as_key(&statement),
             at,
             outline: syntax::Outline::of(sql),
+            shape: OnceLock::new(),
             is_write: daybook_write::is_write(&statement),
             is_insert: daybook_write::is_insert(&statement),
             is_shared,
@@ -304,12 +311,19 @@ impl Source {
         let kept = (uses_names || names.reads_catalog.get()).then(|| Arc::clone(catalog));
         let whole_version = (self.is_write || kept.is_some()).then(|| catalog.version());
         let (definitions_id, made_at) = (catalog.definitions_id(), catalog.version());
+        let binding = match &plan {
+            Plan::Write(write) if made_at != Position::UNCOMMITTED => {
+                Some(Arc::new(Binding::of_plan(write, catalog, past.is_some())))
+            }
+            _ => None,
+        };
         Ok(Planned {
             definitions_id,
             made_at,
             whole_version,
             catalog: kept,
             plan,
+            binding,
             needs,
             parameters,
             columns,

@@ -11,6 +11,8 @@ use crate::job::Job;
 use crate::transaction::Effect;
 
 const VERSION: u8 = 4;
+/// The record of a few writes fits.
+const USUAL_BYTES: usize = 256;
 
 /// The byte after the version. 0.4.0 also reserved an id with 1 and 4.
 #[derive(Clone, Copy)]
@@ -107,8 +109,9 @@ impl Identity {
     /// Call it once the job has run, and so has read its arguments.
     pub fn of(job: &Job, as_given: Fingerprint) -> Self {
         let argument_types = job.call.arguments.types_to_record();
-        let as_read =
-            (!argument_types.is_empty()).then(|| Fingerprint::read_as(job, &argument_types));
+        let is_converted =
+            !argument_types.is_empty() && argument_types != job.call.arguments.given().0;
+        let as_read = is_converted.then(|| Fingerprint::read_as(job, &argument_types));
         let fingerprint = as_read.flatten().unwrap_or(as_given);
         Self {
             fingerprint,
@@ -302,5 +305,7 @@ pub(super) fn is_release(mark: &[u8]) -> bool {
 }
 
 fn encode(kind: Kind, contents: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(contents, vec![VERSION, kind as u8]).expect("a record always encodes")
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    bytes.extend([VERSION, kind as u8]);
+    postcard::to_extend(contents, bytes).expect("a record always encodes")
 }

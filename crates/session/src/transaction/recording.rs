@@ -33,7 +33,7 @@ impl Work {
     pub(super) fn record(&mut self, steps: usize) -> Record {
         let (steps, mut asides) =
             (&self.steps[..steps], self.request.asides.told.iter().peekable());
-        let mut recorded = Vec::new();
+        let mut recorded = Vec::with_capacity(steps.len() + asides.len());
         for (place, (step, is_kept)) in steps.iter().zip(kept(steps)).enumerate() {
             while let Some((_, aside)) = asides.next_if(|(before, _)| *before <= place) {
                 recorded.push(aside.clone());
@@ -49,7 +49,7 @@ impl Work {
             let fingerprint = order.fingerprint.filter(|_| is_wanted);
             let Some(fingerprint) = fingerprint else { continue };
             let mut step = Recorded::new(&order.job, fingerprint, part, result.as_ref());
-            let needs = self.run.as_ref().and_then(|run| run.needs.get(&order.job.number));
+            let needs = self.run.own().and_then(|run| run.needs.get(&order.job.number));
             step.relations = needs.and_then(|needs| needs.to_record());
             recorded.push(step);
         }
@@ -76,7 +76,7 @@ impl Work {
 
     /// Call when text has failed before it had arguments.
     pub fn note_unprepared(&mut self, text: Fingerprint, error: &SqlError) {
-        match self.run.as_mut().map(|run| &mut run.earlier) {
+        match self.run.own_mut().map(|run| &mut run.earlier) {
             Some(Earlier::Repeat(repeat)) => repeat.pass_unprepared(text),
             _ => self.note_aside(Recorded::unprepared(text, error.clone())),
         }
@@ -110,19 +110,17 @@ impl Work {
 
     /// The record that it is being answered from.
     pub fn repeat(&self) -> Option<&Repeat> {
-        self.run.as_ref()?.repeat()
+        self.run.own()?.repeat()
     }
 }
 
 /// For each step, whether no `ROLLBACK TO` has undone it.
 fn kept(steps: &[Step]) -> Vec<bool> {
-    let (mut savepoints, mut live) = (Vec::new(), Vec::new());
+    let (mut savepoints, mut kept) = (Vec::new(), vec![false; steps.len()]);
     for (place, step) in steps.iter().enumerate() {
         let newest = |name| savepoints.iter().rposition(|&(open, _)| open == name);
         match (step.order.job.call.action(), &step.result) {
-            (Action::Command(Command::Savepoint(name)), Ok(_)) => {
-                savepoints.push((name, live.len()))
-            }
+            (Action::Command(Command::Savepoint(name)), Ok(_)) => savepoints.push((name, place)),
             (Action::Command(Command::Release(name)), Ok(_)) if let Some(open) = newest(name) => {
                 savepoints.truncate(open);
             }
@@ -130,12 +128,12 @@ fn kept(steps: &[Step]) -> Vec<bool> {
                 if let Some(open) = newest(name) =>
             {
                 savepoints.truncate(open + 1);
-                live.truncate(savepoints[open].1);
+                // A later return to this savepoint need not pass over these steps again.
+                let since = std::mem::replace(&mut savepoints[open].1, place);
+                kept[since..place].fill(false);
             }
-            _ => live.push(place),
+            _ => kept[place] = true,
         }
     }
-    let mut kept = vec![false; steps.len()];
-    live.into_iter().for_each(|place| kept[place] = true);
     kept
 }
