@@ -38,6 +38,7 @@ pub enum Kind {
     Part = 2,
     Checked = 3,
     Small = 4,
+    Piece = 5,
 }
 
 pub fn encode(kind: Kind, header: &impl Serialize, body: &[Vec<u8>]) -> Bytes {

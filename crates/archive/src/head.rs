@@ -94,7 +94,11 @@ impl Head {
         Ok((head, damage))
     }
 
-    fn check_cluster(&self, objects: &impl Objects, wanted: ClusterId) -> Result<(), ArchiveError> {
+    pub fn check_cluster(
+        &self,
+        objects: &impl Objects,
+        wanted: ClusterId,
+    ) -> Result<(), ArchiveError> {
         let found = self.cluster;
         (found == wanted).then_some(()).ok_or_else(|| ArchiveError::OtherCluster {
             place: objects.to_string(),

@@ -25,6 +25,7 @@ mod read;
 mod scrub;
 mod settings;
 mod small;
+pub mod snapshot;
 mod stored;
 mod upkeep;
 mod upload;

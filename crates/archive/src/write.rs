@@ -169,6 +169,17 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         (walk.tip() == tip).then_some(()).ok_or(ArchiveError::OtherHistory(tip.position))
     }
 
+    /// Refuses an archive that is another cluster's, or has entries that the log lacks. Returns a
+    /// position that it reaches.
+    pub(crate) async fn check_archive(&self) -> Result<Position, ArchiveError> {
+        let (head, _) = Head::read(self.objects).await?;
+        if daybook_format::probe::planted("heir-acts-for-parent") {
+            return Ok(head.reached.position);
+        }
+        head.check_cluster(self.objects, self.log.cluster())?;
+        self.check_history(head.reached).await.map(|()| head.reached.position)
+    }
+
     /// Moves `end` past one more part, which it writes with entries up to `goal` unless another
     /// writer has come first. Returns the part's size, once it has been read back.
     pub async fn add(&self, end: &mut End, goal: Position) -> Result<u64, ArchiveError> {

@@ -14,7 +14,7 @@ use tokio::runtime::Runtime;
 use crate::keys::{archive_keys, backup_keys};
 use crate::{BackupError, LiveLog, Source, live};
 
-/// Each has two threads on every projection.
+/// Each has three threads on every projection.
 const MAX_ARCHIVES: usize = 8;
 /// It outlasts an election, or the rise of the cluster's version after the last restart.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -50,7 +50,8 @@ impl Archiving {
             let version = control.cluster_version();
             let refusal = format!("it is at cluster version {version}; upgrade every node first");
             (version >= ClusterVersion::SIXTH).then_some(()).ok_or(ControlError::Refused(refusal))
-        })?;
+        })
+        .map_err(BackupError::NotSet)?;
         let saved = archive_keys(home)?;
         let own = saved.clone().unwrap_or_else(Keyring::generate);
         let keys = own.clone().and(backups);
@@ -83,6 +84,16 @@ impl Archiving {
         let archives = self.watch(PATIENCE, |archives| archives.iter().all(has_all));
         self.commit(Vec::new(), &Keyring::default())?;
         Ok(Stopped { commit, archives })
+    }
+
+    /// Asks for a snapshot in each archive. Returns the position that they will have at least, which
+    /// covers every write that was acknowledged before this call.
+    pub fn request_snapshot(&self) -> Result<Position, BackupError> {
+        if self.operator.roster().projections().count() < 2 {
+            return Err(BackupError::NoConfirmer);
+        }
+        let asked = self.ask_in_turn(async |control| control.request_snapshot().await);
+        asked.map_err(BackupError::NotRequested)
     }
 
     /// The archives once `is_done`, or as they are after `limit`.
@@ -134,12 +145,14 @@ impl Archiving {
     fn commit(&self, places: Vec<String>, keys: &Keyring) -> Result<(), BackupError> {
         let settings = wrapped_for(&self.operator, places, keys);
         self.ask_in_turn(async |control| control.set_archives(settings.clone()).await)
+            .map_err(BackupError::NotSet)
     }
 
-    fn ask_in_turn(
+    /// An error has each projection's reason.
+    fn ask_in_turn<T>(
         &self,
-        ask: impl AsyncFn(&mut Control) -> Result<(), ControlError>,
-    ) -> Result<(), BackupError> {
+        ask: impl AsyncFn(&mut Control) -> Result<T, ControlError>,
+    ) -> Result<T, String> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let mut reasons = Vec::new();
@@ -147,12 +160,12 @@ impl Archiving {
                 let asking =
                     async { ask(&mut Control::connect(&self.operator, name).await?).await };
                 match self.runtime.block_on(asking) {
-                    Ok(()) => return Ok(()),
+                    Ok(answer) => return Ok(answer),
                     Err(error) => reasons.push(format!("{name}: {error}")),
                 }
             }
             if Instant::now() >= deadline {
-                return Err(BackupError::NotSet(reasons.join("; ")));
+                return Err(reasons.join("; "));
             }
             std::thread::sleep(ROUND_GAP);
         }

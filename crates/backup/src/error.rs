@@ -59,6 +59,15 @@ pub enum BackupError {
     #[error("no projection saved the archive's settings ({0})")]
     NotSet(String),
 
+    #[error("no projection could ask for a snapshot: {0}")]
+    NotRequested(String),
+
+    #[error(
+        "a snapshot is confirmed by a second projection, and this cluster has one; `daybook member \
+         add` adds another. A restore needs no snapshot"
+    )]
+    NoConfirmer,
+
     #[error("there is no {0}; --keys names a folder with the old cluster.toml and keys/operator/")]
     NoKeys(PathBuf),
 

@@ -9,7 +9,7 @@ use daybook_backup::{Archiving, Stopped, operators_keys};
 use daybook_cluster::{Home, KeyFile, Peer};
 use daybook_node::Survey;
 use daybook_node::advice::{self, Advice};
-use daybook_node::report::ArchiveState;
+use daybook_node::report::{ArchiveState, Report};
 
 use crate::backup::S3_HELP;
 use crate::common::{ConfigArg, block_on, say};
@@ -19,6 +19,8 @@ use crate::status::tell;
 
 /// How long `set` waits to see each archive added to.
 const START_LIMIT: Duration = Duration::from_secs(30);
+/// How long `snapshot` waits while something is wrong. It outlasts a turn that lapses.
+const TROUBLE_LIMIT: Duration = Duration::from_secs(60);
 const POLL_GAP: Duration = Duration::from_millis(100);
 
 /// Copy the log to folders or S3 as it grows, encrypted, to survive the loss of every node
@@ -50,6 +52,11 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Publish a snapshot to each archive now, and wait until a second projection has confirmed it
+    ///
+    /// A restore starts from the newest. They also come by themselves. If this is interrupted, the
+    /// cluster goes on with it.
+    Snapshot,
     /// Stop archiving once the writes so far are archived, and leave the archives as they are
     Stop,
     /// Print the keys that open this cluster's backups and archives, for an auditor
@@ -71,6 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             names.iter().for_each(|name| say!("archiving to {name}"));
         }
         Command::Status { json } => status(&home, json)?,
+        Command::Snapshot => snapshot(&home)?,
         Command::Stop => {
             let _lock = lock_keys(&home)?;
             let Stopped { commit, archives } = Archiving::open(&home)?.stop()?;
@@ -133,6 +141,50 @@ fn await_start(home: &Home, names: &[String]) -> anyhow::Result<()> {
     }
 }
 
+/// A snapshot may take hours, so only lasting trouble ends the wait.
+fn snapshot(home: &Home) -> anyhow::Result<()> {
+    let seen = block_on(survey(home))?;
+    let is_serving = |it: &&Report| !it.name.is_log() && it.is_serving();
+    ensure!(
+        !seen.archives().is_empty() || !seen.nodes.iter().any(|it| is_serving(&it)),
+        "this cluster has no archive; `daybook archive set` starts one"
+    );
+    let (wanted, mut well_at) = (Archiving::open(home)?.request_snapshot()?.get(), Instant::now());
+    loop {
+        let survey = block_on(survey(home))?;
+        let archives = survey.archives();
+        let waiting: Vec<_> =
+            archives.iter().filter(|it| it.whole.snapshot_position < wanted).collect();
+        if waiting.is_empty() && !archives.is_empty() {
+            for ArchiveState { whole, .. } in archives {
+                say!(
+                    "The archive {} has a snapshot of position {}.",
+                    whole.url,
+                    whole.snapshot_position
+                );
+            }
+            return Ok(());
+        }
+        let serving = survey.nodes.iter().filter(is_serving).count();
+        let may_finish = |it: &&ArchiveState| {
+            it.whole.snapshot_problem.is_none()
+                && it.whole.damage.is_none()
+                && it.working.len() >= 2
+        };
+        if serving >= 2 && waiting.iter().any(may_finish) {
+            well_at = Instant::now();
+        }
+        if well_at.elapsed() >= TROUBLE_LIMIT {
+            tell(&advice::archives(&survey));
+            bail!(
+                "not every archive has the snapshot. It needs two projections that reach the \
+                 archive, and {serving} are serving. They keep trying; see `daybook archive status`"
+            );
+        }
+        std::thread::sleep(POLL_GAP);
+    }
+}
+
 fn status(home: &Home, json: bool) -> anyhow::Result<()> {
     let survey = block_on(survey(home))?;
     let (archives, advice): (_, Vec<Advice>) = (survey.archives(), advice::archives(&survey));
@@ -144,7 +196,7 @@ fn status(home: &Home, json: bool) -> anyhow::Result<()> {
         let page = serde_json::json!({
             // What every archive holds.
             "archived_position": archives.iter().map(|it| it.whole.archived_position).min().unwrap_or(0),
-            "snapshot_position": 0,
+            "snapshot_position": archives.iter().map(|it| it.whole.snapshot_position).min().unwrap_or(0),
             "commit_position": survey.commit_position(),
             "archives": archives,
             "advice": advice,
@@ -158,6 +210,10 @@ fn status(home: &Home, json: bool) -> anyhow::Result<()> {
     for archive in &archives {
         say!("{}", summary(archive));
         let report = &archive.whole;
+        match report.snapshot_position {
+            0 => say!("  It has no snapshot."),
+            position => say!("  Its newest snapshot is of position {position}."),
+        }
         if let Some(since) = report.checked_since {
             let seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().saturating_sub(since);
             say!("  Its parts have been read again within {} h.", seconds.div_ceil(3600).max(1));

@@ -31,6 +31,7 @@ enum Request {
     AskRosters,
     AskBackupKey,
     SetArchives(Settings),
+    AskSnapshot,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -129,6 +130,15 @@ impl Control {
         self.ask(Request::SetArchives(settings)).await.map(drop)
     }
 
+    /// Has a projection ask, in the log, for a snapshot in each archive. Returns the position that
+    /// they will have at least.
+    pub async fn request_snapshot(&mut self) -> Result<Position, ControlError> {
+        match self.ask(Request::AskSnapshot).await? {
+            Outcome::Commit(position) => Ok(position),
+            _ => Err(io::Error::from(io::ErrorKind::InvalidData).into()),
+        }
+    }
+
     /// Asks the leader to pass the lead to `heir`. The reply does not wait for the outcome.
     pub async fn hand_over(&mut self, heir: LogId) -> Result<(), ControlError> {
         self.ask(Request::HandOver(heir)).await.map(drop)
@@ -204,6 +214,13 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                     let storing =
                         archiver::store(&handle.projection, &node.membership, &settings, None);
                     storing.await.map(|()| Outcome::Nothing)
+                }
+                Role::Log(_) => Err("it is not a projection".into()),
+            },
+            Request::AskSnapshot => match &node.role {
+                Role::Projection(handle) => {
+                    let asking = archiver::request_snapshot(&handle.projection, &node.membership);
+                    asking.await.map(Outcome::Commit).map_err(|it| it.to_string())
                 }
                 Role::Log(_) => Err("it is not a projection".into()),
             },

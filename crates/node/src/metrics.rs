@@ -156,6 +156,7 @@ fn archives(page: &mut Page, reports: &[ArchiveReport], clock: u64) {
     let each = |value: fn(&ArchiveReport) -> u64| reports.iter().map(value);
     page.add("archives", reports.len(), "Archives that the cluster writes to.");
     page.add("archive_position", each(|it| it.archived_position).min().unwrap_or(0), "The last entry that every archive holds.");
+    page.add("archive_snapshot_position", each(|it| it.snapshot_position).min().unwrap_or(0), "Every archive has a snapshot of at least this position.");
     page.add("archive_lag_seconds", each(|it| it.lag_ms).max().unwrap_or(0) as f64 / 1000.0, "How long the oldest entry that some archive lacks has waited.");
     page.flag("archive_failing", reports.iter().any(|it| it.problem.is_some()), "Whether it cannot add to an archive, or check one.");
     page.flag("archive_damaged", reports.iter().any(|it| it.damage.is_some()), "Whether it has found damage in an archive, and could not mend it.");

@@ -12,7 +12,7 @@ use crate::cursors::Latest;
 use crate::folder::FileId;
 use crate::gaps::Gap;
 use crate::layout::Layout;
-use crate::run::Span;
+use crate::run::{Run, Span};
 use crate::source::Window;
 use crate::store::Shared;
 use crate::table::{TableAudit, TableMeta};
@@ -32,6 +32,12 @@ pub struct Audit {
 }
 
 impl Audit {
+    /// Of these runs' tables alone, and the gaps.
+    pub fn of(runs: &[Arc<Run>]) -> Self {
+        let tables = runs.iter().flat_map(|run| &run.tables);
+        Self { waiting: tables.map(|it| Arc::downgrade(&it.meta)).collect(), ..Self::default() }
+    }
+
     /// Takes on the tables that have not passed yet.
     pub fn begin(&mut self, layout: &Layout) {
         self.failed.clear();

@@ -41,6 +41,7 @@ mod table;
 mod tail;
 mod tally;
 mod transfer;
+mod vetting;
 mod view;
 
 pub use error::{Result, StoreError};
@@ -53,6 +54,7 @@ pub use snapshot::Snapshot;
 pub use state_digest::StateDigest;
 pub use store::{Progress, Stats, Store};
 pub use transfer::{Chunk, Export, Importer};
+pub use vetting::{Vetting, VettingError};
 pub use view::View;
 
 /// The version of the manifests and tables that are written. Every earlier one is read too.

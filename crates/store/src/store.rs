@@ -79,7 +79,7 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    fn new(folder: Arc<Folder>, options: Options, layout: Layout) -> Self {
+    pub fn new(folder: Arc<Folder>, options: Options, layout: Layout) -> Self {
         let layout = layout.ready_for_reads(&options);
         Self {
             flusher: Mutex::default(),

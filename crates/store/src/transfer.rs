@@ -68,6 +68,11 @@ impl Export {
         self.files.values().map(|stored| stored.file.bytes).sum()
     }
 
+    /// With their sizes.
+    pub fn files(&self) -> impl Iterator<Item = (FileId, u64)> {
+        self.files.iter().map(|(&id, stored)| (id, stored.file.bytes))
+    }
+
     /// A chunk's bytes as they are on the disk. The importer checks them.
     /// Fails once any of the files is known to be damaged.
     pub fn read(&self, chunk: Chunk) -> Result<Bytes> {

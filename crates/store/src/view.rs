@@ -324,10 +324,21 @@ impl View {
         position: Position,
         read: impl FnOnce(&[StampRef<'_>]) -> T,
     ) -> Result<T> {
+        let found = self.find_stamps(position, read)?;
+        Ok(found
+            .unwrap_or_else(|| panic!("no run holds the stamp of entry {position}, in {self:?}")))
+    }
+
+    /// The same, for files that may lack it.
+    pub(crate) fn find_stamps<T>(
+        &self,
+        position: Position,
+        read: impl FnOnce(&[StampRef<'_>]) -> T,
+    ) -> Result<Option<T>> {
         self.parts.check(position)?;
         if let Some(segment) = self.parts.segments.iter().rfind(|segment| segment.first <= position)
         {
-            return Ok(read(&[segment.stamp(position)]));
+            return Ok(Some(read(&[segment.stamp(position)])));
         }
         let key = stamps::key(position);
         let window = Window { after: position.previous(), through: position };
@@ -338,10 +349,10 @@ impl View {
                 stamps::decode(&pack.value).map_err(|cause| table.undecodable(cause))?;
             if let Some(found @ [_, ..]) = pack_stamps.get(position.since(pack.position) as usize..)
             {
-                return Ok(read(found));
+                return Ok(Some(read(found)));
             }
         }
-        panic!("no run holds the stamp of entry {position}, in {self:?}")
+        Ok(None)
     }
 }
 

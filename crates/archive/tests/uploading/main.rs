@@ -2,6 +2,7 @@
 
 mod bucket;
 mod log;
+mod snapshots;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -121,7 +121,7 @@ impl World {
         };
         let mut walk = Walk::new(&archive, Tip::ORIGIN);
         while walk.next(last.position)?.is_some() {}
-        assert_eq!((walk.tip(), last), (last, self.log.tips[last.position.get() as usize]));
+        assert_eq!((walk.tip(), last), (last, self.log.tip(last.position.get())));
         assert!(last.position.get() <= self.log.commit.get());
         Ok(last)
     }

@@ -10,12 +10,12 @@ use crate::harness::{Cluster, Ledger, Signal, until};
 
 const PROJECTIONS: [&str; 3] = ["proj1", "proj2", "proj3"];
 
-async fn status(cluster: &Cluster) -> Value {
+pub async fn status(cluster: &Cluster) -> Value {
     serde_json::from_str(&cluster.run("archive status --json").await).unwrap()
 }
 
 /// Waits until every archive holds all that has committed so far.
-async fn await_archived(cluster: &Cluster) -> u64 {
+pub async fn await_archived(cluster: &Cluster) -> u64 {
     let commit = cluster.survey().await.commit_position().unwrap();
     until("the archives to catch up", async || {
         status(cluster).await["archived_position"].as_u64().filter(|&it| it >= commit)
@@ -23,14 +23,14 @@ async fn await_archived(cluster: &Cluster) -> u64 {
     .await
 }
 
-async fn await_advice(cluster: &Cluster, words: &str) {
+pub async fn await_advice(cluster: &Cluster, words: &str) {
     until(words, async || {
         status(cluster).await["advice"].to_string().contains(words).then_some(())
     })
     .await;
 }
 
-fn files(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn files(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     let mut found = Vec::new();
     for path in fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()) {
         found.extend(if path.is_dir() {
@@ -44,7 +44,7 @@ fn files(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
 }
 
 /// Copies what the manual says to keep off the site.
-fn keep_keys(cluster: &Cluster, name: &str) {
+pub fn keep_keys(cluster: &Cluster, name: &str) {
     let mut copy = std::process::Command::new("cp");
     fs::create_dir(cluster.scratch().join(name)).unwrap();
     copy.current_dir(cluster.dir()).args(["-rp", "--parents", "cluster.toml", "keys/operator"]);

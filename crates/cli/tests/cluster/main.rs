@@ -22,5 +22,6 @@ mod questions;
 mod read_log;
 mod revocations;
 mod slips;
+mod snapshots;
 mod stored;
 mod times;

@@ -10,7 +10,7 @@ pub fn archives(survey: &Survey) -> Vec<Advice> {
     survey
         .archives()
         .iter()
-        .flat_map(|archive| [damage(archive), hold_up(archive)])
+        .flat_map(|archive| [damage(archive), hold_up(archive), no_snapshot(archive)])
         .flatten()
         .collect()
 }
@@ -20,6 +20,18 @@ fn damage(ArchiveState { whole, .. }: &ArchiveState) -> Option<Advice> {
         format!("The archive {} is damaged: {}.", whole.url, whole.damage.as_ref()?),
         "A restore from it may stop there. Keep that file as evidence and move it away, and it is \
          written again. Or add another archive with `daybook archive set`.",
+    ))
+}
+
+fn no_snapshot(ArchiveState { whole, .. }: &ArchiveState) -> Option<Advice> {
+    Some(advice(
+        format!(
+            "The archive {} lacks a new snapshot: {}.",
+            whole.url,
+            whole.snapshot_problem.as_ref()?
+        ),
+        "No entry is at risk, but a restore would replay more. Two projections must reach the \
+         archive. They try again by themselves, or at once after `daybook archive snapshot`.",
     ))
 }
 

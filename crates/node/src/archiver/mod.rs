@@ -1,6 +1,8 @@
 //! A projection's part in archiving. It follows the settings in the log, and has threads for each
 //! archive. Nothing waits for those, so no fault of an archive holds up a client, or another archive.
 
+mod registry;
+mod rows;
 mod settings;
 pub mod state;
 mod workers;
@@ -13,6 +15,7 @@ use daybook_cluster::{KeyFile, Membership, Network};
 use daybook_lock::Mutex;
 use daybook_projection::Projection;
 
+pub(crate) use registry::request as request_snapshot;
 pub(crate) use settings::store;
 pub use settings::wrapped_for;
 use state::{ArchiveReport, Gauges};
@@ -51,9 +54,8 @@ impl Archiver {
             // While it replays, it would meet settings that have since been replaced.
             let Some(commit) = around.commit() else { continue };
             self.0.lock().iter().for_each(|gauges| gauges.note_commit(commit));
-            let Ok(Some(found)) = settings::read(&projection.view().latest(), membership) else {
-                continue;
-            };
+            let rows = projection.view().latest();
+            let Ok(Some(found)) = settings::read(&rows, membership) else { continue };
             if seen.as_ref() != Some(&found) {
                 let wanted = Some((found.places.clone(), found.keys_for(seed)));
                 if let Some((places, keys)) = wanted.as_ref().filter(|_| wanted != running) {
@@ -63,6 +65,13 @@ impl Archiver {
                 }
                 (seen, running) = (Some(found.clone()), wanted);
             }
+            let all = self.0.lock().clone();
+            for (place, gauges) in found.places.iter().zip(all) {
+                if let Ok(seen) = registry::read(&rows, membership.cluster(), place) {
+                    gauges.note_snapshots(&seen, registry::agreed_time(projection));
+                }
+            }
+            drop(rows);
             // A member that has been added, or given a new key, gets the archive's from the others.
             if let Some((places, Some(keys))) = &running
                 && found.generation < membership.roster().generation

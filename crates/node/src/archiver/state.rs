@@ -1,8 +1,9 @@
 //! How each archive is doing: as one projection sees it, and as all of them do.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use daybook_archive::snapshot::Seen;
 use daybook_archive::{ArchiveError, Damage};
 use daybook_cluster::Peer;
 use daybook_format::Position;
@@ -23,6 +24,10 @@ pub struct ArchiveReport {
     /// How long the oldest entry after that has waited.
     pub lag_ms: u64,
     pub is_uploading: bool,
+    /// Of the newest snapshot that a restore from it would find, or 0.
+    pub snapshot_position: u64,
+    /// Why there is no newer one, though one is due.
+    pub snapshot_problem: Option<String>,
     /// Why it cannot be added to, or checked.
     pub problem: Option<String>,
     /// What was found wrong with its files, and could not be mended.
@@ -43,8 +48,8 @@ pub(crate) struct Gauges(Mutex<State>);
 #[derive(Default)]
 pub(super) struct State {
     pub report: ArchiveReport,
-    /// The last failure of the uploader and of the upkeep, unless it has since succeeded.
-    pub failures: [Option<Failure>; 2],
+    /// The last failure of each of its threads, unless it has since succeeded.
+    pub failures: [Option<Failure>; 3],
     /// Commit points that are not yet archived, each with when it was first heard of.
     waiting: VecDeque<(Position, Instant)>,
 }
@@ -91,6 +96,20 @@ impl Gauges {
             _ => state.waiting.push_back((commit, Instant::now())),
         }
         while state.waiting.pop_front_if(|(commit, _)| commit.get() <= archived).is_some() {}
+    }
+
+    /// A snapshot counts once the archive has the entry that names it.
+    pub(super) fn note_snapshots(
+        &self,
+        Seen { register, written, .. }: &Seen,
+        now: Option<Duration>,
+    ) {
+        let report = &mut self.0.lock().report;
+        let is_archived = written.get() <= report.archived_position;
+        let mut kept = register.kept().map(|it| it.tip.position.get());
+        let newest = kept.rfind(|&it| is_archived || it <= report.snapshot_position);
+        report.snapshot_position = newest.unwrap_or(0);
+        report.snapshot_problem = now.and_then(|now| register.problem(now));
     }
 
     pub(super) fn report(&self) -> ArchiveReport {
@@ -145,6 +164,7 @@ fn sum_up(seen: &[(Peer, &ArchiveReport)]) -> ArchiveState {
     let best = reports().max_by_key(|it| (it.archived_position, it.lag_ms)).expect("one lists it");
     let whole = ArchiveReport {
         is_uploading: reports().any(|it| it.is_uploading),
+        snapshot_position: reports().map(|it| it.snapshot_position).max().unwrap_or(0),
         problem: reports().find_map(|it| it.problem.clone()),
         damage: reports().find_map(|it| it.damage.clone()),
         checked_since: reports().filter_map(|it| it.checked_since).max(),

@@ -1,9 +1,10 @@
-//! The two threads of one archive. They block on its storage, and on the log's answers.
+//! The threads of one archive. They block on its storage, and on the log's answers.
 
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
+use daybook_archive::snapshot::{PIECE_BYTES, Seat, Snapshotter};
 use daybook_archive::{
     Archive, ArchiveError, Copies, Keyring, Log, PART_BYTES, Place, Upkeep, Uploader, Writer,
     blocking,
@@ -15,6 +16,8 @@ use daybook_projection::{Projection, State};
 use daybook_proof::{EntriesError, Evidence, Name, PublicKeys};
 use tokio::runtime::Handle;
 
+use super::registry::{InLog, agreed_time};
+use super::rows::OwnRows;
 use super::state::{Failure, Gauges};
 use crate::process::{Priority, spawn_worker};
 
@@ -25,13 +28,14 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(60);
 const OPEN_GAP: Duration = Duration::from_secs(1);
 const UPLOADER: usize = 0;
 const UPKEEP: usize = 1;
+const SNAPSHOTS: usize = 2;
 
 pub struct Surroundings {
     pub projection: Projection,
     pub membership: Arc<Membership>,
     network: Network,
     signers: PublicKeys,
-    runtime: Handle,
+    pub runtime: Handle,
 }
 
 impl Surroundings {
@@ -55,11 +59,16 @@ impl Surroundings {
         (status.state == State::Serving && !status.is_cut_off).then_some(status.commit)
     }
 
-    /// How many of the projections that it can reach come before it.
-    fn rank(&self) -> u32 {
-        let is_before =
-            |peer: &Peer| matches!(peer, Peer::Projection(_)) && *peer < self.membership.me();
-        self.network.connected().into_iter().filter(is_before).count() as u32
+    fn seat(&self) -> Seat {
+        let Peer::Projection(me) = self.membership.me() else { unreachable!("it is a projection") };
+        let mut seat = Seat { me, rank: 0, others: 0 };
+        for peer in self.network.connected() {
+            if let Peer::Projection(other) = peer {
+                seat.rank += u32::from(other < me);
+                seat.others += u32::from(other != me);
+            }
+        }
+        seat
     }
 }
 
@@ -116,10 +125,11 @@ pub fn start(
         keys: keys.clone(),
         gauges: Arc::downgrade(&gauges),
     };
-    let (uploading, keeping) = (worker(), worker());
+    let (uploading, keeping, publishing) = (worker(), worker(), worker());
     // What the loss of the site loses must not grow with the clients' load.
     spawn_worker("upload", Priority::Normal, move || uploading.upload());
     spawn_worker("upkeep", Priority::Background, move || keeping.keep_up());
+    spawn_worker("snapshot", Priority::Background, move || publishing.take_snapshots());
     gauges
 }
 
@@ -176,7 +186,7 @@ impl Worker {
         self.run(UPLOADER, |place, commit, gauges| {
             let now = Some(started.elapsed()).filter(|&now| uploader.is_due(now, commit))?;
             let writer = self.writer(place, &*self.around);
-            let outcome = blocking(uploader.step(&writer, now, (commit, self.around.rank())));
+            let outcome = blocking(uploader.step(&writer, now, (commit, self.around.seat().rank)));
             gauges.change(|state| {
                 state.report.archived_position = uploader.reached().unwrap_or_default().get();
                 state.report.is_uploading = uploader.is_uploading();
@@ -186,13 +196,27 @@ impl Worker {
         });
     }
 
+    fn take_snapshots(&self) {
+        let (around, place) = (&*self.around, &*self.url);
+        let (store, keys) = (around.projection.store().clone(), self.keys.clone());
+        let mut snapshotter =
+            Snapshotter::new(OwnRows { store, place: place.into(), keys }, PIECE_BYTES);
+        self.run(SNAPSHOTS, |objects, _, _| {
+            let begun_at =
+                agreed_time(&around.projection).filter(|&now| snapshotter.is_due(now))?;
+            let (writer, registry) =
+                (self.writer(objects, around), InLog { around, place, begun_at });
+            Some(blocking(snapshotter.step(&writer, &registry, around.seat())))
+        });
+    }
+
     fn keep_up(&self) {
         let mut upkeep = Upkeep::default();
         self.run(UPKEEP, |place, _, gauges| {
             let now = SystemTime::UNIX_EPOCH.elapsed().ok().filter(|&now| upkeep.is_due(now))?;
             // It falls to the uploader, which has shown that it can reach the archive. While there
             // is nothing to upload there may be none, so the first in line does it too.
-            if !gauges.change(|state| state.report.is_uploading) && self.around.rank() > 0 {
+            if !gauges.change(|state| state.report.is_uploading) && self.around.seat().rank > 0 {
                 gauges.change(|it| (it.failures[UPKEEP], it.report.checked_since) = (None, None));
                 return None;
             }

@@ -13,3 +13,4 @@ mod long_keys;
 mod lull;
 mod model;
 mod transfer;
+mod vetting;

@@ -1,0 +1,100 @@
+//! Checking what another projection has published, as the archive gives it back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use daybook_format::probe::planted;
+
+use super::manifest::{Listing, Manifest, Piece};
+use super::register::Named;
+use super::{Rows, Verdict, piece};
+use crate::{ArchiveError, Log, Objects, Writer};
+
+enum Stage<C> {
+    Offered,
+    /// The snapshot, its base, and the pieces that are still to be read.
+    Reading(Box<(Manifest, Option<Manifest>)>, Vec<Piece>),
+    Comparing(C),
+}
+
+pub struct Confirming<C> {
+    pub offer: Named,
+    base: Option<Named>,
+    stage: Stage<C>,
+}
+
+impl<C> Confirming<C> {
+    pub fn new(offer: Named, base: Option<Named>) -> Self {
+        Self { offer, base, stage: Stage::Offered }
+    }
+
+    /// Does a piece of the work. After an error it may be called again, unless it
+    /// [is comparing](Self::is_comparing).
+    pub async fn step(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        rows: &impl Rows<Comparison = C>,
+    ) -> Result<Option<Verdict>, ArchiveError> {
+        match &mut self.stage {
+            Stage::Offered => return self.begin(writer).await,
+            Stage::Reading(manifests, unread) => match unread.last() {
+                Some(piece) => {
+                    let name = piece.name(self.offer.series);
+                    piece::open(
+                        &piece::fetch(writer.objects, &name, piece.hash).await?,
+                        writer.keys,
+                    )?;
+                    unread.pop();
+                }
+                None if planted("snapshot-not-compared") => return Ok(Some(Verdict::Same)),
+                None => {
+                    self.stage =
+                        Stage::Comparing(rows.compare(&manifests.0, manifests.1.as_ref())?);
+                }
+            },
+            Stage::Comparing(comparison) => return rows.step(comparison).await,
+        }
+        Ok(None)
+    }
+
+    pub fn is_comparing(&self) -> bool {
+        matches!(self.stage, Stage::Comparing(_))
+    }
+
+    async fn begin(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+    ) -> Result<Option<Verdict>, ArchiveError> {
+        let unsound = |why: &str| Ok(Some(Verdict::Unsound(why.into())));
+        match writer.check_history(self.offer.tip).await {
+            Err(ArchiveError::OtherHistory(_)) => return unsound("it is of another history"),
+            checked => checked?,
+        }
+        let manifest = Manifest::read(writer.objects, writer.keys, &self.offer).await?;
+        let base = match &self.base {
+            Some(base) => Some(Manifest::read(writer.objects, writer.keys, base).await?),
+            None => None,
+        };
+        let base = base.filter(|it| it.piece_bytes == manifest.piece_bytes);
+        let is_new = |piece: &Piece| piece.generation == self.offer.generation;
+        // The comparison passes over the base's files by their names.
+        let old: BTreeMap<_, _> =
+            base.iter().flat_map(|it| &it.files).map(|it| (&it.name, it)).collect();
+        let is_allowed = |file: &Listing| match old.get(&file.name) {
+            Some(&old) => old == file,
+            None => file.pieces.iter().all(is_new),
+        };
+        if !manifest.files.iter().all(is_allowed) {
+            return unsound("it lists files that are neither new nor its base's");
+        }
+        // An old piece was read when it was new. If it is not listed now, it may have been lost.
+        let prefix = self.offer.series.piece_prefix();
+        let listed = writer.objects.list(&prefix, &prefix, usize::MAX).await?;
+        let listed: BTreeSet<_> = listed.into_iter().map(|it| it.name).collect();
+        let is_listed = |it: &Piece| {
+            listed.contains(&it.name(manifest.series)) || planted("old-pieces-assumed")
+        };
+        let unread = manifest.pieces().filter(|it| is_new(it) || !is_listed(it)).collect();
+        self.stage = Stage::Reading(Box::new((manifest, base)), unread);
+        Ok(None)
+    }
+}

@@ -1,0 +1,117 @@
+//! What a snapshot consists of, and what its files are called.
+//!
+//! Each name has the generation of the attempt that wrote it. No later attempt writes that name,
+//! though it may list it.
+
+use bytes::Bytes;
+use daybook_format::{Hash, Tip};
+use serde::{Deserialize, Serialize};
+
+use super::piece::{self, Sealed};
+use super::register::{Named, Series};
+use crate::{ArchiveError, Damage, Keyring, Objects};
+
+pub const MANIFEST_PREFIX: &str = "snapshots/";
+const PIECE_PREFIX: &str = "store/";
+
+impl Series {
+    pub(super) fn piece_prefix(self) -> String {
+        format!("{PIECE_PREFIX}{self}-")
+    }
+}
+
+impl Named {
+    /// The position comes first, so that a restore can choose among them unread.
+    pub fn file_name(&self) -> String {
+        let Self { series, generation, tip, hash } = self;
+        format!("{MANIFEST_PREFIX}{:020}-{series}-{generation:020}-{hash}", tip.position.get())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub generation: u64,
+    pub hash: Hash,
+}
+
+impl Piece {
+    pub fn name(&self, series: Series) -> String {
+        format!("{}{:020}-{}", series.piece_prefix(), self.generation, self.hash)
+    }
+}
+
+/// One of the store's files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub name: String,
+    pub bytes: u64,
+    pub(super) pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub(super) series: Series,
+    pub tip: Tip,
+    /// The size of every piece but a file's last.
+    pub piece_bytes: u32,
+    /// See [`super::Export::layout`].
+    pub layout: Vec<u8>,
+    pub files: Vec<Listing>,
+}
+
+impl Manifest {
+    pub async fn read(
+        objects: &impl Objects,
+        keys: &Keyring,
+        named: &Named,
+    ) -> Result<Self, ArchiveError> {
+        let file = piece::fetch(objects, &named.file_name(), named.hash).await?;
+        let manifest = postcard::from_bytes::<Self>(&piece::open(&file, keys)?).ok();
+        let fits = |it: &Self| (it.series, it.tip) == (named.series, named.tip) && it.is_whole();
+        manifest.filter(fits).ok_or_else(|| Damage::Unreadable.of(file.name))
+    }
+
+    fn is_whole(&self) -> bool {
+        let is_whole = |file: &Listing| {
+            file.bytes.div_ceil(self.piece_bytes.into()) == file.pieces.len() as u64
+        };
+        self.piece_bytes > 0 && self.files.iter().all(is_whole)
+    }
+
+    pub(super) async fn store(
+        &self,
+        objects: &impl Objects,
+        keys: &Keyring,
+        generation: u64,
+    ) -> Result<Named, ArchiveError> {
+        let plain = postcard::to_stdvec(self).expect("a vector takes any value");
+        let sealed = Sealed::new(&plain, keys)?;
+        let named = Named { series: self.series, generation, tip: self.tip, hash: sealed.hash };
+        sealed.store(objects, &named.file_name()).await.map(|()| named)
+    }
+
+    pub(super) fn pieces(&self) -> impl Iterator<Item = Piece> {
+        self.files.iter().flat_map(|file| &file.pieces).copied()
+    }
+
+    pub fn piece_names(&self) -> impl Iterator<Item = String> {
+        self.pieces().map(|piece| piece.name(self.series))
+    }
+
+    /// The piece of `file` that holds the byte at `offset`, which must be in it.
+    pub async fn read_piece(
+        &self,
+        objects: &impl Objects,
+        keys: &Keyring,
+        file: &Listing,
+        offset: u64,
+    ) -> Result<Bytes, ArchiveError> {
+        let size = u64::from(self.piece_bytes);
+        let (piece, left) =
+            (file.pieces[(offset / size) as usize], file.bytes - offset / size * size);
+        let stored = piece::fetch(objects, &piece.name(self.series), piece.hash).await?;
+        let plain =
+            Some(piece::open(&stored, keys)?).filter(|it| it.len() as u64 == left.min(size));
+        plain.ok_or_else(|| Damage::Unreadable.of(stored.name))
+    }
+}

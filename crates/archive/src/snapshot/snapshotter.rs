@@ -1,0 +1,230 @@
+//! One projection's part in an archive's snapshots: waiting for a turn, and working through it.
+//!
+//! Every projection runs a [`Snapshotter`]. Their ranks only save work: the log decides each turn.
+
+use std::time::Duration;
+
+use daybook_format::{Position, ProjectionId};
+
+use super::confirm::Confirming;
+use super::publish::Publishing;
+use super::register::{Named, Register, TERM};
+use super::{Registry, Rows, Seen, Verdict};
+use crate::{ArchiveError, Log, Objects, Writer};
+
+const IDLE_GAP: Duration = Duration::from_millis(200);
+const RETRY_GAP: Duration = Duration::from_secs(1);
+const RENEWAL_GAP: Duration = Duration::from_secs(TERM.as_secs() / 3);
+/// How long each waits for the one before it in the line.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// For the last publisher, if nobody is waiting. It may be restarting, and has far less to copy.
+const PUBLISHER_PATIENCE: Duration = Duration::from_secs(300);
+
+/// Where a projection stands among those that it can reach.
+#[derive(Clone, Copy, Debug)]
+pub struct Seat {
+    pub me: ProjectionId,
+    /// How many come before it.
+    pub rank: u32,
+    pub others: u32,
+}
+
+enum Work<R: Rows> {
+    Publishing(Publishing<R::Export>),
+    Confirming(Confirming<R::Comparison>),
+}
+
+struct Turn<R: Rows> {
+    work: Work<R>,
+    generation: u64,
+    /// Only progress renews it. So it lapses, and passes to another, if this one is stuck.
+    renewed_at: Duration,
+}
+
+pub struct Snapshotter<R: Rows> {
+    rows: R,
+    piece_bytes: u32,
+    turn: Option<Turn<R>>,
+    /// The register's version in which a turn was open to it, and since when.
+    open: Option<(Position, Duration)>,
+    /// When it last stepped, and how long to wait after that.
+    rest: (Duration, Duration),
+}
+
+impl<R: Rows> Snapshotter<R> {
+    /// `piece_bytes` is [`super::PIECE_BYTES`], except in tests.
+    pub fn new(rows: R, piece_bytes: u32) -> Self {
+        Self { rows, piece_bytes, turn: None, open: None, rest: Default::default() }
+    }
+
+    pub fn is_due(&self, now: Duration) -> bool {
+        now.abs_diff(self.rest.0) >= self.rest.1
+    }
+
+    /// Does a bounded piece of work. Keep calling it after an error.
+    pub async fn step(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        registry: &impl Registry,
+        seat: Seat,
+    ) -> Result<(), ArchiveError> {
+        let outcome = match self.turn.take() {
+            Some(turn) => self.go_on(turn, writer, registry, seat.me).await,
+            None => self.seek_turn(writer, registry, seat).await,
+        };
+        let is_ready = |turn: &Turn<R>| match &turn.work {
+            Work::Publishing(publishing) => publishing.is_ready(&self.rows),
+            Work::Confirming(_) => true,
+        };
+        let gap = match outcome {
+            Ok(()) if self.turn.as_ref().is_some_and(is_ready) => Duration::ZERO,
+            Ok(()) => IDLE_GAP,
+            Err(_) => RETRY_GAP,
+        };
+        self.rest = (registry.now(), gap);
+        outcome
+    }
+
+    async fn seek_turn(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        registry: &impl Registry,
+        seat: Seat,
+    ) -> Result<(), ArchiveError> {
+        let (Seen { register, written, applied }, now) = (registry.seen()?, registry.now());
+        let confirms = register.may_undertake(seat.me, now);
+        // Alone, it would publish what nobody could confirm.
+        let is_open = confirms || seat.others > 0 && register.may_claim(now, applied);
+        let since = self.open.filter(|it| it.0 == written).map_or(now, |it| it.1);
+        self.open = is_open.then_some((written, since));
+        if !is_open || now.abs_diff(since) < patience(&register, seat, confirms) {
+            return Ok(());
+        }
+        writer.check_archive().await?;
+        let (series, piece_bytes) = (register.series, self.piece_bytes);
+        let take = |register: &mut Register, applied| {
+            let now = registry.now();
+            let attempt = match confirms {
+                true => register.undertake(seat.me, now),
+                false => register.claim(seat.me, now, applied),
+            }?;
+            let work = match attempt.offer {
+                Some(offer) => Work::Confirming(Confirming::new(offer, attempt.base)),
+                None => Work::Publishing(Publishing::new(attempt, series, piece_bytes, applied)),
+            };
+            Some(Turn { work, generation: attempt.generation, renewed_at: now })
+        };
+        self.turn = registry.change(take).await?;
+        Ok(())
+    }
+
+    /// Puts the turn back, unless it is over.
+    async fn go_on(
+        &mut self,
+        mut turn: Turn<R>,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        registry: &impl Registry,
+        me: ProjectionId,
+    ) -> Result<(), ArchiveError> {
+        let (generation, now) = (turn.generation, || registry.now());
+        let outcome = match &mut turn.work {
+            Work::Publishing(publishing) if !publishing.is_ready(&self.rows) => {
+                self.turn = Some(turn).filter(|it| now().abs_diff(it.renewed_at) < TERM);
+                return Ok(());
+            }
+            Work::Publishing(publishing) => {
+                let named = publishing.step(writer.objects, writer.keys, &self.rows).await;
+                named.map(|it| it.map(End::Offer))
+            }
+            Work::Confirming(confirming) => {
+                let verdict = confirming.step(writer, &self.rows).await;
+                verdict.map(|it| it.map(|it| End::of(confirming.offer, it)))
+            }
+        };
+        let end = match outcome {
+            Ok(Some(end)) => end,
+            Err(error @ ArchiveError::Damaged { .. }) => End::Reject(error.to_string()),
+            Err(error) if matches!(&turn.work, Work::Confirming(it) if it.is_comparing()) => {
+                return Err(error);
+            }
+            Err(error) => {
+                self.turn = Some(turn).filter(|it| now().abs_diff(it.renewed_at) < TERM);
+                return Err(error);
+            }
+            Ok(None) if now().abs_diff(turn.renewed_at) < RENEWAL_GAP => {
+                self.turn = Some(turn);
+                return Ok(());
+            }
+            Ok(None) => {
+                let at = now();
+                let renewed = registry.change(|it, _| it.renew(generation, me, at)).await;
+                turn.renewed_at = if renewed.is_ok() { at } else { turn.renewed_at };
+                self.turn = Some(turn).filter(|_| !matches!(renewed, Ok(None)));
+                return renewed.map(drop);
+            }
+        };
+        end.commit(registry, generation, me).await
+    }
+}
+
+/// How a turn ends.
+enum End {
+    Offer(Named),
+    Confirm(Named),
+    Abandon(&'static str),
+    Reject(String),
+}
+
+impl End {
+    /// Hours of work may hang on it, and an election may come between.
+    const TRIES: usize = 5;
+
+    fn of(offer: Named, verdict: Verdict) -> Self {
+        match verdict {
+            Verdict::Same => Self::Confirm(offer),
+            Verdict::Unsound(why) => Self::Reject(why),
+            Verdict::Expired => {
+                Self::Abandon("the horizon passed the last before it was confirmed")
+            }
+        }
+    }
+
+    async fn commit(
+        self,
+        registry: &impl Registry,
+        generation: u64,
+        me: ProjectionId,
+    ) -> Result<(), ArchiveError> {
+        let end = |register: &mut Register, _| match &self {
+            Self::Offer(named) => register.offer(*named, registry.now()),
+            Self::Confirm(named) => register.confirm(*named, registry.now()),
+            Self::Abandon(why) => register.abandon(generation, why, registry.now()),
+            Self::Reject(why) => {
+                let why = format!("the last was rejected, since {why}");
+                register.reject(generation, (me, &why), registry.now())
+            }
+        };
+        let mut outcome = registry.change(end).await;
+        for _ in 1..Self::TRIES {
+            if outcome.is_err() {
+                outcome = registry.change(end).await;
+            }
+        }
+        outcome.map(drop)
+    }
+}
+
+/// How long it leaves an open turn to others.
+fn patience(register: &Register, seat: Seat, confirms: bool) -> Duration {
+    let lapsed = register.attempt.and_then(|it| it.worker);
+    let [accused, accuser] = register.dispute.map_or([None; 2], |both| both.map(Some));
+    // In this order, three projections of which one is wrong agree by their third attempt.
+    let sent_back = [accused, accuser, lapsed].iter().rposition(|it| *it == Some(seat.me));
+    let in_line = PATIENCE * sent_back.map_or(seat.rank, |place| seat.others + 1 + place as u32);
+    match register.preferred.filter(|_| !confirms && lapsed.is_none()) {
+        None => in_line,
+        Some(preferred) if preferred == seat.me => Duration::ZERO,
+        Some(_) if register.is_urgent() => PATIENCE + in_line,
+        Some(_) => PUBLISHER_PATIENCE + in_line,
+    }
+}

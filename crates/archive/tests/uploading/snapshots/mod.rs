@@ -1,0 +1,154 @@
+//! Snapshots, under seeded faults.
+
+#[cfg(feature = "planted-bugs")]
+mod planted;
+mod registry;
+mod rows;
+mod site;
+
+use daybook_archive::ArchiveError;
+use daybook_format::{ClusterId, Position};
+
+use crate::log::MadeLog;
+use crate::with_seeds;
+use crate::world::{World, poll};
+use site::{PROJECTIONS, Site};
+
+fn faults(world: &World) {
+    let site = Site::new(world, &world.log);
+    let mut processes = site.stir(|| {});
+    site.take_snapshot(&mut processes);
+    world.check();
+    world.check_names();
+    for error in &*world.errors.borrow() {
+        assert!(matches!(error, ArchiveError::Storage { .. } | ArchiveError::Log(_)), "{error}");
+    }
+    // No wrong answer was taken for damage.
+    let is_blamed = |value: &[u8]| String::from_utf8_lossy(value).contains("its file");
+    assert!(!site.registry.history.borrow().iter().any(|it| is_blamed(&it.1)));
+    let is_plain = |bytes: &[u8]| bytes.windows(8).any(|it| it == b"warfarin");
+    assert!(!world.bucket.contents.lock().written.values().flatten().any(|it| is_plain(it)));
+}
+
+#[test]
+fn under_faults_every_named_snapshot_is_whole_and_equals_the_model() {
+    with_seeds(40, faults);
+}
+
+/// A lifecycle rule, say, takes pieces away.
+fn losses(world: &World) {
+    let site = Site::new(world, &world.log);
+    let mut processes = site.stir(|| {
+        let names = if world.chance(0.0005) { world.names("store/") } else { Vec::new() };
+        if let Some(name) = names.get(world.below(names.len() + 1)) {
+            world.bucket.contents.lock().files.remove(name);
+            let generation = site.registry.latest().register.generation();
+            site.destroyed.borrow_mut().insert(name.clone(), generation);
+        }
+    });
+    site.take_snapshot(&mut processes);
+}
+
+#[test]
+fn no_new_snapshot_rests_on_a_file_that_has_been_lost() {
+    with_seeds(40, losses);
+}
+
+#[test]
+fn a_crash_at_any_step_costs_only_time() {
+    let crashes = (0..PROJECTIONS - 1).flat_map(|victim| (0..420).map(move |at| (victim, at)));
+    for (victim, crash_at) in crashes {
+        let world = &World::new(0);
+        let site = Site::new(world, &world.log);
+        let mut processes = site.processes();
+        for step in 0..420 {
+            if step % 5 == 0 && site.registry.latest().register.is_idle() {
+                site.registry.request();
+            }
+            site.flush(usize::from(step % 50 == 0));
+            world.pass(200);
+            if step == crash_at {
+                processes[victim] = site.process(victim);
+            }
+            processes.iter_mut().for_each(poll);
+            site.check();
+        }
+        assert!(crash_at < 419 || site.confirmed.borrow().len() > 3, "few steps were reached");
+        site.take_snapshot(&mut processes);
+    }
+}
+
+#[test]
+fn they_come_by_themselves_copy_only_what_is_new_and_leave_an_idle_log_alone() {
+    let world = &World::new(0);
+    let site = Site::new(world, &world.log);
+    let mut processes = site.processes();
+    let pieces = || {
+        world.bucket.contents.lock().written.keys().filter(|it| it.starts_with("store/")).count()
+    };
+    let position = || site.registry.latest().register.position();
+    site.run(&mut processes, 5);
+    assert_eq!(position(), Position::ORIGIN);
+    (0..1000).for_each(|_| _ = world.log.append(None));
+    site.run(&mut processes, 60);
+    assert!(position().get() >= 1000);
+
+    let before = pieces();
+    site.take_snapshot(&mut processes);
+    assert!(before > 60 && pieces() < before + 6, "{before} and then {}", pieces());
+
+    let last = position();
+    world.pass(3 * 86_400_000);
+    site.run(&mut processes, 20);
+    assert_eq!(position(), last);
+}
+
+/// A drill's cluster has its parent's log, register and keys, and is pointed at the parent's archive.
+fn heir(world: &World) {
+    let parent = Site::new(world, &world.log);
+    let mut processes = parent.processes();
+    parent.take_snapshot(&mut processes);
+    let (mut log, history) = (world.log.copy(), parent.registry.history.clone());
+    parent.flush(9);
+    parent.take_snapshot(&mut processes);
+    log.cluster = ClusterId([2; 16]);
+    let mut heir = Site::new(world, &log);
+    heir.registry.history = history;
+
+    let before = world.bucket.contents.lock().version;
+    let mut processes: Vec<_> = (0..PROJECTIONS).map(|it| heir.process(it)).collect();
+    for _ in 0..10 {
+        heir.registry.request();
+        heir.flush(9);
+        world.pass(3_600_000);
+        world.run(&mut processes, 20, || {});
+    }
+    assert!(
+        world.bucket.contents.lock().version == before,
+        "the heir changed its parent's archive"
+    );
+    assert!(matches!(world.errors.borrow().last(), Some(ArchiveError::OtherCluster { .. })));
+}
+
+#[test]
+fn a_restored_cluster_changes_nothing_in_its_parents_archive() {
+    heir(&World::new(0));
+}
+
+#[test]
+fn a_log_that_was_rolled_back_changes_nothing_in_the_archive() {
+    let world = &World::new(0);
+    let site = Site::new(world, &world.log);
+    let mut processes = site.processes();
+    site.take_snapshot(&mut processes);
+    site.run(&mut processes, 5);
+    let (before, log) = (world.bucket.contents.lock().version, MadeLog::new("b"));
+    let site = Site::new(world, &log);
+    let mut processes: Vec<_> = (0..PROJECTIONS).map(|it| site.process(it)).collect();
+    for _ in 0..20 {
+        site.registry.request();
+        site.run(&mut processes, 10);
+    }
+    assert_eq!(world.bucket.contents.lock().version, before);
+    assert!(matches!(world.errors.borrow().last(), Some(ArchiveError::OtherHistory(_))));
+}

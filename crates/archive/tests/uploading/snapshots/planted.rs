@@ -1,0 +1,39 @@
+//! Each way to lose data, planted, must break the invariant that guards against it.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use daybook_format::probe::plant;
+
+use crate::world::World;
+
+const SEEDS: u64 = 200;
+
+fn expect_caught(bug: &'static str, scenario: fn(&World), words: &str) {
+    plant(bug);
+    let failure = |seed| catch_unwind(AssertUnwindSafe(|| scenario(&World::new(seed)))).err();
+    let (seed, panic) =
+        (0..SEEDS).find_map(|seed| Some((seed, failure(seed)?))).expect("it was not caught");
+    let said = panic.downcast_ref::<String>().map(|it| &**it).or(panic.downcast_ref().copied());
+    assert!(said.unwrap().contains(words), "seed {seed} failed otherwise: {said:?}");
+    println!("{bug} was caught by seed {seed}");
+}
+
+#[test]
+fn a_snapshot_that_is_not_compared() {
+    expect_caught("snapshot-not-compared", super::faults, "is wrong");
+}
+
+#[test]
+fn a_publisher_that_confirms_itself() {
+    expect_caught("publisher-confirms-itself", super::faults, "is wrong");
+}
+
+#[test]
+fn old_pieces_that_are_assumed_to_be_there() {
+    expect_caught("old-pieces-assumed", super::losses, "lacks a file");
+}
+
+#[test]
+fn a_drill_that_acts_on_its_parents_archive() {
+    expect_caught("heir-acts-for-parent", super::heir, "changed its parent's archive");
+}

@@ -1,0 +1,169 @@
+//! Three projections that take snapshots beside an uploader, and what must hold after each step.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+
+use daybook_archive::snapshot::{Manifest, Named, Seat, Snapshotter};
+use daybook_archive::{ArchiveError, blocking};
+use daybook_format::ProjectionId;
+
+use super::registry::InLog;
+use super::rows::{OwnRows, Store, read_all, truth};
+use crate::bucket::give_way;
+use crate::log::MadeLog;
+use crate::world::{Process, World, poll};
+
+const PIECE_BYTES: u32 = 16;
+pub const PROJECTIONS: usize = 3;
+
+pub struct Site<'a> {
+    pub world: &'a World,
+    pub registry: InLog<'a>,
+    pub stores: [Store; PROJECTIONS],
+    /// Every snapshot that has been confirmed, by its generation, with its files' names.
+    pub confirmed: RefCell<BTreeMap<u64, BTreeSet<String>>>,
+    /// The files that the test itself has destroyed, each with the last generation of that time.
+    pub destroyed: RefCell<BTreeMap<String, u64>>,
+    checked: Cell<(u64, usize)>,
+}
+
+impl<'a> Site<'a> {
+    pub fn new(world: &'a World, log: &'a MadeLog) -> Self {
+        Self {
+            world,
+            registry: InLog::new(world, log),
+            stores: [0, 1, 2].map(Store::new),
+            confirmed: RefCell::default(),
+            destroyed: RefCell::default(),
+            checked: Cell::default(),
+        }
+    }
+
+    fn projection(&self, number: usize) -> Process<'_> {
+        Box::pin(async move {
+            let (world, log, link) =
+                (self.world, self.registry.log, &self.world.bucket.link(true, true));
+            let rows = OwnRows { world, log, store: &self.stores[number], link };
+            let mut snapshotter = Snapshotter::new(rows, PIECE_BYTES);
+            let seat = Seat { me: ProjectionId(number as u16), rank: number as u32, others: 2 };
+            loop {
+                give_way().await;
+                if snapshotter.is_due(world.now.get()) {
+                    let writer = world.writer(link, log);
+                    let outcome = snapshotter.step(&writer, &self.registry, seat).await;
+                    world.errors.borrow_mut().extend(outcome.err());
+                }
+            }
+        })
+    }
+
+    /// The projections, and then an uploader.
+    pub fn process(&self, number: usize) -> Process<'_> {
+        if number < PROJECTIONS { self.projection(number) } else { self.world.uploader(0) }
+    }
+
+    pub fn processes(&self) -> Vec<Process<'_>> {
+        (0..=PROJECTIONS).map(|number| self.process(number)).collect()
+    }
+
+    pub fn flush(&self, merged: usize) {
+        self.stores.iter().for_each(|store| store.flush(self.registry.log, merged));
+    }
+
+    /// The processes race, stall and crash while the log grows and snapshots are asked for. Returns
+    /// them as they then are.
+    pub fn stir(&self, mut after_each: impl FnMut()) -> Vec<Process<'_>> {
+        let (world, mut processes) = (self.world, self.processes());
+        let (faults, is_locked) = ([0.0, 0.03, 0.15][world.below(3)], world.chance(0.2));
+        world.bucket.contents.lock().faults = faults;
+        world.bucket.contents.lock().is_locked = is_locked;
+        self.stores[0].is_wrong.set(world.chance(0.3));
+        let (mut stalled, pace) = (vec![false; processes.len()], [20, 60, 200][world.below(3)]);
+        for _ in 0..30_000 {
+            let number = world.below(processes.len());
+            stalled[number] ^= world.chance(if stalled[number] { 0.004 } else { 0.001 });
+            if world.chance(0.0004) {
+                processes[number] = self.process(number);
+            }
+            if world.chance(0.002) {
+                self.registry.log.append(None);
+            }
+            if world.chance(0.02) {
+                let merged = [0, 0, 1, 1, 1, 2, 2, 3][world.below(8)];
+                self.stores[world.below(PROJECTIONS)].flush(self.registry.log, merged);
+            }
+            if world.chance(0.002) {
+                self.registry.request();
+            }
+            if world.chance(0.002) {
+                world.bucket.contents.lock().deliver_one_late();
+                self.registry.deliver_one_late();
+            }
+            let leap = [40_000, 400_000, 4_000_000][world.below(3)];
+            world.pass(if world.chance(0.0005) { leap } else { world.below(pace) as u64 });
+            if !stalled[number] {
+                poll(&mut processes[number]);
+            }
+            self.check();
+            after_each();
+        }
+        processes
+    }
+
+    fn manifest(&self, named: &Named) -> Result<Manifest, ArchiveError> {
+        blocking(Manifest::read(&self.world.bucket.link(false, false), &self.world.keys, named))
+    }
+
+    /// Each snapshot equals the model when it is confirmed, and keeps its files while the log has it.
+    pub fn check(&self) {
+        let state =
+            (self.world.bucket.contents.lock().version, self.registry.history.borrow().len());
+        if self.checked.replace(state) == state {
+            return;
+        }
+        for named in self.registry.latest().register.kept() {
+            let mut confirmed = self.confirmed.borrow_mut();
+            let names = confirmed.entry(named.generation).or_insert_with(|| self.check_new(&named));
+            let (contents, destroyed) =
+                (self.world.bucket.contents.lock(), self.destroyed.borrow());
+            for name in names.iter().filter(|name| !contents.files.contains_key(*name)) {
+                // An attempt that began after the loss must have noticed it.
+                let is_excused = destroyed.get(name).is_some_and(|&it| named.generation <= it);
+                assert!(is_excused, "a named snapshot lacks a file: {name}");
+            }
+        }
+    }
+
+    fn check_new(&self, named: &Named) -> BTreeSet<String> {
+        let link = self.world.bucket.link(false, false);
+        let manifest = self.manifest(named).expect("a named snapshot lacks a file");
+        assert_eq!(named.tip, self.registry.log.tip(named.tip.position.get()));
+        // `check` reports a missing file.
+        if let Ok(rows) = blocking(read_all((&link, &self.world.keys), &manifest)) {
+            assert!(
+                rows == truth(self.registry.log, named.tip.position),
+                "a named snapshot is wrong"
+            );
+        }
+        manifest.piece_names().chain([named.file_name()]).collect()
+    }
+
+    /// Runs them in turn with no faults, for this long.
+    pub fn run(&self, processes: &mut [Process<'_>], seconds: u64) {
+        for _ in 0..seconds {
+            self.registry.deliver_one_late();
+            self.flush(0);
+            self.world.run(processes, 1, || self.check());
+        }
+    }
+
+    /// With the faults over, a snapshot that is asked for comes.
+    pub fn take_snapshot(&self, processes: &mut [Process<'_>]) {
+        let wanted = self.registry.request();
+        let has_come = (0..600).any(|_| {
+            self.run(processes, 1);
+            self.registry.latest().register.position() >= wanted
+        });
+        assert!(has_come, "no snapshot came: {:?}", self.registry.latest());
+    }
+}

@@ -1,0 +1,105 @@
+//! Snapshots in folders. `tests/s3` has the same for a bucket.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::archives::{await_advice, files, status};
+use crate::harness::{Cluster, Ledger, Signal, until};
+
+const PROJECTIONS: [&str; 3] = ["proj1", "proj2", "proj3"];
+
+async fn position(cluster: &Cluster) -> u64 {
+    status(cluster).await["snapshot_position"].as_u64().unwrap()
+}
+
+/// Returns its position, which covers every earlier write.
+async fn take_snapshot(cluster: &Cluster) -> u64 {
+    let commit = cluster.survey().await.commit_position().unwrap();
+    cluster.run("archive snapshot").await;
+    let position = position(cluster).await;
+    assert!(position >= commit);
+    position
+}
+
+fn names(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
+    let files = fs::read_dir(cluster.scratch().join(folder)).into_iter().flatten();
+    let mut names: Vec<_> = files.map(|file| file.unwrap().path()).collect();
+    names.retain(|name| !name.to_string_lossy().contains('#'));
+    names.sort();
+    names
+}
+
+/// About 10 MB that do not compress, so that a file has several pieces.
+async fn fill(cluster: &Cluster) {
+    cluster.sql("proj1", "CREATE TABLE rx (id TEXT PRIMARY KEY, drug TEXT)").await;
+    let noise = "md5(n::text) || md5((-n)::text) || md5((n * 1.5)::text) || md5((n * 2.5)::text)";
+    let insert =
+        format!("INSERT INTO rx SELECT 'warfarin' || n, {noise} FROM generate_series(1, 60000) n");
+    cluster.sql("proj1", &insert).await;
+    cluster.sql("proj1", "DELETE FROM rx WHERE id >= 'warfarin2'").await;
+}
+
+#[tokio::test]
+async fn snapshots_go_on_under_load_as_each_node_dies_and_copy_only_what_is_new() {
+    let mut cluster = Cluster::up(3, 3).await;
+    cluster.expect_refusal("archive snapshot", "has no archive").await;
+    fill(&cluster).await;
+    cluster.run("archive set one two").await;
+    assert_eq!(position(&cluster).await, 0);
+    take_snapshot(&cluster).await;
+    let size =
+        || files(&cluster.scratch().join("one/store")).iter().map(|it| it.1.len()).sum::<usize>();
+    let first = size();
+    take_snapshot(&cluster).await;
+    assert!(first > 4 << 20 && size() < first + first / 10, "{first} and then {}", size());
+
+    let ledger = Ledger::start(&cluster, &PROJECTIONS).await;
+    for name in [&cluster.leader().await, "proj1", "proj2"] {
+        let before = names(&cluster, "one/store");
+        let asking = cluster.command("archive snapshot").spawn().unwrap();
+        let has_begun =
+            async || (names(&cluster, "one/store").last() > before.last()).then_some(());
+        until("a piece to be published", has_begun).await;
+        cluster.signal(name, Signal::KILL).await;
+        assert!(asking.wait_with_output().await.unwrap().status.success(), "without {name}");
+        cluster.start(name);
+        cluster.await_whole().await;
+    }
+    take_snapshot(&cluster).await;
+    ledger.stop().await.check(&cluster).await;
+    assert!(status(&cluster).await["advice"][0].is_null());
+    assert!(cluster.counter("proj3", "daybook_archive_snapshot_position").await > 0);
+    let is_plain = |bytes: &[u8]| bytes.windows(8).any(|it| it == b"warfarin");
+    assert!(!files(&cluster.scratch().join("two/store")).iter().any(|it| is_plain(&it.1)));
+    assert!(!files(&cluster.scratch().join("two/snapshots")).iter().any(|it| is_plain(&it.1)));
+}
+
+#[tokio::test]
+async fn one_projection_takes_none_and_with_a_second_they_come_by_themselves() {
+    let mut cluster = Cluster::up(1, 1).await;
+    cluster.run("archive set one").await;
+    let ledger = Ledger::start(&cluster, &PROJECTIONS[..1]).await;
+    let is_long = async || cluster.survey().await.commit_position().filter(|&it| it > 1000);
+    until("a thousand entries", is_long).await;
+    ledger.stop().await;
+    cluster.expect_refusal("archive snapshot", "member add").await;
+    assert!(names(&cluster, "one/store").is_empty());
+
+    cluster.run(&format!("member add 127.0.0.1:{}", cluster.base_port + 1)).await;
+    cluster.start("proj2");
+    cluster.await_whole().await;
+    until("a snapshot", async || (position(&cluster).await > 1000).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_snapshot_that_would_rest_on_a_lost_file_is_rejected_and_made_afresh() {
+    let cluster = Cluster::up(1, 2).await;
+    fill(&cluster).await;
+    cluster.run("archive set one").await;
+    take_snapshot(&cluster).await;
+    let largest =
+        names(&cluster, "one/store").into_iter().max_by_key(|it| it.metadata().unwrap().len());
+    fs::remove_file(largest.unwrap()).unwrap();
+    tokio::join!(take_snapshot(&cluster), await_advice(&cluster, "is missing"));
+    assert!(status(&cluster).await["advice"][0].is_null());
+}
