@@ -87,6 +87,11 @@ impl Part {
         (self.header.before.position..=self.header.after.position).contains(&position)
     }
 
+    /// Whether it has another hash at that position.
+    pub fn contradicts(&self, tip: Tip) -> bool {
+        self.spans(tip.position) && self.read(tip.position, tip.position).after != tip
+    }
+
     /// The first entries of `after + 1..=last`. The part must cover or end at `after`.
     pub fn read(&self, after: Position, last: Position) -> Stretch {
         let started = self.stretches.partition_point(|it| it.before.position <= after);

@@ -85,6 +85,14 @@ impl<O: Objects + Sync> Archive<O> {
         self.head.cluster
     }
 
+    pub(crate) fn objects(&self) -> &O {
+        &self.objects
+    }
+
+    pub(crate) fn keys(&self) -> &Keyring {
+        &self.keys
+    }
+
     /// What is wrong with the head, if it cannot be read. Later parts may then be lost unnoticed.
     pub fn lost_head(&self) -> Option<Damage> {
         self.lost_head
@@ -236,8 +244,7 @@ impl<O: Objects + Sync> Archive<O> {
         let mut audited = self.audited.lock();
         if audited.tip.position == part.header.before.position {
             self.note_strays(part.header.before.position, &part.header);
-            let reached = self.head.reached.position;
-            if part.spans(reached) && part.read(reached, reached).after != self.head.reached {
+            if part.contradicts(self.head.reached) {
                 return Err(Damage::Unjoined.of(HEAD));
             }
             audited.pass(part)?;

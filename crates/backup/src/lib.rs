@@ -11,6 +11,7 @@ mod keys;
 mod live;
 mod restore;
 mod saved;
+mod snapshot;
 
 pub use archiving::{Archiving, Stopped};
 pub use back_up::{Added, Source, back_up};

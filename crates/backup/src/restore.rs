@@ -1,14 +1,15 @@
 //! Founding a cluster whose log starts with a backup's entries.
 //!
 //! The backup is read once. One log and one store are made from it, on many threads, and then copied.
+//! The store starts from a snapshot if there is one, and takes only the later entries.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use daybook_archive::{Archive, ArchiveError, Part, Place};
+use daybook_archive::snapshot::Found;
+use daybook_archive::{Archive, ArchiveError, Damage, Part, Place};
 use daybook_catalog::{ClusterKey, is_key_of_genesis, is_password_of_genesis};
-use daybook_cluster::{Config, Home, KeyFile, Layout, Peer, Settings};
+use daybook_cluster::{Ancestor, Config, Home, KeyFile, Layout, Peer, Settings};
 use daybook_disk::{Disk, RealDisk};
 use daybook_format::protocol::Stretch;
 use daybook_format::{ClusterId, Entry, Position, Time, Timestamp, Tip};
@@ -18,7 +19,7 @@ use daybook_proof::PublicKeys;
 use daybook_store::{Loader, Options};
 
 use crate::live::checkpoint_keys;
-use crate::{BackupError, copy, operators_keys};
+use crate::{BackupError, copy, operators_keys, snapshot};
 
 /// A backup, the keys that go with it and a position in it.
 pub struct Restore {
@@ -28,6 +29,10 @@ pub struct Restore {
     keys: PublicKeys,
     position: Position,
     has_first_password: bool,
+    /// Whether to make the store from the entries alone, and trust no snapshot.
+    pub replays: bool,
+    /// See [`Ancestor::keeps_authority`].
+    pub keeps_authority: bool,
 }
 
 #[derive(Debug)]
@@ -39,6 +44,10 @@ pub struct Restored {
     pub tip: Tip,
     /// The files that were damaged, and that their parity gave whole.
     pub decayed: Vec<String>,
+    /// The position of the snapshot that the store started from.
+    pub snapshot: Option<Position>,
+    /// Why newer ones were not used.
+    pub doubts: Vec<String>,
 }
 
 impl Restore {
@@ -74,7 +83,16 @@ impl Restore {
         archive.check_unopened(Position::ORIGIN.next(), Some(&keys))?;
         let first = archive.load(Position::ORIGIN)?;
         let has_first_password = check_secrets(&first, &old_home)?;
-        Ok(Self { archive, old_home, old, keys, position, has_first_password })
+        Ok(Self {
+            archive,
+            old_home,
+            old,
+            keys,
+            position,
+            has_first_password,
+            replays: false,
+            keeps_authority: false,
+        })
     }
 
     /// Refuses another cluster's `cluster.toml`, such as that of the one from which the backup's
@@ -117,33 +135,50 @@ impl Restore {
         let reason = &format!("restored from cluster {from} at position {}", self.position);
         let body = daybook_catalog::genesis_after(self.position, reason);
 
+        let (mut start, mut doubts) = (None, Vec::new());
         let write = |mut disks: Vec<Arc<dyn Disk>>, genesis: Genesis<'_>| {
             let (log, genesis) = (disks.swap_remove(0), Genesis { body: &body, ..genesis });
-            tip = self.make(log, genesis, &stores[0], progress)?;
+            let store = RealDisk::new(&stores[0]);
+            let store: Arc<dyn Disk> =
+                Arc::new(store.map_err(ArchiveError::failed("open", stores[0].display()))?);
+            if !self.replays {
+                start =
+                    snapshot::install_newest(&self.archive, self.position, &store, &mut doubts)?;
+            }
+            tip = self.make(log, genesis, (store, start), progress)?;
             Ok::<_, BackupError>(copy::spread(&[&logs, &stores])?)
         };
-        let config = daybook_node::found(held, layout, settings, Some(&self.old_home), write)?;
-        Ok(Restored { config, from, tip, decayed: self.archive.decayed() })
+        let old = Ancestor { home: &self.old_home, keeps_authority: self.keeps_authority };
+        let config = daybook_node::found(held, layout, settings, Some(old), write)?;
+        let snapshot = start.map(|it| it.named.tip.position);
+        Ok(Restored { config, from, tip, decayed: self.archive.decayed(), snapshot, doubts })
     }
 
-    /// Makes one replica's log and one projection's store. Returns the last old entry's tip.
+    /// Makes one replica's log and one projection's store, which has `start` already. Returns the last old entry's tip.
     fn make(
         &self,
         log: Arc<dyn Disk>,
         genesis: Genesis<'_>,
-        store: &Path,
+        (store, start): (Arc<dyn Disk>, Option<Found>),
         mut progress: impl FnMut(Position),
     ) -> Result<Tip, BackupError> {
-        let store = RealDisk::new(store).map_err(ArchiveError::failed("open", store.display()))?;
-        let loader = Loader::new(Arc::new(store), Options::default())?;
+        let loaded = start.map_or(Position::ORIGIN, |it| it.named.tip.position);
+        let loader = Loader::new(store, Options::default())?;
         let mut builder = LogBuilder::new(log, Sizes::default())?;
         let (mut tip, started) = (Tip::ORIGIN, Instant::now());
         let prepare = |parts: &[Arc<Part>]| {
             parts.iter().try_for_each(|part| part.header.check_signature(&self.keys))?;
-            let stretches: Vec<_> = parts.iter().flat_map(|part| self.wanted_of(part)).collect();
+            if let Some(Found { named, naming }) = start
+                && parts.iter().any(|part| part.contradicts(named.tip) || part.contradicts(naming))
+            {
+                return Err(Damage::Unjoined.of(named.file_name()).into());
+            }
+            let wanted =
+                |after| Vec::from_iter(parts.iter().flat_map(|part| self.wanted_of(part, after)));
+            let (stretches, new) = (wanted(Position::ORIGIN), wanted(loaded));
             // They keep their compressed form for the builder.
             stretches.iter().for_each(|stretch| _ = stretch.entries.packed());
-            let run = loader.make_run(&stretches)?;
+            let run = (!new.is_empty()).then(|| loader.make_run(&new)).transpose()?;
             loader.merge(Time::default() + started.elapsed())?;
             Ok::<_, BackupError>((stretches, run))
         };
@@ -152,7 +187,7 @@ impl Restore {
                 builder.append_checked(&stretch)?;
                 tip = stretch.after;
             }
-            loader.append(run)?;
+            run.map_or(Ok(()), |run| loader.append(run))?;
             progress(tip.position);
             Ok(())
         })?;
@@ -174,10 +209,10 @@ impl Restore {
         Some(time).filter(|&time| time <= daybook_node::clock::now().wall)
     }
 
-    fn wanted_of(&self, part: &Part) -> Vec<Stretch> {
+    fn wanted_of(&self, part: &Part, start: Position) -> Vec<Stretch> {
         let last = self.position.min(part.header.after.position);
         let after = |position| (position < last).then(|| part.read(position, last));
-        let first = after(part.header.before.position);
+        let first = after(part.header.before.position.max(start));
         std::iter::successors(first, |stretch| after(stretch.after.position)).collect()
     }
 }

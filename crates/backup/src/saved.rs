@@ -46,6 +46,11 @@ impl Saved {
         self.archive.check_to(self.last()).and_then(|()| self.check_rest())
     }
 
+    /// Reads the snapshot that a restore would start from, if there is one, and returns its position.
+    pub fn check_snapshot(&self) -> Result<Option<Position>, ArchiveError> {
+        crate::snapshot::check_newest(&self.archive, self.last())
+    }
+
     /// See [`Archive::check_unopened`].
     pub fn check_unopened(&self, signers: Option<&PublicKeys>) -> Result<(), ArchiveError> {
         self.archive.check_unopened(self.last(), signers).and_then(|()| self.check_rest())

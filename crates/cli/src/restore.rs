@@ -18,7 +18,7 @@ use crate::output::remark;
 /// Create a new cluster from a backup
 ///
 /// The new cluster has the backup's entries, then one that names it. It has its own id and
-/// certificates, so no node or client of the old cluster can mistake it for that one. Old
+/// certificates, so no node, and without --keep-ca no client, of the old cluster can mistake it for that one. Old
 /// checkpoints and receipts still verify. Lay it out with the flags of `up` or those of `init`.
 #[derive(clap::Args)]
 #[command(mut_arg("dir", |dir| dir.default_value(None).required(true).help("A new folder")))]
@@ -38,6 +38,13 @@ pub struct Args {
     /// Go on with another cluster's cluster.toml, though receipts may then fail to verify
     #[arg(long)]
     accept_other_config: bool,
+    /// Make the tables from the entries alone, and not from an archive's snapshot
+    #[arg(long)]
+    replay: bool,
+    /// Keep the certificate authority, so that clients keep their ca.crt. OLD needs keys/ca.crt.
+    /// Clients then cannot tell the two clusters apart, so leave it out of a drill
+    #[arg(long)]
+    keep_ca: bool,
     #[command(flatten)]
     local: LocalArgs,
     /// For separate machines: the addresses of log1, log2...
@@ -60,7 +67,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (place, old) = (Place::open(&args.from)?, Home::of_config(&args.keys)?);
     let failed = || format!("cannot restore {}", args.from.display());
     let restore = Restore::prepare(place, old, args.position.map(Position::new));
-    let restore = restore.with_context(failed)?;
+    let mut restore = restore.with_context(failed)?;
+    (restore.replays, restore.keeps_authority) = (args.replay, args.keep_ca);
     if !args.accept_other_config {
         restore.check_config()?;
     }
@@ -83,7 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let replayed = if is_local { layout.projections.len() } else { 1 };
     let held = if is_local { held } else { held.with_bundles() };
     let home = &held.home;
-    let Restored { config, from, tip, decayed } = restore
+    let Restored { config, from, tip, decayed, snapshot, doubts } = restore
         .run(&held, (&layout, replayed), settings, |position| {
             if position < goal {
                 say!("restored up to position {position} of {goal}");
@@ -92,6 +100,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .with_context(failed)?;
     for file in decayed {
         remark!("warning: {file} is damaged, though its parity gave all of it; check the storage");
+    }
+    doubts.iter().for_each(|doubt| remark!("warning: a snapshot could not be used: {doubt}"));
+    if let Some(position) = snapshot {
+        say!("started from the snapshot of position {position}");
     }
     say!("restored cluster {from} to position {goal}\n  chain hash  {}", tip.hash);
     say!("No history expires until a superuser calls daybook.set_retention again.");

@@ -123,6 +123,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Folder::Backup(backup) => {
             say!("backup of cluster {}", backup.cluster());
             report_log(&*backup, Against { checkpoints, other: given }).with_context(failed)?;
+            let in_snapshot = || {
+                format!(
+                    "{} FAILED in its newest snapshot; the log is whole, so a restore does without it",
+                    args.data.display()
+                )
+            };
+            if let Some(position) = backup.check_snapshot().with_context(in_snapshot)? {
+                say!("snapshot of position {position}: its files are those that the log names");
+            }
             match keys {
                 Some(_) => say!("every entry is under a checkpoint that these keys signed"),
                 None => say!("not checked: the backup's signature; give --keys"),

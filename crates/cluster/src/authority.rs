@@ -21,6 +21,14 @@ use crate::{
 pub const CERTIFICATE_DAYS: u16 = 730;
 const AUTHORITY_DAYS: i64 = 50 * 365;
 
+/// The cluster that a new one carries on from.
+#[derive(Clone, Copy, Debug)]
+pub struct Ancestor<'a> {
+    pub home: &'a Home,
+    /// Whether clients may keep their `ca.crt`. They then cannot tell the two clusters apart.
+    pub keeps_authority: bool,
+}
+
 /// Holds the keys in `keys/operator/`.
 pub struct Authority {
     home: Home,
@@ -30,16 +38,24 @@ pub struct Authority {
 
 impl Authority {
     /// Writes the keys of a new cluster, and returns its configuration for the caller to save
-    /// last of all. With `heir_of`, the cluster keeps that one's cluster key, checkpoint key and
+    /// last of all. With an `ancestor`, the cluster keeps that one's cluster key, checkpoint key and
     /// administrator's password, so that it can carry on from its log. It lists that one's
     /// projections as retired, so that their receipts still verify.
     pub fn found(
         home: &Home,
         layout: &Layout,
-        heir_of: Option<&Home>,
+        ancestor: Option<Ancestor<'_>>,
     ) -> Result<Config, ClusterError> {
         layout.check()?;
-        let cluster = ClusterId(rand::random());
+        let (cluster, heir_of) = (ClusterId(rand::random()), ancestor.map(|it| it.home));
+        let (key, certificate) = match ancestor.filter(|it| it.keeps_authority) {
+            Some(old) => authority_of(old.home)?,
+            None => {
+                let (key, params) =
+                    (new_key()?, authority_params(format!("Daybook cluster {cluster}")));
+                (key.serialize_pem(), params.self_signed(&key)?.pem())
+            }
+        };
         let old = heir_of.filter(|old| old.config_path().exists()).map(Home::config).transpose()?;
         let old = old.into_iter().flat_map(|old| [old.roster.retired, old.roster.node]).flatten();
         let retired = old.filter(|member| !member.name.is_log()).collect();
@@ -52,10 +68,8 @@ impl Authority {
             home.save_key(Peer::Operator, file, &text)?;
         }
 
-        let key = new_key()?;
-        home.save_key(Peer::Operator, KeyFile::Authority, &key.serialize_pem())?;
-        let certificate = authority_params(cluster).self_signed(&key)?;
-        Home::write(&home.ca_path(), certificate.pem().as_bytes())?;
+        home.save_key(Peer::Operator, KeyFile::Authority, &key)?;
+        Home::write(&home.ca_path(), certificate.as_bytes())?;
         let authority = Self::open(home, cluster)?;
 
         let (_, operator, keys) = authority.make_keys(Peer::Operator, None)?;
@@ -106,7 +120,7 @@ impl Authority {
     pub fn save_browser_certificate(&self, roster: &Roster) -> Result<(), ClusterError> {
         let projections = roster.node.iter().filter(|member| !member.name.is_log());
         let names = projections.flat_map(|node| self.names(node.name, Some(&node.address)));
-        let mut params = authority_params(self.cluster);
+        let mut params = authority_params(describe_authority(&self.home)?.0);
         params.name_constraints = Some(only(&names.collect()));
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         let certificate = params.self_signed(self.issuer.key())?;
@@ -218,9 +232,31 @@ fn only(names: &BTreeSet<String>) -> NameConstraints {
     NameConstraints { permitted_subtrees, excluded_subtrees }
 }
 
-fn authority_params(cluster: ClusterId) -> CertificateParams {
-    let mut params = params(format!("Daybook cluster {cluster}"), Vec::new(), AUTHORITY_DAYS)
-        .expect("it has no names to be invalid");
+/// The name and the public key in `ca.crt`. The name is that of the cluster which first had it.
+fn describe_authority(home: &Home) -> Result<(String, Vec<u8>), ClusterError> {
+    let text = Home::read(&home.ca_path())?;
+    let describe = || {
+        let (_, pem) = x509_parser::pem::parse_x509_pem(text.as_bytes()).ok()?;
+        let certificate = pem.parse_x509().ok()?;
+        let name = certificate.subject().iter_common_name().next()?.as_str().ok()?;
+        Some((name.into(), certificate.public_key().raw.to_vec()))
+    };
+    describe().ok_or_else(|| ClusterError::OtherAuthority(home.ca_path()))
+}
+
+/// Its key and its certificate, if they belong together.
+fn authority_of(home: &Home) -> Result<(String, String), ClusterError> {
+    let key = home.key_text(Peer::Operator, KeyFile::Authority)?;
+    let public = KeyPair::from_pem(&key)?.subject_public_key_info();
+    if !home.ca_path().exists() || describe_authority(home)?.1 != public {
+        return Err(ClusterError::OtherAuthority(home.ca_path()));
+    }
+    Ok((key, Home::read(&home.ca_path())?))
+}
+
+fn authority_params(name: String) -> CertificateParams {
+    let mut params =
+        params(name, Vec::new(), AUTHORITY_DAYS).expect("it has no names to be invalid");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params
@@ -277,12 +313,30 @@ mod tests {
 
         let old = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
         home.save_key(Peer::Operator, KeyFile::Authority, &old.serialize_pem()).unwrap();
-        let certificate = authority_params(cluster).self_signed(&old).unwrap();
+        let certificate = authority_params("old".into()).self_signed(&old).unwrap();
         Home::write(&home.ca_path(), certificate.pem().as_bytes()).unwrap();
         let authority = Authority::open(&home, cluster).unwrap();
         let member = authority.enrol(member.name, address("app:1")).unwrap();
         let renewed = authority.renew(&member, 1).unwrap();
         tls::Credentials::new(&home, member.name, renewed).unwrap();
+    }
+
+    #[test]
+    fn a_browser_that_trusts_a_kept_authority_accepts_each_heir() {
+        let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let homes = folders.each_ref().map(|it| Home::in_folder(it.path()).unwrap());
+        let layout = Layout::loopback(1, 1, 7400).unwrap();
+        Authority::found(&homes[0], &layout, None).unwrap();
+        for (home, heir) in homes.iter().zip(&homes[1..]) {
+            let old = Ancestor { home, keeps_authority: true };
+            let Config { cluster, roster, .. } =
+                Authority::found(heir, &layout, Some(old)).unwrap();
+            let (authority, member) = (Authority::open(heir, cluster).unwrap(), &roster.node[1]);
+            assert!(accepts(&authority, member, "127.0.0.1:1"));
+            std::fs::copy(homes[0].browser_certificate_path(), heir.browser_certificate_path())
+                .unwrap();
+            assert!(accepts(&authority, member, "127.0.0.1:1"));
+        }
     }
 
     #[test]

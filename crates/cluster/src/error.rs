@@ -7,6 +7,12 @@ use crate::Peer;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClusterError {
+    #[error(
+        "{} is missing, or is not the certificate of keys/operator/ca.key; copy the cluster's ca.crt there from any client or node",
+        .0.display()
+    )]
+    OtherAuthority(std::path::PathBuf),
+
     #[error("cannot {action} {path}: {cause}")]
     File { action: &'static str, path: PathBuf, cause: io::Error },
 

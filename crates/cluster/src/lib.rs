@@ -21,7 +21,7 @@ mod secret;
 mod tls;
 
 pub use address::Address;
-pub use authority::{Authority, CERTIFICATE_DAYS, NewKeys};
+pub use authority::{Ancestor, Authority, CERTIFICATE_DAYS, NewKeys};
 pub use config::{Config, Layout, MAX_LOGS, MAX_PROJECTIONS, Settings};
 pub use error::ClusterError;
 pub use home::{ADMIN_ROLE, Home, KeyFile};

@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use daybook_catalog::ClusterKey;
 use daybook_cluster::{
-    ADMIN_ROLE, Authority, ClusterError, Config, Home, KeyFile, Layout, Peer, Settings,
+    ADMIN_ROLE, Ancestor, Authority, ClusterError, Config, Home, KeyFile, Layout, Peer, Settings,
 };
 use daybook_disk::{Disk, RealDisk};
 use daybook_format::{Body, ClusterVersion};
@@ -171,7 +171,7 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
     held: &HeldHome,
     layout: &Layout,
     settings: Settings,
-    heir_of: Option<&Home>,
+    heir_of: Option<Ancestor<'_>>,
     write_logs: impl FnOnce(Vec<Arc<dyn Disk>>, Genesis<'_>) -> Result<(), E>,
 ) -> Result<Config, E> {
     layout.check()?;

@@ -1,4 +1,4 @@
-//! Making a store from a whole log, on many threads.
+//! Making a store from a long stretch of the log, on many threads.
 //!
 //! A run depends only on the entries of its span, so any number can be made at once.
 
@@ -30,7 +30,7 @@ pub struct Loaded {
 }
 
 impl Loader {
-    /// `disk` must hold no store.
+    /// It goes on from the store that `disk` holds, if any.
     pub fn new(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
         Ok(Self { store: Store::open(disk, options)?, flusher: Mutex::default() })
     }

@@ -4,7 +4,7 @@
 //! though it may list it.
 
 use bytes::Bytes;
-use daybook_format::{Hash, Tip};
+use daybook_format::{Hash, Position, Tip};
 use serde::{Deserialize, Serialize};
 
 use super::piece::{self, Sealed};
@@ -25,6 +25,24 @@ impl Named {
     pub fn file_name(&self) -> String {
         let Self { series, generation, tip, hash } = self;
         format!("{MANIFEST_PREFIX}{:020}-{series}-{generation:020}-{hash}", tip.position.get())
+    }
+}
+
+/// What a listed name says of a manifest.
+pub struct ManifestName {
+    pub file: String,
+    pub position: Position,
+    pub series: Series,
+    pub generation: u64,
+}
+
+impl ManifestName {
+    pub fn parse(file: String) -> Option<Self> {
+        let mut fields = file.strip_prefix(MANIFEST_PREFIX)?.split('-');
+        let position = Position::new(fields.next()?.parse().ok()?);
+        let series = Series(hex::FromHex::from_hex(fields.next()?).ok()?);
+        let generation = fields.next()?.parse().ok()?;
+        Some(Self { file, position, series, generation })
     }
 }
 

@@ -7,6 +7,7 @@
 //! A snapshot can always be made again. So a doubt about one costs time, and never an entry.
 
 mod confirm;
+mod find;
 mod manifest;
 mod mounted;
 mod piece;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use daybook_format::{Position, Tip};
 
+pub use find::Found;
 pub use manifest::{Listing, Manifest};
 pub use mounted::Mounted;
 pub use piece::PIECE_BYTES;

@@ -24,7 +24,7 @@ const MOST_DOUBLINGS: u32 = 11;
 
 /// Tells one register's files from another's, in an archive that was copied or has two names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Series([u8; 8]);
+pub struct Series(pub(super) [u8; 8]);
 
 impl fmt::Display for Series {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -3,7 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
-use crate::archives::{await_advice, files, status};
+use crate::archives::{await_advice, await_archived, files, keep_keys, status};
+use crate::backups::answers_at;
 use crate::harness::{Cluster, Ledger, Signal, until};
 
 const PROJECTIONS: [&str; 3] = ["proj1", "proj2", "proj3"];
@@ -102,4 +103,72 @@ async fn a_snapshot_that_would_rest_on_a_lost_file_is_rejected_and_made_afresh()
     fs::remove_file(largest.unwrap()).unwrap();
     tokio::join!(take_snapshot(&cluster), await_advice(&cluster, "is missing"));
     assert!(status(&cluster).await["advice"][0].is_null());
+}
+
+#[tokio::test]
+async fn a_lost_site_comes_back_the_same_from_a_snapshot_from_an_older_one_and_by_replay() {
+    let mut cluster = Cluster::up(1, 2).await;
+    fill(&cluster).await;
+    cluster.run("archive set one").await;
+    keep_keys(&cluster, "old");
+    let (ledger, mut answers, mut snapshots) =
+        (Ledger::start(&cluster, &PROJECTIONS[..2]).await, vec![], vec![]);
+    for _ in 0..2 {
+        ledger.await_progress().await;
+        let position = take_snapshot(&cluster).await;
+        snapshots.push((position, await_archived(&cluster).await));
+    }
+    let promised = await_archived(&cluster).await;
+    for position in [snapshots[0].0, snapshots[1].0, snapshots[1].0 + 1, promised] {
+        answers.push((position, answers_at(&cluster, "proj1", position).await));
+    }
+    let authority = fs::read(cluster.home().ca_path()).unwrap();
+    cluster.kill_everything().await;
+    fs::remove_dir_all(cluster.dir()).unwrap();
+    let record = ledger.stop().await;
+
+    let layout = format!("--logs 1 --projections 2 --base-port {}", cluster.base_port);
+    let restore = format!("restore --from one --keys old --dir daybook-data {layout}");
+    cluster.expect_refusal(&format!("{restore} --keep-ca"), "copy the cluster's ca.crt").await;
+    fs::write(cluster.scratch().join("old/keys/ca.crt"), &authority).unwrap();
+    let (older, newest) = (Some(snapshots[0].0), Some(snapshots[1].0));
+    assert!(cluster.run("verify --data one --keys old").await.contains("snapshot"));
+    let mut check = async |flags: &str, damaged: Option<PathBuf>, start: Option<u64>| {
+        if let Some(piece) = damaged {
+            fs::write(piece, "decayed").unwrap();
+            cluster.expect_refusal("verify --data one --keys old", "store/").await;
+        }
+        let before = files(&cluster.scratch().join("one"));
+        let said = cluster.run(&format!("{restore} {flags}")).await;
+        let number =
+            |words| Some(said.split_once(words)?.1.lines().next()?.parse::<u64>().unwrap());
+        assert_eq!(number("snapshot of position "), start, "{flags}: {said}");
+        let end = said.rsplit_once(" to position ").and_then(|it| it.1.lines().next());
+        let end: u64 = end.unwrap().parse().unwrap();
+        assert_eq!(fs::read(cluster.home().ca_path()).unwrap() == authority, flags == "--keep-ca");
+        cluster.run("verify --data daybook-data/proj2 --log daybook-data/log1").await;
+        cluster.start_up("").await;
+        for (position, then) in answers.iter().filter(|it| it.0 <= end) {
+            assert!(answers_at(&cluster, "proj2", *position).await == *then, "at {position}");
+        }
+        if !flags.starts_with("--position") {
+            let mut record = record.clone();
+            record.acknowledged.retain(|_, position| *position <= end);
+            record.check(&cluster).await;
+        }
+        assert_eq!(position(&cluster).await, 0);
+        cluster.kill_everything().await;
+        fs::remove_dir_all(cluster.dir()).unwrap();
+        assert!(before == files(&cluster.scratch().join("one")));
+        names(&cluster, "one/store")
+    };
+    check("--keep-ca", None, newest).await;
+    check("--replay", None, None).await;
+    // The newest is of this very position, but is named only after it.
+    let pieces = check(&format!("--position {}", snapshots[1].0), None, older).await;
+    let of_newest =
+        pieces.iter().rfind(|it| it.to_string_lossy().contains("-00000000000000000002-"));
+    check("", of_newest.cloned(), older).await;
+    let shared = pieces.into_iter().max_by_key(|it| it.metadata().unwrap().len());
+    check("", shared, None).await;
 }

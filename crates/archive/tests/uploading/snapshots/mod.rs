@@ -16,7 +16,11 @@ use site::{PROJECTIONS, Site};
 
 fn faults(world: &World) {
     let site = Site::new(world, &world.log);
-    let mut processes = site.stir(|| {});
+    let mut processes = site.stir(|| {
+        if world.chance(0.002) {
+            site.check_restore();
+        }
+    });
     site.take_snapshot(&mut processes);
     world.check();
     world.check_names();
@@ -69,6 +73,7 @@ fn a_crash_at_any_step_costs_only_time() {
             world.pass(200);
             if step == crash_at {
                 processes[victim] = site.process(victim);
+                site.check_restore();
             }
             processes.iter_mut().for_each(poll);
             site.check();

@@ -36,6 +36,10 @@ impl<'a> InLog<'a> {
         Seen { register, written, applied: Position::new(self.log.commit.get()) }
     }
 
+    pub fn as_of(&self, position: Position) -> Seen {
+        self.version(self.history.borrow().partition_point(|it| it.0 <= position))
+    }
+
     pub fn latest(&self) -> Seen {
         self.version(self.history.borrow().len())
     }

@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_archive::snapshot::{Manifest, Named, Seat, Snapshotter};
-use daybook_archive::{ArchiveError, blocking};
-use daybook_format::ProjectionId;
+use daybook_archive::{Archive, ArchiveError, blocking};
+use daybook_format::{Position, ProjectionId};
 
 use super::registry::InLog;
 use super::rows::{OwnRows, Store, read_all, truth};
@@ -146,6 +146,31 @@ impl<'a> Site<'a> {
             );
         }
         manifest.piece_names().chain([named.file_name()]).collect()
+    }
+
+    /// What a restore to any archived position would start from is right, and is the newest.
+    pub fn check_restore(&self) {
+        let (link, keys) = (|| self.world.bucket.link(false, false), &self.world.keys);
+        let archive = Archive::open(link(), keys.clone()).unwrap();
+        let Ok(end) = archive.last().map(|it| it.after.position) else { return };
+        for last in [end, Position::new(self.world.below(end.get() as usize) as u64 + 1)] {
+            let found = archive.snapshots(last).unwrap().next().map(Result::unwrap);
+            if last == end {
+                let newest = self.registry.as_of(end).register.kept().last();
+                let is_newest = |it: Named| found.is_some_and(|found| found.named == it);
+                assert!(newest.is_none_or(is_newest), "a restore would miss the newest snapshot");
+            }
+            let Some(found) = found else { continue };
+            assert!(
+                found.named.tip.position < found.naming.position && found.naming.position <= last
+            );
+            let is_named = self.confirmed.borrow().contains_key(&found.named.generation);
+            assert!(is_named, "a restore would use a snapshot that was not confirmed");
+            let manifest = archive.manifest(&found.named).unwrap();
+            if let Ok(rows) = blocking(read_all((&link(), keys), &manifest)) {
+                assert!(rows == truth(self.registry.log, found.named.tip.position));
+            }
+        }
     }
 
     /// Runs them in turn with no faults, for this long.
