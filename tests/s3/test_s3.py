@@ -437,12 +437,12 @@ def test_a_site_is_lost_under_load_after_an_outage_and_comes_back(
 ) -> None:
     """Every 20th request fails, and the locked bucket refuses every deletion too."""
     old, new, url = tmp_path / "old", tmp_path / "new", f"s3://{bucket}/continuous"
-    is_out, deletions, leaks, saved = Event(), list[str](), list[str](), list[int]()
+    is_out, deletions, leaks, saved = Event(), list[bytes](), list[str](), list[int]()
     secret, chance = b"warfarin 5 mg, for Ada", random.Random(1)
 
     def unsteady(request: BaseHTTPRequestHandler) -> None:
         body = body_of(request)
-        deletions.extend([request.path] * (request.command in ("POST", "DELETE")))
+        deletions.extend([request.path.encode() + body] * (request.command in ("POST", "DELETE")))
         leaks.extend([request.path] * (secret in body))
         if is_out.is_set() or (request.command in ("POST", "DELETE") and bucket == "locked"):
             return refuse_with(request, 403, "AccessDenied")
@@ -480,6 +480,10 @@ def test_a_site_is_lost_under_load_after_an_outage_and_comes_back(
             add_rows(db, 80, 500_000)
             positions.append(await_archived(server, old))
             until(lambda: deletions)
+            for _ in range(3):
+                server.succeed("archive", "snapshot", "--config", old)
+            until(lambda: any(b"snapshots/" in body for body in deletions))
+            until(lambda: bucket == "locked" or any(b"store/" in body for body in deletions))
             positions.append(await_archived(server, old))
             until(lambda: not archive_status(server, old)["advice"])
             assert archive_status(server, old)["archives"][0]["mended_files"] == 0
@@ -495,6 +499,7 @@ def test_a_site_is_lost_under_load_after_an_outage_and_comes_back(
     server.succeed("verify", "--data", url, "--keys", old)
     port = ("--base-port", str(servers.reserve_ports()))
     said = server.succeed("restore", "--from", url, "--keys", old, "--dir", new, *SMALLEST, *port)
+    assert "started from the snapshot" in said
     end = int(said.split("restored cluster")[1].split()[3])
     with running(new) as db:
         assert [answers_at(db, position) for position in positions] == answers

@@ -53,7 +53,7 @@ pub trait Objects: Display {
         limit: usize,
     ) -> Result<Vec<Listed>, ArchiveError>;
 
-    /// Only small parts are ever deleted. A place may refuse that.
+    /// Only small parts and snapshots' files are ever deleted. A place may refuse that.
     async fn delete(&self, names: &[String]) -> Result<(), ArchiveError>;
 
     /// Any file that is in no subfolder.

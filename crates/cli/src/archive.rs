@@ -112,7 +112,15 @@ pub fn set(home: &Home, urls: &[PathBuf]) -> anyhow::Result<Vec<String>> {
 
 async fn survey(home: &Home) -> anyhow::Result<Survey> {
     let config = home.config()?;
-    Ok(Survey::take(config.cluster, &config.roster).await)
+    let deadline = Instant::now() + START_LIMIT;
+    loop {
+        let survey = Survey::take(config.cluster, &config.roster).await;
+        if !survey.are_archives_unread() {
+            return Ok(survey);
+        }
+        ensure!(Instant::now() < deadline, "no projection can read the archives' settings");
+        tokio::time::sleep(POLL_GAP).await;
+    }
 }
 
 /// That the operator reaches a place does not show that a projection does. And what a projection

@@ -151,6 +151,9 @@ pub struct ProjectionReport {
     pub comparison: Option<Finding>,
     #[serde(default)]
     pub archives: Vec<ArchiveReport>,
+    /// Whether it has just started, and has yet to read which archives there are.
+    #[serde(default)]
+    pub archives_unread: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

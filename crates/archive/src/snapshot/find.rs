@@ -4,7 +4,7 @@ use bytes::Bytes;
 use daybook_format::{Entry, Position, Tip};
 use daybook_proof::Entries;
 
-use super::manifest::{Listing, MANIFEST_PREFIX, Manifest, ManifestName};
+use super::manifest::{Listing, Manifest, ManifestName};
 use super::register::{Named, Register};
 use crate::{Archive, ArchiveError, Objects, blocking};
 
@@ -23,8 +23,7 @@ impl<O: Objects + Sync> Archive<O> {
         &self,
         last: Position,
     ) -> Result<impl Iterator<Item = Result<Found, ArchiveError>>, ArchiveError> {
-        let listed = blocking(self.objects().list(MANIFEST_PREFIX, MANIFEST_PREFIX, usize::MAX))?;
-        let names = listed.into_iter().rev().filter_map(|file| ManifestName::parse(file.name));
+        let names = blocking(ManifestName::list(self.objects()))?.into_iter().rev();
         Ok(names.filter_map(move |name| self.find(&name, last).transpose()))
     }
 

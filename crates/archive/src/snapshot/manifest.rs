@@ -4,6 +4,7 @@
 //! though it may list it.
 
 use bytes::Bytes;
+use daybook_format::probe::planted;
 use daybook_format::{Hash, Position, Tip};
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +12,7 @@ use super::piece::{self, Sealed};
 use super::register::{Named, Series};
 use crate::{ArchiveError, Damage, Keyring, Objects};
 
-pub const MANIFEST_PREFIX: &str = "snapshots/";
+const MANIFEST_PREFIX: &str = "snapshots/";
 const PIECE_PREFIX: &str = "store/";
 
 impl Series {
@@ -23,7 +24,7 @@ impl Series {
 impl Named {
     /// The position comes first, so that a restore can choose among them unread.
     pub fn file_name(&self) -> String {
-        let Self { series, generation, tip, hash } = self;
+        let Self { series, generation, tip, hash, .. } = self;
         format!("{MANIFEST_PREFIX}{:020}-{series}-{generation:020}-{hash}", tip.position.get())
     }
 }
@@ -37,7 +38,15 @@ pub struct ManifestName {
 }
 
 impl ManifestName {
-    pub fn parse(file: String) -> Option<Self> {
+    /// Of every series, oldest first.
+    pub async fn list(objects: &impl Objects) -> Result<Vec<Self>, ArchiveError> {
+        // A listing that starts after a folder's own name may pass over all that is in it.
+        let listed =
+            objects.list(MANIFEST_PREFIX, &format!("{MANIFEST_PREFIX}0"), usize::MAX).await?;
+        Ok(listed.into_iter().filter_map(|file| Self::parse(file.name)).collect())
+    }
+
+    fn parse(file: String) -> Option<Self> {
         let mut fields = file.strip_prefix(MANIFEST_PREFIX)?.split('-');
         let position = Position::new(fields.next()?.parse().ok()?);
         let series = Series(hex::FromHex::from_hex(fields.next()?).ok()?);
@@ -54,7 +63,8 @@ pub struct Piece {
 
 impl Piece {
     pub fn name(&self, series: Series) -> String {
-        format!("{}{:020}-{}", series.piece_prefix(), self.generation, self.hash)
+        let generation = if planted("names-reused") { 0 } else { self.generation };
+        format!("{}{generation:020}-{}", series.piece_prefix(), self.hash)
     }
 }
 
@@ -103,8 +113,10 @@ impl Manifest {
         generation: u64,
     ) -> Result<Named, ArchiveError> {
         let plain = postcard::to_stdvec(self).expect("a vector takes any value");
-        let sealed = Sealed::new(&plain, keys)?;
-        let named = Named { series: self.series, generation, tip: self.tip, hash: sealed.hash };
+        let sealed = Sealed::new(&plain, keys, (self.series, generation))?;
+        let bytes = self.files.iter().map(|file| file.bytes).sum();
+        let named =
+            Named { series: self.series, generation, tip: self.tip, hash: sealed.hash, bytes };
         sealed.store(objects, &named.file_name()).await.map(|()| named)
     }
 

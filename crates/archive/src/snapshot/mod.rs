@@ -3,17 +3,22 @@
 //! One projection publishes its files. Another reads them back, and compares them with its own rows.
 //! Only then does the log name the snapshot, by its manifest's SHA-256. Every step is a transaction
 //! on one [`Register`], so the log orders rivals, and fences one that has stalled.
+//! Each deletion is decided there too, and done later.
 //!
 //! A snapshot can always be made again. So a doubt about one costs time, and never an entry.
 
 mod confirm;
 mod find;
+mod lease;
 mod manifest;
 mod mounted;
 mod piece;
 mod publish;
+mod recheck;
 mod register;
+mod retention;
 mod snapshotter;
+mod sweep;
 
 use std::time::Duration;
 
@@ -21,6 +26,7 @@ use bytes::Bytes;
 use daybook_format::{Position, Tip};
 
 pub use find::Found;
+pub use lease::Lease;
 pub use manifest::{Listing, Manifest};
 pub use mounted::Mounted;
 pub use piece::PIECE_BYTES;

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use daybook_format::Hash;
 use ring::digest::{SHA256, digest};
 
+use super::register::Series;
 use crate::file::{self, File, Kind};
 use crate::keys::{Lock, TAG_BYTES};
 use crate::{ArchiveError, Damage, Keyring, Objects, objects};
@@ -26,13 +27,18 @@ pub struct Sealed {
 }
 
 impl Sealed {
-    pub fn new(plain: &[u8], keys: &Keyring) -> Result<Self, ArchiveError> {
+    /// The bytes state the attempt. Else another's copy, given by mistake, would pass for this one.
+    pub fn new(
+        plain: &[u8],
+        keys: &Keyring,
+        (series, generation): (Series, u64),
+    ) -> Result<Self, ArchiveError> {
         let (lock, cipher) =
             keys.lock([&PURPOSE[..], plain].into_iter()).ok_or(ArchiveError::Keyless)?;
         let mut sections: Vec<_> = plain.chunks(SECTION_BYTES).map(<[u8]>::to_vec).collect();
         sections.iter_mut().enumerate().for_each(|(at, bytes)| cipher.encrypt(at, PURPOSE, bytes));
         let length: usize = sections.iter().map(Vec::len).sum();
-        let bytes = file::encode(Kind::Piece, &(lock, length), &sections);
+        let bytes = file::encode(Kind::Piece, &(lock, length, series, generation), &sections);
         Ok(Self { hash: sha256(&bytes), bytes })
     }
 
@@ -53,7 +59,7 @@ pub async fn fetch(objects: &impl Objects, name: &str, hash: Hash) -> Result<Fil
 
 /// Takes what [`fetch`] gave, whose hash shows that no section is missing.
 pub fn open(file: &File, keys: &Keyring) -> Result<Bytes, ArchiveError> {
-    let ((lock, length), padded): ((Lock, usize), _) = file.decode(Kind::Piece)?;
+    let ((lock, length, ..), padded): ((Lock, usize, Series, u64), _) = file.decode(Kind::Piece)?;
     let body = padded.get(..length).ok_or_else(|| Damage::Unreadable.of(&file.name))?;
     let no_key = || ArchiveError::NoKey { file: file.name.clone(), key: lock.key };
     let (cipher, mut plain) = (keys.unlock(&lock).ok_or_else(no_key)?, Vec::new());

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use daybook_format::Position;
+use daybook_format::probe::planted;
 
 use super::manifest::{Listing, Manifest, Piece};
 use super::piece::Sealed;
@@ -53,7 +54,8 @@ impl<E: Export> Publishing<E> {
         };
         let file = &mut manifest.files[number];
         let (offset, length) = (stored(file), size.min(file.bytes - stored(file)));
-        let sealed = Sealed::new(&export.read(number, offset, length as u32)?, keys)?;
+        let attempt = (self.series, if planted("names-reused") { 0 } else { generation });
+        let sealed = Sealed::new(&export.read(number, offset, length as u32)?, keys, attempt)?;
         let piece = Piece { generation, hash: sealed.hash };
         sealed.store(objects, &piece.name(self.series)).await?;
         file.pieces.push(piece);

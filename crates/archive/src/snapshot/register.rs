@@ -1,4 +1,4 @@
-//! What the log says about one archive's snapshots, and every change that may be made to it.
+//! What the log says about one archive's snapshots, and how a new one comes to be named.
 //!
 //! A change that returns `None` is not allowed, or has come too late. Times are since 1970. They
 //! decide only whose turn it is, so a wrong clock costs time.
@@ -10,9 +10,12 @@ use daybook_format::probe::planted;
 use daybook_format::{ClusterId, Hash, Position, ProjectionId, Tip};
 use serde::{Deserialize, Serialize};
 
+use super::retention::{Leased, Retired};
+
 const VERSION: u8 = 1;
-/// A turn lapses if it has not been renewed for this long.
+/// A turn or a lease lapses if it has not been renewed for this long.
 pub const TERM: Duration = Duration::from_secs(30);
+pub const RENEWAL_GAP: Duration = Duration::from_secs(10);
 /// So that a restore has another to go to, if the newest is damaged.
 const KEPT: usize = 2;
 /// A snapshot is due once the last is this many entries and seconds old. The smaller count is far
@@ -40,6 +43,8 @@ pub struct Named {
     pub tip: Tip,
     /// The SHA-256 of its manifest's file, which has that of every other.
     pub hash: Hash,
+    /// The size of the store.
+    pub bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +86,13 @@ pub struct Register {
     generation: u64,
     /// Confirmed, oldest first.
     pub(super) kept: Vec<Kept>,
+    pub(super) retired: Vec<Retired>,
+    pub(super) leases: Vec<Leased>,
+    /// Rises whenever files may have stopped being needed.
+    pub(super) endings: u64,
+    /// Every file of the newest snapshot has been read since.
+    pub(super) checked_at: Duration,
+    /// Invariant: its base is kept.
     pub(super) attempt: Option<Attempt>,
     /// The operator has asked for a snapshot of at least this position.
     wanted: Position,
@@ -90,7 +102,7 @@ pub struct Register {
     /// may be the one at fault, so the others go first.
     pub(super) dispute: Option<[ProjectionId; 2]>,
     /// Whether the kept files are in doubt, so that the next snapshot must list none of them.
-    is_afresh: bool,
+    pub(super) is_afresh: bool,
     setback: Option<Setback>,
 }
 
@@ -109,6 +121,10 @@ impl Register {
             series: Series(*hash.0.first_chunk().expect("it is longer")),
             generation: 0,
             kept: Vec::new(),
+            retired: Vec::new(),
+            leases: Vec::new(),
+            endings: 0,
+            checked_at: Duration::ZERO,
             attempt: None,
             wanted: Position::ORIGIN,
             preferred: None,
@@ -194,6 +210,7 @@ impl Register {
     ) -> Option<Attempt> {
         self.may_claim(now, applied).then_some(())?;
         self.generation += 1;
+        self.endings += u64::from(self.attempt.is_some());
         let (generation, base) = (self.generation, self.kept().last().filter(|_| !self.is_afresh));
         let (publisher, worker) = (me, Some(me));
         self.attempt =
@@ -211,7 +228,9 @@ impl Register {
     }
 
     pub(super) fn offer(&mut self, named: Named, now: Duration) -> Option<()> {
-        let attempt = self.attempt_of(named.generation).filter(|it| it.offer.is_none())?;
+        let is_own =
+            |it: &Attempt| it.generation == named.generation || planted("publisher-not-fenced");
+        let attempt = self.attempt.as_mut().filter(|it| is_own(it) && it.offer.is_none())?;
         (attempt.offer, attempt.worker, attempt.heard_at) = (Some(named), None, now);
         Some(())
     }
@@ -232,7 +251,14 @@ impl Register {
     pub(super) fn confirm(&mut self, named: Named, now: Duration) -> Option<()> {
         let attempt = self.attempt.take_if(|it| it.offer == Some(named))?;
         self.kept.push(Kept { named, confirmed_at: now });
-        self.kept.drain(..self.kept.len().saturating_sub(KEPT));
+        let older = self.kept.drain(..self.kept.len().saturating_sub(KEPT));
+        self.retired.extend(older.map(|it| Retired {
+            named: it.named,
+            at: planted("grace-from-proposal").then_some(now),
+        }));
+        if attempt.base.is_none() {
+            self.checked_at = now;
+        }
         (self.preferred, self.is_afresh, self.setback) = (Some(attempt.publisher), false, None);
         self.dispute = None;
         Some(())
@@ -241,9 +267,14 @@ impl Register {
     /// Ends an attempt that has found no fault with any file.
     pub(super) fn abandon(&mut self, generation: u64, why: &str, now: Duration) -> Option<()> {
         self.attempt.take_if(|it| it.generation == generation)?;
+        self.endings += 1;
+        self.set_back(why, now);
+        Some(())
+    }
+
+    pub(super) fn set_back(&mut self, why: &str, now: Duration) {
         let in_a_row = self.setback.as_ref().map_or(0, |it| it.in_a_row.saturating_add(1));
         self.setback = Some(Setback { at: now, in_a_row, why: why.into() });
-        Some(())
     }
 
     /// Ends one that has.

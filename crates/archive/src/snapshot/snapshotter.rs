@@ -4,21 +4,26 @@
 
 use std::time::Duration;
 
-use daybook_format::{Position, ProjectionId};
+use daybook_format::ProjectionId;
 
 use super::confirm::Confirming;
 use super::publish::Publishing;
-use super::register::{Named, Register, TERM};
+use super::recheck::Recheck;
+use super::register::{Named, RENEWAL_GAP, Register, TERM};
+use super::sweep::Sweeper;
 use super::{Registry, Rows, Seen, Verdict};
 use crate::{ArchiveError, Log, Objects, Writer};
 
 const IDLE_GAP: Duration = Duration::from_millis(200);
 const RETRY_GAP: Duration = Duration::from_secs(1);
-const RENEWAL_GAP: Duration = Duration::from_secs(TERM.as_secs() / 3);
 /// How long each waits for the one before it in the line.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// For the last publisher, if nobody is waiting. It may be restarting, and has far less to copy.
 const PUBLISHER_PATIENCE: Duration = Duration::from_secs(300);
+
+/// The first in line reads the newest snapshot again after this long, and its publisher a day later.
+const RECHECK_AGE: Duration = Duration::from_secs(5 * 86_400);
+const RECHECK_PATIENCE: Duration = Duration::from_secs(86_400);
 
 /// Where a projection stands among those that it can reach.
 #[derive(Clone, Copy, Debug)]
@@ -45,8 +50,10 @@ pub struct Snapshotter<R: Rows> {
     rows: R,
     piece_bytes: u32,
     turn: Option<Turn<R>>,
-    /// The register's version in which a turn was open to it, and since when.
-    open: Option<(Position, Duration)>,
+    /// The turn that is open to it, by the last generation and whether it is to confirm, and since when.
+    open: Option<((u64, bool), Duration)>,
+    sweeper: Sweeper,
+    recheck: Option<Recheck>,
     /// When it last stepped, and how long to wait after that.
     rest: (Duration, Duration),
 }
@@ -54,7 +61,13 @@ pub struct Snapshotter<R: Rows> {
 impl<R: Rows> Snapshotter<R> {
     /// `piece_bytes` is [`super::PIECE_BYTES`], except in tests.
     pub fn new(rows: R, piece_bytes: u32) -> Self {
-        Self { rows, piece_bytes, turn: None, open: None, rest: Default::default() }
+        let (sweeper, rest) = Default::default();
+        Self { rows, piece_bytes, turn: None, open: None, sweeper, recheck: None, rest }
+    }
+
+    /// Why files that are no longer needed were last left in place.
+    pub fn undeleted(&self) -> Option<&str> {
+        self.sweeper.undeleted.as_deref()
     }
 
     pub fn is_due(&self, now: Duration) -> bool {
@@ -70,7 +83,7 @@ impl<R: Rows> Snapshotter<R> {
     ) -> Result<(), ArchiveError> {
         let outcome = match self.turn.take() {
             Some(turn) => self.go_on(turn, writer, registry, seat.me).await,
-            None => self.seek_turn(writer, registry, seat).await,
+            None => self.between_turns(writer, registry, seat).await,
         };
         let is_ready = |turn: &Turn<R>| match &turn.work {
             Work::Publishing(publishing) => publishing.is_ready(&self.rows),
@@ -78,6 +91,7 @@ impl<R: Rows> Snapshotter<R> {
         };
         let gap = match outcome {
             Ok(()) if self.turn.as_ref().is_some_and(is_ready) => Duration::ZERO,
+            Ok(()) if self.turn.is_none() && self.recheck.is_some() => Duration::ZERO,
             Ok(()) => IDLE_GAP,
             Err(_) => RETRY_GAP,
         };
@@ -85,19 +99,53 @@ impl<R: Rows> Snapshotter<R> {
         outcome
     }
 
-    async fn seek_turn(
+    async fn between_turns(
         &mut self,
         writer: &Writer<'_, impl Objects, impl Log>,
         registry: &impl Registry,
         seat: Seat,
     ) -> Result<(), ArchiveError> {
-        let (Seen { register, written, applied }, now) = (registry.seen()?, registry.now());
+        let seen = registry.seen()?;
+        self.seek_turn(writer, registry, &seen, seat).await?;
+        if self.turn.is_some() {
+            return Ok(());
+        }
+        if let Some(recheck) = &mut self.recheck
+            && !recheck.step((writer.objects, writer.keys), registry).await?
+        {
+            return self.recheck.take().expect("it has just stepped").end(registry).await;
+        }
+        // The first in line may not reach the archive. The last publisher has shown that it does.
+        let register = &seen.register;
+        if register.generation() == 0 || seat.rank > 0 && register.preferred != Some(seat.me) {
+            return Ok(());
+        }
+        self.sweeper.step(writer, registry, &seen).await?;
+        let age = RECHECK_AGE + RECHECK_PATIENCE * seat.rank.min(1);
+        let is_stale =
+            !register.kept.is_empty() && registry.now().saturating_sub(register.checked_at) >= age;
+        if is_stale && self.recheck.is_none() {
+            writer.check_archive().await?;
+            self.recheck = Recheck::begin(registry, seat.me).await?;
+        }
+        Ok(())
+    }
+
+    async fn seek_turn(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        registry: &impl Registry,
+        Seen { register, applied, .. }: &Seen,
+        seat: Seat,
+    ) -> Result<(), ArchiveError> {
+        let now = registry.now();
         let confirms = register.may_undertake(seat.me, now);
         // Alone, it would publish what nobody could confirm.
-        let is_open = confirms || seat.others > 0 && register.may_claim(now, applied);
-        let since = self.open.filter(|it| it.0 == written).map_or(now, |it| it.1);
-        self.open = is_open.then_some((written, since));
-        if !is_open || now.abs_diff(since) < patience(&register, seat, confirms) {
+        let is_open = confirms || seat.others > 0 && register.may_claim(now, *applied);
+        let turn = (register.generation(), confirms);
+        let since = self.open.filter(|it| it.0 == turn).map_or(now, |it| it.1);
+        self.open = is_open.then_some((turn, since));
+        if !is_open || now.abs_diff(since) < patience(register, seat, confirms) {
             return Ok(());
         }
         writer.check_archive().await?;

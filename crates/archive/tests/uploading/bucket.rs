@@ -66,6 +66,10 @@ impl Contents {
         true
     }
 
+    pub fn is_quiet(&self) -> bool {
+        self.late.is_empty()
+    }
+
     pub fn deliver_one_late(&mut self) {
         if !self.late.is_empty() {
             let change = self.late.swap_remove(self.random.random_range(0..self.late.len()));

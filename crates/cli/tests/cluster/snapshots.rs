@@ -1,7 +1,11 @@
 //! Snapshots in folders. `tests/s3` has the same for a bucket.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
+
+use daybook_archive::{Archive, Place};
+use daybook_backup::operators_keys;
 
 use crate::archives::{await_advice, await_archived, files, keep_keys, status};
 use crate::backups::answers_at;
@@ -171,4 +175,55 @@ async fn a_lost_site_comes_back_the_same_from_a_snapshot_from_an_older_one_and_b
     check("", of_newest.cloned(), older).await;
     let shared = pieces.into_iter().max_by_key(|it| it.metadata().unwrap().len());
     check("", shared, None).await;
+}
+
+#[tokio::test]
+async fn old_snapshots_are_deleted_while_drills_go_on_and_the_last_two_stay_whole() {
+    let mut cluster = Cluster::up(1, 3).await;
+    fill(&cluster).await;
+    cluster.run("archive set one").await;
+    let ledger = Ledger::start(&cluster, &PROJECTIONS[1..]).await;
+    take_snapshot(&cluster).await;
+    let first = names(&cluster, "one/store");
+    // Another publisher shares few files with this one.
+    cluster.signal("proj1", Signal::KILL).await;
+    let older = take_snapshot(&cluster).await;
+    let is_older_named = await_archived(&cluster).await;
+    let newest = take_snapshot(&cluster).await;
+    ledger.stop().await;
+    cluster.start("proj1");
+    assert!(first.iter().all(|it| it.exists()));
+
+    let (folder, keys) = (cluster.scratch().join("one"), operators_keys(&cluster.home()).unwrap());
+    let list = move || {
+        let archive = Archive::open(Place::open(&folder).unwrap(), keys).unwrap();
+        let kept = archive.snapshots(archive.last().unwrap().after.position).unwrap().take(2);
+        let manifests: Vec<_> =
+            kept.map(|it| archive.manifest(&it.unwrap().named).unwrap()).collect();
+        let pieces = manifests.iter().flat_map(|it| it.piece_names()).map(|it| folder.join(it));
+        Vec::from_iter(pieces.collect::<BTreeSet<_>>())
+    };
+    let needed = std::thread::spawn(list).join().unwrap();
+    eprintln!(
+        "{} of {} first pieces are needed",
+        first.iter().filter(|it| needed.contains(it)).count(),
+        first.len()
+    );
+
+    let drill = async |flags: &str, start: u64| {
+        let restore = format!(
+            "restore --from one --keys daybook-data --dir drill --logs 1 --projections 1 {flags}"
+        );
+        assert!(cluster.run(&restore).await.contains(&format!("snapshot of position {start}\n")));
+        cluster.run("verify --data drill/proj1 --log drill/log1").await;
+        fs::remove_dir_all(cluster.scratch().join("drill")).unwrap();
+    };
+    until("the first snapshot to go", async || {
+        drill("", newest).await;
+        let is_tidy = names(&cluster, "one/store") == needed;
+        (is_tidy && names(&cluster, "one/snapshots").len() == 2).then_some(())
+    })
+    .await;
+    drill("", newest).await;
+    drill(&format!("--position {is_older_named}"), older).await;
 }

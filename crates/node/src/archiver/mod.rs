@@ -25,9 +25,10 @@ use crate::NodeError;
 
 const LOOK_GAP: Duration = Duration::from_millis(250);
 
-/// One for each archive. Its threads end once it has been dropped from here.
+/// One for each archive, once the settings have been read. Its threads end once it has been dropped
+/// from here.
 #[derive(Clone, Default)]
-pub(crate) struct Archiver(Arc<Mutex<Vec<Arc<Gauges>>>>);
+pub(crate) struct Archiver(Arc<Mutex<Option<Vec<Arc<Gauges>>>>>);
 
 impl Archiver {
     pub fn start(
@@ -43,7 +44,12 @@ impl Archiver {
     }
 
     pub fn reports(&self) -> Vec<ArchiveReport> {
-        self.0.lock().iter().map(|gauges| gauges.report()).collect()
+        self.0.lock().iter().flatten().map(|gauges| gauges.report()).collect()
+    }
+
+    /// Until it has, an empty list of reports does not mean that there is no archive.
+    pub fn has_read_settings(&self) -> bool {
+        self.0.lock().is_some()
     }
 
     async fn follow(self, around: Arc<Surroundings>, seed: [u8; 32]) {
@@ -53,19 +59,23 @@ impl Archiver {
             tokio::time::sleep(LOOK_GAP).await;
             // While it replays, it would meet settings that have since been replaced.
             let Some(commit) = around.commit() else { continue };
-            self.0.lock().iter().for_each(|gauges| gauges.note_commit(commit));
+            self.0.lock().iter().flatten().for_each(|gauges| gauges.note_commit(commit));
             let rows = projection.view().latest();
-            let Ok(Some(found)) = settings::read(&rows, membership) else { continue };
+            let Ok(found) = settings::read(&rows, membership) else { continue };
+            let Some(found) = found else {
+                self.0.lock().get_or_insert_default();
+                continue;
+            };
             if seen.as_ref() != Some(&found) {
                 let wanted = Some((found.places.clone(), found.keys_for(seed)));
                 if let Some((places, keys)) = wanted.as_ref().filter(|_| wanted != running) {
                     tracing::info!(?places, "archiving");
                     let start = |place| workers::start(&around, place, places, keys.as_ref());
-                    *self.0.lock() = places.iter().map(start).collect();
+                    *self.0.lock() = Some(places.iter().map(start).collect());
                 }
                 (seen, running) = (Some(found.clone()), wanted);
             }
-            let all = self.0.lock().clone();
+            let all = self.0.lock().clone().unwrap_or_default();
             for (place, gauges) in found.places.iter().zip(all) {
                 if let Ok(seen) = registry::read(&rows, membership.cluster(), place) {
                     gauges.note_snapshots(&seen, registry::agreed_time(projection));

@@ -139,10 +139,18 @@ pub struct ArchiveState {
 }
 
 impl Survey {
+    /// Whether projections are serving, but none can yet say which archives there are.
+    pub fn are_archives_unread(&self) -> bool {
+        let serving =
+            self.nodes.iter().filter(|it| it.is_serving()).filter_map(|it| it.projection());
+        serving.map(|it| it.archives_unread).min() == Some(true)
+    }
+
     /// The archives that the projection which has applied most knows of.
     pub fn archives(&self) -> Vec<ArchiveState> {
         let projections = || self.nodes.iter().filter_map(|it| Some((it.name, it.projection()?)));
-        let newest = projections().max_by_key(|(_, it)| (it.applied_position, it.archives.len()));
+        let informed = projections().filter(|(_, it)| !it.archives_unread);
+        let newest = informed.max_by_key(|(_, it)| (it.applied_position, it.archives.len()));
         let mut seen = BTreeMap::<_, Vec<_>>::new();
         for (name, projection) in projections() {
             projection

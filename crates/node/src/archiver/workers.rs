@@ -206,7 +206,12 @@ impl Worker {
                 agreed_time(&around.projection).filter(|&now| snapshotter.is_due(now))?;
             let (writer, registry) =
                 (self.writer(objects, around), InLog { around, place, begun_at });
-            Some(blocking(snapshotter.step(&writer, &registry, around.seat())))
+            let had_deleted = snapshotter.undeleted().is_none();
+            let outcome = blocking(snapshotter.step(&writer, &registry, around.seat()));
+            if let Some(problem) = snapshotter.undeleted().filter(|_| had_deleted) {
+                tracing::info!(archive = self.url, problem, "old snapshots are left in place");
+            }
+            Some(outcome)
         });
     }
 

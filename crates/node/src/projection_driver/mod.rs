@@ -173,6 +173,7 @@ impl ProjectionHandle {
             apply_rate: Some(status.apply_rate),
             source: Some(Peer::Log(status.source)),
             comparison: Some(self.comparison.progress().finding),
+            archives_unread: !self.archiver.has_read_settings(),
             archives: self.archiver.reports(),
             sheds_clients: self.shedding.strain().is_shedding,
             rebuild: status.rebuild.map(|copy| Rebuild {

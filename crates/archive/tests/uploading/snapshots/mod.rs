@@ -6,6 +6,8 @@ mod registry;
 mod rows;
 mod site;
 
+use std::cell::Cell;
+
 use daybook_archive::ArchiveError;
 use daybook_format::{ClusterId, Position};
 
@@ -13,6 +15,8 @@ use crate::log::MadeLog;
 use crate::with_seeds;
 use crate::world::{World, poll};
 use site::{PROJECTIONS, Site};
+
+thread_local!(static LATE_READS: Cell<usize> = const { Cell::new(0) });
 
 fn faults(world: &World) {
     let site = Site::new(world, &world.log);
@@ -22,14 +26,18 @@ fn faults(world: &World) {
         }
     });
     site.take_snapshot(&mut processes);
+    site.check_tidy(&mut processes);
+    LATE_READS.set(LATE_READS.get() + site.late_reads.get());
     world.check();
     world.check_names();
     for error in &*world.errors.borrow() {
         assert!(matches!(error, ArchiveError::Storage { .. } | ArchiveError::Log(_)), "{error}");
     }
     // No wrong answer was taken for damage.
-    let is_blamed = |value: &[u8]| String::from_utf8_lossy(value).contains("its file");
-    assert!(!site.registry.history.borrow().iter().any(|it| is_blamed(&it.1)));
+    for (position, _) in &*site.registry.history.borrow() {
+        let register = format!("{:?}", site.registry.as_of(*position).register);
+        assert!(!register.contains("its file"), "a file was blamed: {register}");
+    }
     let is_plain = |bytes: &[u8]| bytes.windows(8).any(|it| it == b"warfarin");
     assert!(!world.bucket.contents.lock().written.values().flatten().any(|it| is_plain(it)));
 }
@@ -37,6 +45,7 @@ fn faults(world: &World) {
 #[test]
 fn under_faults_every_named_snapshot_is_whole_and_equals_the_model() {
     with_seeds(40, faults);
+    assert!(LATE_READS.get() > 0, "no lease held anything back");
 }
 
 /// A lifecycle rule, say, takes pieces away.
@@ -51,6 +60,7 @@ fn losses(world: &World) {
         }
     });
     site.take_snapshot(&mut processes);
+    site.check_tidy(&mut processes);
 }
 
 #[test]
@@ -80,6 +90,7 @@ fn a_crash_at_any_step_costs_only_time() {
         }
         assert!(crash_at < 419 || site.confirmed.borrow().len() > 3, "few steps were reached");
         site.take_snapshot(&mut processes);
+        site.check_tidy(&mut processes);
     }
 }
 
@@ -106,6 +117,76 @@ fn they_come_by_themselves_copy_only_what_is_new_and_leave_an_idle_log_alone() {
     world.pass(3 * 86_400_000);
     site.run(&mut processes, 20);
     assert_eq!(position(), last);
+}
+
+#[test]
+fn old_files_are_read_again_within_a_week_and_mended_or_replaced() {
+    let world = &World::new(0);
+    let site = Site::new(world, &world.log);
+    let mut processes = site.processes();
+    site.take_snapshot(&mut processes);
+    let (name, first) = (&world.names("store/")[0], site.registry.latest().register.position());
+    let sound = world.bucket.contents.lock().files[name].0.clone();
+    let mut decay = |bytes: Vec<u8>| {
+        world.bucket.contents.lock().files.get_mut(name).unwrap().0 = bytes.into();
+        world.pass(6 * 86_400_000);
+        site.run(&mut processes, 30);
+        site.registry.latest().register
+    };
+    assert_eq!(decay([&sound[..40], &[!sound[40]], &sound[41..]].concat()).position(), first);
+    assert_eq!(world.bucket.contents.lock().files[name].0, sound);
+    let register = decay(sound[..40].to_vec());
+    assert!(register.kept().count() == 1 && register.position() > first);
+    site.check_tidy(&mut processes);
+}
+
+#[test]
+fn damage_is_acted_on_though_newer_snapshots_overtake_the_reading() {
+    let world = &World::new(0);
+    let site = Site::new(world, &world.log);
+    let mut processes = site.processes();
+    (0..4000).for_each(|_| _ = world.log.append(None));
+    site.take_snapshot(&mut processes);
+    let first = site.registry.latest().register.kept().last().unwrap();
+    let name = site.manifest(&first).unwrap().piece_names().next().unwrap();
+    world.bucket.contents.lock().files.get_mut(&name).unwrap().0 = "decayed".into();
+    world.pass(6 * 86_400_000);
+    let is_replaced = (0..600).any(|_| {
+        site.registry.request();
+        site.run(&mut processes, 1);
+        let kept: Vec<_> = site.registry.latest().register.kept().collect();
+        !kept.is_empty()
+            && kept.iter().all(|it| !site.confirmed.borrow()[&it.generation].contains(&name))
+    });
+    assert!(is_replaced && site.confirmed.borrow().len() > 3);
+}
+
+/// The projections stand still for 40 seconds, at each step of a snapshot that retires another.
+fn stalls() {
+    for stall_at in 0..150 {
+        let world = &World::new(0);
+        let site = Site::new(world, &world.log);
+        let mut processes = site.processes();
+        (0..2).for_each(|_| site.take_snapshot(&mut processes));
+        site.registry.request();
+        for _ in 0..stall_at {
+            site.flush(0);
+            world.pass(200);
+            processes.iter_mut().for_each(poll);
+            site.check();
+        }
+        for _ in 0..40 {
+            world.log.append(None);
+            site.run(&mut processes[PROJECTIONS..], 1);
+        }
+        site.run(&mut processes, 60);
+        assert!(site.confirmed.borrow().len() > 2);
+    }
+}
+
+#[test]
+fn a_stall_at_any_step_takes_no_time_from_a_restore() {
+    stalls();
 }
 
 /// A drill's cluster has its parent's log, register and keys, and is pointed at the parent's archive.

@@ -37,3 +37,38 @@ fn old_pieces_that_are_assumed_to_be_there() {
 fn a_drill_that_acts_on_its_parents_archive() {
     expect_caught("heir-acts-for-parent", super::heir, "changed its parent's archive");
 }
+
+#[test]
+fn uploads_that_are_collected_before_they_are_listed() {
+    expect_caught("unlisted-uploads-collected", super::faults, "a file");
+}
+
+#[test]
+fn a_late_deletion_that_hits_a_reused_name() {
+    expect_caught("names-reused", super::faults, "a file");
+}
+
+#[test]
+fn a_stalled_publisher_that_is_not_fenced() {
+    expect_caught("publisher-not-fenced", super::faults, "a file");
+}
+
+#[test]
+fn a_parent_that_deletes_under_a_restore() {
+    expect_caught("deleted-under-restore", super::faults, "lacks a file");
+}
+
+#[test]
+fn a_deletion_that_does_not_wait_for_a_lease() {
+    expect_caught("lease-ignored", super::faults, "lacks a file");
+}
+
+#[test]
+fn a_deletion_whose_decision_is_not_yet_archived() {
+    expect_caught("decision-not-archived", super::faults, "lacks a file");
+}
+
+#[test]
+fn a_grace_that_runs_from_a_proposal_and_not_from_its_commit() {
+    expect_caught("grace-from-proposal", |_| super::stalls(), "lacks a file");
+}

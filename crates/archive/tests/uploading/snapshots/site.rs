@@ -2,9 +2,10 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use daybook_archive::snapshot::{Manifest, Named, Seat, Snapshotter};
-use daybook_archive::{Archive, ArchiveError, blocking};
+use daybook_archive::snapshot::{Lease, Manifest, Named, Seat, Snapshotter};
+use daybook_archive::{Archive, ArchiveError, blocking, reached};
 use daybook_format::{Position, ProjectionId};
 
 use super::registry::InLog;
@@ -14,6 +15,8 @@ use crate::log::MadeLog;
 use crate::world::{Process, World, poll};
 
 const PIECE_BYTES: u32 = 16;
+/// What the manual promises a reader, after its last renewal or after it chose a kept snapshot.
+const GRACE: Duration = Duration::from_secs(30);
 pub const PROJECTIONS: usize = 3;
 
 pub struct Site<'a> {
@@ -24,6 +27,12 @@ pub struct Site<'a> {
     pub confirmed: RefCell<BTreeMap<u64, BTreeSet<String>>>,
     /// The files that the test itself has destroyed, each with the last generation of that time.
     pub destroyed: RefCell<BTreeMap<String, u64>>,
+    /// The generation that the reader has a lease on, and when it last renewed that.
+    leased: Cell<Option<(u64, Duration)>>,
+    /// The snapshots that a restore may have chosen, each with when it last could.
+    promised: RefCell<BTreeMap<u64, Duration>>,
+    /// The leased reads that went on after their snapshot was retired, and finished.
+    pub late_reads: Cell<usize>,
     checked: Cell<(u64, usize)>,
 }
 
@@ -35,6 +44,9 @@ impl<'a> Site<'a> {
             stores: [0, 1, 2].map(Store::new),
             confirmed: RefCell::default(),
             destroyed: RefCell::default(),
+            leased: Cell::default(),
+            promised: RefCell::default(),
+            late_reads: Cell::default(),
             checked: Cell::default(),
         }
     }
@@ -57,9 +69,40 @@ impl<'a> Site<'a> {
         })
     }
 
-    /// The projections, and then an uploader.
+    /// Leases the newest snapshot, and takes minutes to read it.
+    fn reader(&self) -> Process<'_> {
+        let read = async move || {
+            let Some(mut lease) = Lease::take(&self.registry, ProjectionId(9)).await? else {
+                return Ok(());
+            };
+            let until = self.world.now.get() + Duration::from_secs(self.world.below(900) as u64);
+            while self.world.now.get() < until {
+                self.leased.set(Some((lease.named.generation, lease.renewed_at)));
+                give_way().await;
+                if !lease.keep(&self.registry).await.unwrap_or(true) {
+                    return Ok(());
+                }
+            }
+            let is_kept = self.registry.latest().register.kept().any(|it| it == lease.named);
+            self.late_reads.set(self.late_reads.get() + usize::from(!is_kept));
+            self.leased.set(None);
+            lease.release(&self.registry).await
+        };
+        Box::pin(async move {
+            loop {
+                _ = read().await;
+                give_way().await;
+            }
+        })
+    }
+
+    /// The projections, an uploader, and then a reader.
     pub fn process(&self, number: usize) -> Process<'_> {
-        if number < PROJECTIONS { self.projection(number) } else { self.world.uploader(0) }
+        match number {
+            ..PROJECTIONS => self.projection(number),
+            PROJECTIONS => self.world.uploader(0),
+            _ => self.reader(),
+        }
     }
 
     pub fn processes(&self) -> Vec<Process<'_>> {
@@ -74,6 +117,7 @@ impl<'a> Site<'a> {
     /// them as they then are.
     pub fn stir(&self, mut after_each: impl FnMut()) -> Vec<Process<'_>> {
         let (world, mut processes) = (self.world, self.processes());
+        processes.push(self.process(processes.len()));
         let (faults, is_locked) = ([0.0, 0.03, 0.15][world.below(3)], world.chance(0.2));
         world.bucket.contents.lock().faults = faults;
         world.bucket.contents.lock().is_locked = is_locked;
@@ -99,7 +143,7 @@ impl<'a> Site<'a> {
                 world.bucket.contents.lock().deliver_one_late();
                 self.registry.deliver_one_late();
             }
-            let leap = [40_000, 400_000, 4_000_000][world.below(3)];
+            let leap = [40_000, 400_000, 4_000_000, 600_000_000][world.below(7) / 2];
             world.pass(if world.chance(0.0005) { leap } else { world.below(pace) as u64 });
             if !stalled[number] {
                 poll(&mut processes[number]);
@@ -107,29 +151,44 @@ impl<'a> Site<'a> {
             self.check();
             after_each();
         }
+        processes.pop();
         processes
     }
 
-    fn manifest(&self, named: &Named) -> Result<Manifest, ArchiveError> {
+    pub fn manifest(&self, named: &Named) -> Result<Manifest, ArchiveError> {
         blocking(Manifest::read(&self.world.bucket.link(false, false), &self.world.keys, named))
     }
 
-    /// Each snapshot equals the model when it is confirmed, and keeps its files while the log has it.
+    /// Each snapshot equals the model when it is confirmed. It keeps its files while the log or the
+    /// archived log has it, and while it is promised to a reader.
     pub fn check(&self) {
         let state =
             (self.world.bucket.contents.lock().version, self.registry.history.borrow().len());
         if self.checked.replace(state) == state {
             return;
         }
+        let now = self.world.now.get();
         for named in self.registry.latest().register.kept() {
             let mut confirmed = self.confirmed.borrow_mut();
-            let names = confirmed.entry(named.generation).or_insert_with(|| self.check_new(&named));
-            let (contents, destroyed) =
-                (self.world.bucket.contents.lock(), self.destroyed.borrow());
-            for name in names.iter().filter(|name| !contents.files.contains_key(*name)) {
+            confirmed.entry(named.generation).or_insert_with(|| self.check_new(&named));
+            // A restore may choose it now.
+            self.promised.borrow_mut().insert(named.generation, now);
+        }
+        self.promised.borrow_mut().retain(|_, since| now < *since + GRACE);
+        let archived = blocking(reached(&self.world.bucket.link(false, false))).unwrap();
+        let mut needed: Vec<_> = self.promised.borrow().keys().copied().collect();
+        needed.extend(self.leased.get().filter(|it| now < it.1 + GRACE).map(|it| it.0));
+        needed.extend(self.registry.as_of(archived).register.kept().map(|it| it.generation));
+
+        let (contents, destroyed) = (self.world.bucket.contents.lock(), self.destroyed.borrow());
+        for generation in needed {
+            for name in &self.confirmed.borrow()[&generation] {
                 // An attempt that began after the loss must have noticed it.
-                let is_excused = destroyed.get(name).is_some_and(|&it| named.generation <= it);
-                assert!(is_excused, "a named snapshot lacks a file: {name}");
+                let is_excused = || destroyed.get(name).is_some_and(|&it| generation <= it);
+                assert!(
+                    contents.files.contains_key(name) || is_excused(),
+                    "a named snapshot lacks a file: {name}"
+                );
             }
         }
     }
@@ -171,6 +230,36 @@ impl<'a> Site<'a> {
                 assert!(rows == truth(self.registry.log, found.named.tip.position));
             }
         }
+    }
+
+    /// With the faults over, only the kept snapshots' files are left, and they are whole.
+    pub fn check_tidy(&self, processes: &mut [Process<'_>]) {
+        while !self.world.bucket.contents.lock().is_quiet() {
+            self.world.bucket.contents.lock().deliver_one_late();
+        }
+        // Nothing may be deleted before its decision is archived, and these parts hold an entry each.
+        let has_caught_up = (0..600).any(|_| {
+            self.run(processes, 1);
+            self.world.promised.get() == self.registry.log.commit.get()
+        });
+        assert!(has_caught_up, "the archive stays behind");
+        for _ in 0..3 {
+            self.world.pass(700_000);
+            self.run(processes, 40);
+        }
+        let (register, confirmed) = (self.registry.latest().register, self.confirmed.borrow());
+        let needed: BTreeSet<_> =
+            register.kept().flat_map(|it| confirmed[&it.generation].clone()).collect();
+        let left: BTreeSet<_> =
+            ["store/", "snapshots/"].iter().flat_map(|it| self.world.names(it)).collect();
+        assert!(!needed.is_empty() && needed.is_subset(&left), "a loss went unnoticed");
+        assert!(
+            self.world.bucket.contents.lock().is_locked || left == needed,
+            "{} files were left by {register:?}, with {} of {} entries archived",
+            left.difference(&needed).count(),
+            self.world.promised.get(),
+            self.registry.log.commit.get()
+        );
     }
 
     /// Runs them in turn with no faults, for this long.

@@ -1,0 +1,119 @@
+//! Deleting the files that the log no longer needs, and noticing the loss of one that it does.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use daybook_format::probe::planted;
+
+use super::manifest::{Manifest, ManifestName, Piece};
+use super::register::{Named, Register};
+use super::{Registry, Seen, piece};
+use crate::{ArchiveError, Log, Objects, Writer};
+
+/// A write that arrives late can bring a file back, and a lifecycle rule can take one away.
+const SWEEP_GAP: Duration = Duration::from_secs(600);
+/// Between looks at whether the archive has caught up with a decision.
+const LOOK_GAP: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Sweeper {
+    /// When, and after how many of the register's endings.
+    swept: Option<(Duration, u64)>,
+    /// The version to sweep by, once the archive has its entry, and when it last did not.
+    waiting: Option<(Seen, Duration)>,
+    /// Why files were last left in place. That costs only room.
+    pub undeleted: Option<String>,
+}
+
+impl Sweeper {
+    pub async fn step(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        registry: &impl Registry,
+        seen: &Seen,
+    ) -> Result<(), ArchiveError> {
+        let now = registry.now();
+        if seen.register.clone().discard(now).is_some() {
+            return registry.change(|it, _| it.discard(registry.now())).await.map(drop);
+        }
+        let is_swept =
+            |(at, endings)| now.abs_diff(at) < SWEEP_GAP && endings >= seen.register.endings;
+        let seen = match self.waiting.take_if(|it| now.abs_diff(it.1) >= LOOK_GAP) {
+            Some((earlier, _)) => earlier,
+            None if self.waiting.is_some() || self.swept.is_some_and(is_swept) => return Ok(()),
+            None => seen.clone(),
+        };
+        // A restore goes by the archived log, which until then may name only what is to be deleted.
+        if writer.check_archive().await? < seen.written && !planted("decision-not-archived") {
+            self.waiting = Some((seen, now));
+            return Ok(());
+        }
+        self.sweep(writer, registry, &seen.register).await?;
+        self.swept = Some((now, seen.register.endings));
+        Ok(())
+    }
+
+    /// Any version of the register will do, however old. A listing only suggests what to look at.
+    async fn sweep(
+        &mut self,
+        Writer { objects, keys, .. }: &Writer<'_, impl Objects, impl Log>,
+        registry: &impl Registry,
+        register: &Register,
+    ) -> Result<(), ArchiveError> {
+        let (objects, series, prefix) = (*objects, register.series, register.series.piece_prefix());
+        let pieces = objects.list(&prefix, &prefix, usize::MAX).await?;
+        let pieces: BTreeSet<_> = pieces.into_iter().map(|it| it.name).collect();
+        let (mut needed, mut is_known) = (BTreeSet::new(), true);
+        for named in register.held() {
+            let is_kept = register.kept().any(|it| it == named);
+            let read = Manifest::read(objects, keys, &named).await;
+            let Some(manifest) = unless_damaged(read, registry, named).await? else {
+                // A reader may have it still, and need files that cannot now be told.
+                is_known = false;
+                continue;
+            };
+            let is_unlisted = |it: &Piece| is_kept && !pieces.contains(&it.name(series));
+            for piece in manifest.pieces().filter(is_unlisted) {
+                let read = piece::fetch(objects, &piece.name(series), piece.hash).await;
+                if unless_damaged(read, registry, named).await?.is_none() {
+                    break;
+                }
+            }
+            needed.extend(manifest.piece_names().chain([named.file_name()]));
+        }
+        if !is_known || planted("names-reused") && register.attempt.is_some() {
+            return Ok(());
+        }
+
+        let manifests = ManifestName::list(objects).await?.into_iter();
+        let manifests =
+            manifests.filter(|it| it.series == series).map(|it| (it.generation, it.file));
+        let pieces = pieces.into_iter().filter_map(|name| {
+            Some((name.strip_prefix(&prefix)?.split_once('-')?.0.parse().ok()?, name))
+        });
+        let is_dead = |(generation, name): &(u64, String)| {
+            register.has_ended(*generation) && !needed.contains(name)
+        };
+        let manifests: Vec<_> = manifests.filter(is_dead).map(|it| it.1).collect();
+        let pieces: Vec<_> = pieces.filter(is_dead).map(|it| it.1).collect();
+        // Manifests go first, so that a restore does not start on what is half gone.
+        let outcome = match objects.delete(&manifests).await {
+            Ok(()) => objects.delete(&pieces).await,
+            refused => refused,
+        };
+        self.undeleted = outcome.err().map(|it| it.to_string());
+        Ok(())
+    }
+}
+
+/// Takes the outcome of reading one of a snapshot's files. Damage condemns it, if it is still kept,
+/// and so cannot have been deleted on purpose.
+pub async fn unless_damaged<T>(
+    outcome: Result<T, ArchiveError>,
+    registry: &impl Registry,
+    named: Named,
+) -> Result<Option<T>, ArchiveError> {
+    let Err(damage @ ArchiveError::Damaged { .. }) = &outcome else { return outcome.map(Some) };
+    let why = damage.to_string();
+    registry.change(|it, _| it.condemn(named, &why, registry.now())).await.map(|_| None)
+}
