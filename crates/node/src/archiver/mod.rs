@@ -1,6 +1,8 @@
 //! A projection's part in archiving. It follows the settings in the log, and has threads for each
 //! archive. Nothing waits for those, so no fault of an archive holds up a client, or another archive.
 
+mod registry;
+mod rows;
 mod settings;
 pub mod state;
 mod workers;
@@ -13,6 +15,7 @@ use daybook_cluster::{KeyFile, Membership, Network};
 use daybook_lock::Mutex;
 use daybook_projection::Projection;
 
+pub(crate) use registry::request as request_snapshot;
 pub(crate) use settings::store;
 pub use settings::wrapped_for;
 use state::{ArchiveReport, Gauges};
@@ -22,9 +25,10 @@ use crate::NodeError;
 
 const LOOK_GAP: Duration = Duration::from_millis(250);
 
-/// One for each archive. Its threads end once it has been dropped from here.
+/// One for each archive, once the settings have been read. Its threads end once it has been dropped
+/// from here.
 #[derive(Clone, Default)]
-pub(crate) struct Archiver(Arc<Mutex<Vec<Arc<Gauges>>>>);
+pub(crate) struct Archiver(Arc<Mutex<Option<Vec<Arc<Gauges>>>>>);
 
 impl Archiver {
     pub fn start(
@@ -40,7 +44,12 @@ impl Archiver {
     }
 
     pub fn reports(&self) -> Vec<ArchiveReport> {
-        self.0.lock().iter().map(|gauges| gauges.report()).collect()
+        self.0.lock().iter().flatten().map(|gauges| gauges.report()).collect()
+    }
+
+    /// Until it has, an empty list of reports does not mean that there is no archive.
+    pub fn has_read_settings(&self) -> bool {
+        self.0.lock().is_some()
     }
 
     async fn follow(self, around: Arc<Surroundings>, seed: [u8; 32]) {
@@ -50,8 +59,11 @@ impl Archiver {
             tokio::time::sleep(LOOK_GAP).await;
             // While it replays, it would meet settings that have since been replaced.
             let Some(commit) = around.commit() else { continue };
-            self.0.lock().iter().for_each(|gauges| gauges.note_commit(commit));
-            let Ok(Some(found)) = settings::read(&projection.view().latest(), membership) else {
+            self.0.lock().iter().flatten().for_each(|gauges| gauges.note_commit(commit));
+            let rows = projection.view().latest();
+            let Ok(found) = settings::read(&rows, membership) else { continue };
+            let Some(found) = found else {
+                self.0.lock().get_or_insert_default();
                 continue;
             };
             if seen.as_ref() != Some(&found) {
@@ -59,10 +71,17 @@ impl Archiver {
                 if let Some((places, keys)) = wanted.as_ref().filter(|_| wanted != running) {
                     tracing::info!(?places, "archiving");
                     let start = |place| workers::start(&around, place, places, keys.as_ref());
-                    *self.0.lock() = places.iter().map(start).collect();
+                    *self.0.lock() = Some(places.iter().map(start).collect());
                 }
                 (seen, running) = (Some(found.clone()), wanted);
             }
+            let all = self.0.lock().clone().unwrap_or_default();
+            for (place, gauges) in found.places.iter().zip(all) {
+                if let Ok(seen) = registry::read(&rows, membership.cluster(), place) {
+                    gauges.note_snapshots(&seen, registry::agreed_time(projection));
+                }
+            }
+            drop(rows);
             // A member that has been added, or given a new key, gets the archive's from the others.
             if let Some((places, Some(keys))) = &running
                 && found.generation < membership.roster().generation

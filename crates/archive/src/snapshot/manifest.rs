@@ -1,0 +1,147 @@
+//! What a snapshot consists of, and what its files are called.
+//!
+//! Each name has the generation of the attempt that wrote it. No later attempt writes that name,
+//! though it may list it.
+
+use bytes::Bytes;
+use daybook_format::probe::planted;
+use daybook_format::{Hash, Position, Tip};
+use serde::{Deserialize, Serialize};
+
+use super::piece::{self, Sealed};
+use super::register::{Named, Series};
+use crate::{ArchiveError, Damage, Keyring, Objects};
+
+const MANIFEST_PREFIX: &str = "snapshots/";
+const PIECE_PREFIX: &str = "store/";
+
+impl Series {
+    pub(super) fn piece_prefix(self) -> String {
+        format!("{PIECE_PREFIX}{self}-")
+    }
+}
+
+impl Named {
+    /// The position comes first, so that a restore can choose among them unread.
+    pub fn file_name(&self) -> String {
+        let Self { series, generation, tip, hash, .. } = self;
+        format!("{MANIFEST_PREFIX}{:020}-{series}-{generation:020}-{hash}", tip.position.get())
+    }
+}
+
+/// What a listed name says of a manifest.
+pub struct ManifestName {
+    pub file: String,
+    pub position: Position,
+    pub series: Series,
+    pub generation: u64,
+}
+
+impl ManifestName {
+    /// Of every series, oldest first.
+    pub async fn list(objects: &impl Objects) -> Result<Vec<Self>, ArchiveError> {
+        // A listing that starts after a folder's own name may pass over all that is in it.
+        let listed =
+            objects.list(MANIFEST_PREFIX, &format!("{MANIFEST_PREFIX}0"), usize::MAX).await?;
+        Ok(listed.into_iter().filter_map(|file| Self::parse(file.name)).collect())
+    }
+
+    fn parse(file: String) -> Option<Self> {
+        let mut fields = file.strip_prefix(MANIFEST_PREFIX)?.split('-');
+        let position = Position::new(fields.next()?.parse().ok()?);
+        let series = Series(hex::FromHex::from_hex(fields.next()?).ok()?);
+        let generation = fields.next()?.parse().ok()?;
+        Some(Self { file, position, series, generation })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub generation: u64,
+    pub hash: Hash,
+}
+
+impl Piece {
+    pub fn name(&self, series: Series) -> String {
+        let generation = if planted("names-reused") { 0 } else { self.generation };
+        format!("{}{generation:020}-{}", series.piece_prefix(), self.hash)
+    }
+}
+
+/// One of the store's files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub name: String,
+    pub bytes: u64,
+    pub(super) pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub(super) series: Series,
+    pub tip: Tip,
+    /// The size of every piece but a file's last.
+    pub piece_bytes: u32,
+    /// See [`super::Export::layout`].
+    pub layout: Vec<u8>,
+    pub files: Vec<Listing>,
+}
+
+impl Manifest {
+    pub async fn read(
+        objects: &impl Objects,
+        keys: &Keyring,
+        named: &Named,
+    ) -> Result<Self, ArchiveError> {
+        let file = piece::fetch(objects, &named.file_name(), named.hash).await?;
+        let manifest = postcard::from_bytes::<Self>(&piece::open(&file, keys)?).ok();
+        let fits = |it: &Self| (it.series, it.tip) == (named.series, named.tip) && it.is_whole();
+        manifest.filter(fits).ok_or_else(|| Damage::Unreadable.of(file.name))
+    }
+
+    fn is_whole(&self) -> bool {
+        let is_whole = |file: &Listing| {
+            file.bytes.div_ceil(self.piece_bytes.into()) == file.pieces.len() as u64
+        };
+        self.piece_bytes > 0 && self.files.iter().all(is_whole)
+    }
+
+    pub(super) async fn store(
+        &self,
+        objects: &impl Objects,
+        keys: &Keyring,
+        generation: u64,
+    ) -> Result<Named, ArchiveError> {
+        let plain = postcard::to_stdvec(self).expect("a vector takes any value");
+        let sealed = Sealed::new(&plain, keys, (self.series, generation))?;
+        let bytes = self.files.iter().map(|file| file.bytes).sum();
+        let named =
+            Named { series: self.series, generation, tip: self.tip, hash: sealed.hash, bytes };
+        sealed.store(objects, &named.file_name()).await.map(|()| named)
+    }
+
+    pub(super) fn pieces(&self) -> impl Iterator<Item = Piece> {
+        self.files.iter().flat_map(|file| &file.pieces).copied()
+    }
+
+    pub fn piece_names(&self) -> impl Iterator<Item = String> {
+        self.pieces().map(|piece| piece.name(self.series))
+    }
+
+    /// The piece of `file` that holds the byte at `offset`, which must be in it.
+    pub async fn read_piece(
+        &self,
+        objects: &impl Objects,
+        keys: &Keyring,
+        file: &Listing,
+        offset: u64,
+    ) -> Result<Bytes, ArchiveError> {
+        let size = u64::from(self.piece_bytes);
+        let (piece, left) =
+            (file.pieces[(offset / size) as usize], file.bytes - offset / size * size);
+        let stored = piece::fetch(objects, &piece.name(self.series), piece.hash).await?;
+        let plain =
+            Some(piece::open(&stored, keys)?).filter(|it| it.len() as u64 == left.min(size));
+        plain.ok_or_else(|| Damage::Unreadable.of(stored.name))
+    }
+}
