@@ -24,6 +24,7 @@ mod rebase;
 pub mod row;
 mod time;
 mod version;
+pub mod witness;
 
 pub use actor::Actor;
 pub use batch::{Batch, BatchBuilder};

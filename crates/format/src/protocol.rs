@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::poll::{Footprint, Standing};
 use crate::pull::{Piece, Pull, WantedEntries};
 use crate::queue::{News, Note};
+use crate::witness::{FromWitness, ToWitness};
 use crate::{Batch, Hash, LinkName, LogId, Position, Proposals, Refusal, Term, Timestamp, Tip};
 
 /// The most silence that one announcement of long work allows.
@@ -54,6 +55,8 @@ pub enum ToLog {
     Poll { ask: u64, footprints: Vec<Footprint> },
     /// To a follower that answers, and to the leader of `term`, which has long been out of reach.
     Stranded { term: Term },
+    /// To any replica, whose driver gives it to the witness.
+    Witness(ToWitness),
 }
 
 /// A proposal is bulk if its body has this many bytes.
@@ -129,6 +132,7 @@ pub enum FromLog {
         ask: u64,
         standing: Standing,
     },
+    Witness(FromWitness),
 }
 
 impl FromLog {

@@ -109,6 +109,7 @@ impl Running {
             (ToLog::Follow { feed, after, round_trip }, _) => {
                 self.feeds.follow(core.now.time, client, feed, after, round_trip)
             }
+            (ToLog::Witness(_), _) => {}
             (ToLog::Stranded { term }, _) => core.reach.hear_stranded(core.now.time, client, term),
             (ToLog::Unfollow { feed }, _) => self.feeds.unfollow(client, feed),
             (ToLog::Pull(mut pull), _) => {

@@ -85,4 +85,6 @@ pub enum Ack {
     OnApply,
     /// As soon as the leader says so, which is a hop sooner and waits for no one follower.
     OnNotice,
+    /// The same, and the proposal waits for no others to travel with. Many may be waiting for it.
+    Urgently,
 }

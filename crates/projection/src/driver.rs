@@ -244,6 +244,7 @@ impl Projection {
                 desk.contacts().hear_leader(now);
                 desk.commit_point(now, ask, commit, clock);
             }
+            FromLog::Witness(_) => {}
             FromLog::Polled { ask, standing } => {
                 shared.desk.lock().polled(now, ask, from, standing)
             }

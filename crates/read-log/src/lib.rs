@@ -1,13 +1,15 @@
 //! The record of reads, refusals and logins, on its way from sessions to the log.
 //!
-//! Sessions add records to a queue of batches in memory, and one task commits the batches in
-//! order. Nothing ever leaves the queue uncommitted: whoever adds to it first waits for room.
+//! Sessions add records to a queue of batches in memory, and one task commits the
+//! batches. Nothing ever leaves the queue uncommitted: whoever adds to it first waits for room.
 //! Each batch has a copy in the spool, which the next process commits if this one ends first.
 //! Where that copy is lost, `custody` commits a gap in its place.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
+mod committer;
 mod custody;
+mod entries;
 mod gap;
 mod keepsake;
 mod pace;
@@ -20,24 +22,21 @@ mod spool;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use daybook_catalog::CatalogCache;
 use daybook_disk::Disk;
-use daybook_evidence::read_log::{COMPRESSED_FROM_BYTES, KEY_BYTES, Name, Packer, Record};
-use daybook_format::{Actor, Label, Position, Timestamp};
+use daybook_evidence::read_log::{Name, Packer, Record};
+use daybook_format::{Actor, Timestamp};
 use daybook_lock::Mutex;
-use daybook_projection::{Ack, Finish, Projection, Transaction};
-use daybook_runtime::{Instant, first, random, since_1970, sleep, spawn_blocking, timeout_at};
-use daybook_store::Reader;
-use daybook_value::Result;
-use daybook_write::{commit_error, read_error, write_error};
+use daybook_projection::Projection;
+use daybook_runtime::{Instant, random, since_1970, spawn_blocking};
 use tokio::sync::{Notify, watch};
-use zstd::bulk::Compressor;
 
 use self::custody::Custody;
 pub use self::custody::{adopt_folder, claim_earlier_folders};
+use self::entries::{Start, insert, transact};
 use self::keepsake::KeepsakeFile;
 pub use self::pace::FREE_BYTES;
 use self::pace::Pace;
@@ -52,9 +51,6 @@ use self::spool::{Spool, UNKEPT};
 const LINGER: Duration = Duration::from_millis(200);
 /// A batch of this size is sent without waiting.
 const BATCH_BYTES: usize = 256 << 10;
-const ATTEMPT_LIMIT: Duration = Duration::from_secs(5);
-/// Readers may be waiting.
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// What a record must outlive before its answer leaves.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,7 +93,7 @@ pub struct ReadLog {
     /// An earlier process ended with records that its disk had failed to keep.
     has_found_unkept: bool,
     custody: watch::Sender<Custody>,
-    /// Of the batches in `queue` and the one being committed.
+    /// Of the batches in `queue` and those being committed.
     waiting_bytes: AtomicUsize,
     limit_bytes: usize,
     committed: Safe,
@@ -321,146 +317,6 @@ impl ReadLog {
         if let Some(spool) = self.spool.clone() {
             spawn_blocking(move || spool.discard(files.into_iter().filter_map(|(id, _)| id)));
         }
-    }
-
-    async fn commit_batches(&self, projection: &Projection) {
-        let compressor = Arc::new(Mutex::new(Compressor::new(1).expect("1 is a level of zstd")));
-        let mut claimed_at = Position::ORIGIN;
-        loop {
-            if !self.wait_for_batch().await {
-                let now = wall_clock();
-                // No record is older than that, unless one has come meanwhile.
-                if self.queue.lock().batches.is_empty() {
-                    self.commit_with_claim(projection, None, now, &mut claimed_at).await;
-                }
-                continue;
-            }
-            let Batch { packer, number: sequence, began, last, .. } = self.next_batch().await;
-            let (bytes, process) = (packer.bytes(), self.process);
-            let (name, compressor) = (self.name.clone(), Arc::clone(&compressor));
-            let finish = move || {
-                packer.finish(Name { projection: &name, process, sequence }, &mut compressor.lock())
-            };
-            let is_brief = bytes < COMPRESSED_FROM_BYTES;
-            let batch = if is_brief { Ok(finish()) } else { spawn_blocking(finish).await };
-            // That fails only when the process is ending, and the next one has the copy.
-            let Ok(batch) = batch else { return };
-            self.commit_with_claim(projection, Some(&batch), began, &mut claimed_at).await;
-            self.waiting_bytes.fetch_sub(bytes, Relaxed);
-            self.committed.raise(last);
-            self.spool.iter().for_each(|spool| spool.release(sequence, last));
-            self.commits.send_replace(());
-        }
-    }
-
-    /// Commits a batch that began at `since`, and the folder's age if that has risen. A claim is not
-    /// renewed before the last has been applied here, since that conflict would wait for the apply.
-    async fn commit_with_claim(
-        &self,
-        projection: &Projection,
-        batch: Option<&[u8]>,
-        since: Timestamp,
-        claimed_at: &mut Position,
-    ) {
-        let (last, has_claimed) = (*claimed_at, AtomicBool::new(false));
-        let committed = transact(projection, Start::Applied, |txn| {
-            let is_new = batch.map_or(Ok(true), |batch| insert(txn, batch))?;
-            let may_claim = is_new && txn.position() >= last;
-            has_claimed.store(may_claim && self.renew_claim(txn, since)?, Relaxed);
-            Ok(())
-        });
-        *claimed_at = committed.await.filter(|_| has_claimed.load(Relaxed)).unwrap_or(last);
-    }
-
-    /// Returns false if a claim is due first.
-    async fn wait_for_batch(&self) -> bool {
-        while self.queue.lock().batches.is_empty() {
-            let has_records = async {
-                self.has_records.notified().await;
-                true
-            };
-            let is_claim_due = async {
-                self.is_claim_due.notified().await;
-                false
-            };
-            if !first(has_records, is_claim_due).await {
-                return false;
-            }
-        }
-        true
-    }
-
-    async fn next_batch(&self) -> Batch {
-        let may_linger = || {
-            let batches = &self.queue.lock().batches;
-            batches.len() == 1 && self.awaited.load(SeqCst) < batches[0].first.0
-        };
-        let latest = Instant::now() + LINGER;
-        while may_linger() && timeout_at(latest, self.is_urgent.notified()).await.is_ok() {}
-        let mut queue = self.queue.lock();
-        let mut batch = queue.batches.pop_front().expect("only this task takes batches");
-        // It waits for no reader, and its own entry would have spoilt their guess.
-        for offset in std::mem::take(&mut batch.provisional) {
-            self.make_void(&mut batch, offset);
-        }
-        batch
-    }
-}
-
-/// Writes a batch, given as its key and then its value. Returns false if the log has it already, so
-/// one whose fate was unknown is not written twice.
-fn insert(txn: &mut Transaction, batch: &[u8]) -> Result<bool> {
-    let (key, value) = batch.split_at(KEY_BYTES);
-    let is_new = txn.get(key)?.is_none();
-    if is_new {
-        txn.insert(key.to_vec(), value.to_vec()).map_err(|error| write_error(error.into()))?;
-    }
-    Ok(is_new)
-}
-
-#[derive(Clone, Copy)]
-enum Start {
-    Applied,
-    /// For work that may write nothing because of what it reads.
-    Fresh,
-}
-
-/// Runs `work` until what it writes has committed, and returns where. It reads no keys but one
-/// projection's, so it conflicts with no other's batches.
-async fn transact(
-    projection: &Projection,
-    start: Start,
-    work: impl Fn(&mut Transaction) -> Result<()>,
-) -> Option<Position> {
-    let attempt = async || -> Result<Option<Position>> {
-        let mut attempts = projection.attempts(ATTEMPT_LIMIT);
-        if let Start::Applied = start {
-            // Readers of the past are waiting, and must not wait for this projection to catch up.
-            attempts.set_ack(Ack::OnNotice);
-        }
-        loop {
-            let txn = match start {
-                Start::Applied => attempts.begin(Position::ORIGIN).await,
-                Start::Fresh => attempts.begin_fresh(Position::ORIGIN).await,
-            };
-            let mut txn = txn.map_err(read_error)?;
-            work(&mut txn)?;
-            if !txn.has_writes() {
-                return Ok(None);
-            }
-            let label = Label { reason: "read log", ..Label::default() };
-            match attempts.finish(&txn, label).await.map_err(commit_error)? {
-                Finish::Committed(at) | Finish::Held(at) => return Ok(Some(at)),
-                Finish::RunAgain => {}
-            }
-        }
-    };
-    loop {
-        match attempt().await {
-            Ok(position) => return position,
-            Err(error) => tracing::debug!(%error, "an entry of the read log must be sent again"),
-        }
-        sleep(RETRY_PAUSE).await;
     }
 }
 

@@ -30,7 +30,14 @@ impl ReadLog {
         provisional
     }
 
-    pub(crate) fn make_void(&self, batch: &mut Batch, offset: usize) {
+    /// For a batch whose bytes are about to leave this process.
+    pub(crate) fn void_provisional(&self, batch: &mut Batch) {
+        for offset in std::mem::take(&mut batch.provisional) {
+            self.make_void(batch, offset);
+        }
+    }
+
+    fn make_void(&self, batch: &mut Batch, offset: usize) {
         batch.packer.make_void(offset);
         let in_file = batch.opening_bytes + offset;
         self.spool.iter().for_each(|spool| spool.push_void(batch.number, in_file));

@@ -24,7 +24,7 @@ use super::sheet::{Sheet, name_of, void_chunk, voided_by};
 use super::sign::Sign;
 
 /// Making or removing a file takes several syncs, so steady use must need neither.
-const SPARES: usize = 4;
+const SPARES: usize = 3 + super::committer::MOST_OUT;
 /// A reader whose record is not synced in this time asks for its commit as well. Each such commit
 /// ends a batch and starts another file, so it must be rare on a disk that is merely busy.
 const PATIENCE: Duration = Duration::from_millis(10);

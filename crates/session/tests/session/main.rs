@@ -18,6 +18,7 @@ mod locks;
 mod long_work;
 mod past;
 mod pins;
+mod pipelining;
 mod reach;
 mod read_log;
 mod readers;

@@ -20,17 +20,23 @@ const LONGEST_GAP: Duration = Duration::from_millis(2);
 #[derive(Default)]
 pub(super) struct Batching {
     last_sent: Time,
+    is_hurried: bool,
 }
 
 impl Batching {
     pub fn is_due(&self, now: Time, queued: usize, out: usize) -> bool {
-        (queued > 0 && out < FEW)
+        (queued > 0 && (out < FEW || self.is_hurried))
             || queued * BATCHES_OUT > out
             || now.since(self.last_sent) >= LONGEST_GAP
     }
 
+    /// What is queued must leave at once.
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
     pub fn sent(&mut self, now: Time) {
-        self.last_sent = now;
+        (self.last_sent, self.is_hurried) = (now, false);
     }
 }
 
@@ -62,6 +68,15 @@ mod tests {
     fn a_crowd_goes_in_even_batches() {
         let sizes = batches(40, 4000);
         assert!(sizes[sizes.len() / 2..].iter().all(|size| (33..=51).contains(size)), "{sizes:?}");
+    }
+
+    #[test]
+    fn a_hurried_batch_leaves_at_once_and_the_next_does_not() {
+        let mut batching = Batching::default();
+        batching.hurry();
+        assert!(batching.is_due(Time(0), 1, 100));
+        batching.sent(Time(0));
+        assert!(!batching.is_due(Time(0), 1, 100));
     }
 
     #[test]

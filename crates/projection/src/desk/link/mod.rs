@@ -99,6 +99,9 @@ impl Link {
         let (waiter, reply) = Waiter::until(deadline);
         proposal.sequence = self.number();
         self.on_apply.extend((ack == Ack::OnApply).then_some(proposal.sequence));
+        if ack == Ack::Urgently {
+            self.batching.hurry();
+        }
         self.queued.push_back((proposal, waiter));
         reply
     }

@@ -1,0 +1,158 @@
+//! Takes batches from the queue and commits them, several at a time.
+//!
+//! With one batch out, a reader would wait for the commit before its own as well. Batches share no
+//! key, so they may commit in any order. Each is released only after all before it.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::task::{Poll, ready};
+
+use daybook_evidence::read_log::{COMPRESSED_FROM_BYTES, Name};
+use daybook_format::{Position, Timestamp};
+use daybook_lock::Mutex;
+use daybook_projection::Projection;
+use daybook_runtime::{Instant, JobFailed, first, spawn_blocking, timeout_at};
+use daybook_store::Reader;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
+use zstd::bulk::Compressor;
+
+use crate::entries::{Start, insert, transact};
+use crate::{Batch, LINGER, ReadLog, wall_clock};
+
+/// Each batch is an entry that every node applies, so more would cost writers more than readers gain.
+pub const MOST_OUT: usize = 8;
+
+struct Committer<'a> {
+    log: &'a ReadLog,
+    projection: &'a Projection,
+    compressor: Arc<Mutex<Compressor<'static>>>,
+    /// When each turn that has not been released began, oldest first.
+    out: Mutex<VecDeque<Timestamp>>,
+    /// Where the claim was last renewed. One turn at a time takes it, since two would conflict.
+    claimed_at: tokio::sync::Mutex<Position>,
+}
+
+impl ReadLog {
+    /// Returns only when the process is ending.
+    pub(crate) async fn commit_batches(&self, projection: &Projection) {
+        let committer = &Committer {
+            log: self,
+            projection,
+            compressor: Arc::new(Mutex::new(Compressor::new(1).expect("1 is a level of zstd"))),
+            out: Mutex::default(),
+            claimed_at: tokio::sync::Mutex::new(Position::ORIGIN),
+        };
+        let (mut out, mut turn) = (FuturesOrdered::new(), pin!(committer.next_turn()));
+        poll_fn(|context| {
+            loop {
+                while let Poll::Ready(Some(ended)) = out.poll_next_unpin(context) {
+                    let Ok::<Option<Batch>, _>(batch) = ended else { return Poll::Ready(()) };
+                    committer.out.lock().pop_front();
+                    batch.into_iter().for_each(|batch| self.release(&batch));
+                }
+                if out.len() == MOST_OUT {
+                    return Poll::Pending;
+                }
+                out.push_back(committer.commit(ready!(turn.as_mut().poll(context))));
+                turn.set(committer.next_turn());
+            }
+        })
+        .await;
+    }
+
+    fn release(&self, batch: &Batch) {
+        self.waiting_bytes.fetch_sub(batch.packer.bytes(), Relaxed);
+        self.committed.raise(batch.last);
+        self.spool.iter().for_each(|spool| spool.release(batch.number, batch.last));
+        self.commits.send_replace(());
+    }
+}
+
+impl Committer<'_> {
+    /// `None` if a claim is due, with no batch to carry it.
+    async fn next_turn(&self) -> Option<Batch> {
+        let log = self.log;
+        let mut is_claim_due = false;
+        loop {
+            let now = wall_clock();
+            if !log.queue.lock().batches.is_empty() {
+                let batch = self.next_batch().await;
+                self.out.lock().push_back(batch.began);
+                return Some(batch);
+            }
+            if is_claim_due {
+                self.out.lock().push_back(now);
+                return None;
+            }
+            let has_records = async {
+                log.has_records.notified().await;
+                false
+            };
+            let claim = async {
+                log.is_claim_due.notified().await;
+                true
+            };
+            is_claim_due = first(has_records, claim).await;
+        }
+    }
+
+    async fn next_batch(&self) -> Batch {
+        let log = self.log;
+        let may_linger = || {
+            let batches = &log.queue.lock().batches;
+            batches.len() == 1 && log.awaited.load(SeqCst) < batches[0].first.0
+        };
+        let latest = Instant::now() + LINGER;
+        while may_linger() && timeout_at(latest, log.is_urgent.notified()).await.is_ok() {}
+        let mut queue = log.queue.lock();
+        let mut batch = queue.batches.pop_front().expect("only this task takes batches");
+        // It waits for no reader, and its own entry would have spoilt their guess.
+        log.void_provisional(&mut batch);
+        batch
+    }
+
+    /// Fails only when the process is ending, and the next one has the copy.
+    async fn commit(&self, batch: Option<Batch>) -> Result<Option<Batch>, JobFailed> {
+        let Some(batch) = batch else {
+            self.commit_with_claim(None).await;
+            return Ok(None);
+        };
+        let is_brief = batch.packer.bytes() < COMPRESSED_FROM_BYTES;
+        let (name, process) = (self.log.name.clone(), self.log.process);
+        let compressor = Arc::clone(&self.compressor);
+        let finish = move || {
+            let name = Name { projection: &name, process, sequence: batch.number };
+            let stored = batch.packer.finish(name, &mut compressor.lock());
+            (stored, batch)
+        };
+        let (stored, batch) = if is_brief { finish() } else { spawn_blocking(finish).await? };
+        self.commit_with_claim(Some(&stored)).await;
+        Ok(Some(batch))
+    }
+
+    /// Commits a batch, and the folder's age if that has risen. A claim is not renewed before the
+    /// last has been applied here, since that conflict would wait for the apply.
+    async fn commit_with_claim(&self, batch: Option<&[u8]>) {
+        let since = *self.out.lock().front().expect("this turn is out");
+        let claimed_at = match batch {
+            Some(_) => self.claimed_at.try_lock().ok(),
+            None => Some(self.claimed_at.lock().await),
+        };
+        let (last, has_claimed) = (claimed_at.as_deref().copied(), AtomicBool::new(false));
+        let committed = transact(self.projection, Start::Applied, |txn| {
+            let is_new = batch.map_or(Ok(true), |batch| insert(txn, batch))?;
+            let may_claim = is_new && last.is_some_and(|last| txn.position() >= last);
+            has_claimed.store(may_claim && self.log.renew_claim(txn, since)?, Relaxed);
+            Ok(())
+        });
+        let renewed = committed.await.filter(|_| has_claimed.load(Relaxed));
+        if let Some((mut claimed_at, renewed)) = claimed_at.zip(renewed) {
+            *claimed_at = renewed;
+        }
+    }
+}
