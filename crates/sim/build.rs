@@ -4,8 +4,14 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-const UNDER_TEST: [&str; 5] =
-    ["../fetch/src", "../log/src", "../store/src", "../projection/src", "../proof/src"];
+const UNDER_TEST: [&str; 6] = [
+    "../fetch/src",
+    "../log/src",
+    "../store/src",
+    "../projection/src",
+    "../proof/src",
+    "../witness/src",
+];
 
 fn main() -> io::Result<()> {
     let mut source = String::new();

@@ -111,7 +111,7 @@ impl World {
 
     pub fn is_sound(&self, index: usize) -> bool {
         let confirmed = self.logs[index].replica.as_ref().is_some_and(|log| log.status().confirmed);
-        confirmed && !self.is_unreliable(index)
+        confirmed && !self.is_unreliable(index) && self.is_sound_witness(index)
     }
 
     /// Breaks a log replica for good.

@@ -5,6 +5,7 @@
 //! - `workload` is what clients do.
 //! - `faults` breaks things, in a mix that `profile` draws for each seed.
 //! - `check` knows the right answers, and shares no code with the store.
+//! - `witnesses` records the reads of later seeds, and recovers those records.
 //! - `heal` ends each run by requiring progress from a healed majority.
 //! - `script` runs the named scenarios, under the same checks.
 //! - `planted` proves the checks, by having them catch known bugs.
@@ -25,10 +26,12 @@ mod profile;
 mod run;
 mod script;
 mod trees;
+mod witnesses;
 mod workload;
 mod world;
 
 pub use campaign::campaign;
-pub use planted::{Catch, PLANTED_BUGS, hunt, with_bug};
+pub use planted::{Catch, PLANTED_BUGS, first_seed_for, hunt, with_bug};
 pub use run::{RARE_PATHS, Report, Tally, run};
 pub use script::{SCENARIOS, run_script};
+pub use witnesses::FIRST_WITNESSED_SEED;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use daybook_format::probe;
 
-use crate::{campaign, run};
+use crate::{FIRST_WITNESSED_SEED, campaign, run};
 
 /// Every name that the log, the store and the projection pass to [`probe::planted`].
 pub const PLANTED_BUGS: &[&str] = &include!(concat!(env!("OUT_DIR"), "/planted_bugs.rs"));
@@ -13,6 +13,11 @@ pub const PLANTED_BUGS: &[&str] = &include!(concat!(env!("OUT_DIR"), "/planted_b
 pub struct Catch {
     pub seed: u64,
     pub violation: String,
+}
+
+/// Where the seeds begin that can meet this bug.
+pub fn first_seed_for(bug: &str) -> u64 {
+    if bug.starts_with("witness-") { FIRST_WITNESSED_SEED } else { 0 }
 }
 
 /// Runs `story` with a bug planted on this thread. Without [`probe::CAN_PLANT`], nothing is.

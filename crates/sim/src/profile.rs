@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::faults::FaultKind;
+use crate::witnesses::Witnessing;
 use crate::world::Weather;
 
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +69,7 @@ pub struct Profile {
     /// The longest that one fault lasts.
     pub outage: Duration,
     pub duration: Duration,
+    pub witnessing: Option<Witnessing>,
 }
 
 impl Profile {
@@ -102,6 +104,7 @@ impl Profile {
             fault_gap: Duration::MAX,
             outage: Duration::ZERO,
             duration: Duration::ZERO,
+            witnessing: None,
         }
     }
 
@@ -131,7 +134,7 @@ impl Profile {
         Self { weak_tags, ..drawn }
     }
 
-    fn mixed(rng: &mut impl Rng) -> Self {
+    pub fn mixed(rng: &mut impl Rng) -> Self {
         // Leaving most faults out of a run lets the others meet each other often.
         let (share, tiny) = (pick(rng, &[0.15, 0.3, 0.6, 1.0]), rng.random_bool(0.9));
         Self {
@@ -240,7 +243,7 @@ pub fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
     *choices.choose(rng).expect("there is a choice")
 }
 
-fn millis(rng: &mut impl Rng, choices: &[u64]) -> Duration {
+pub fn millis(rng: &mut impl Rng, choices: &[u64]) -> Duration {
     Duration::from_millis(pick(rng, choices))
 }
 

@@ -8,6 +8,7 @@ use daybook_format::probe;
 
 use crate::check::count_to;
 use crate::profile::{Plot, Profile};
+use crate::witnesses::FIRST_WITNESSED_SEED;
 use crate::world::World;
 
 /// Every name that the log, the store and the projection pass to [`probe::reached`].
@@ -56,7 +57,8 @@ impl Tally {
 
 /// Runs one seed: load and faults in a mix that it draws, then healing.
 pub fn run(seed: u64, verbose: bool) -> Report {
-    observe(World::new(seed, Profile::draw, verbose), |world| {
+    let draw = if seed < FIRST_WITNESSED_SEED { Profile::draw } else { Profile::witnessed };
+    observe(World::new(seed, draw, verbose), |world| {
         world.start_all();
         match world.profile.plot {
             Plot::LoneFault => return world.suffer_lone_fault(),
@@ -68,6 +70,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         world.start_faults();
         world.run_for(world.profile.duration);
         world.heal_and_check();
+        world.check_records_commit();
         world.check_signs(world.members()[0]);
     })
 }

@@ -1,7 +1,7 @@
 //! The named scenarios, and some hundreds of fixed seeds.
 
 use daybook_format::Position;
-use daybook_sim::{SCENARIOS, Tally, campaign, run, run_script};
+use daybook_sim::{FIRST_WITNESSED_SEED, SCENARIOS, Tally, campaign, run, run_script};
 
 const FIXED_SEEDS: std::ops::Range<u64> = 0..300;
 
@@ -23,8 +23,27 @@ fn fixed_seeds_keep_every_promise() {
             true
         },
     );
-    let never = tally.never_reached();
+    let mut never = tally.never_reached();
+    never.retain(|path| !path.starts_with("witness-"));
     assert!(never.len() <= MOST_UNREACHED, "the faults no longer reach {never:?}");
+}
+
+#[test]
+fn witnessed_seeds_log_every_answered_read_once() {
+    let mut tally = Tally::default();
+    campaign(
+        FIRST_WITNESSED_SEED..FIRST_WITNESSED_SEED + 100,
+        |seed| run(seed, false),
+        |seed, report| {
+            assert_eq!(report.violation, None, "replay: daybook sim --seed {seed} --verbose");
+            tally.add(&report.tally);
+            true
+        },
+    );
+    let mut never = tally.never_reached();
+    never.retain(|path| path.starts_with("witness-"));
+    assert_eq!(never, [""; 0], "the faults no longer reach these");
+    assert!(tally.work["record-witnessed"] > 10_000 && tally.work["barrier"] > 100, "{tally:?}");
 }
 
 #[test]

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use daybook_disk::SimDisk;
 use daybook_format::poll::Standing;
 use daybook_format::protocol::{Answer, FromLog, Stretch};
-use daybook_format::{Hash, Header, LogId, Position, Timestamp, Tip};
+use daybook_format::{Entry, Hash, LogId, Position, Timestamp, Tip};
 use daybook_log::{LogReader, Replica};
 use sha2::{Digest, Sha256};
 
 use super::{before, count_to};
+use crate::witnesses::REASON;
 
 pub struct CommittedLog {
     logs: u8,
@@ -20,6 +21,8 @@ pub struct CommittedLog {
     held: HashMap<Hash, Held>,
     /// The latest time in any of them.
     pub latest_time: Timestamp,
+    /// How many of them are the read log's own.
+    pub record_entries: u64,
 }
 
 struct Held {
@@ -32,7 +35,13 @@ struct Held {
 impl CommittedLog {
     pub fn new(logs: u8) -> Self {
         let hashes = vec![Hash([0; 32])];
-        Self { logs, hashes, held: HashMap::new(), latest_time: Timestamp::default() }
+        Self {
+            logs,
+            hashes,
+            held: HashMap::new(),
+            latest_time: Timestamp::default(),
+            record_entries: 0,
+        }
     }
 
     pub fn commit(&self) -> Tip {
@@ -117,7 +126,9 @@ impl CommittedLog {
                 let bytes = bytes.expect("a replica's own entries decode");
                 let leaf = Sha256::digest([&[0], bytes].concat());
                 let hash = Hash(Sha256::digest([&tip.hash.0[..], &leaf].concat()).into());
-                let (header, _) = Header::decode(bytes).expect("an entry has a header");
+                let Entry { header, body } = Entry::decode(bytes).expect("an entry decodes");
+                let is_new_record = body.label.reason == REASON && !self.held.contains_key(&hash);
+                self.record_entries += u64::from(is_new_record);
                 self.latest_time = self.latest_time.max(header.time);
                 let held = || Held { before: tip.hash, bytes: bytes.to_vec(), synced_by: 0 };
                 self.held.entry(hash).or_insert_with(held);

@@ -5,6 +5,7 @@ mod leaders;
 mod log;
 mod model;
 mod projections;
+mod records;
 mod transactions;
 mod tree;
 
@@ -37,6 +38,7 @@ pub struct Checker {
     pub tree: tree::TrueTree,
     pub transactions: transactions::Transactions,
     pub projections: projections::Projections,
+    pub records: records::Records,
     /// A horizon that a client has been told is in force on every projection.
     pub horizon_everywhere: Position,
     /// How many requests ended in each way.
@@ -55,6 +57,7 @@ impl Checker {
             tree: tree::TrueTree::default(),
             transactions: transactions::Transactions::default(),
             projections: projections::Projections::default(),
+            records: records::Records::default(),
             horizon_everywhere: Position::ORIGIN,
             outcomes: BTreeMap::new(),
             committed_at: Vec::new(),
@@ -82,7 +85,9 @@ impl Checker {
         let mut committed_term = None;
         for bytes in self.log.observe(id, replica) {
             let entry = Entry::decode(&bytes).expect("a committed entry decodes");
-            if matches!(entry.header.kind, Kind::Transaction { .. }) {
+            if entry.body.label.reason == crate::witnesses::REASON {
+                self.records.committed(&entry);
+            } else if matches!(entry.header.kind, Kind::Transaction { .. }) {
                 self.transactions.committed(&entry, &self.model);
             }
             self.model.apply(&entry);

@@ -13,7 +13,7 @@ impl World {
         let log = &self.logs[index];
         let doubled =
             self.logs.iter().any(|old| old.id == log.id && old.replaced && !old.machine.kept_down);
-        log.forgetful || log.machine.damaged || doubled
+        log.forgetful || log.machine.damaged || doubled || self.has_forgotten_records(index)
     }
 
     /// Whether a majority of the log replicas would still be reliable if this node were not.
@@ -93,7 +93,10 @@ impl World {
         let copy = disk.copy(self.rng.random());
         (self.machine(node).disk, self.machine(node).full) = (copy, false);
         match node {
-            Node::Log(index) => self.logs[index].forgetful = true,
+            Node::Log(index) => {
+                self.logs[index].forgetful = true;
+                self.logs[index].witness.remembered.clear();
+            }
             Node::Projection(index) => self.checker.borrow_mut().projections.disk_replaced(index),
         }
     }

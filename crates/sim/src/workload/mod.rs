@@ -45,6 +45,7 @@ impl World {
         let gap = up_to(&mut self.rng, self.profile.request_gap * 2);
         self.schedule(gap, Event::Request);
         let index = self.random_member();
+        self.record_read(index);
         let burst = if self.rng.random_bool(0.02) { 20 } else { 1 };
         for _ in 0..burst.min(MAX_REQUESTS.saturating_sub(self.projections[index].requests())) {
             match self.rng.random_range(0..100) {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use daybook_disk::SimDisk;
-use daybook_format::protocol::{Answer, FromLog};
-use daybook_format::{Body, ClusterId, Incarnation, LogId, Position};
+use daybook_format::protocol::{Answer, FromLog, ToLog};
+use daybook_format::{Body, ClusterId, Incarnation, LogId, Position, ProjectionId};
 use daybook_log::{ClientId, Config, Effect, Genesis, Input, Replica, Role, Status, TICK, Trouble};
 use rand::Rng;
 use serde::Serialize;
@@ -14,17 +14,19 @@ use super::{Machine, Node, Work, World};
 use crate::check::expect_on_disk;
 use crate::profile::{Profile, up_to};
 use crate::trees::TreeNode;
+use crate::witnesses::WitnessNode;
 
-const CLUSTER: ClusterId = ClusterId(*b"a simulated book");
+pub const CLUSTER: ClusterId = ClusterId(*b"a simulated book");
 
 pub struct LogNode {
     pub id: LogId,
     pub machine: Machine,
     /// Memory-backed: it outlives the process, but not the boot.
     pub marker: SimDisk,
-    boot: u128,
+    pub boot: u128,
     pub replica: Option<Replica>,
     pub tree: TreeNode,
+    pub witness: WitnessNode,
     inbox: Vec<Input>,
     /// The last committed entry that its disk has been known to hold.
     pub owed: Position,
@@ -52,6 +54,7 @@ impl LogNode {
             marker,
             boot,
             tree: TreeNode::new(boot as u64),
+            witness: WitnessNode::default(),
             replica: None,
             inbox: Vec::new(),
             owed: Position::ORIGIN,
@@ -125,6 +128,7 @@ impl World {
         let (id, was_running) = (log.id, log.replica.take().is_some());
         log.handing_over = false;
         log.inbox.clear();
+        log.witness.running = None;
         log.tree.stop(power_lost);
         if power_lost {
             return log.reboot();
@@ -146,11 +150,21 @@ impl World {
             Work::Tick => {
                 self.schedule_own(node, TICK, Work::Tick);
                 self.tick_tree(index);
+                self.open_witness(index);
                 if self.logs[index].machine.busy_until <= self.now {
                     self.step_log(index);
                 }
             }
             Work::LogStep => self.step_log(index),
+            Work::Log(Input::Client { from, message: ToLog::Witness(message) }) => {
+                self.note(|| format!("{node:?} <- {from:?} {:.400}", format!("{message:?}")));
+                self.ask_witness(index, ProjectionId(from.0 as u16), message);
+            }
+            Work::WitnessJob(job) => {
+                let (done, delay) = (job.run(), self.disk_time(node) / 8);
+                self.schedule_own(node, delay, Work::WitnessDone(done));
+            }
+            Work::WitnessDone(done) => self.finish_witness_job(index, done),
             Work::Log(input) => {
                 self.note(|| format!("{node:?} <- {:.400}", format!("{input:?}")));
                 if let Some(reply) = self.ask_tree(index, &input) {
@@ -188,6 +202,7 @@ impl World {
         let cost = self.profile.message_cost * (inputs + effects.len()) as u32;
         log.machine.busy_until = log.machine.busy_until.max(self.now) + cost;
         let after = replica.status();
+        let earlier_records = self.checker.borrow().log.record_entries;
         let earlier_time = self.checker.borrow().log.latest_time;
         self.checker.borrow_mut().observe_replica(from, replica, &after, (self.now, clocks.wall));
         // With no agreed time, the cluster's own entries take the last one's. The clocks may come to
@@ -195,7 +210,9 @@ impl World {
         let is_repeated = self.checker.borrow().log.latest_time == earlier_time;
         let has_no_time = after.troubles.contains(&Trouble::ClocksDisagree)
             || (before.troubles.contains(&Trouble::ClocksDisagree) && is_repeated);
-        let has_dated = after.counters.proposals_accepted > before.counters.proposals_accepted
+        let records = self.checker.borrow().log.record_entries - earlier_records;
+        let has_dated = after.counters.proposals_accepted
+            > before.counters.proposals_accepted + records
             || !(has_no_time && self.checker.borrow().clocks.have_differed());
         if after.role == Role::Leader && after.last > before.last && has_dated {
             let checker = self.checker.borrow();

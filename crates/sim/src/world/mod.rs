@@ -23,7 +23,7 @@ use crate::faults::{Ambush, FaultKind, Undo};
 use crate::profile::{Profile, up_to};
 use crate::run::Tally;
 use crate::workload::Stream;
-pub use logs::LogNode;
+pub use logs::{CLUSTER, LogNode};
 pub use machine::{EPOCH, Machine};
 pub use network::{Network, Route, Weather};
 pub use projections::ProjectionNode;
@@ -46,6 +46,8 @@ pub enum Work {
     /// Takes the inputs that have gathered.
     LogStep,
     LogJob(daybook_log::Job),
+    WitnessJob(daybook_witness::Job),
+    WitnessDone(daybook_witness::Done),
     Projection(projection::Input),
     /// Takes the first input that waits.
     ProjectionStep,
@@ -168,12 +170,12 @@ impl World {
     }
 
     /// Schedules work for the process that now runs on `node`, and no later one.
-    fn schedule_own(&mut self, node: Node, after: Duration, work: Work) {
+    pub fn schedule_own(&mut self, node: Node, after: Duration, work: Work) {
         let life = Some(self.machine(node).life);
         self.schedule(after, Event::Work { node, life, work: Box::new(work) });
     }
 
-    fn send(&mut self, from: Node, to: Node, work: impl Fn() -> Work) {
+    pub fn send(&mut self, from: Node, to: Node, work: impl Fn() -> Work) {
         for arrival in self.network.arrivals(&mut self.rng, self.now, (from, to), &work()) {
             if let Some(kept) = self.network.clogged.get_mut(&(from, to)) {
                 kept.push(work());
@@ -228,7 +230,7 @@ impl World {
         result
     }
 
-    fn disk_time(&mut self, node: Node) -> Duration {
+    pub fn disk_time(&mut self, node: Node) -> Duration {
         let usual = self.machine(node).disk_time;
         let time = usual / 2 + up_to(&mut self.rng, usual);
         if usual > self.profile.disk_time {

@@ -1,6 +1,8 @@
 //! Driving the projections, their stores' background steps, and their clients.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,6 +19,7 @@ use rand::Rng;
 use super::tasks::{Surroundings, Tasks};
 use super::{Machine, Node, Work, World};
 use crate::profile::{Profile, pick};
+use crate::witnesses::Recorder;
 use crate::workload::check_whole_state;
 
 pub struct ProjectionNode {
@@ -30,6 +33,7 @@ pub struct ProjectionNode {
     pub loses_donor: bool,
     /// The most entries that it has applied in one step.
     pub largest_batch: u64,
+    pub recorder: Option<Rc<RefCell<Recorder>>>,
     process: Option<Process>,
 }
 
@@ -65,6 +69,7 @@ impl ProjectionNode {
             needs_repair: false,
             loses_donor: false,
             largest_batch: 0,
+            recorder: None,
             process: None,
         }
     }
@@ -79,7 +84,7 @@ impl ProjectionNode {
     }
 
     pub(super) fn stop(&mut self) {
-        self.process = None;
+        (self.process, self.recorder) = (None, None);
     }
 }
 
@@ -136,6 +141,7 @@ impl World {
         if !node.machine.damaged {
             check_whole_state(&recovered, &self.checker.borrow()).expect("a recovered store reads");
         }
+        self.projections[index].recorder = self.new_recorder();
         for work in [Work::Flush, Work::Merge, Work::Scrub] {
             self.schedule_own(Node::Projection(index), TICK, work);
         }
@@ -157,6 +163,11 @@ impl World {
     pub(super) fn work_projection(&mut self, index: usize, work: Work) {
         let (node, mut effects) = (Node::Projection(index), Vec::new());
         let now = self.projections[index].machine.clocks(self.now).time;
+        if let Work::Projection(Input::FromLog(from, FromLog::Witness(message))) = work {
+            self.note(|| format!("{node:?} <- {from} {:.300}", format!("{message:?}")));
+            self.hear_witness(index, from, message);
+            return self.step_recorder(index);
+        }
         let Some(process) = &mut self.projections[index].process else { return };
         if let Work::Projection(input) = work {
             process.clock.0.store(now.0, Relaxed);
@@ -244,6 +255,7 @@ impl World {
                 self.schedule_own(node, pause, Work::Resume(task));
             }
         }
+        self.step_recorder(index);
         projection.flush(&mut effects);
         effects.into_iter().for_each(|effect| self.send_from_projection(index, effect));
         let damaged = self.machine(node).damaged;
@@ -270,7 +282,7 @@ impl World {
         }
     }
 
-    fn send_from_projection(&mut self, index: usize, effect: Effect) {
+    pub fn send_from_projection(&mut self, index: usize, effect: Effect) {
         let node = Node::Projection(index);
         match effect {
             Effect::ToLog(to, message) => {

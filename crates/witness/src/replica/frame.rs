@@ -1,0 +1,39 @@
+//! A checksummed, versioned value: one write to a ring, or the marker.
+
+use std::io;
+
+use daybook_format::DecodeError;
+use daybook_format::codec::Decoder;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const VERSION: u8 = 1;
+
+/// Returns its bytes, and its checksum, which seeds that of the frame after it.
+pub fn encode(value: &impl Serialize, seed: u64) -> (Vec<u8>, u64) {
+    let content = postcard::to_extend(value, vec![VERSION]).expect("a vector takes any value");
+    let length = u32::try_from(content.len()).expect("a ring is small");
+    let checksum = xxh3_64_with_seed(&content, seed);
+    ([&checksum.to_le_bytes()[..], &length.to_le_bytes(), &content].concat(), checksum)
+}
+
+/// Takes the next value and its checksum. `None`, with nothing taken, if it is torn or stale.
+pub fn decode<T: DeserializeOwned>(input: &mut &[u8], seed: u64) -> io::Result<Option<(T, u64)>> {
+    let mut rest = Decoder(input);
+    let mut split = || {
+        let checksum = u64::from_le_bytes(rest.array()?);
+        let length = u32::from_le_bytes(rest.array()?);
+        Ok::<_, DecodeError>((checksum, rest.take(length as usize)?))
+    };
+    let is_whole =
+        |(checksum, content): &(u64, &[u8])| xxh3_64_with_seed(content, seed) == *checksum;
+    let Some((checksum, [version, value @ ..])) = split().ok().filter(is_whole) else {
+        return Ok(None);
+    };
+    if *version != VERSION {
+        return Err(io::Error::other(DecodeError::UnknownVersion(*version)));
+    }
+    *input = rest.0;
+    Ok(Some((postcard::from_bytes(value).map_err(io::Error::other)?, checksum)))
+}
