@@ -10,6 +10,7 @@ use daybook_format::protocol::{Answer, Claim, Query, Stretch};
 use daybook_format::{ClusterId, ClusterVersion, Hash, Position};
 use daybook_node::{Control, ControlError, Survey};
 use daybook_proof::{EntriesError, Evidence, Heard, Inquiry, Name, PublicKeys};
+use futures_util::future::select_ok;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
@@ -20,6 +21,8 @@ use crate::{BackupError, Source, operators_keys};
 const PATIENCE: Duration = Duration::from_secs(30);
 /// How long to wait for a leader, before settling for what the replicas know without one.
 const LEADER_PATIENCE: Duration = Duration::from_secs(5);
+/// The same for a projection that commits the latest records of reads.
+const RECORDS_PATIENCE: Duration = Duration::from_secs(3);
 const ROUND_GAP: Duration = Duration::from_millis(100);
 
 pub struct LiveLog {
@@ -174,6 +177,23 @@ impl LiveLog {
         }
     }
 
+    /// Has the log take the records of reads that only witnesses hold. If no projection can see to
+    /// that, the backup must still be made, and a restore's gap covers them.
+    async fn commit_witnessed(&self) {
+        let ask = |id| {
+            Box::pin(async move {
+                Control::connect(&self.operator, Peer::Projection(id))
+                    .await?
+                    .commit_witnessed()
+                    .await
+            })
+        };
+        let asks = Vec::from_iter(self.operator.roster().projections().map(ask));
+        if !asks.is_empty() {
+            _ = tokio::time::timeout(RECORDS_PATIENCE, select_ok(asks)).await;
+        }
+    }
+
     /// The highest commit point among the replicas that answer, and whether it is current.
     async fn find_commit_point(
         &self,
@@ -257,6 +277,7 @@ impl Log for LiveLog {
 
 impl Source for LiveLog {
     fn commit_point(&self) -> Result<Position, BackupError> {
+        self.runtime.block_on(self.commit_witnessed());
         let (mut replicas, deadline) = (self.replicas.lock(), Instant::now() + LEADER_PATIENCE);
         loop {
             let is_last_try = Instant::now() >= deadline;

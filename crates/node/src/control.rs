@@ -31,6 +31,7 @@ enum Request {
     AskRosters,
     AskBackupKey,
     SetArchives(Settings),
+    CommitWitnessed,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -129,6 +130,14 @@ impl Control {
         self.ask(Request::SetArchives(settings)).await.map(drop)
     }
 
+    /// Has a projection commit the records of reads that only witnesses hold, whoever made them.
+    pub async fn commit_witnessed(&mut self) -> Result<(), ControlError> {
+        if self.1 < ClusterVersion::SIXTH {
+            return Ok(());
+        }
+        self.ask(Request::CommitWitnessed).await.map(drop)
+    }
+
     /// Asks the leader to pass the lead to `heir`. The reply does not wait for the outcome.
     pub async fn hand_over(&mut self, heir: LogId) -> Result<(), ControlError> {
         self.ask(Request::HandOver(heir)).await.map(drop)
@@ -206,6 +215,10 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                     storing.await.map(|()| Outcome::Nothing)
                 }
                 Role::Log(_) => Err("it is not a projection".into()),
+            },
+            Request::CommitWitnessed => match &node.role {
+                Role::Projection(handle) if handle.commit_witnessed().await => Ok(Outcome::Nothing),
+                _ => Err("it could not commit the latest records of reads".into()),
             },
             Request::HandOver(heir) => match &node.role {
                 Role::Log(log) => {

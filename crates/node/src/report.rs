@@ -110,6 +110,9 @@ pub struct LogReport {
     /// Whether a write has taken seconds, just now or lately.
     #[serde(default)]
     pub slow_disk: bool,
+    /// Whether records of reads may still rely on what it held before it lost its disk or rebooted.
+    #[serde(default)]
+    pub doubted_witness: bool,
     /// From the leader: what is wrong with the time that entries get.
     pub clock_problem: Option<String>,
     /// From the leader: whether that stops writes.

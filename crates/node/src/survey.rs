@@ -63,7 +63,10 @@ impl Survey {
             let is_linked = |process: &Process| !process.unreachable.contains(&node.name);
             log.leader && log.sound.contains(&node.name) && leader.process.iter().all(is_linked)
         };
-        node.is_serving() && node.log().is_none_or(|log| !log.slow_disk && self.logs().any(vouches))
+        node.is_serving()
+            && node.log().is_none_or(|log| {
+                !log.slow_disk && !log.doubted_witness && self.logs().any(vouches)
+            })
     }
 
     /// How many log replicas besides `away` could commit together: they are sound, their clocks

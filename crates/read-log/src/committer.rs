@@ -68,6 +68,8 @@ impl ReadLog {
     fn release(&self, batch: &Batch) {
         self.waiting_bytes.fetch_sub(batch.packer.bytes(), Relaxed);
         self.committed.raise(batch.last);
+        self.kept.raise(batch.last);
+        self.release_witnesses(batch);
         self.spool.iter().for_each(|spool| spool.release(batch.number, batch.last));
         self.commits.send_replace(());
     }
@@ -113,6 +115,7 @@ impl Committer<'_> {
         let mut batch = queue.batches.pop_front().expect("only this task takes batches");
         // It waits for no reader, and its own entry would have spoilt their guess.
         log.void_provisional(&mut batch);
+        log.finish_sending(&mut batch);
         batch
     }
 

@@ -2,27 +2,34 @@
 
 use std::time::Duration;
 
-use daybook_evidence::read_log::KEY_BYTES;
+use daybook_evidence::read_log::{KEY_BYTES, Stored};
 use daybook_format::{Label, Position};
 use daybook_projection::{Ack, Finish, Projection, Transaction};
 use daybook_runtime::sleep;
 use daybook_store::Reader;
 use daybook_value::Result;
+use daybook_witness::Piece;
 use daybook_write::{commit_error, read_error, write_error};
 
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(5);
 /// Readers may be waiting.
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-/// Writes a batch, given as its key and then its value. Returns false if the log has it already, so
-/// one whose fate was unknown is not written twice.
+/// Writes what the log lacks of a batch, given as its key and then its value. Returns false if that
+/// is nothing, so one whose fate was unknown is not written twice.
 pub fn insert(txn: &mut Transaction, batch: &[u8]) -> Result<bool> {
     let (key, value) = batch.split_at(KEY_BYTES);
-    let is_new = txn.get(key)?.is_none();
-    if is_new {
-        txn.insert(key.to_vec(), value.to_vec()).map_err(|error| write_error(error.into()))?;
-    }
-    Ok(is_new)
+    let own = Stored::new(key, value)?;
+    let reach = |key: &[u8]| -> Result<_> {
+        let Some(found) = txn.get(key)? else { return Ok(None) };
+        Ok(Some(Stored::new(key, &found.value)?.records_bytes()?))
+    };
+    let Some(Piece { key, from }) = Piece::missing(key, own.records_bytes()?, reach)? else {
+        return Ok(false);
+    };
+    let value = if from == 0 { value.to_vec() } else { own.without_first(from)? };
+    txn.insert(key, value).map_err(|error| write_error(error.into()))?;
+    Ok(true)
 }
 
 #[derive(Clone, Copy)]

@@ -3,7 +3,8 @@
 //! Sessions add records to a queue of batches in memory, and one task commits the
 //! batches. Nothing ever leaves the queue uncommitted: whoever adds to it first waits for room.
 //! Each batch has a copy in the spool, which the next process commits if this one ends first.
-//! Where that copy is lost, `custody` commits a gap in its place.
+//! Where that copy is lost, `custody` commits a gap in its place. The records that must outlive
+//! the disk also go to witnesses, from which `recovery` commits them if this process does not.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
@@ -14,10 +15,12 @@ mod gap;
 mod keepsake;
 mod pace;
 mod provisional;
+mod recovery;
 mod safe;
 mod sheet;
 mod sign;
 mod spool;
+mod witnessed;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -46,6 +49,8 @@ pub use self::safe::Ticket;
 use self::sheet::Inherited;
 use self::sign::{Sign, Wait};
 use self::spool::{Spool, UNKEPT};
+pub use self::witnessed::Witnesses;
+use self::witnessed::{Sent, Witnessed};
 
 /// How long a record waits for company. Every projection applies every batch, so few is cheap.
 const LINGER: Duration = Duration::from_millis(200);
@@ -57,7 +62,7 @@ const BATCH_BYTES: usize = 256 << 10;
 pub enum Outlive {
     Process,
     PowerCut,
-    /// The loss of this projection's disk. Only a commit will do.
+    /// The loss of this projection's disk. That takes a majority of the witnesses, or a commit.
     Disk,
 }
 
@@ -97,6 +102,9 @@ pub struct ReadLog {
     waiting_bytes: AtomicUsize,
     limit_bytes: usize,
     committed: Safe,
+    /// As far as records have committed, or would be recovered from witnesses.
+    kept: Safe,
+    witnessed: Option<Witnessed>,
     /// Changes with each batch that commits.
     commits: watch::Sender<()>,
     /// The ticket of the last record whose commit somebody is waiting for.
@@ -129,11 +137,19 @@ struct Batch {
     opening_bytes: usize,
     /// The offsets of the records that are neither kept nor void yet.
     provisional: Vec<usize>,
+    /// `None` if witnesses have been sent none of it.
+    sent: Option<Sent>,
 }
 
 impl ReadLog {
     /// Without a folder nothing is kept, and only a record that must outlive the disk is waited for.
-    pub fn new(name: String, folder: Option<Folder>, limit_bytes: usize) -> Self {
+    pub fn new(
+        name: String,
+        folder: Option<Folder>,
+        witnesses: Option<Arc<dyn Witnesses>>,
+        limit_bytes: usize,
+    ) -> Self {
+        let process = random();
         let disk = folder.as_ref().map(|folder| Arc::clone(&folder.disk));
         let mut inherited = disk.as_deref().map(sheet::inherited).unwrap_or_default();
         let open = |disk| Arc::new(KeepsakeFile::open(disk, !inherited.is_empty()));
@@ -146,8 +162,10 @@ impl ReadLog {
         let memory = folder.as_ref().and_then(|folder| folder.memory.clone());
         let sign = Sign::new(memory, keepsake.as_ref().map_or(0, |file| file.found.folder));
         Self {
+            witnessed: witnesses.map(|link| Witnessed::new(link, &name, process)),
+            kept: Safe::default(),
             name,
-            process: random(),
+            process,
             waiting_bytes: AtomicUsize::new(inherited.iter().map(|file| file.batch.len()).sum()),
             queue: Mutex::new(Queue { inherited, ..Queue::default() }),
             boot: folder.as_ref().map_or(0, |folder| folder.boot),
@@ -184,7 +202,7 @@ impl ReadLog {
     pub fn add(&self, record: &Record<'_>, outlive: Outlive) -> Ticket {
         let ticket = record.fit_to_keep(|it| self.enqueue(&mut self.queue.lock(), it).0.last);
         match outlive {
-            Outlive::Disk => self.hurry(ticket),
+            Outlive::Disk => self.want_kept(ticket),
             _ => self.spool.iter().for_each(|spool| spool.start_saving(outlive)),
         }
         ticket
@@ -228,6 +246,7 @@ impl ReadLog {
                 last: previous,
                 opening_bytes,
                 provisional,
+                sent: None,
             });
             if queue.batches.len() == 1 { &self.has_records } else { &self.is_urgent }.notify_one();
         }
@@ -247,7 +266,7 @@ impl ReadLog {
     /// [`ReadLog::wait_until_safe`].
     pub async fn is_soon_safe(&self, ticket: Ticket, outlive: Outlive) -> bool {
         match &self.spool {
-            _ if outlive == Outlive::Disk => self.committed.covers(ticket),
+            _ if outlive == Outlive::Disk => self.kept.covers(ticket),
             Some(spool) => spool.is_soon_safe(ticket, outlive).await,
             None => true,
         }
@@ -258,15 +277,19 @@ impl ReadLog {
         self.spool.iter().for_each(|spool| spool.start_saving(Outlive::Process));
     }
 
-    /// Hurries a record's commit, and returns once it would outlive this much.
+    /// Hurries a record, and returns once it would outlive this much.
     pub async fn wait_until_safe(&self, ticket: Ticket, outlive: Outlive) {
         let safe = match &self.spool {
-            _ if outlive == Outlive::Disk => &self.committed,
+            _ if outlive == Outlive::Disk => &self.kept,
             Some(spool) => spool.safe(outlive),
             None => return,
         };
         if let Some(safe) = safe.wait_for(ticket) {
-            self.hurry(ticket);
+            if outlive == Outlive::Disk {
+                self.want_kept(ticket)
+            } else {
+                self.hurry(ticket)
+            }
             let spool = self.spool.as_ref().filter(|_| outlive != Outlive::Disk);
             let _wait = spool.map(|spool| Wait(spool.sign(), ticket));
             safe.await.expect("a waiter is dropped only once it is answered");
@@ -284,8 +307,8 @@ impl ReadLog {
     /// Returns once every record that has been added or inherited has committed.
     pub async fn flush(&self) {
         let (newest, mut commits) = (self.queue.lock().newest, self.commits.subscribe());
-        self.wait_until_safe(newest, Outlive::Disk).await;
-        while !self.queue.lock().inherited.is_empty() {
+        self.hurry(newest);
+        while !self.committed.covers(newest) || !self.queue.lock().inherited.is_empty() {
             commits.changed().await.expect("the sender is a field of this");
         }
     }
@@ -300,7 +323,11 @@ impl ReadLog {
     pub async fn deliver(&self, projection: &Projection, catalogs: &CatalogCache) {
         self.take_custody(projection).await;
         self.commit_inherited(projection).await;
-        tokio::join!(self.keep_renewing(projection, catalogs), self.commit_batches(projection));
+        tokio::join!(
+            self.keep_renewing(projection, catalogs),
+            self.commit_batches(projection),
+            self.keep_witnessed(projection)
+        );
     }
 
     async fn commit_inherited(&self, projection: &Projection) {

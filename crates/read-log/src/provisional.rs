@@ -45,7 +45,7 @@ impl ReadLog {
 }
 
 impl Provisional<'_> {
-    /// `None` if it is void already, because its batch has left.
+    /// `None` if it is void already, because its bytes have left.
     pub fn keep(self) -> Option<Ticket> {
         let ticket = self.settle(|_| self.ticket);
         std::mem::forget(self);
@@ -55,7 +55,7 @@ impl Provisional<'_> {
     fn settle<T>(&self, then: impl FnOnce(&mut Batch) -> T) -> Option<T> {
         let mut queue = self.log.queue.lock();
         let batch = queue.batches.iter_mut().rfind(|batch| batch.number == self.batch)?;
-        batch.provisional.retain(|&offset| offset != self.offset);
+        batch.provisional.remove(batch.provisional.iter().position(|&it| it == self.offset)?);
         Some(then(batch))
     }
 }

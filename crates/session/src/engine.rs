@@ -9,7 +9,7 @@ use daybook_disk::Disk;
 use daybook_projection::Projection;
 use daybook_proof::NoteKey;
 use daybook_query::{Limits, Scratch, ScratchLimits};
-use daybook_read_log::{Folder, ReadLog};
+use daybook_read_log::{Folder, ReadLog, Witnesses};
 use daybook_value::Result;
 use daybook_write::Writer;
 use ring::hmac;
@@ -70,6 +70,8 @@ pub struct Options {
     pub before_sync: fn(),
     /// Changes when the machine starts, and is never 0.
     pub boot: u64,
+    /// Without them, a strict read waits for its record's commit.
+    pub witnesses: Option<Arc<dyn Witnesses>>,
 }
 
 impl Default for Options {
@@ -96,6 +98,7 @@ impl Default for Options {
             memory: None,
             before_sync: || {},
             boot: 1,
+            witnesses: None,
         }
     }
 }
@@ -150,7 +153,12 @@ impl Engine {
             threads: Threads::new(options.max_long_statements),
             holdings: Holdings::new(&options),
             counts: Counts::default(),
-            read_log: ReadLog::new(options.name.clone(), folder, options.read_log_bytes),
+            read_log: ReadLog::new(
+                options.name.clone(),
+                folder,
+                options.witnesses.clone(),
+                options.read_log_bytes,
+            ),
             scratch: options.disk.clone().map(|disk| Scratch::new(disk, options.scratch)),
             projection,
             options,

@@ -27,6 +27,8 @@ pub struct Needs {
     pub(crate) beyond: Beyond,
     /// It reads `pg_stat_activity`, which shows a superuser the sessions of other roles.
     pub(crate) shows_sessions: bool,
+    /// It reads the records of reads, or makes a receipt, which may.
+    pub(crate) shows_records: bool,
 }
 
 /// What a statement may show besides the relations that it names. That is checked as it runs.
@@ -63,7 +65,9 @@ impl Needs {
         };
         let is_of_own_schema = catalog.version() == Position::UNCOMMITTED;
         let shows_sessions = bound.virtual_tables.iter().any(|&(id, _)| is_activity(id));
-        Arc::new(Self { bound, is_of_own_schema, beyond, shows_sessions })
+        let shows_records =
+            calls_receipt || bound.virtual_tables.iter().any(|&(id, _)| ReadLogNames::has(id));
+        Arc::new(Self { bound, is_of_own_schema, beyond, shows_sessions, shows_records })
     }
 
     /// For rows that no plan accounts for.
@@ -73,6 +77,7 @@ impl Needs {
             bound,
             is_of_own_schema: false,
             beyond: Beyond::Anything,
+            shows_records: false,
             shows_sessions: false,
         })
     }

@@ -137,8 +137,10 @@ impl LocalCluster {
         loop {
             let survey = self.survey().await;
             let awaited = |name: &Peer| {
-                let state = survey.node(*name).map(|node| node.state);
-                !matches!(state, Some(NodeState::Serving | NodeState::Failed))
+                survey.node(*name).is_none_or(|node| {
+                    !matches!(node.state, NodeState::Serving | NodeState::Failed)
+                        || node.log().is_some_and(|log| log.doubted_witness)
+                })
             };
             let settled = !self.children.keys().any(awaited);
             if survey.takes_writes() && (settled || started.elapsed() > STRAGGLER_WAIT) {

@@ -24,3 +24,4 @@ mod revocations;
 mod slips;
 mod stored;
 mod times;
+mod witnesses;

@@ -23,6 +23,7 @@ pub const VOID: u8 = 5;
 pub const COMPRESSED_FROM_BYTES: usize = 4 << 10;
 /// Above any batch's records.
 const MAX_RECORDS_BYTES: u64 = daybook_format::MAX_BODY_BYTES as u64;
+const BAD_FRAME: DecodeError = DecodeError::Invalid("compressed records");
 pub const KEY_BYTES: usize = Space::PREFIX_BYTES + 3 * 8;
 /// Invariant: a record's time is not before its batch's, and less than this after it.
 const SPAN_MICROS: i64 = 10_000_000;
@@ -137,6 +138,10 @@ impl Packer {
 
     pub fn bytes(&self) -> usize {
         self.records.len()
+    }
+
+    pub fn records(&self) -> &[u8] {
+        &self.records
     }
 
     pub fn covers(&self, time: Timestamp) -> bool {
@@ -255,20 +260,47 @@ impl<'a> Stored<'a> {
         Ok(Self { positions, projection, first, is_compressed, is_early, records: input.0 })
     }
 
+    /// The length of its records, unpacked.
+    pub fn records_bytes(&self) -> Result<usize, DecodeError> {
+        if !self.is_compressed {
+            return Ok(self.records.len());
+        }
+        let size = zstd::zstd_safe::get_frame_content_size(self.records).ok().flatten();
+        size.filter(|&size| size <= MAX_RECORDS_BYTES).map(|size| size as usize).ok_or(BAD_FRAME)
+    }
+
     pub fn unpack(&self, scratch: &'a mut Scratch) -> Result<Unpacker<'a>, DecodeError> {
         let mut records = self.records;
         if self.is_compressed {
-            let invalid = || DecodeError::Invalid("compressed records");
-            let size = zstd::zstd_safe::get_frame_content_size(records).ok().flatten();
-            let size = size.filter(|&size| size <= MAX_RECORDS_BYTES).ok_or_else(invalid)?;
             let Scratch { decompressor, records: plain } = scratch;
             plain.clear();
-            plain.reserve(size as usize);
-            decompressor.decompress_to_buffer(records, plain).map_err(|_| invalid())?;
+            plain.reserve(self.records_bytes()?);
+            decompressor.decompress_to_buffer(records, plain).map_err(|_| BAD_FRAME)?;
             records = plain;
         }
         let (first, is_early) = (self.first, self.is_early);
         Ok(Unpacker { first, is_early, texts: Vec::new(), input: Decoder(records) })
+    }
+
+    /// The value of a piece: the same batch, in which the records within the first `bytes` are
+    /// void. They keep their texts, which later records use, but their parameters become zeros.
+    pub fn without_first(&self, bytes: usize) -> Result<Vec<u8>, DecodeError> {
+        let scratch = &mut Scratch::default();
+        let mut records = Stored { positions: self.positions.clone(), ..*self }.unpack(scratch)?;
+        let all = records.input.0;
+        let mut piece = Packer::new(self.first);
+        (piece.positions, piece.records) = (self.positions.clone().into_inner(), all.to_vec());
+        while let start = all.len() - records.input.0.len()
+            && start < bytes
+        {
+            records.input.byte()?;
+            let parameters = records.record(Some(Kind::Read))?.1.parameters;
+            piece.make_void(start);
+            piece.records[parameters.as_ptr().addr() - all.as_ptr().addr()..][..parameters.len()]
+                .fill(0);
+        }
+        let name = Name { projection: self.projection, process: 0, sequence: 0 };
+        Ok(piece.finish(name, &mut Compressor::default()).split_off(KEY_BYTES))
     }
 }
 
@@ -398,6 +430,25 @@ mod tests {
             .for_each(|micros| assert_eq!(batch.next(), Ok(Some((Timestamp(micros), LOOKUP)))));
         assert_eq!(batch.next(), Ok(None));
         assert!(Stored::new(key, &value[..value.len() - 1]).unwrap().unpack(scratch).is_err());
+    }
+
+    #[test]
+    fn a_piece_has_the_later_records_and_none_of_the_earlier_parameters() {
+        for count in [2, 1000] {
+            let mut packer = Packer::new(Timestamp(0));
+            packer.push(Timestamp(0), &Record { parameters: b"\x07secret", ..LOOKUP });
+            let logged = packer.bytes();
+            (1..count).for_each(|micros| _ = packer.push(Timestamp(micros), &LOOKUP));
+            let stored = packer.finish(NAME, &mut Compressor::default());
+            let (key, value) = stored.split_at(KEY_BYTES);
+            let value = Stored::new(key, value).unwrap().without_first(logged).unwrap();
+            let (piece, scratch) = (Stored::new(key, &value).unwrap(), &mut Scratch::default());
+            assert_eq!((piece.records_bytes(), piece.projection), (Ok(packer.bytes()), "p"));
+            let mut records = piece.unpack(scratch).unwrap();
+            assert!(!records.input.0.windows(6).any(|it| it == b"secret"));
+            (1..count).for_each(|at| assert_eq!(records.next(), Ok(Some((Timestamp(at), LOOKUP)))));
+            assert_eq!(records.next(), Ok(None));
+        }
     }
 
     #[test]

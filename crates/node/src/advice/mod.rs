@@ -339,6 +339,14 @@ fn hindrance(name: Peer, log: &LogReport, commit: u64) -> Option<Advice> {
 }
 
 fn unsoundness(node: &Report, survey: &Survey) -> Option<Advice> {
+    if node.log().is_some_and(|log| log.doubted_witness) {
+        return Some(advice(
+            format!("{} may have lost records of reads that the log still lacks.", node.name),
+            "A projection commits them from the other log replicas within seconds. If this lasts, \
+             start every log replica and a projection, and check this one's disk. Stop no other \
+             log replica until `daybook status --wait` passes.",
+        ));
+    }
     let wrong = format!("{} runs, but the leader cannot count on it to commit.", node.name);
     let remedy = "If this lasts, check its network and its disk, and that it has its newest \
                   bundle. Stop no other log replica until `daybook status --wait` passes.";

@@ -32,6 +32,7 @@ fn healthy() -> Survey {
             quorum_round_trip_us: Some(900),
             slow: false,
             slow_disk: false,
+            doubted_witness: false,
             blank_disks: 0,
             leader,
             commit_position,
@@ -332,6 +333,14 @@ fn a_cluster_is_whole_only_if_any_one_log_replica_may_stop() {
     leaders_report(&mut survey).slow_disk = true;
     assert!(!survey.is_whole());
     assert_eq!(wrongs(&survey), ["log1's disk has lately taken seconds over one write."]);
+}
+
+#[test]
+fn a_replica_is_not_relied_on_while_streams_name_its_earlier_life() {
+    let mut survey = healthy();
+    leaders_report(&mut survey).doubted_witness = true;
+    assert!(!survey.is_whole());
+    assert_eq!(wrongs(&survey), ["log1 may have lost records of reads that the log still lacks."]);
 }
 
 #[test]

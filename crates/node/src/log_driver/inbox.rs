@@ -13,6 +13,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::block_in_place;
 
 use super::orderer::Orderer;
+use super::witness::WitnessHandle;
 
 /// With this many messages waiting for the core, sockets are no longer read.
 const WAITING_MESSAGES: usize = 512;
@@ -29,8 +30,9 @@ pub(super) enum Arrival {
     Effect(Effect),
 }
 
-#[derive(Default)]
 pub(super) struct Inbox {
+    /// It has its messages before the core could, so it never waits for a step.
+    pub witness: WitnessHandle,
     waiting: Mutex<Vec<Arrival>>,
     emptied: Notify,
     /// Whether the core's steps leave time for the sockets, so that one thread can do both.
@@ -42,6 +44,11 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
+    pub fn new(witness: WitnessHandle) -> Self {
+        let (waiting, emptied, has_time, decoding_bytes, orderer, thread) = Default::default();
+        Self { witness, waiting, emptied, has_time, decoding_bytes, orderer, thread }
+    }
+
     /// Leaves it for the core's own thread.
     pub fn leave(&self, arrival: Arrival) {
         self.waiting.lock().push(arrival);
@@ -79,14 +86,23 @@ impl Inbox {
         let (mut arrived, mut arrivals) = (Vec::new(), Vec::new());
         while events.recv_many(&mut arrived, WAITING_MESSAGES).await > 0 {
             let bytes: usize = arrived.iter().map(Event::bytes).sum();
-            let mut decode_all =
-                || arrivals.extend(arrived.drain(..).filter_map(decode).map(Arrival::Input));
+            let mut decode_all = || {
+                arrivals.extend(
+                    arrived
+                        .drain(..)
+                        .filter_map(|it| decode(it, &self.witness))
+                        .map(Arrival::Input),
+                )
+            };
             if bytes < LONG_TO_DECODE_BYTES {
                 decode_all();
             } else {
                 self.decoding_bytes.store(bytes, Relaxed);
                 block_in_place(decode_all);
                 self.decoding_bytes.store(0, Relaxed);
+            }
+            if arrivals.is_empty() {
+                continue;
             }
             self.waiting.lock().append(&mut arrivals);
             self.step_or_wake();
@@ -98,14 +114,20 @@ impl Inbox {
 }
 
 /// The sender's certificate decides what its bytes can mean, so a projection cannot vote.
-fn decode(event: Event) -> Option<Input> {
+fn decode(event: Event, witness: &WitnessHandle) -> Option<Input> {
     let (from, input) = match event {
         Event::Message { from: sender @ Peer::Log(from), message } => {
             (sender, frame::decode(&message).map(|message| Input::Peer { from, message }))
         }
         Event::Message { from: sender @ Peer::Projection(id), message } => {
             let from = ClientId(id.0.into());
-            (sender, frame::decode(&message).map(|message| Input::Client { from, message }))
+            match frame::decode(&message) {
+                Ok(ToLog::Witness(message)) => {
+                    witness.hear(id, message);
+                    return None;
+                }
+                decoded => (sender, decoded.map(|message| Input::Client { from, message })),
+            }
         }
         Event::Busy(Peer::Log(peer), limit) => return Some(Input::PeerBusy(peer, limit)),
         Event::Arriving { from: Peer::Log(peer), lane: Lane::Main, bytes } => {

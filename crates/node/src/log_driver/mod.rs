@@ -10,6 +10,7 @@
 mod inbox;
 mod orderer;
 mod sender;
+mod witness;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,10 +18,10 @@ use std::time::Duration;
 use daybook_cluster::{Event, KeyFile, Membership, Network, Peer};
 use daybook_disk::Disk;
 use daybook_format::protocol::{Answer, OWN_WAIT_LIMIT, Query};
-use daybook_format::{LogId, Position};
+use daybook_format::{ClusterVersion, LogId, Position};
 use daybook_log::{Config, Input, Replica, Role, Status, Trouble};
 use daybook_proof::{Name, NoteKey};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::driver::{Condition, Driver};
@@ -31,6 +32,7 @@ use crate::report::{LogReport, NodeState, RoleReport};
 use crate::{NodeError, clock};
 use inbox::{Arrival, Inbox};
 use orderer::Orderer;
+use witness::WitnessHandle;
 
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
 
@@ -43,6 +45,7 @@ async fn ask(inbox: Arc<Inbox>, query: Query) -> Option<Answer> {
 pub(crate) struct LogHandle {
     inbox: Arc<Inbox>,
     marker: Option<KeptMarker>,
+    version: watch::Receiver<ClusterVersion>,
     pub tree: Arc<TreeGauges>,
 }
 
@@ -62,8 +65,10 @@ impl LogHandle {
             // One machine and one disk pay for every node's part in each batch.
             config.timing.batch_gap *= 4;
         }
+        let witness =
+            WitnessHandle::start((membership.cluster(), id), disk.clone(), &marker, network);
         let replica = Replica::open(config, disk.clone(), marker.disk, clock::now());
-        let (replica, inbox) = (replica.map_err(NodeError::Log)?, Arc::<Inbox>::default());
+        let (replica, inbox) = (replica.map_err(NodeError::Log)?, Arc::new(Inbox::new(witness)));
         let prover = start_prover(membership, disk, &inbox)?;
         let tree = prover.gauges.clone();
         let failed = Orderer::start(replica, prover, network, &inbox);
@@ -71,7 +76,12 @@ impl LogHandle {
         let driver =
             async { Err(NodeError::Log(failed.await.expect("the core is never dropped"))) };
         Ok((
-            Self { inbox, marker: marker.folder.and_then(KeptMarker::find), tree },
+            Self {
+                inbox,
+                version: membership.watch_version(),
+                marker: marker.folder.and_then(KeptMarker::find),
+                tree,
+            },
             tokio::spawn(driver),
         ))
     }
@@ -117,6 +127,8 @@ impl LogHandle {
                     .quorum_round_trip
                     .map(|it| it.as_micros() as u64),
                 slow: status.measured.is_slow,
+                doubted_witness: *self.version.borrow() >= ClusterVersion::SIXTH
+                    && !self.inbox.witness.is_sound(),
                 slow_disk: status.is_disk_slow,
                 clock_problem: status.troubles.iter().find(of_time).map(Trouble::to_string),
                 clocks_disagree: status.troubles.contains(&Trouble::ClocksDisagree),

@@ -234,6 +234,9 @@ fn run(inbox: &Inbox) {
             inbox.has_time.store(std::mem::take(&mut orderer.busy) < BUSY, Relaxed);
             orderer.owes_busy_notice = true;
             orderer.tell_changes();
+            if let Some(status) = orderer.told.as_ref().filter(|status| status.confirmed) {
+                inbox.witness.confirmed_at.get_or_init(|| status.commit);
+            }
         }
         orderer.collect(inbox);
         orderer.step(inbox);

@@ -13,6 +13,7 @@ use daybook_cluster::{Event, Network, Peer};
 use daybook_format::LogId;
 use daybook_format::protocol::FromLog;
 use daybook_projection::{Host, Input, Projection};
+use daybook_session::Engine;
 use tokio::sync::mpsc;
 
 use crate::process::{Priority, spawn_worker};
@@ -39,19 +40,24 @@ pub(super) struct Applier {
 }
 
 impl Applier {
-    pub fn start(projection: &Projection, network: &Network, host: Arc<dyn Host>) -> Self {
+    pub fn start(
+        projection: &Projection,
+        engine: &Engine,
+        network: &Network,
+        host: Arc<dyn Host>,
+    ) -> Self {
         let (inputs, mut queue) = mpsc::channel(QUEUED_INPUTS);
         let unfinished = Arc::default();
-        let pieces = start_unpacking(projection, network, &inputs, &unfinished);
+        let pieces = start_unpacking(projection, engine, network, &inputs, &unfinished);
         let applier = Self { pieces, inputs, unfinished };
-        let (projection, network) = (projection.clone(), network.clone());
+        let (projection, engine, network) = (projection.clone(), engine.clone(), network.clone());
         let unfinished = Arc::clone(&applier.unfinished);
         spawn_worker("apply", Priority::Normal, move || {
             let mut effects = Vec::new();
             while let Some(work) = queue.blocking_recv() {
                 let input = match work {
                     Work::Decoded(input) => Some(input),
-                    Work::Encoded(from, message) => super::from_log(from, &message),
+                    Work::Encoded(from, message) => super::from_log(&engine, from, &message),
                 };
                 // Only the driver flushes, so that proposals leave in order.
                 input.into_iter().for_each(|input| projection.handle(input, &mut effects));
@@ -114,19 +120,20 @@ impl Applier {
 
 fn start_unpacking(
     projection: &Projection,
+    engine: &Engine,
     network: &Network,
     inputs: &mpsc::Sender<Work>,
     unfinished: &Arc<AtomicUsize>,
 ) -> Sender<(LogId, Bytes)> {
     let (pieces, queue) = channel::<(LogId, Bytes)>();
-    let (projection, network) = (projection.clone(), network.clone());
+    let (projection, engine, network) = (projection.clone(), engine.clone(), network.clone());
     let (inputs, unfinished) = (inputs.clone(), unfinished.clone());
     spawn_worker("fetch", Priority::Normal, move || {
         let mut effects = Vec::new();
         loop {
             let pause = if projection.has_packed() { ROOM_INTERVAL } else { Duration::MAX };
             let piece = match queue.recv_timeout(pause) {
-                Ok((from, message)) => super::from_log(from, &message),
+                Ok((from, message)) => super::from_log(&engine, from, &message),
                 Err(RecvTimeoutError::Timeout) => None,
                 Err(RecvTimeoutError::Disconnected) => return,
             };

@@ -13,10 +13,10 @@ use daybook_cluster::{
     Address, Credentials, Event, KeyFile, Lane, Membership, Network, Peer, Settings, frame,
 };
 use daybook_disk::Disk;
-use daybook_format::protocol::ToLog;
+use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::{LogId, ProjectionId, Time};
 use daybook_projection::{
-    Config, Effect, Host, Input, PeerInput, PeerMessage, Projection, State, TICK,
+    Config, Effect, Host, Input, PeerInput, PeerMessage, Projection, ReadAt, State, TICK,
 };
 use daybook_proof::{Name, NoteKey};
 use daybook_session::Engine;
@@ -37,6 +37,7 @@ use crate::{NodeError, clock};
 mod applier;
 mod comparison;
 mod shedding;
+mod witnesses;
 mod workers;
 
 use applier::Applier;
@@ -50,6 +51,8 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(5);
 /// within the time that the operator's command waits.
 const ENDING_LIMIT: Duration = Duration::from_millis(500);
 const RECORDS_LIMIT: Duration = Duration::from_secs(3);
+/// A stream that stays open costs only a recovery.
+const SEALING_LIMIT: Duration = Duration::from_millis(250);
 
 pub(crate) struct ProjectionHandle {
     pub projection: Projection,
@@ -117,6 +120,7 @@ impl ProjectionHandle {
             projections: roster.projections().map(|id| Peer::Projection(id).to_string()).collect(),
             disk: Some(disk.clone()),
             memory,
+            witnesses: Some(Arc::new(witnesses::Link { network: network.clone(), logs })),
             before_sync: if network.is_loopback() { workers::wait_for_neighbours } else { || {} },
             // A boot that cannot be named must not pass for the last one.
             boot: crate::marker::boot().map_or_else(|_| rand::random(), |boot| boot as u64) | 1,
@@ -132,8 +136,9 @@ impl ProjectionHandle {
         let peers = workers::start(&projection, network, membership, &health);
         let driver = ProjectionDriver {
             projection: projection.clone(),
+            engine: engine.clone(),
             network: network.clone(),
-            applier: Applier::start(&projection, network, waker.clone()),
+            applier: Applier::start(&projection, &engine, network, waker.clone()),
             peers,
             comparison: comparison.clone(),
             shedding: shedding.clone(),
@@ -203,6 +208,16 @@ impl ProjectionHandle {
             let bytes = read_log.waiting_bytes();
             tracing::warn!(bytes, "the log is away, so records of reads wait in the data folder");
         }
+        _ = timeout(SEALING_LIMIT, read_log.close_streams()).await;
+    }
+
+    /// Returns whether the log now has the record of every strict read that had been answered.
+    pub async fn commit_witnessed(&self) -> bool {
+        let committed = async {
+            let fresh = self.projection.read(ReadAt::Fresh, RECORDS_LIMIT).await.ok()?;
+            self.engine.read_log().commit_witnessed(&self.projection, &fresh).await.ok()
+        };
+        matches!(timeout(RECORDS_LIMIT, committed).await, Ok(Some(_)))
     }
 
     /// Ends its sessions for good. Returns whether the log now has every record of their reads.
@@ -293,6 +308,7 @@ async fn follow_certificate(membership: Arc<Membership>, server: Server) {
 
 struct ProjectionDriver {
     projection: Projection,
+    engine: Engine,
     network: Network,
     applier: Applier,
     peers: SyncSender<PeerInput>,
@@ -347,7 +363,9 @@ impl ProjectionDriver {
     /// Passes on a message from another projection, and returns what is for the core.
     fn hear(&self, event: Event) -> Option<Input> {
         match event {
-            Event::Message { from: Peer::Log(from), message } => from_log(from, &message),
+            Event::Message { from: Peer::Log(from), message } => {
+                from_log(&self.engine, from, &message)
+            }
             Event::Message { from: sender @ Peer::Projection(from), message } => {
                 match decode(sender, &message)? {
                     PeerMessage::Compare(message) => self.comparison.hear(from, &message),
@@ -385,8 +403,15 @@ impl ProjectionDriver {
     }
 }
 
-fn from_log(from: LogId, message: &[u8]) -> Option<Input> {
-    Some(Input::FromLog(from, decode(Peer::Log(from), message)?))
+/// Passes on a witness's message, and returns what is for the core.
+fn from_log(engine: &Engine, from: LogId, message: &[u8]) -> Option<Input> {
+    match decode(Peer::Log(from), message)? {
+        FromLog::Witness(message) => {
+            engine.read_log().hear(from, message);
+            None
+        }
+        message => Some(Input::FromLog(from, message)),
+    }
 }
 
 fn decode<T: DeserializeOwned>(from: Peer, message: &[u8]) -> Option<T> {

@@ -5,6 +5,7 @@
 //! the code around it, call [`Session::abort`] before anything else.
 
 mod abort;
+mod barrier;
 mod bind;
 mod browse;
 mod commands;
@@ -332,6 +333,14 @@ impl Session {
                 false => Box::pin(self.read_in_request(call, point)).await,
             };
         }
+        let floor = match call.action() {
+            Action::Planned(source)
+                if source.may_query && self.shared().options.witnesses.is_some() =>
+            {
+                floor.max(Box::pin(self.floor_for_records(Arc::clone(source))).await?)
+            }
+            _ => floor,
+        };
         self.add(call, floor.unwrap_or_default(), (is_alone, is_last), None).await
     }
 

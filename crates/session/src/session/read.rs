@@ -116,6 +116,10 @@ impl Session {
             },
         };
         let mut query = self.query_at(job, snapshot).await?;
+        if point.is_none() && query.plan().needs.shows_records {
+            let whole = Box::pin(self.with_all_records(query.snapshot)).await?;
+            query = Box::pin(self.query_at(query.job, whole)).await?;
+        }
         if query.plan().bound.uses_clock && matches!(point, None | Some(ReadPoint::AtLeast(_))) {
             let present = self.shared().projection.last_agreed_time().unwrap_or_else(wall_clock);
             let oldest = Timestamp(present.0 - CLOCK_TOLERANCE.as_micros() as i64);

@@ -251,7 +251,7 @@ impl Drop for Cluster {
 }
 
 /// Waits for the processes themselves, since a node closes its port before it unlocks its folder.
-async fn end_all(pids: &[Pid], signal: Signal) {
+pub async fn end_all(pids: &[Pid], signal: Signal) {
     let watch = |&pid| pidfd_open(pid, PidfdFlags::empty()).unwrap();
     let processes: Vec<_> = pids.iter().map(watch).collect();
     pids.iter().for_each(|&pid| kill_process(pid, signal).unwrap());

@@ -1,0 +1,117 @@
+//! Drives a log replica's witness. The thread that has a message steps it, and one other syncs.
+
+use std::io;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread::sleep;
+use std::time::Duration;
+
+use daybook_cluster::{Lane, Network, Peer};
+use daybook_disk::Disk;
+use daybook_format::protocol::FromLog;
+use daybook_format::witness::{FromWitness, ToWitness};
+use daybook_format::{ClusterId, LogId, Position, ProjectionId};
+use daybook_lock::Mutex;
+use daybook_witness::{Config, Job, Witness};
+
+use crate::clock;
+use crate::marker::MarkerPlace;
+use crate::process::{Priority, spawn_worker};
+
+/// After a failure of the disk. Readers lose nothing meanwhile, unless this one is their majority.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+pub(super) struct WitnessHandle {
+    shared: Arc<Shared>,
+    /// If it is full, the thread has yet to look.
+    wake: mpsc::SyncSender<()>,
+    /// The commit point when this process first knew itself confirmed.
+    pub confirmed_at: OnceLock<Position>,
+}
+
+struct Shared {
+    /// `None` until the first message, so that nothing is stored before the cluster's version allows.
+    witness: Mutex<Option<Witness>>,
+    network: Network,
+}
+
+impl WitnessHandle {
+    pub fn start(
+        (cluster, id): (ClusterId, LogId),
+        disk: Arc<dyn Disk>,
+        marker: &MarkerPlace,
+        network: &Network,
+    ) -> Self {
+        let shared = Arc::new(Shared { witness: Mutex::new(None), network: network.clone() });
+        let (wake, woken) = mpsc::sync_channel(1);
+        let (own, memory, boot) = (shared.clone(), marker.disk.clone(), marker.boot);
+        spawn_worker("witness", Priority::Normal, move || {
+            let open =
+                || Witness::open(&Config::new(cluster, id, boot, rand::random()), &*disk, &*memory);
+            let mut has_failed = false;
+            for () in woken {
+                let outcome = own.write_all(open);
+                if let (Err(error), false) = (&outcome, has_failed) {
+                    tracing::warn!(%error, "this replica cannot witness records of reads");
+                }
+                has_failed = outcome.is_err();
+                if has_failed {
+                    sleep(RETRY_PAUSE);
+                }
+            }
+        });
+        Self { shared, wake, confirmed_at: OnceLock::new() }
+    }
+
+    pub fn hear(&self, from: ProjectionId, message: ToWitness) {
+        let mut slot = self.shared.witness.lock();
+        let needs_thread = slot.is_none() || matches!(message, ToWitness::Append { .. });
+        let reply = slot.as_mut().map(|it| it.hear(clock::time(), from, message)).transpose();
+        if reply.is_err() {
+            *slot = None;
+        }
+        drop(slot);
+        self.shared.send(reply.ok().flatten().flatten().map(|reply| (from, reply)));
+        if needs_thread {
+            _ = self.wake.try_send(());
+        }
+    }
+
+    /// Whether it is known that no record of a read relies on what an earlier life may have lost.
+    pub fn is_sound(&self) -> bool {
+        let witness = self.shared.witness.lock();
+        witness
+            .as_ref()
+            .zip(self.confirmed_at.get())
+            .is_some_and(|(it, at)| it.keeper().is_sound(*at))
+    }
+}
+
+impl Shared {
+    fn write_all(&self, open: impl Fn() -> io::Result<Witness>) -> io::Result<()> {
+        if self.witness.lock().is_none() {
+            let witness = open()?;
+            *self.witness.lock() = Some(witness);
+        }
+        while let Some(job) = self.next_job() {
+            let done = job.run();
+            let failure = done.failure().map(|error| io::Error::other(error.to_string()));
+            let mut slot = self.witness.lock();
+            let Some(witness) = slot.as_mut() else { break };
+            let replies = witness.finish(done).inspect_err(|_| *slot = None)?;
+            drop(slot);
+            self.send(replies);
+            failure.map_or(Ok(()), Err)?;
+        }
+        Ok(())
+    }
+
+    fn next_job(&self) -> Option<Job> {
+        self.witness.lock().as_mut()?.next_job()
+    }
+
+    fn send(&self, replies: impl IntoIterator<Item = (ProjectionId, FromWitness)>) {
+        for (to, reply) in replies {
+            self.network.send(Peer::Projection(to), Lane::Main, &FromLog::Witness(reply));
+        }
+    }
+}

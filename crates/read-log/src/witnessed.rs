@@ -1,0 +1,221 @@
+//! Sends records to the witnesses, so that a strict reader need not wait for a commit.
+//!
+//! Batches commit as they would without witnesses. A reader goes on at whichever comes first.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt::Debug;
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use daybook_evidence::read_log::Name;
+use daybook_format::witness::{Chunk, FromWitness, ToWitness};
+use daybook_format::{ClusterVersion, LogId, Now, Time, key};
+use daybook_lock::Mutex;
+use daybook_projection::Projection;
+use daybook_runtime::{Instant, first, timeout_at};
+use daybook_store::Reader;
+use daybook_witness::{Agent, BarrierId, Census, Effect, Timing};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::sync::{Notify, oneshot};
+
+use crate::{Batch, Queue, ReadLog, Ticket, wall_clock};
+
+/// The way to the log replicas. Their replies go to [`ReadLog::hear`].
+pub trait Witnesses: Debug + Send + Sync {
+    fn count(&self) -> u8;
+
+    /// It never blocks, and the message may be lost.
+    fn send(&self, to: LogId, message: ToWitness);
+}
+
+pub(crate) struct Witnessed {
+    link: Arc<dyn Witnesses>,
+    began: Instant,
+    /// Whether the cluster's version has witnesses, and something is sending to them.
+    is_on: AtomicBool,
+    /// The ticket of the last record that a reader needs to outlive the disk.
+    wanted: AtomicU64,
+    pub has_work: Notify,
+    /// Taken after the queue.
+    pub state: Mutex<State>,
+}
+
+pub(crate) struct State {
+    pub agent: Agent,
+    /// One for each chunk that has not let its readers go, oldest first.
+    marks: VecDeque<Mark>,
+    /// The last record of the last batch that left the queue without being sent.
+    skipped: Ticket,
+    pub barriers: BTreeMap<BarrierId, oneshot::Sender<Vec<Vec<u8>>>>,
+}
+
+/// Every record up to `last` is safe once the chunks before `end` are, and `skipped` has committed.
+struct Mark {
+    end: u64,
+    last: Ticket,
+    skipped: Ticket,
+}
+
+/// How much of a batch has become chunks.
+#[derive(Clone, Copy)]
+pub(crate) struct Sent {
+    bytes: usize,
+    /// The number of the chunk after its last.
+    end: u64,
+}
+
+impl Witnessed {
+    pub fn new(link: Arc<dyn Witnesses>, projection: &str, process: u64) -> Self {
+        let agent = Agent::new(projection.into(), process, link.count(), Timing::default());
+        let (marks, skipped, barriers) = Default::default();
+        let state = Mutex::new(State { agent, marks, skipped, barriers });
+        let (is_on, wanted, has_work) = Default::default();
+        Self { link, began: Instant::now(), is_on, wanted, has_work, state }
+    }
+
+    fn time(&self) -> Time {
+        Time(self.began.elapsed().as_micros() as u64)
+    }
+}
+
+impl ReadLog {
+    /// Starts to make a record outlive this projection's disk.
+    pub(crate) fn want_kept(&self, ticket: Ticket) {
+        match self.witnessed.as_ref().filter(|it| it.is_on.load(SeqCst)) {
+            None => self.hurry(ticket),
+            Some(it) if it.wanted.fetch_max(ticket.0, SeqCst) < ticket.0 => {
+                it.has_work.notify_one()
+            }
+            Some(_) => {}
+        }
+    }
+
+    pub fn hear(&self, from: LogId, message: FromWitness) {
+        let Some(witnessed) = &self.witnessed else { return };
+        let mut state = witnessed.state.lock();
+        state.agent.hear(witnessed.time(), from, message);
+        self.let_readers_go(&mut state);
+        witnessed.has_work.notify_one();
+    }
+
+    fn let_readers_go(&self, State { agent, marks, .. }: &mut State) {
+        let safe = agent.writer().safe();
+        let is_safe = |it: &mut Mark| it.end <= safe && self.committed.covers(it.skipped);
+        if let Some(mark) = std::iter::from_fn(|| marks.pop_front_if(is_safe)).last() {
+            self.kept.raise(mark.last);
+        }
+    }
+
+    /// Call as a batch leaves the queue. One that no strict reader has needed costs witnesses nothing.
+    pub(crate) fn finish_sending(&self, batch: &mut Batch) {
+        match (&self.witnessed, batch.sent) {
+            (Some(witnessed), Some(_)) => self.send_rest(witnessed, batch),
+            (Some(witnessed), None) => witnessed.state.lock().skipped = batch.last,
+            (None, _) => {}
+        }
+    }
+
+    /// This batch has committed, and so have all before it.
+    pub(crate) fn release_witnesses(&self, batch: &Batch) {
+        let Some(witnessed) = &self.witnessed else { return };
+        let mut state = witnessed.state.lock();
+        batch.sent.into_iter().for_each(|sent| state.agent.commit(sent.end));
+        self.let_readers_go(&mut state);
+        witnessed.has_work.notify_one();
+    }
+
+    fn send_rest(&self, witnessed: &Witnessed, batch: &mut Batch) {
+        let from = batch.sent.map_or(0, |sent| sent.bytes);
+        if from == batch.packer.bytes() {
+            return;
+        }
+        // A copy that another may commit can never be changed.
+        self.void_provisional(batch);
+        let name = Name { projection: &self.name, process: self.process, sequence: batch.number };
+        let opens_batch = batch.sent.is_none();
+        let mut bytes = if opens_batch { batch.packer.opening(name) } else { Vec::new() };
+        bytes.extend_from_slice(&batch.packer.records()[from..]);
+        let State { agent, marks, skipped, .. } = &mut *witnessed.state.lock();
+        agent.push(witnessed.time(), Chunk { opens_batch, bytes: bytes.into() });
+        let end = agent.writer().end();
+        marks.push_back(Mark { end, last: batch.last, skipped: *skipped });
+        batch.sent = Some(Sent { bytes: batch.packer.bytes(), end });
+        witnessed.has_work.notify_one();
+    }
+
+    /// Sends records, and recovers those of dead projections, for ever.
+    pub(crate) async fn keep_witnessed(&self, projection: &Projection) {
+        let Some(witnessed) = &self.witnessed else { return };
+        let (mut tasks, mut effects) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            let next = self.step(witnessed, projection, &mut effects);
+            for effect in effects.drain(..) {
+                match effect {
+                    Effect::Send(to, message) => witnessed.link.send(to, message),
+                    Effect::Run(task) => tasks.push(self.run(witnessed, projection, task)),
+                    Effect::Gathered(id, batches) => {
+                        let barrier = witnessed.state.lock().barriers.remove(&id);
+                        _ = barrier.map(|barrier| barrier.send(batches));
+                    }
+                }
+            }
+            let next = witnessed.began + Duration::from_micros(next.0);
+            let has_work = async { _ = timeout_at(next, witnessed.has_work.notified()).await };
+            let has_ended = async {
+                if tasks.next().await.is_none() {
+                    pending().await
+                }
+            };
+            first(has_ended, has_work).await;
+        }
+    }
+
+    /// Returns when to step again.
+    fn step(
+        &self,
+        witnessed: &Witnessed,
+        projection: &Projection,
+        effects: &mut Vec<Effect>,
+    ) -> Time {
+        let now = Now { time: witnessed.time(), wall: wall_clock() };
+        if now.time >= witnessed.state.lock().agent.next_beat() {
+            witnessed.observe(projection);
+        }
+        let wanted = Ticket(witnessed.wanted.load(SeqCst));
+        if !self.kept.covers(wanted) {
+            let Queue { batches, .. } = &mut *self.queue.lock();
+            let needed = batches.iter_mut().take_while(|batch| batch.first <= wanted);
+            needed.for_each(|batch| self.send_rest(witnessed, batch));
+        }
+        let agent = &mut witnessed.state.lock().agent;
+        agent.flush(now, effects);
+        match agent.patience_ends() {
+            Some(end) if end > now.time => return end.min(agent.next_beat()),
+            Some(_) => self.hurry(wanted),
+            None => {}
+        }
+        agent.next_beat()
+    }
+}
+
+impl Witnessed {
+    /// Tells the agent of the streams that this projection has applied, once there can be any.
+    pub fn observe(&self, projection: &Projection) {
+        let latest = projection.view().latest();
+        let has_witnesses = || {
+            let version = latest.get(key::VERSION).ok().flatten();
+            version.and_then(|it| ClusterVersion::decode(&it.value).ok())
+                >= Some(ClusterVersion::SIXTH)
+        };
+        if (self.is_on.load(SeqCst) || has_witnesses())
+            && let Ok(census) = Census::read(&latest)
+        {
+            self.state.lock().agent.observe(census);
+            self.is_on.store(true, SeqCst);
+        }
+    }
+}
