@@ -27,9 +27,10 @@ fn main() -> io::Result<()> {
     }
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     fs::write(out.join("rare_paths.rs"), format!("{:?}", arguments(&source, "reached(")))?;
-    // The fetch's bugs cost only time, which its own tests measure.
+    // The fetch's bugs cost only time, which its own tests measure. A ring's lose a record only if a
+    // restart falls within one recovery, which seeds seldom draw, so its own tests plant those.
     let mut bugs = arguments(&source, "planted(");
-    bugs.retain(|bug| !bug.starts_with("fetch-"));
+    bugs.retain(|bug| !bug.starts_with("fetch-") && !bug.starts_with("ring-"));
     fs::write(out.join("planted_bugs.rs"), format!("{bugs:?}"))?;
     fs::write(out.join("scenarios.rs"), format!("{scenarios:?}"))
 }

@@ -66,7 +66,7 @@ pub struct Keeper {
 impl Keeper {
     /// `synced` is all that has been written, in order.
     pub fn new(life: Life, mut promises: Promises, synced: Vec<Run>, limit_bytes: usize) -> Self {
-        if planted("witness-forgets-fence") {
+        if planted("ring-forgets-fence") {
             promises.fenced.clear();
         }
         let mut keeper =

@@ -180,7 +180,7 @@ fn resume(marked: Option<Marker>, last: Option<(Life, u64)>, fresh: Life) -> (Li
     let life = match (marked, last) {
         (Some(marked), Some((life, number)))
             if life == marked.life
-                && (number >= marked.frame || planted("witness-trusts-old-ring")) =>
+                && (number >= marked.frame || planted("ring-trusts-old-disk")) =>
         {
             reached("witness-vouched-by-marker");
             return (life, marked.promises);
@@ -189,7 +189,7 @@ fn resume(marked: Option<Marker>, last: Option<(Life, u64)>, fresh: Life) -> (Li
             reached("witness-ring-behind-marker");
             fresh
         }
-        (_, Some((life, _))) if planted("witness-trusts-rebooted-ring") => life,
+        (_, Some((life, _))) if planted("ring-trusts-reboot") => life,
         (_, Some((life, _))) => Life { ring: life.ring, ..fresh },
         (_, None) => fresh,
     };

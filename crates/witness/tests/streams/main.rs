@@ -205,7 +205,7 @@ fn each_planted_bug_is_found_within_the_same_bounds() {
     assert!(std::hint::black_box(CAN_PLANT));
     for (bug, budget) in [
         ("witness-ignores-fence", TWO_BATCHES),
-        ("witness-forgets-fence", RESTARTS),
+        ("ring-forgets-fence", RESTARTS),
         ("witness-revives-sealed-stream", SEALED),
         ("witness-answers-for-earlier-life", REBOOTS),
         ("witness-acknowledges-from-memory", POWER_CUT),

@@ -1,0 +1,149 @@
+//! What one witness keeps, and what it vouches for, through restarts and faults of its disk.
+
+use daybook_disk::SimDisk;
+use daybook_format::witness::{Chunk, Epoch, FromWitness, Life, Run, ToWitness};
+use daybook_format::{ClusterId, LogId, Position, ProjectionId, Time, probe};
+use daybook_witness::{Config, Witness};
+
+const EPOCH: Epoch = Position::new(5);
+const FILE_BYTES: usize = 2 << 10;
+const CHUNK_BYTES: usize = 100;
+
+struct Machine {
+    disk: SimDisk,
+    memory: SimDisk,
+    boot: u128,
+    starts: u64,
+    witness: Witness,
+    /// The one that the stream names.
+    named: Life,
+}
+
+fn open(disk: &SimDisk, memory: &SimDisk, boot: u128, draw: u64) -> Witness {
+    let config = Config::new(ClusterId([7; 16]), LogId(0), boot, [draw; 2]);
+    Witness::open(&Config { file_bytes: FILE_BYTES, ..config }, disk, memory).unwrap()
+}
+
+fn chunk(number: u64) -> Chunk {
+    Chunk { opens_batch: true, bytes: vec![number as u8 + 1; CHUNK_BYTES].into() }
+}
+
+fn synced(end: u64) -> Option<FromWitness> {
+    Some(FromWitness::Synced { epoch: EPOCH, end })
+}
+
+impl Machine {
+    fn new() -> Self {
+        let (disk, memory) = (SimDisk::new(1), SimDisk::new(2));
+        let witness = open(&disk, &memory, 0, 0);
+        Self { disk, memory, boot: 0, starts: 0, named: witness.keeper().life(), witness }
+    }
+
+    fn restart(&mut self) -> Life {
+        self.starts += 1;
+        self.witness = open(&self.disk, &self.memory, self.boot, self.starts);
+        self.witness.keeper().life()
+    }
+
+    fn lose_power(&mut self) -> Life {
+        self.disk.lose_power();
+        self.boot += 1;
+        self.restart()
+    }
+
+    fn hear(&mut self, message: ToWitness) -> Option<FromWitness> {
+        let reply = self.witness.hear(Time(0), ProjectionId(0), message).unwrap();
+        let Some(job) = self.witness.next_job() else { return reply };
+        assert_eq!(reply, None, "it answered before its sync");
+        self.witness.finish(job.run()).unwrap().pop().map(|(_, reply)| reply)
+    }
+
+    fn append(&mut self, floor: u64, first: u64) -> Option<FromWitness> {
+        let run = Run { epoch: EPOCH, floor, first, chunks: vec![chunk(first)] };
+        self.hear(ToWitness::Append { life: self.named, run })
+    }
+
+    fn copy(&mut self, fence: bool) -> Vec<Chunk> {
+        match self.hear(ToWitness::Collect { ask: 0, epoch: EPOCH, fence }) {
+            Some(FromWitness::Copy { chunks, .. }) => chunks,
+            other => panic!("{other:?} is no copy"),
+        }
+    }
+}
+
+#[test]
+fn a_restarted_process_keeps_its_life_its_copy_and_its_fence() {
+    let mut machine = Machine::new();
+    assert_eq!(machine.append(0, 0), synced(1));
+    assert_eq!(machine.restart(), machine.named);
+    assert_eq!(machine.append(0, 1), synced(2));
+    assert_eq!(machine.copy(true), [chunk(0), chunk(1)]);
+    assert_eq!(machine.restart(), machine.named);
+    assert_eq!(machine.append(0, 2), Some(FromWitness::Fenced { epoch: EPOCH }));
+}
+
+#[test]
+fn after_a_reboot_it_has_its_copy_and_acknowledges_nothing() {
+    let mut machine = Machine::new();
+    for number in 0..100u64 {
+        assert_eq!(machine.append(number.saturating_sub(2), number), synced(number + 1));
+    }
+    let life = machine.lose_power();
+    assert!(life != machine.named && life.ring == machine.named.ring);
+    assert_eq!(machine.append(97, 100), None);
+    assert_eq!(machine.copy(false), [97, 98, 99].map(chunk));
+
+    let (at, open) = (EPOCH, vec![(EPOCH, Some(machine.named))]);
+    machine.hear(ToWitness::Census { at, open });
+    assert!(!machine.witness.keeper().is_sound(at));
+    machine.hear(ToWitness::Census { at: at.next(), open: Vec::new() });
+    assert!(machine.witness.keeper().is_sound(at));
+}
+
+#[test]
+fn an_old_damaged_or_empty_ring_counts_as_lost() {
+    for fault in ["old", "damaged", "empty"] {
+        let mut machine = Machine::new();
+        let old = machine.disk.copy(0);
+        assert_eq!(machine.append(0, 0), synced(1));
+        match fault {
+            "old" => machine.disk = old,
+            "damaged" => assert!(machine.disk.flip_bit("witness-1", CHUNK_BYTES as u64, 0)),
+            _ => machine.disk = SimDisk::new(0),
+        }
+        assert_ne!(machine.restart().ring, machine.named.ring, "{fault}");
+    }
+}
+
+#[test]
+fn a_full_ring_takes_more_once_its_chunks_commit_and_can_still_be_fenced() {
+    let mut machine = Machine::new();
+    let held = (0..100).take_while(|&number| machine.append(0, number).is_some()).count() as u64;
+    assert!((2..FILE_BYTES / CHUNK_BYTES).contains(&(held as usize)));
+    assert_eq!(machine.append(1, held), synced(held + 1));
+    assert_eq!(machine.copy(true), Vec::from_iter((1..=held).map(chunk)));
+}
+
+#[test]
+fn what_a_failed_sync_had_is_written_again_before_it_is_acknowledged() {
+    let mut machine = Machine::new();
+    machine.disk.fail_next_sync();
+    assert_eq!(machine.append(0, 0), None);
+    assert_eq!(machine.append(0, 1), synced(2));
+    machine.lose_power();
+    assert_eq!(machine.copy(false), [chunk(0), chunk(1)]);
+}
+
+#[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
+fn each_planted_bug_fails_a_test() {
+    let tests: [(_, fn()); 3] = [
+        ("ring-forgets-fence", a_restarted_process_keeps_its_life_its_copy_and_its_fence),
+        ("ring-trusts-reboot", after_a_reboot_it_has_its_copy_and_acknowledges_nothing),
+        ("ring-trusts-old-disk", an_old_damaged_or_empty_ring_counts_as_lost),
+    ];
+    for (bug, test) in tests {
+        probe::plant(bug);
+        assert!(std::panic::catch_unwind(test).is_err(), "{bug} broke nothing");
+    }
+}
