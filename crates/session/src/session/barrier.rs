@@ -1,14 +1,15 @@
 //! A query of the records of reads must see those that only witnesses have so far.
 
-use std::sync::Arc;
-
 use daybook_format::Position;
 use daybook_projection::ReadAt;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::Session;
-use crate::plans::Source;
+use crate::Call;
+use crate::description::Expected;
+use crate::errors::unless_final;
+use crate::statement::Action;
 
 impl Session {
     /// A snapshot with the record of every strict read that was answered before `fresh` was taken.
@@ -32,14 +33,13 @@ impl Session {
     }
 
     /// The position that a transaction must move to, if this statement of it shows records.
-    pub(super) async fn floor_for_records(&self, source: Arc<Source>) -> Result<Option<Position>> {
-        let (own, catalog) = (Arc::clone(&source), self.shared().local_catalog()?);
-        let planned = match own.plan_briefly(&catalog).transpose() {
-            Some(planned) => planned,
-            None => self.caller().on_thread(move || own.plan(&catalog)).await?,
-        };
+    pub(super) async fn floor_for_records(&mut self, call: &Call) -> Result<Option<Position>> {
+        let Action::Planned(source) = call.action() else { return Ok(None) };
+        let job = self.job(call.clone().expecting(Expected::Any));
+        let planned = job.plan_anywhere(source, &self.shared().local_catalog()?).await;
+        let planned = unless_final(planned)?;
         // It may name what its own transaction has made, or what this projection has yet to apply.
-        let is_shown = planned.map_or_else(|_| source.names_records(), |it| it.needs.shows_records);
+        let is_shown = planned.map_or_else(|| source.names_records(), |it| it.needs.shows_records);
         if !is_shown {
             return Ok(None);
         }

@@ -337,7 +337,7 @@ impl Session {
             Action::Planned(source)
                 if source.may_query && self.shared().options.witnesses.is_some() =>
             {
-                floor.max(Box::pin(self.floor_for_records(Arc::clone(source))).await?)
+                floor.max(Box::pin(self.floor_for_records(&call)).await?)
             }
             _ => floor,
         };
