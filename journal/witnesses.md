@@ -59,6 +59,8 @@ A provisional record is made void when its bytes are sent, as it is when its bat
 - The simulator catches eleven planted bugs, the slowest after 96 seeds. Short hunts missed the three about what a restarted witness trusts, so `witness/tests/rings.rs` plants those.
 - The simulator's check of entry times took any accepted proposal for a dated one, and failed on seed 1000000000015. Records may take the last entry's time while clocks disagree, as the manual says, and the simulator
   had never had any. The check now leaves those entries out, and is unchanged for every other.
+- Of 400 more seeds, 1000000500072 failed the check that there is never a gap. A lagging projection recovered a stream that had been sealed before its third ring was lost. Its findings had a gap, but its entry
+  could not commit. The check was of the findings, and is now of what commits.
 - Real processes found what neither could. A projection decodes messages from 12 KiB on another thread, which dropped a witness's reply. So a recovery of more than that never ended.
   Both threads now go through one function.
 - The first test of lost rings failed. Its cluster was 0.3 s old, and 300 reads had made about 60 entries, so most likely no stream was open yet.

@@ -6,7 +6,7 @@ use daybook_format::witness::Epoch;
 use daybook_format::{Entry, Op, Position};
 use daybook_witness::Stream;
 
-use crate::witnesses::records_in;
+use crate::witnesses::{GAP, records_in};
 
 #[derive(Default)]
 pub struct Records {
@@ -29,6 +29,7 @@ impl Records {
             if !Stream::keys().contains(write.key) {
                 assert_eq!(write.op, Op::Insert, "entry {position} changed a batch of records");
                 for record in records_in(write.value) {
+                    assert_ne!(record, GAP, "a minority of lost disks left a gap at {position}");
                     let first = self.logged.insert(record, position);
                     assert_eq!(first, None, "record {record} is in the log again at {position}");
                     self.owed.remove(&record);

@@ -13,12 +13,19 @@ use daybook_witness::{Census, Piece};
 use crate::world::Surroundings;
 
 pub const REASON: &str = "read log";
+/// No record has this number.
+pub const GAP: u64 = 0;
 const KEY_BYTES: usize = Space::PREFIX_BYTES + 8;
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 pub fn key_of_batch(first_record: u64) -> Vec<u8> {
     [&Space::READ_LOG.prefix()[..], &first_record.to_be_bytes()].concat()
+}
+
+/// The batch that stands for a gap.
+pub fn gap() -> Vec<u8> {
+    [key_of_batch(GAP), GAP.to_be_bytes().into()].concat()
 }
 
 fn numbers(bytes: &[u8]) -> impl Iterator<Item = u64> {

@@ -12,7 +12,7 @@ use daybook_witness::{Agent, BarrierId, Census, Effect, Task};
 use rand::Rng;
 
 use super::Witnessing;
-use super::entries::{Committer, insert, key_of_batch};
+use super::entries::{Committer, gap, insert, key_of_batch};
 use crate::check::Checker;
 use crate::world::World;
 
@@ -145,9 +145,9 @@ impl World {
                 })
             }
             Effect::Run(Task::Seal(stream, findings)) => {
-                assert!(!findings.has_gap, "a minority of lost disks left a gap");
                 self.spawn_committer(index, async move |committer| {
                     let sealed = committer.transact(|txn| match stream.seal(txn)? {
+                        true if findings.has_gap => insert(txn, &gap()),
                         true => findings.batches.iter().try_for_each(|batch| insert(txn, batch)),
                         false => Ok(()),
                     });
