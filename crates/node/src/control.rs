@@ -32,6 +32,7 @@ enum Request {
     AskBackupKey,
     SetArchives(Settings),
     AskSnapshot,
+    CommitWitnessed,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -139,6 +140,14 @@ impl Control {
         }
     }
 
+    /// Has a projection commit the records of reads that only witnesses hold, whoever made them.
+    pub async fn commit_witnessed(&mut self) -> Result<(), ControlError> {
+        if self.1 < ClusterVersion::SIXTH {
+            return Ok(());
+        }
+        self.ask(Request::CommitWitnessed).await.map(drop)
+    }
+
     /// Asks the leader to pass the lead to `heir`. The reply does not wait for the outcome.
     pub async fn hand_over(&mut self, heir: LogId) -> Result<(), ControlError> {
         self.ask(Request::HandOver(heir)).await.map(drop)
@@ -223,6 +232,10 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                     asking.await.map(Outcome::Commit).map_err(|it| it.to_string())
                 }
                 Role::Log(_) => Err("it is not a projection".into()),
+            },
+            Request::CommitWitnessed => match &node.role {
+                Role::Projection(handle) if handle.commit_witnessed().await => Ok(Outcome::Nothing),
+                _ => Err("it could not commit the latest records of reads".into()),
             },
             Request::HandOver(heir) => match &node.role {
                 Role::Log(log) => {

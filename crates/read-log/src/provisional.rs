@@ -30,7 +30,14 @@ impl ReadLog {
         provisional
     }
 
-    pub(crate) fn make_void(&self, batch: &mut Batch, offset: usize) {
+    /// For a batch whose bytes are about to leave this process.
+    pub(crate) fn void_provisional(&self, batch: &mut Batch) {
+        for offset in std::mem::take(&mut batch.provisional) {
+            self.make_void(batch, offset);
+        }
+    }
+
+    fn make_void(&self, batch: &mut Batch, offset: usize) {
         batch.packer.make_void(offset);
         let in_file = batch.opening_bytes + offset;
         self.spool.iter().for_each(|spool| spool.push_void(batch.number, in_file));
@@ -38,7 +45,7 @@ impl ReadLog {
 }
 
 impl Provisional<'_> {
-    /// `None` if it is void already, because its batch has left.
+    /// `None` if it is void already, because its bytes have left.
     pub fn keep(self) -> Option<Ticket> {
         let ticket = self.settle(|_| self.ticket);
         std::mem::forget(self);
@@ -48,7 +55,7 @@ impl Provisional<'_> {
     fn settle<T>(&self, then: impl FnOnce(&mut Batch) -> T) -> Option<T> {
         let mut queue = self.log.queue.lock();
         let batch = queue.batches.iter_mut().rfind(|batch| batch.number == self.batch)?;
-        batch.provisional.retain(|&offset| offset != self.offset);
+        batch.provisional.remove(batch.provisional.iter().position(|&it| it == self.offset)?);
         Some(then(batch))
     }
 }

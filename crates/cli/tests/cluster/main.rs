@@ -25,3 +25,4 @@ mod slips;
 mod snapshots;
 mod stored;
 mod times;
+mod witnesses;
