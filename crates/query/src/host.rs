@@ -56,6 +56,11 @@ pub trait Extensions {
     /// Asked before the built-in functions, and for bare words such as `current_user`.
     fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction>;
 
+    /// Whether `*` leaves out the column at this place of a table.
+    fn hides_column(&self, _table: u32, _place: usize) -> bool {
+        false
+    }
+
     /// The text of a query that the name stands for.
     fn view(&self, _schema: Option<&str>, _name: &str) -> Option<&str> {
         None

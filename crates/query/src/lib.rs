@@ -36,8 +36,8 @@ mod target;
 mod tree;
 
 pub use bind::{
-    Binder, Bound, ColumnUse, Purpose, RelationUse, Typed, is_catalog_name, is_value_word,
-    shown_definition, type_from,
+    Binder, Bound, ColumnUse, Portable, Purpose, RelationUse, Typed, is_catalog_name,
+    is_value_word, shown_definition, type_from,
 };
 pub use edition::Edition;
 pub use env::{Context, Env};

@@ -203,7 +203,7 @@ pub fn write(out: &mut Vec<u8>, ty: Type, value: &Value) {
             out.push(JSONB_VERSION);
             text::display(out, json);
         }
-        Value::Array(items) => write_array(out, ty.element().unwrap_or(ty), items),
+        Value::Array(items) => write_array(out, ty, items),
     }
 }
 
@@ -214,10 +214,11 @@ fn write_numeric(out: &mut Vec<u8>, number: &Numeric) {
     out.extend(header.iter().chain(&groups).flat_map(|word| word.to_be_bytes()));
 }
 
-fn write_array(out: &mut Vec<u8>, element: Type, items: &[Value]) {
+fn write_array(out: &mut Vec<u8>, ty: Type, items: &[Value]) {
+    let (element, first) = (ty.element().unwrap_or(ty), u32::from(ty != Type::INT2VECTOR));
     let has_nulls = items.iter().any(Value::is_null);
     let header =
-        [(!items.is_empty()).into(), has_nulls.into(), element.oid(), items.len() as u32, 1];
+        [(!items.is_empty()).into(), has_nulls.into(), element.oid(), items.len() as u32, first];
     out.extend(header[..if items.is_empty() { 3 } else { 5 }].iter().flat_map(|w| w.to_be_bytes()));
     for item in items {
         out.extend((-1_i32).to_be_bytes());

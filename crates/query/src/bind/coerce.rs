@@ -103,6 +103,9 @@ impl Binder<'_> {
             let known = if is_fixed { Dependence::Settings } else { Dependence::Immutable };
             match cast.apply(constant.clone(), &Context::default()) {
                 Ok(value) if cast.dependence_for(constant) <= known => {
+                    if is_fixed && from == Type::Unknown {
+                        self.note_instant_meant(constant, to, &value);
+                    }
                     return Ok(Expr::constant(value));
                 }
                 Err(error) if from == Type::Unknown => return Err(error),

@@ -369,6 +369,11 @@ impl Binder<'_> {
                 return Err(unsupported(step));
             };
             let mut index = self.bind_expr(index)?;
+            if value.ty == Type::Name {
+                let name = Typed { expr: value.expr, ty: Type::Text };
+                value = self.builtin("name[]", vec![name, index])?;
+                continue;
+            }
             if value.ty == Type::INT2VECTOR {
                 let one = Typed { expr: Expr::constant(1), ty: Type::Int4 };
                 index = self.operator("+", vec![index, one])?;

@@ -111,17 +111,19 @@ impl Binder<'_> {
         }
         let ungrouped = &(&slots_of(above.iter().map(|expr| &**expr)) & &self.own_slots()) - &slots;
         for slot in ungrouped {
-            let mut keyed = self.level().scope.tables.iter().filter_map(|table| table.key.as_ref());
             // A table's primary key decides its other columns, so they can be keys as well.
-            if !keyed.any(|(table, key)| {
-                table.all().any(|own| own == slot) && key.iter().all(|part| slots.contains(part))
-            }) {
+            let Some(table) = self.level().scope.tables.iter().find_map(|item| {
+                let (own, key) = item.key.as_ref()?;
+                let has_key = key.iter().all(|part| slots.contains(part));
+                item.table.filter(|_| has_key && own.all().any(|own| own == slot))
+            }) else {
                 let message = format!(
                     "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
                     self.names[slot.0]
                 );
                 return Err(SqlError::new(SqlState::GROUPING_ERROR, message));
-            }
+            };
+            self.note_key_meant(table);
             grouping.keys.push(slot);
         }
         Ok(Node::Group { input: Box::new(compute(input, assignments)), grouping })

@@ -111,7 +111,7 @@ impl Binder<'_> {
                 }
                 query
             }
-            Some(Relation::Sequence(_)) => return Err(SqlError::unsupported("reading a sequence")),
+            Some(Relation::Sequence(_)) => self.sequence(&name)?,
             None => match (
                 self.extensions.view(schema, &name),
                 self.extensions.table(schema, &name, None),
@@ -128,6 +128,7 @@ impl Binder<'_> {
                     }
                     query
                 }
+                (None, None) if self.is_counter(schema, &name) => self.sequence(&name)?,
                 (None, None) => return Err(no_relation(schema, &name)),
             },
         };
@@ -315,7 +316,7 @@ impl Binder<'_> {
         }
     }
 
-    fn function_rows(
+    pub(super) fn function_rows(
         &mut self,
         schema: Option<&str>,
         name: &str,
@@ -387,7 +388,8 @@ impl Binder<'_> {
         let mut columns = Vec::new();
         for (column, ty) in &table.columns {
             let found = Column::in_slot(column, self.new_slot(format!("{name}.{column}"))?, *ty);
-            columns.push(Column { hidden: column.starts_with('_'), ..found });
+            let is_hidden = self.extensions.hides_column(table.id, columns.len());
+            columns.push(Column { hidden: is_hidden || column.starts_with('_'), ..found });
         }
         self.virtual_tables.push((table.id, self.open_view()));
         let source = Source::Virtual { name: name.into(), table, written };

@@ -12,6 +12,13 @@ use crate::{Dependence, Result, Value};
 pub(super) fn register(r: &mut Scalars) {
     let at: ScalarFn = f!(|items: &[Value], index: i64| items.get((index - 1) as usize).cloned());
     r.add("[]", [ARRAY, INT4], ELEMENT, at);
+    // A `name` is subscripted by byte, from 0.
+    let letter: ScalarFn = f!(|name: &str, at: i64| {
+        (0..64)
+            .contains(&at)
+            .then(|| Value::text(name.get(at as usize..=at as usize).unwrap_or("")))
+    });
+    r.add("name[]", [TEXT, INT4], TEXT, letter);
     r.add("cardinality", [ARRAY], INT4, f!(|items: &[Value]| items.len() as i64));
     r.add("array_ndims", [ARRAY], INT4, f!(|items: &[Value]| length(items, 1).and(Some(1))));
     r.add(

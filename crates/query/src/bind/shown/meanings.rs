@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_format::Space;
+use daybook_value::{Context, Type, Value, text};
 use sqlparser::ast::{self, Spanned};
 use sqlparser::tokenizer::{Location, Span};
 
@@ -19,6 +20,10 @@ pub(in crate::bind) struct Meanings {
     pub(super) shared: BTreeMap<Span, Vec<String>>,
     /// The names in FROM that are not those of WITH queries.
     pub(super) relations: BTreeSet<Location>,
+    /// The tables that have columns which are grouped only by way of their primary key.
+    pub(super) keys: BTreeSet<Space>,
+    /// The constants that were read as instants, each with a spelling that has its offset.
+    pub(super) instants: BTreeMap<String, String>,
 }
 
 pub(super) struct Reference {
@@ -111,6 +116,18 @@ impl Binder<'_> {
         self.note_meaning(
             |_| Some(right.span()),
             |all, at| _ = all.shared.insert(at, names.to_vec()),
+        );
+    }
+
+    pub(in crate::bind) fn note_key_meant(&mut self, table: Space) {
+        self.note_meaning(|_| Some(table), |all, table| _ = all.keys.insert(table));
+    }
+
+    pub(in crate::bind) fn note_instant_meant(&mut self, written: &Value, ty: Type, value: &Value) {
+        let in_utc = || text::to_string(ty, value, &Context::default());
+        self.note_meaning(
+            |_| Some((written.as_str()?.to_owned(), in_utc())),
+            |all, (written, in_utc)| _ = all.instants.insert(written, in_utc),
         );
     }
 

@@ -4,6 +4,7 @@
 //! were found to mean. A spelling is shown only if today's tables give it the same lineage.
 
 mod meanings;
+mod portable;
 mod respell;
 
 use daybook_catalog::{Catalog, View};
@@ -12,6 +13,7 @@ use itertools::Itertools;
 use sqlparser::ast;
 
 pub(super) use self::meanings::Meanings;
+pub use self::portable::Portable;
 use self::respell::{Naming, Respelling, name_outputs, spell_out_tables};
 use super::cte::copy_syntax;
 use super::{Binder, OpenView};
@@ -31,8 +33,11 @@ pub fn shown_definition(
     catalog: &Catalog,
     extensions: &dyn Extensions,
 ) -> Result<Option<String>> {
-    let bind =
-        |sql: &str, seen| Binder::new(catalog, extensions, Vec::new()).trial(view, sql, seen);
+    let bind = |sql: &str, seen| {
+        let zone = Some(TimeZone::parse(view.zone_name())?);
+        let open = OpenView { id: Some(view.id), catalog: seen, zone };
+        Binder::new(catalog, extensions, Vec::new()).trial(open, sql)
+    };
     let stored = spell_out_tables(&view.sql)?;
     let Some(then) = bind(&stored, Some(catalog.seen_by(view)))? else {
         // It cannot be read either.
@@ -61,10 +66,9 @@ pub fn shown_definition(
 }
 
 impl Binder<'_> {
-    /// `None` if the text does not fit the tables: `seen`, or else today's.
-    fn trial(mut self, view: &View, sql: &str, seen: Option<Catalog>) -> Result<Option<Trial>> {
-        let zone = Some(TimeZone::parse(view.zone_name())?);
-        self.views.push(OpenView { id: Some(view.id), catalog: seen, zone });
+    /// `None` if the text does not fit the tables.
+    fn trial(mut self, view: OpenView, sql: &str) -> Result<Option<Trial>> {
+        self.views.push(view);
         self.meanings = Some(Box::default());
         let bound =
             parse_query(sql).and_then(|syntax: Box<ast::Query>| self.settled_query(&syntax));

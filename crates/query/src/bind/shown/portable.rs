@@ -1,0 +1,105 @@
+//! What another server must be told, to read a definition as Daybook does.
+//!
+//! A definition is stored as text, beside its author's time zone. A dump has only the text. So there
+//! each constant that is an instant gets its offset, as PostgreSQL would have stored it.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::fmt::Display;
+use std::ops::{ControlFlow, Range};
+
+use daybook_catalog::{Catalog, Table, View};
+use daybook_format::Space;
+use daybook_value::{Result, TimeZone, Type, interrupt, quote_identifier};
+use sqlparser::ast::{self, VisitMut, VisitorMut};
+
+use super::Trial;
+use crate::bind::{Binder, OpenView};
+use crate::{Extensions, parse_expr, parse_query};
+
+#[derive(Clone, Copy)]
+pub struct Portable<'a> {
+    pub catalog: &'a Catalog,
+    pub extensions: &'a dyn Extensions,
+}
+
+impl Portable<'_> {
+    /// The tables whose primary keys must exist before the view can.
+    pub fn keys_needed(self, view: &View) -> Result<BTreeSet<Space>> {
+        let seen = Some(self.catalog.seen_by(view));
+        let trial = self.trial((Some(view.id), seen), view.zone_name(), &view.sql)?;
+        Ok(trial.map(|trial| trial.meanings.keys).unwrap_or_default())
+    }
+
+    /// `shown` is the view's [`super::shown_definition`].
+    pub fn view(self, view: &View, shown: &str) -> Result<String> {
+        let bind = |sql: &str| self.trial((Some(view.id), None), view.zone_name(), sql);
+        with_offsets(shown, parse_query, bind)
+    }
+
+    /// For a check or a default, whose value has type `ty`.
+    pub fn expression(self, table: &Table, text: &str, ty: Type, zone: &str) -> Result<String> {
+        let from = format!("public.{}", quote_identifier(&table.name));
+        with_offsets(text, parse_expr, |text| {
+            self.trial((None, None), zone, &format!("SELECT CAST(({text}) AS {ty}) FROM {from}"))
+        })
+    }
+
+    fn trial(
+        self,
+        (id, catalog): (Option<Space>, Option<Catalog>),
+        zone: &str,
+        sql: &str,
+    ) -> Result<Option<Trial>> {
+        interrupt::check()?;
+        let open = OpenView { id, catalog, zone: Some(TimeZone::parse(zone)?) };
+        Binder::new(self.catalog, self.extensions, Vec::new()).trial(open, sql)
+    }
+}
+
+/// The same characters may be an instant in one place and text in another. So a respelling is kept
+/// only if every constant keeps its value.
+fn with_offsets<T: VisitMut + Display>(
+    text: &str,
+    parse: impl Fn(&str) -> Result<T>,
+    bind: impl Fn(&str) -> Result<Option<Trial>>,
+) -> Result<String> {
+    let mut text = text.to_owned();
+    let Some(first) = bind(&text)?.filter(|it| !it.meanings.instants.is_empty()) else {
+        return Ok(text);
+    };
+    let mut count = 0;
+    each_constant(&mut parse(&text)?, |_| count += 1);
+    let mut untried: Vec<Range<usize>> = Vec::from_iter(Some(0..count));
+    while let Some(places) = untried.pop() {
+        let (mut tree, mut place) = (parse(&text)?, 0);
+        each_constant(&mut tree, |constant| {
+            let written = constant.clone().into_string().filter(|_| places.contains(&place));
+            if let Some(in_utc) = written.and_then(|it| first.meanings.instants.get(&it)) {
+                *constant = ast::Value::SingleQuotedString(in_utc.clone());
+            }
+            place += 1;
+        });
+        let respelt = tree.to_string();
+        if bind(&respelt)?.is_some_and(|trial| trial.lineage == first.lineage) {
+            text = respelt;
+        } else if places.len() > 1 {
+            let middle = places.start.midpoint(places.end);
+            untried.extend([places.start..middle, middle..places.end]);
+        }
+    }
+    Ok(text)
+}
+
+fn each_constant(tree: &mut impl VisitMut, visit: impl FnMut(&mut ast::Value)) {
+    struct Constants<F>(F);
+    impl<F: FnMut(&mut ast::Value)> VisitorMut for Constants<F> {
+        type Break = Infallible;
+
+        fn post_visit_value(&mut self, value: &mut ast::ValueWithSpan) -> ControlFlow<Infallible> {
+            self.0(&mut value.value);
+            ControlFlow::Continue(())
+        }
+    }
+    let ControlFlow::Continue(()) = tree.visit(&mut Constants(visit));
+}
