@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_format::Space;
-use daybook_value::{SqlError, SqlState};
+use daybook_value::SqlError;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, ClusterKey, Relation, Verifier, View};
+use crate::{Catalog, ClusterKey, Relation, Verifier, View, spaces};
 
 /// Names a role for good: a new role with an old name gets none of its grants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -123,15 +123,25 @@ bitflags::bitflags! {
         const DELETE = 8;
         const TRUNCATE = 16;
         const REFERENCES = 32;
-        /// On the schema: making tables and views.
+        /// On a schema: making tables and views.
         const CREATE = 64;
+        /// On a schema: naming what is in it.
+        const USAGE = 128;
     }
 }
 
-/// Who may use one table or view. It outlives the table, because the table's past does.
+impl Privileges {
+    pub const ON_SCHEMA: Self = Self::CREATE.union(Self::USAGE);
+    pub const ON_TABLE: Self = Self::all().difference(Self::ON_SCHEMA);
+}
+
+/// Who may use one table, view or schema. It outlives the table, because the table's past does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     pub owner: RoleId,
+    /// The schema that a relation is in, or was dropped in.
+    #[serde(default = "first_schema", skip_serializing_if = "is_first_schema")]
+    pub schema: Space,
     /// The role whose privileges a view reads with, if that is not its owner.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reads_as: Option<RoleId>,
@@ -144,10 +154,19 @@ pub struct Access {
     pub was_replaced: bool,
 }
 
+fn first_schema() -> Space {
+    spaces::PUBLIC_SCHEMA
+}
+
+fn is_first_schema(schema: &Space) -> bool {
+    *schema == first_schema()
+}
+
 impl Access {
     pub fn owned_by(owner: RoleId) -> Self {
         Self {
             owner,
+            schema: first_schema(),
             reads_as: None,
             grants: BTreeMap::new(),
             dropped_as: None,
@@ -181,7 +200,7 @@ impl Catalog {
 
     /// Whether `role` is `group`, or a member of it through any chain.
     pub fn inherits(&self, role: RoleId, group: RoleId) -> bool {
-        self.any_inherited(role, |inherited| inherited == group)
+        self.role(role).is_some_and(|role| self.any_inherited(role, |inherited| inherited == group))
     }
 
     /// Who may alter a relation.
@@ -202,35 +221,6 @@ impl Catalog {
         self.is_superuser(role) || self.inherits(role, self.owner(relation))
     }
 
-    /// Whether `role` exists and holds all of `needed` on a table or view, dropped or not.
-    pub fn allows(&self, role: RoleId, relation: Space, needed: Privileges) -> bool {
-        if self.is_superuser(role) {
-            return true;
-        }
-        let Some(access) = self.access(relation) else { return false };
-        let granted = |role| access.grants.get(&role).copied().unwrap_or_default();
-        let mut held = granted(RoleId::PUBLIC);
-        self.any_inherited(role, |inherited| {
-            held |= granted(inherited);
-            inherited == access.owner || held.contains(needed)
-        })
-    }
-
-    /// [`Catalog::allows`] as an error. `name` is the relation as the statement spelt it.
-    pub fn check(
-        &self,
-        role: RoleId,
-        relation: Space,
-        name: &str,
-        needed: Privileges,
-    ) -> Result<(), SqlError> {
-        if self.allows(role, relation, needed) {
-            return Ok(());
-        }
-        let message = format!("permission denied for table {name}");
-        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
-    }
-
     /// Whether `view`, from any position, may show what its grants no longer stand for.
     pub fn has_replaced(&self, view: &View, uses_zone: bool) -> bool {
         match self.relation_by_id(view.id).and_then(Relation::as_view) {
@@ -245,9 +235,8 @@ impl Catalog {
         }
     }
 
-    /// Visits `role`, if it exists, and each role that it inherits, until `found` says to stop.
-    fn any_inherited(&self, role: RoleId, mut found: impl FnMut(RoleId) -> bool) -> bool {
-        let Some(role) = self.role(role) else { return false };
+    /// Visits `role` and each role that it inherits, until `found` says to stop.
+    pub(crate) fn any_inherited(&self, role: &Role, mut found: impl FnMut(RoleId) -> bool) -> bool {
         // Most checks end here, without allocating.
         if found(role.id) || role.member_of.iter().any(|&group| found(group)) {
             return true;

@@ -12,9 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::Scope;
 use crate::size::Sizes;
-use crate::{Access, ForeignKey, Index, Role, RoleId, Sequence, Table, View, spaces};
+use crate::{
+    Access, ForeignKey, Index, PUBLIC, QualifiedName, Role, RoleId, Schema, Sequence, Table, View,
+    spaces,
+};
 
-/// Something in the schema `public` that has an owner.
+/// Something in a schema that has an owner.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Relation {
     Table(Arc<Table>),
@@ -36,6 +39,26 @@ impl Relation {
             Self::Table(table) => &table.name,
             Self::View(view) => &view.name,
             Self::Sequence(sequence) => &sequence.name,
+        }
+    }
+
+    pub fn schema(&self) -> &str {
+        match self {
+            Self::Table(table) => &table.schema,
+            Self::View(view) => &view.schema,
+            Self::Sequence(sequence) => &sequence.schema,
+        }
+    }
+
+    pub fn qualified_name(&self) -> QualifiedName {
+        QualifiedName::new(self.schema(), self.name())
+    }
+
+    fn set_schema(&mut self, schema: String) {
+        match self {
+            Self::Table(table) => Arc::make_mut(table).schema = schema,
+            Self::View(view) => Arc::make_mut(view).schema = schema,
+            Self::Sequence(sequence) => Arc::make_mut(sequence).schema = schema,
         }
     }
 
@@ -103,7 +126,11 @@ pub struct Catalog {
     /// In a catalog from [`Catalog::seen_by`], the relations as they really are.
     undisguised: BTreeMap<Space, Relation>,
     /// Invariant: exactly the names in `relations`, or in a view's catalog, of its sources.
-    relation_names: RedBlackTreeMapSync<String, Space>,
+    /// They are by schema, and no schema's are empty.
+    pub(crate) relation_names: RedBlackTreeMapSync<String, RedBlackTreeMapSync<String, Space>>,
+    pub(crate) schemas: RedBlackTreeMapSync<Space, Arc<Schema>>,
+    /// Invariant: exactly the names in `schemas` that have not been dropped.
+    pub(crate) schema_names: RedBlackTreeMapSync<String, Space>,
     /// Invariant: exactly the names in `roles`.
     role_names: RedBlackTreeMapSync<String, RoleId>,
 }
@@ -142,7 +169,7 @@ impl Catalog {
 
     /// A table or view in the schema `public`.
     pub fn relation(&self, name: &str) -> Option<&Relation> {
-        self.relations.get(self.relation_names.get(name)?)
+        self.relation_in(PUBLIC, name)
     }
 
     pub fn relation_by_id(&self, id: Space) -> Option<&Relation> {
@@ -203,7 +230,7 @@ impl Catalog {
             };
             seen.undisguised.insert(id, today.clone());
             seen.relations.insert_mut(id, source.disguise(today));
-            seen.relation_names.insert_mut(source.name.clone(), id);
+            seen.give_name(&source.schema, &source.name, id);
         }
         seen
     }
@@ -266,10 +293,26 @@ impl Catalog {
     /// Adds a relation, or replaces the one with its id. No other may have its name.
     pub fn put_relation(&mut self, relation: impl Into<Relation>) {
         let relation = relation.into();
-        let (id, name) = (relation.id(), relation.name().to_owned());
+        let id = relation.id();
         self.take_relation(id);
+        self.give_name(relation.schema(), relation.name(), id);
         self.relations.insert_mut(id, relation);
-        self.relation_names.insert_mut(name, id);
+    }
+
+    /// Puts a relation in another schema, or gives it the new name of its own.
+    pub fn move_relation(&mut self, id: Space, to: &Schema) {
+        if let Some(mut relation) = self.take_relation(id) {
+            relation.set_schema(to.name.clone());
+            self.put_relation(relation);
+            self.access_mut(id).schema = to.id;
+        }
+    }
+
+    fn give_name(&mut self, schema: &str, name: &str, id: Space) {
+        if !self.relation_names.contains_key(schema) {
+            self.relation_names.insert_mut(schema.to_owned(), RedBlackTreeMapSync::default());
+        }
+        self.relation_names.get_mut(schema).expect("it is there").insert_mut(name.to_owned(), id);
     }
 
     /// Every change to the relations passes here.
@@ -277,7 +320,12 @@ impl Catalog {
         self.definitions_id = new_definitions_id();
         let old = self.relations.get(&id)?.clone();
         self.relations.remove_mut(&id);
-        self.relation_names.remove_mut(old.name());
+        if let Some(names) = self.relation_names.get_mut(old.schema())
+            && names.remove_mut(old.name())
+            && names.is_empty()
+        {
+            self.relation_names.remove_mut(old.schema());
+        }
         Some(old)
     }
 

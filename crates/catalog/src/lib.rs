@@ -1,4 +1,4 @@
-//! Tables, views, roles and grants, and how they and their rows are stored.
+//! Schemas, tables, views, roles and grants, and how they and their rows are stored.
 //!
 //! The catalog is ordinary keys in [`spaces::CATALOG`], so the past is read with the schema of
 //! its day. Every transaction that changes it also writes [`daybook_format::key::SCHEMA`], whose
@@ -11,13 +11,17 @@ mod access;
 mod added_key;
 mod cache;
 mod catalog;
+mod decision;
 mod genesis;
 mod lineage;
+mod names;
 mod password;
+mod path;
 mod record;
 mod replay;
 mod rows;
 mod saslprep;
+mod schema;
 mod secret;
 mod sequence;
 mod size;
@@ -29,15 +33,19 @@ mod view;
 pub use access::{Access, Privileges, ReadLogMode, Role, RoleId};
 pub use cache::CatalogCache;
 pub use catalog::{Catalog, Relation};
+pub use decision::{Denial, Route};
 pub use genesis::{genesis, genesis_after, is_key_of_genesis, is_password_of_genesis};
 pub use lineage::{
     Lineage, all_definitions, bearers, defined_by, existed_before, meant_since, namesakes,
     tables_since,
 };
+pub use names::{QualifiedName, name_in_text, split_name};
+pub use path::SearchPath;
 pub use record::{CATALOG_VERSION, Change, RecordOf};
 pub use replay::Replay;
 pub use rows::encode_key;
 pub use saslprep::is_portable_password;
+pub use schema::{PUBLIC, SYSTEM_SCHEMAS, Schema};
 pub use secret::{ClusterKey, Verifier};
 pub use sequence::{Identity, Sequence};
 pub use table::{

@@ -20,6 +20,7 @@ pub const CATALOG_VERSION: u8 = 1;
 pub(crate) const ACCESS: u8 = b'a';
 const ISSUED: u8 = b'i';
 pub(crate) const ROLE: u8 = b'r';
+pub(crate) const SCHEMA: u8 = b's';
 pub(crate) const RELATION: u8 = b't';
 
 /// A key to write, or to delete if it has no value.
@@ -134,6 +135,7 @@ impl Catalog {
         match kind {
             ACCESS => drop(self.access.remove_mut(&Space(id))),
             ROLE => self.remove_role(RoleId(id)),
+            SCHEMA => self.take_schema(Space(id)),
             RELATION => drop(self.take_relation(Space(id))),
             _ => self.issued = Default::default(),
         }
@@ -150,6 +152,7 @@ impl Catalog {
             ACCESS => self.access.insert_mut(Space(id), Arc::new(decode(value)?)),
             ISSUED => self.issued = decode(value)?,
             ROLE => self.put_role(decode(value)?),
+            SCHEMA => self.insert_schema(decode(value)?),
             RELATION => self.put_relation(decode::<Relation>(value)?),
             _ => return Err(DecodeError::Invalid("catalog key")),
         }
@@ -166,6 +169,7 @@ impl Catalog {
             changes.push(change(ISSUED, 0, Some(&self.issued)));
         }
         changes.extend(differences(ROLE, &old.roles, &self.roles, |id| id.0, is_same));
+        changes.extend(differences(SCHEMA, &old.schemas, &self.schemas, |id| id.0, is_same));
         let is_same = |old: &Relation, new: &Relation| std::ptr::eq(old, new) || old == new;
         let (before, after) = (&old.relations, &self.relations);
         changes.extend(differences(RELATION, before, after, |id| id.0, is_same));

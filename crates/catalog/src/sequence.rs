@@ -32,6 +32,8 @@ pub struct Identity {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sequence {
     pub id: Space,
+    #[serde(default = "crate::schema::public", skip_serializing_if = "crate::schema::is_public")]
+    pub schema: String,
     pub name: String,
     pub start: i64,
     pub increment: i64,

@@ -3,10 +3,10 @@
 use daybook_format::Space;
 use rpds::RedBlackTreeMapSync;
 
-use crate::record::{ACCESS, RELATION, ROLE, kind_and_id};
+use crate::record::{ACCESS, RELATION, ROLE, SCHEMA, kind_and_id};
 use crate::{Catalog, Change, RoleId};
 
-/// A dropped relation's owner stays for good, so only grants beyond this much count.
+/// A dropped relation's owner stays for good, as does a dropped schema. Only what is beyond this counts.
 const FREE_ACCESS_BYTES: usize = 512;
 
 #[derive(Clone, Debug, Default)]
@@ -20,7 +20,11 @@ pub(crate) struct Sizes {
 impl Sizes {
     /// A record that is gone has no bytes.
     pub fn set(&mut self, record: (u8, u32), bytes: usize) {
-        let bytes = bytes.saturating_sub(if record.0 == ACCESS { FREE_ACCESS_BYTES } else { 0 });
+        let bytes = bytes.saturating_sub(if matches!(record.0, ACCESS | SCHEMA) {
+            FREE_ACCESS_BYTES
+        } else {
+            0
+        });
         self.total = self.total - self.by_record.get(&record).unwrap_or(&0) + bytes;
         match bytes {
             0 => drop(self.by_record.remove_mut(&record)),
@@ -38,7 +42,7 @@ impl Catalog {
     /// The part of that which is the role's own record, and the relations that it may alter.
     pub fn bytes_of(&self, role: RoleId) -> usize {
         let is_its = |&(kind, id): &(u8, u32)| match kind {
-            ACCESS | RELATION => self.owns(role, Space(id)),
+            ACCESS | RELATION | SCHEMA => self.owns(role, Space(id)),
             _ => kind == ROLE && id == role.0,
         };
         self.sizes

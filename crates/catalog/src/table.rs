@@ -19,6 +19,8 @@ pub struct Table {
     /// Where its rows are, if `TRUNCATE` has left the earlier ones behind.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moved_to: Option<Space>,
+    #[serde(default = "crate::schema::public", skip_serializing_if = "crate::schema::is_public")]
+    pub schema: String,
     pub name: String,
     /// Invariant: in rising order of cell.
     pub columns: Vec<Column>,
@@ -203,11 +205,12 @@ impl Column {
 }
 
 impl Table {
-    /// A table with no columns and a hidden key.
+    /// A table in `public`, with no columns and a hidden key.
     pub fn new(id: Space, name: String) -> Self {
         Self {
             id,
             moved_to: None,
+            schema: crate::schema::public(),
             name,
             columns: Vec::new(),
             width: 0,

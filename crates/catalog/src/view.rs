@@ -6,12 +6,14 @@ use daybook_format::Space;
 use daybook_value::{Reading, Type};
 use serde::{Deserialize, Serialize};
 
-use crate::{Relation, Table};
+use crate::{QualifiedName, Relation, SearchPath, Table};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     /// Holds no keys. Names the view in grants.
     pub id: Space,
+    #[serde(default = "crate::schema::public", skip_serializing_if = "crate::schema::is_public")]
+    pub schema: String,
     pub name: String,
     /// A query, to be bound against [`crate::Catalog::seen_by`].
     pub sql: String,
@@ -24,6 +26,9 @@ pub struct View {
     pub columns: Vec<ViewColumn>,
     /// What the names in `sql` meant when it was written.
     pub sources: Vec<Source>,
+    /// Where its bare names are looked for, among those.
+    #[serde(default, skip_serializing_if = "SearchPath::is_public")]
+    pub path: SearchPath,
     /// For each `regclass` constant in `sql` whose object has been renamed, what to write today.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub renamed: BTreeMap<String, String>,
@@ -51,6 +56,8 @@ pub struct ViewColumn {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     pub id: Space,
+    #[serde(default = "crate::schema::public", skip_serializing_if = "crate::schema::is_public")]
+    pub schema: String,
     pub name: String,
     /// A table's columns, as cell and name. Empty for a view.
     pub columns: Vec<(u16, String)>,
@@ -64,11 +71,29 @@ impl View {
         if self.is_early() { "UTC" } else { &self.zone }
     }
 
+    /// The source that a bare name stands for.
+    fn meant_by(&self, name: &str) -> Option<Space> {
+        let within = |schema| self.sources.iter().find(|it| it.schema == schema && it.name == name);
+        self.path.iter().find_map(within).map(|source| source.id)
+    }
+
+    pub fn qualified_name(&self) -> QualifiedName {
+        QualifiedName::new(&self.schema, &self.name)
+    }
+
     /// The same text can mean other columns. Without both lineages, any name that both know counts.
     pub(crate) fn has_query_of(&self, other: &Self) -> bool {
-        let is_other =
-            |it: &Source| other.sources.iter().any(|o| o.name == it.name && o.id != it.id);
-        if self.sql != other.sql || self.sources.iter().any(is_other) {
+        let is_other = |it: &Source| {
+            other
+                .sources
+                .iter()
+                .any(|o| (&o.schema, &o.name) == (&it.schema, &it.name) && o.id != it.id)
+        };
+        let is_shadowed = |it: &Source| {
+            let [own, theirs] = [self, other].map(|view| view.meant_by(&it.name));
+            own.zip(theirs).is_some_and(|(own, theirs)| own != theirs)
+        };
+        if self.sql != other.sql || self.sources.iter().any(|it| is_other(it) || is_shadowed(it)) {
             return false;
         }
         let agree = |one: &[u64], other: &[u64]| one.iter().zip(other).all(|(a, b)| a == b);
@@ -146,6 +171,7 @@ impl Source {
         let columns = relation.as_table().map_or(&[][..], |table| &table.columns);
         Self {
             id: relation.id(),
+            schema: relation.schema().to_owned(),
             name: relation.name().to_owned(),
             columns: columns.iter().map(|column| (column.cell, column.name.clone())).collect(),
             width: None,
@@ -155,16 +181,16 @@ impl Source {
     /// Today's relation under the names of that day. A later column stays only if it is in the
     /// primary key, and then has an empty name.
     pub(crate) fn disguise(&self, today: &Relation) -> Relation {
-        let name = self.name.clone();
+        let (schema, name) = (self.schema.clone(), self.name.clone());
         match today {
             Relation::Sequence(_) => today.clone(),
             Relation::View(view) => {
-                let mut view = View { name, ..View::clone(view) };
+                let mut view = View { schema, name, ..View::clone(view) };
                 view.columns.truncate(self.width.unwrap_or(usize::MAX));
                 view.into()
             }
             Relation::Table(table) => {
-                let mut table = Table { name, ..Table::clone(table) };
+                let mut table = Table { schema, name, ..Table::clone(table) };
                 let key = table.added_key().map_or(Vec::new(), |index| index.columns.clone());
                 for place in (0..table.columns.len()).rev() {
                     let column = &mut table.columns[place];

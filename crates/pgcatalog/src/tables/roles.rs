@@ -73,7 +73,7 @@ fn grants(schema: Schema<'_>, relation: Space) -> impl Iterator<Item = (RoleId, 
     let (owner, owns) = (schema.catalog.owner(relation), schema.today.owns(schema.role, relation));
     let all = match relation {
         spaces::PUBLIC_SCHEMA => Privileges::CREATE,
-        _ => Privileges::all() - Privileges::CREATE,
+        _ => Privileges::ON_TABLE,
     };
     let granted = schema.catalog.access(relation).into_iter().flat_map(|access| &access.grants);
     let shown =

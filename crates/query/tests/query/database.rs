@@ -64,6 +64,8 @@ impl Database {
                     let columns =
                         columns.map(|it| ViewColumn { name: it.name, ty: it.ty }).collect();
                     self.catalog.put_relation(View {
+                        schema: daybook_catalog::PUBLIC.into(),
+                        path: Default::default(),
                         id,
                         name,
                         sql,

@@ -226,7 +226,7 @@ fn privileges_on(
     let possible = match relation {
         spaces::PUBLIC_SCHEMA => Privileges::CREATE,
         system if system < spaces::FIRST_USER => Privileges::SELECT,
-        _ => Privileges::all() - Privileges::CREATE,
+        _ => Privileges::ON_TABLE,
     };
     let ast::Privileges::Actions(actions) = privileges else { return Ok(possible) };
     actions.iter().try_fold(Privileges::empty(), |named, action| {

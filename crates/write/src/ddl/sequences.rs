@@ -152,7 +152,15 @@ impl Editor<'_, '_> {
         let (start, increment, owner) = read_options(options)?;
         let owned_by = owner.map(|column| self.cell_named(column)).transpose()?;
         let id = self.new_relation(&name)?;
-        self.catalog.put_relation(Sequence { id, name, start, increment, restart: None, owned_by });
+        self.catalog.put_relation(Sequence {
+            id,
+            schema: daybook_catalog::PUBLIC.into(),
+            name,
+            start,
+            increment,
+            restart: None,
+            owned_by,
+        });
         Ok(())
     }
 
@@ -261,7 +269,7 @@ impl Editor<'_, '_> {
             !column.ty.is_integer(),
             "nextval as the default of a column that is no integer",
         )?;
-        let Sequence { id, name, start, increment, restart, owned_by } = sequence;
+        let Sequence { id, schema: _, name, start, increment, restart, owned_by } = sequence;
         let is_unowned = owned_by.is_none();
         self.catalog.remove_relation(id);
         let counter = self.new_counter()?;
@@ -290,7 +298,15 @@ impl Editor<'_, '_> {
         let owned_by = (!identity.is_unowned).then_some((table.id, column.cell));
         let id = self.new_space()?;
         self.catalog.access_mut(id).owner = self.catalog.owner(table.id);
-        self.catalog.put_relation(Sequence { id, name, start, increment, restart, owned_by });
+        self.catalog.put_relation(Sequence {
+            id,
+            schema: daybook_catalog::PUBLIC.into(),
+            name,
+            start,
+            increment,
+            restart,
+            owned_by,
+        });
         Ok(())
     }
 

@@ -100,6 +100,8 @@ impl Editor<'_, '_> {
         self.catalog.access_mut(id).reads_as = None;
         let mut view = View {
             id,
+            schema: daybook_catalog::PUBLIC.into(),
+            path: Default::default(),
             name,
             sql,
             zone: self.zone(),
