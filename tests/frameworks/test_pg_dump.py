@@ -111,8 +111,3 @@ def test_what_one_entry_cannot_hold_goes_in_parts(url: str, source: str) -> None
     psql(url, "DROP TABLE wide")
     assert "loaded 35000 rows" in daybook_import(url, dump)
     assert ask(url, "SELECT count(*), max(id) FROM wide") == [(35000, 35000)]
-
-
-def test_pg_dump_is_told_the_way_round(url: str) -> None:
-    refusal = subprocess.run(["pg_dump", url], capture_output=True, text=True, check=False)
-    assert "`daybook export`" in refusal.stderr

@@ -1,10 +1,12 @@
-//! Indexes and constraints as SQL, in the spelling that tools parse.
+//! Definitions as SQL, in the spelling that tools parse. A relation gets its schema if the path
+//! would not find it.
 
-use daybook_catalog::{Action, Constraint as KeyKind, Index, Table, Timing};
-use daybook_value::quote_identifier;
+use daybook_catalog::{Action, Column, Constraint as KeyKind, Index, Table, Timing, View};
+use daybook_query::{Portable, shown_definition};
+use daybook_value::{Result, SqlError, Type, quote_identifier};
 
-use crate::Schema;
 use crate::objects::Constraint;
+use crate::{Listing, Sequence};
 
 fn column_list(table: &Table, places: &[usize]) -> String {
     let column = |place: &usize| quote_identifier(&table.columns[*place].name);
@@ -20,14 +22,55 @@ fn indexed_columns(table: &Table, index: &Index) -> String {
     index.columns.iter().enumerate().map(column).collect::<Vec<_>>().join(", ")
 }
 
-/// The pretty form leaves out the schema.
-pub fn index(table: &Table, index: &Index, is_pretty: bool) -> String {
+impl<'a> Listing<'a> {
+    pub(crate) fn portable(self) -> Option<Portable<'a>> {
+        self.server.map(|server| Portable { catalog: self.catalog, extensions: server.names() })
+    }
+}
+
+pub fn view(listing: Listing, view: &View) -> Result<Option<String>> {
+    let Some((server, portable)) = listing.server.zip(listing.portable()) else { return Ok(None) };
+    if !server.edition()?.is_corrected() && listing.dump.is_none() {
+        return Ok(Some(view.sql.clone()));
+    }
+    match shown_definition(view, listing.catalog, server.names())? {
+        shown if listing.dump.is_none() => Ok(shown),
+        Some(shown) => portable.view(view, &shown).map(Some),
+        None => Err(SqlError::unsupported(format_args!(
+            "dumping view {}, which no text of today would mean,",
+            view.qualified_name()
+        ))
+        .with_hint("Replace the view, or leave it out with --exclude-table.")),
+    }
+}
+
+fn expression(listing: Listing, table: &Table, text: &str, ty: Type, zone: &str) -> Result<String> {
+    match listing.dump.and(listing.portable()) {
+        Some(portable) => portable.expression(table, text, ty, zone),
+        None => Ok(text.to_owned()),
+    }
+}
+
+/// For a serial column it is a call of `nextval`.
+pub fn default(listing: Listing, table: &Table, column: &Column) -> Result<String> {
+    if let Some(serial) = Sequence::of(table, column) {
+        let name = listing.spelling(&table.schema, &serial.name).replace('\'', "''");
+        return Ok(format!("nextval('{name}'::regclass)"));
+    }
+    let text = column.default.as_deref().unwrap_or_default();
+    expression(listing, table, text, column.ty, &column.default_zone)
+}
+
+/// Only the pretty form may leave out the schema.
+pub fn index(listing: Listing, table: &Table, index: &Index, is_pretty: bool) -> String {
     format!(
-        "CREATE {}INDEX {} ON {}{} USING btree ({})",
+        "CREATE {}INDEX {} ON {} USING btree ({})",
         if index.unique { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
-        if is_pretty { "" } else { "public." },
-        quote_identifier(&table.name),
+        match is_pretty {
+            true => listing.spelling(&table.schema, &table.name),
+            false => table.qualified_name().quoted(),
+        },
         indexed_columns(table, index),
     )
 }
@@ -42,16 +85,23 @@ pub fn action(action: Action) -> (&'static str, &'static str) {
     }
 }
 
-pub fn constraint(schema: Schema, table: &Table, constraint: &Constraint) -> Option<String> {
+pub fn constraint(
+    listing: Listing,
+    table: &Table,
+    constraint: &Constraint,
+) -> Result<Option<String>> {
     let text = match constraint {
         Constraint::Key(index) => {
             let is_primary = index.constraint == Some(KeyKind::PrimaryKey);
             let kind = if is_primary { "PRIMARY KEY" } else { "UNIQUE" };
             format!("{kind} ({})", column_list(table, &index.columns))
         }
-        Constraint::Check(check) => format!("CHECK ({})", check.expression),
+        Constraint::Check(check) => {
+            let test = expression(listing, table, &check.expression, Type::Bool, &check.zone)?;
+            format!("CHECK ({test})")
+        }
         Constraint::Foreign(foreign) => {
-            let (parent, places) = schema.parent(foreign)?;
+            let Some((parent, places)) = listing.parent(foreign) else { return Ok(None) };
             let on = |event, chosen| match chosen {
                 Action::NoAction => String::new(),
                 _ => format!(" ON {event} {}", action(chosen).1),
@@ -59,7 +109,7 @@ pub fn constraint(schema: Schema, table: &Table, constraint: &Constraint) -> Opt
             format!(
                 "FOREIGN KEY ({}) REFERENCES {}({}){}{}",
                 column_list(table, &foreign.columns),
-                quote_identifier(&parent.name),
+                listing.spelling(&parent.schema, &parent.name),
                 column_list(parent, places),
                 on("UPDATE", foreign.on_update),
                 on("DELETE", foreign.on_delete),
@@ -73,5 +123,5 @@ pub fn constraint(schema: Schema, table: &Table, constraint: &Constraint) -> Opt
     };
     // No statement could add a key that way.
     let is_plain = constraint.is_valid() || matches!(constraint, Constraint::Key(_));
-    Some(text + timing + if is_plain { "" } else { " NOT VALID" })
+    Ok(Some(text + timing + if is_plain { "" } else { " NOT VALID" }))
 }

@@ -1,17 +1,17 @@
 //! The functions that describe the catalog. All give NULL for a NULL argument, and for an object
 //! that the role does not see.
 
-use daybook_catalog::Privileges;
+use daybook_catalog::QualifiedName;
 use daybook_value::Type::{
-    Bool, Int4, Int8, Name, Oid, RegClass, RegNamespace, RegType, Text, Unknown,
+    Bool, Char, Int4, Int8, Name, Oid, RegClass, RegNamespace, RegType, Text, Unknown,
 };
-use daybook_value::{Result, SqlError, Type, Value, quote_identifier};
+use daybook_value::{Result, Type, Value, quote_identifier};
 
-use crate::names::namespace_named;
-use crate::objects::{comments, sequences};
-use crate::{Schema, definitions};
+use crate::comments::Comment;
+use crate::privileges::{default_acl, has_schema_privilege, has_table_privilege};
+use crate::{Listing, Sequence, definitions};
 
-type Call = fn(Schema<'_>, &[Value]) -> Result<Value>;
+type Call = fn(Listing<'_>, &[Value]) -> Result<Value>;
 
 pub struct Function {
     /// Separated by spaces.
@@ -42,48 +42,60 @@ impl Function {
 const NULL: Call = |_, _| Ok(Value::Null);
 
 pub static FUNCTIONS: &[Function] = &[
-    function("pg_table_is_visible", &[Oid], Bool, |schema, args| {
-        Ok(schema.class_name(int(&args[0])).map(|_| true).into())
+    function("pg_table_is_visible", &[Oid], Bool, |listing, args| {
+        let class = listing.class_name(int(&args[0]));
+        Ok(class.map(|it| listing.is_on_path(&it.schema, &it.name)).into())
     }),
     function("pg_type_is_visible", &[Oid], Bool, |_, args| {
         Ok(Type::from_oid(int(&args[0]) as u32).map(|_| true).into())
     }),
-    function("current_schemas", &[Bool], Type::TEXT_ARRAY, |_, args| {
-        let path = ["pg_catalog", "public"].into_iter().skip(usize::from(!args[0].is_true()));
+    function("current_schemas", &[Bool], Type::TEXT_ARRAY, |listing, args| {
+        let is_implied = args[0].is_true() && listing.path.iter().all(|it| it != "pg_catalog");
+        let path = is_implied.then_some("pg_catalog").into_iter().chain(listing.path.iter());
         Ok(path.map(Value::text).collect::<Vec<_>>().into())
     }),
-    function("to_regclass", &[Text], RegClass, |schema, args| {
-        Ok(schema.class_named(text(&args[0])).into())
+    function("to_regclass", &[Text], RegClass, |listing, args| {
+        Ok(listing.class_named(text(&args[0])).into())
     }),
-    function("to_regnamespace", &[Text], RegNamespace, |_, args| {
-        Ok(namespace_named(text(&args[0])).into())
+    function("to_regnamespace", &[Text], RegNamespace, |listing, args| {
+        Ok(listing.namespace_named(text(&args[0])).into())
+    }),
+    // Daybook's own, which spares each of the views a join.
+    function("pg_schema_name", &[Oid], Name, |listing, args| {
+        Ok(listing.namespace(int(&args[0])).map(|it| it.name).into())
     }),
     function("to_regtype", &[Text], RegType, |_, args| {
         Ok(Type::parse(text(&args[0])).ok().map(Type::oid).into())
     }),
-    function("pg_get_userbyid", &[Oid], Name, |schema, args| {
+    function("pg_get_userbyid", &[Oid], Name, |listing, args| {
         let oid = int(&args[0]);
         let unknown = || format!("unknown (OID={oid})");
-        Ok(schema.role(oid).map_or_else(unknown, |role| role.name.clone()).into())
+        Ok(listing.role(oid).map_or_else(unknown, |role| role.name.clone()).into())
     }),
     // Expressions are kept as text already.
     function("pg_get_expr", &[Text, Oid, Bool], Text, |_, args| Ok(args[0].clone()))
         .last_optional(),
     function("pg_get_indexdef", &[Oid], Text, index_definition),
     function("pg_get_indexdef", &[Oid, Int4, Bool], Text, index_definition),
-    function("pg_get_constraintdef", &[Oid, Bool], Text, |schema, args| {
-        let found = schema.constraint(int(&args[0]));
-        Ok(found.and_then(|(table, it)| definitions::constraint(schema, table, &it)).into())
+    function("pg_get_constraintdef", &[Oid, Bool], Text, |listing, args| {
+        let found = listing.constraint(int(&args[0]));
+        let text = found.map(|(table, it)| definitions::constraint(listing, table, &it));
+        Ok(text.transpose()?.flatten().into())
     })
     .last_optional(),
-    function("pg_get_viewdef", &[RegClass, Bool], Text, |schema, args| {
-        let view = schema.relation(int(&args[0])).and_then(|relation| relation.as_view());
-        let text = view.zip(schema.views).map(|(view, texts)| texts.text_of(view)).transpose()?;
+    function("pg_get_viewdef", &[RegClass, Bool], Text, |listing, args| {
+        let view = listing.relation(int(&args[0])).and_then(|relation| relation.as_view());
+        let text = view.map(|view| definitions::view(listing, view)).transpose()?;
         Ok(text.flatten().map(|text| format!(" {text};")).into())
     })
     .last_optional(),
     function("pg_get_serial_sequence", &[Text, Text], Text, serial_sequence),
     function("has_table_privilege", &[RegClass, Text], Bool, has_table_privilege),
+    function("has_table_privilege", &[Unknown, RegClass, Text], Bool, has_table_privilege),
+    function("has_schema_privilege", &[Unknown, Text], Bool, has_schema_privilege),
+    function("has_schema_privilege", &[Unknown, Unknown, Text], Bool, has_schema_privilege),
+    function("acldefault", &[Char, Oid], Type::TEXT_ARRAY, default_acl),
+    function("pg_tablespace_location", &[Oid], Text, |_, _| Ok("".into())),
     function("pg_encoding_to_char", &[Int4], Name, |_, args| {
         Ok(if int(&args[0]) == 6 { "UTF8" } else { "" }.into())
     }),
@@ -92,21 +104,20 @@ pub static FUNCTIONS: &[Function] = &[
     function("pg_table_size pg_indexes_size pg_total_relation_size", &[RegClass], Int8, NULL),
     function("pg_relation_size", &[RegClass], Int8, NULL),
     function("pg_database_size", &[Unknown], Int8, NULL),
-    function("has_database_privilege", &[Unknown, Text], Bool, |schema, args| {
+    function("has_database_privilege", &[Unknown, Text], Bool, |listing, args| {
         let is_connect = text(&args[1]).eq_ignore_ascii_case("connect");
-        Ok((is_connect || schema.today.is_superuser(schema.role)).into())
+        Ok((is_connect || listing.today.is_superuser(listing.role)).into())
     }),
-    function("pg_has_role", &[Name, Text], Bool, |schema, args| {
-        let role = schema.today.role_named(text(&args[0]));
-        Ok(role.is_some_and(|role| schema.acts_as(role.id)).into())
+    function("pg_has_role", &[Name, Text], Bool, |listing, args| {
+        let role = listing.today.role_named(text(&args[0]));
+        Ok(role.is_some_and(|role| listing.acts_as(role.id)).into())
     }),
-    function("obj_description", &[Oid, Name], Text, |schema, args| {
-        let is_class = args.get(1).is_none_or(|catalog| text(catalog) == "pg_class");
-        Ok(comment(schema, int(&args[0]), 0).filter(|_| is_class).into())
+    function("obj_description", &[Oid, Name], Text, |listing, args| {
+        Ok(comment(listing, args.get(1).map(text), int(&args[0]), 0).into())
     })
     .last_optional(),
-    function("col_description", &[Oid, Int4], Text, |schema, args| {
-        Ok(comment(schema, int(&args[0]), int(&args[1])).into())
+    function("col_description", &[Oid, Int4], Text, |listing, args| {
+        Ok(comment(listing, Some("pg_class"), int(&args[0]), int(&args[1])).into())
     }),
     function("shobj_description", &[Oid, Name], Text, NULL),
     function("pg_get_triggerdef pg_get_ruledef", &[Oid, Bool], Text, NULL).last_optional(),
@@ -115,6 +126,7 @@ pub static FUNCTIONS: &[Function] = &[
     function("pg_function_is_visible pg_collation_is_visible", &[Oid], Bool, NULL),
     function("pg_partition_ancestors", &[RegClass], RegClass, NULL),
     function("pg_relation_is_publishable", &[RegClass], Bool, |_, _| Ok(false.into())),
+    function("pg_is_other_temp_schema", &[Oid], Bool, |_, _| Ok(false.into())),
     function("pg_my_temp_schema", &[], Oid, |_, _| Ok(0.into())),
 ];
 
@@ -126,16 +138,26 @@ fn text(value: &Value) -> &str {
     value.as_str().unwrap_or_default()
 }
 
-fn comment(schema: Schema<'_>, oid: i64, column: i64) -> Option<&str> {
-    let table = schema.relation(oid)?.as_table()?;
-    comments(table).find(|(number, _)| *number == column).map(|(_, text)| text)
+/// `class` is the name of the catalog that lists the object.
+fn comment<'a>(
+    listing: Listing<'a>,
+    class: Option<&str>,
+    oid: i64,
+    column: i64,
+) -> Option<&'a str> {
+    let class = class.map(|name| listing.class_named(name));
+    let is_it = |it: &Comment| {
+        (it.oid, it.column) == (oid, column) && class.is_none_or(|class| class == Some(it.class))
+    };
+    listing.comments_near(oid).into_iter().find(is_it).map(|it| it.text)
 }
 
 /// The whole statement, or with a number above zero, that column's name.
-fn index_definition(schema: Schema, args: &[Value]) -> Result<Value> {
-    let Some((table, index)) = schema.index(int(&args[0])) else { return Ok(Value::Null) };
+fn index_definition(listing: Listing, args: &[Value]) -> Result<Value> {
+    let Some((table, index)) = listing.index(int(&args[0])) else { return Ok(Value::Null) };
     Ok(match args.get(1).map_or(0, int) {
-        0 => definitions::index(table, &index, args.get(2).is_some_and(Value::is_true)).into(),
+        0 => definitions::index(listing, table, &index, args.get(2).is_some_and(Value::is_true))
+            .into(),
         number => {
             let place = usize::try_from(number - 1).ok().and_then(|at| index.columns.get(at));
             let name = place.map(|&place| quote_identifier(&table.columns[place].name));
@@ -144,26 +166,13 @@ fn index_definition(schema: Schema, args: &[Value]) -> Result<Value> {
     })
 }
 
-fn serial_sequence(schema: Schema, args: &[Value]) -> Result<Value> {
-    let relation = schema.relation(schema.existing_class(text(&args[0]))?);
-    let mut all =
-        relation.and_then(|found| found.as_table()).into_iter().flat_map(|t| sequences(t));
-    let found = all.find(|sequence| sequence.column.name == text(&args[1]));
-    Ok(found.map(|sequence| format!("public.{}", quote_identifier(&sequence.name()))).into())
-}
-
-/// Whether the session's role holds any of the listed privileges today.
-fn has_table_privilege(schema: Schema, args: &[Value]) -> Result<Value> {
-    let oid = int(&args[0]);
-    let Some(relation) = schema.relation(oid) else { return Ok(Value::Null) };
-    let mut is_held = false;
-    for name in text(&args[1]).split(',').map(str::trim) {
-        let privilege = Privileges::from_name(&name.to_ascii_uppercase()).ok_or_else(|| {
-            SqlError::invalid_parameter(format!("unrecognized privilege type: \"{name}\""))
-        })?;
-        is_held |= schema.today.allows(schema.role, relation.id(), privilege);
-    }
-    Ok(is_held.into())
+fn serial_sequence(listing: Listing, args: &[Value]) -> Result<Value> {
+    let relation = listing.relation(listing.existing_class(text(&args[0]))?);
+    let name = relation.and_then(|found| found.as_table()).and_then(|table| {
+        let sequence = Sequence::of(table, &table.columns[table.place(text(&args[1]))?])?;
+        Some(QualifiedName::new(&table.schema, sequence.name).quoted())
+    });
+    Ok(name.into())
 }
 
 /// In the smallest unit that needs fewer than 10,240, rounded half away from zero.

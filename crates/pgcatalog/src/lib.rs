@@ -6,18 +6,26 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
+mod comments;
 mod definitions;
+mod dump;
 mod functions;
 mod names;
+mod namespaces;
 mod objects;
+mod privileges;
+mod procedures;
+mod sequences;
 mod tables;
 
-use daybook_catalog::{Catalog, RoleId};
-use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
+use daybook_catalog::{Catalog, RoleId, SearchPath};
+use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, VirtualTable};
 use daybook_value::{Result, Value};
 
+pub use crate::dump::Dump;
 use crate::functions::FUNCTIONS;
 pub use crate::names::{Names, classes_of, public_class};
+pub use crate::sequences::Sequence;
 use crate::tables::TABLES;
 
 /// The ids of this crate's tables and functions start here, clear of any other host's.
@@ -58,6 +66,10 @@ impl Extensions for PgCatalog {
         })
     }
 
+    fn hides_column(&self, table: u32, place: usize) -> bool {
+        table.checked_sub(FIRST_ID).is_some_and(|table| place >= TABLES[table as usize].shown)
+    }
+
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
         let wanted = (schema.unwrap_or("pg_catalog"), name);
         views().find(|(name, _)| *name == wanted).map(|(_, query)| query)
@@ -74,22 +86,27 @@ fn views() -> impl Iterator<Item = ((&'static str, &'static str), &'static str)>
 
 /// What one role may see of the catalog at one position.
 #[derive(Clone, Copy)]
-pub struct Schema<'a> {
+pub struct Listing<'a> {
     /// The catalog at the position read.
     pub catalog: &'a Catalog,
     /// The catalog whose privileges apply.
     pub today: &'a Catalog,
     pub role: RoleId,
+    /// The one in effect.
+    pub path: &'a SearchPath,
     /// `None` where only names are asked for.
-    pub views: Option<&'a dyn ViewTexts>,
+    pub server: Option<&'a dyn Server>,
+    /// Set for pg_dump.
+    pub dump: Option<Dump>,
 }
 
-/// A view may name whatever its host has, so only the host can work out its definition.
-pub trait ViewTexts: Sync {
-    fn text_of(&self, view: &daybook_catalog::View) -> Result<Option<String>>;
+/// A definition may name whatever its server has, so it can be worked out only with that.
+pub trait Server: Sync {
+    fn names(&self) -> &dyn Extensions;
+    fn edition(&self) -> Result<Edition>;
 }
 
-impl Host for Schema<'_> {
+impl Host for Listing<'_> {
     fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
         if args.iter().any(Value::is_null) {
             return Ok(Value::Null);
@@ -104,7 +121,7 @@ impl Host for Schema<'_> {
         _: &Bounds,
         emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
     ) -> Result<()> {
-        for row in TABLES[(id - FIRST_ID) as usize].rows(*self) {
+        for row in TABLES[(id - FIRST_ID) as usize].rows(*self)? {
             if !emit(&row)? {
                 break;
             }

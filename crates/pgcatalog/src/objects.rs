@@ -7,31 +7,34 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use daybook_catalog::{
-    Check, Column, Constraint as KeyKind, ForeignKey, Identity, Index, Privileges, Relation, Role,
-    RoleId, Table, Timing,
+    Check, Column, Constraint as KeyKind, ForeignKey, Index, Privileges, Relation, Role, RoleId,
+    Table, Timing, View, spaces,
 };
 use daybook_format::Space;
-use daybook_value::quote_identifier;
 
-use crate::Schema;
+use crate::Listing;
 
 pub type Oid = i64;
 
-pub const PG_CATALOG: Oid = 11;
-pub const PUBLIC: Oid = 2200;
-/// Drivers know an array type by this input function.
-pub const ARRAY_IN: Oid = 750;
-pub const NAMESPACES: [(Oid, &str); 4] = [
-    (PG_CATALOG, "pg_catalog"),
-    (PUBLIC, "public"),
-    (13000, "information_schema"),
-    (13001, "daybook"),
-];
+/// The catalogs that list each kind of object.
+pub mod class {
+    use super::Oid;
+
+    pub const RELATION: Oid = 1259;
+    pub const DEFAULT: Oid = 2604;
+    pub const CONSTRAINT: Oid = 2606;
+    pub const NAMESPACE: Oid = 2615;
+    pub const RULE: Oid = 2618;
+}
 
 /// The last byte of the OID of the index that a table's own key stands for.
 const OWN_KEY: Oid = 1;
 /// The last byte of the OID of a table's first constraint. A table has at most 193.
 const FIRST_CONSTRAINT: Oid = 2;
+/// The last byte of the OID of the rule that a view's query stands for.
+pub const RULE: Oid = 254;
+/// The last byte of a default's OID. A table may have too many for one byte, so the rest is a count.
+const DEFAULT: Oid = 255;
 /// With this, the administrator has the OID of PostgreSQL's first superuser.
 const ROLE_OFFSET: Oid = 9;
 
@@ -39,7 +42,7 @@ pub fn oid_of(space: Space) -> Oid {
     Oid::from(space.0) << 8
 }
 
-fn space_of(oid: Oid) -> Space {
+pub fn space_of(oid: Oid) -> Space {
     Space((oid >> 8) as u32)
 }
 
@@ -102,48 +105,14 @@ pub fn constraints(table: &Table) -> impl Iterator<Item = (Oid, Constraint<'_>)>
     (oid_of(table.id) + FIRST_CONSTRAINT..).zip(keys.chain(checks).chain(foreign))
 }
 
-/// An identity column's counter, which tools know as a sequence.
-pub struct Sequence<'a> {
-    pub table: &'a Table,
-    pub column: &'a Column,
-    pub identity: Identity,
+pub fn has_default(column: &Column) -> bool {
+    column.default.is_some() || column.identity.is_some_and(|identity| identity.is_serial)
 }
 
-impl Sequence<'_> {
-    pub fn name(&self) -> String {
-        self.table.sequence_name(self.column).unwrap_or_default().into_owned()
-    }
-
-    /// It changes with a restart.
-    pub fn oid(&self) -> Oid {
-        oid_of(self.identity.counter)
-    }
-}
-
-pub fn sequences(table: &Table) -> impl Iterator<Item = Sequence<'_>> {
-    let sequence = move |column| Some(Sequence { table, column, identity: column.identity? });
-    table.columns.iter().filter_map(sequence)
-}
-
-/// A table's comments, each with the [`attnum`] of its column, or 0 for the table's own.
-pub fn comments(table: &Table) -> impl Iterator<Item = (i64, &str)> {
-    let columns = table.columns.iter().map(|column| (attnum(column), &column.comment));
-    let all = [(0, &table.comment)].into_iter().chain(columns);
-    all.filter_map(|(number, text)| Some((number, text.as_deref()?)))
-}
-
-/// A column's default as tools expect it, which for a serial column is a call of `nextval`.
-pub fn default_of(table: &Table, column: &Column) -> Option<String> {
-    let serial = column.identity.filter(|identity| identity.is_serial);
-    let name = serial.and_then(|_| table.sequence_name(column));
-    let literal = name.map(|name| quote_identifier(&name).replace('\'', "''"));
-    literal.map(|name| format!("nextval('{name}'::regclass)")).or_else(|| column.default.clone())
-}
-
-impl<'a> Schema<'a> {
+impl<'a> Listing<'a> {
     /// A role sees the tables and views on which it holds any privilege today.
     pub(crate) fn sees(self, relation: Space) -> bool {
-        Privileges::all().iter().any(|one| self.today.allows(self.role, relation, one))
+        Privileges::all().iter().any(|one| self.today.holds(self.role, relation, one))
     }
 
     pub(crate) fn relations(self) -> impl Iterator<Item = &'a Relation> {
@@ -154,8 +123,12 @@ impl<'a> Schema<'a> {
         self.relations().filter_map(|relation| Some(&**relation.as_table()?))
     }
 
+    pub(crate) fn views(self) -> impl Iterator<Item = &'a View> {
+        self.relations().filter_map(|relation| Some(&**relation.as_view()?))
+    }
+
     /// The table or view that has this OID, or whose key or constraint does.
-    fn holder(self, oid: Oid) -> Option<&'a Relation> {
+    pub(crate) fn holder(self, oid: Oid) -> Option<&'a Relation> {
         self.catalog.relation_by_id(space_of(oid)).filter(|relation| self.sees(relation.id()))
     }
 
@@ -163,9 +136,11 @@ impl<'a> Schema<'a> {
         self.holder(oid).filter(|relation| oid_of(relation.id()) == oid)
     }
 
-    /// How the sequence with this OID counts.
-    pub fn identity(self, oid: Oid) -> Option<Identity> {
-        self.tables().flat_map(sequences).find(|it| it.oid() == oid).map(|it| it.identity)
+    /// The columns that have a default. Their OIDs hold only for one position and role.
+    pub(crate) fn defaults(self) -> impl Iterator<Item = (Oid, &'a Table, &'a Column)> {
+        let all = self.tables().flat_map(|table| table.columns.iter().map(move |it| (table, it)));
+        let numbered = all.filter(|(_, column)| has_default(column)).zip(spaces::FIRST_USER.0..);
+        numbered.map(|((table, column), count)| (oid_of(Space(count)) + DEFAULT, table, column))
     }
 
     pub(crate) fn index(self, oid: Oid) -> Option<(&'a Table, Cow<'a, Index>)> {

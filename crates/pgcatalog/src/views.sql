@@ -1,23 +1,31 @@
 -- The views over the tables in tables/. Each starts on a line of its own, which ends in AS.
 
 CREATE VIEW pg_catalog.pg_tables AS
-SELECT 'public'::name AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner,
+SELECT pg_schema_name(relnamespace) AS schemaname, relname AS tablename,
+       pg_get_userbyid(relowner) AS tableowner,
        NULL::name AS tablespace, relhasindex AS hasindexes, false AS hasrules,
        false AS hastriggers, false AS rowsecurity
 FROM pg_class WHERE relkind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS
-SELECT 'public'::name AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
+SELECT pg_schema_name(relnamespace) AS schemaname, relname AS viewname,
+       pg_get_userbyid(relowner) AS viewowner,
        pg_get_viewdef(oid) AS definition
 FROM pg_class WHERE relkind = 'v';
 
+CREATE VIEW pg_catalog.pg_matviews AS
+SELECT schemaname, viewname AS matviewname, viewowner AS matviewowner, NULL::name AS tablespace,
+       false AS hasindexes, false AS ispopulated, definition
+FROM pg_views WHERE false;
+
 CREATE VIEW pg_catalog.pg_indexes AS
-SELECT 'public'::name AS schemaname, t.relname AS tablename, i.relname AS indexname,
+SELECT pg_schema_name(t.relnamespace) AS schemaname, t.relname AS tablename, i.relname AS indexname,
        NULL::name AS tablespace, pg_get_indexdef(i.oid) AS indexdef
 FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
 
 CREATE VIEW pg_catalog.pg_statio_all_tables AS
-SELECT oid AS relid, 'public'::name AS schemaname, relname FROM pg_class WHERE relkind = 'r';
+SELECT oid AS relid, pg_schema_name(relnamespace) AS schemaname,
+       relname FROM pg_class WHERE relkind = 'r';
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
@@ -31,7 +39,8 @@ SELECT 'daybook'::name AS catalog_name, nspname AS schema_name,
 FROM pg_namespace;
 
 CREATE VIEW information_schema.tables AS
-SELECT 'daybook'::name AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
+       relname AS table_name,
        CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
        CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
 FROM pg_class WHERE relkind IN ('r', 'v');
@@ -43,7 +52,8 @@ SELECT 'daybook'::name AS table_catalog, schemaname AS table_schema, viewname AS
 FROM pg_views;
 
 CREATE VIEW information_schema.columns AS
-SELECT 'daybook'::name AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
+       relname AS table_name,
        attname AS column_name, attnum::int4 AS ordinal_position, adbin AS column_default,
        CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
        CASE WHEN typelem <> 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END AS data_type,
@@ -76,8 +86,9 @@ LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
 WHERE relkind IN ('r', 'v');
 
 CREATE VIEW information_schema.table_constraints AS
-SELECT 'daybook'::name AS constraint_catalog, 'public'::name AS constraint_schema,
-       conname AS constraint_name, 'daybook'::name AS table_catalog, 'public'::name AS table_schema,
+SELECT 'daybook'::name AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
+       conname AS constraint_name, 'daybook'::name AS table_catalog,
+       pg_schema_name(relnamespace) AS table_schema,
        relname AS table_name,
        CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'c' THEN 'CHECK'
                     ELSE 'FOREIGN KEY'
@@ -88,13 +99,14 @@ SELECT 'daybook'::name AS constraint_catalog, 'public'::name AS constraint_schem
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid;
 
 CREATE VIEW information_schema.check_constraints AS
-SELECT 'daybook'::name AS constraint_catalog, 'public'::name AS constraint_schema,
+SELECT 'daybook'::name AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
        conname AS constraint_name, '(' || conbin || ')' AS check_clause
 FROM pg_constraint WHERE contype = 'c';
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT 'daybook'::name AS constraint_catalog, 'public'::name AS constraint_schema,
-       conname AS constraint_name, 'daybook'::name AS table_catalog, 'public'::name AS table_schema,
+SELECT 'daybook'::name AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
+       conname AS constraint_name, 'daybook'::name AS table_catalog,
+       pg_schema_name(relnamespace) AS table_schema,
        relname AS table_name, attname AS column_name,
        array_position(conkey, attnum) AS ordinal_position,
        CASE contype WHEN 'f' THEN array_position(conkey, attnum)
@@ -105,9 +117,10 @@ JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
 WHERE contype IN ('p', 'u', 'f');
 
 CREATE VIEW information_schema.constraint_column_usage AS
-SELECT 'daybook'::name AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
+       relname AS table_name,
        attname AS column_name, 'daybook'::name AS constraint_catalog,
-       'public'::name AS constraint_schema, conname AS constraint_name
+       pg_schema_name(connamespace) AS constraint_schema, conname AS constraint_name
 FROM pg_constraint
 JOIN pg_class c ON c.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END
 JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (coalesce(confkey, conkey));
@@ -115,9 +128,9 @@ JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (coalesce(confkey, conkey
 CREATE VIEW information_schema.referential_constraints AS
 WITH actions (letter, words) AS
   (VALUES ('a', 'NO ACTION'), ('r', 'RESTRICT'), ('c', 'CASCADE'), ('n', 'SET NULL'))
-SELECT 'daybook'::name AS constraint_catalog, 'public'::name AS constraint_schema,
+SELECT 'daybook'::name AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
        conname AS constraint_name, 'daybook'::name AS unique_constraint_catalog,
-       'public'::name AS unique_constraint_schema, relname AS unique_constraint_name,
+       pg_schema_name(relnamespace) AS unique_constraint_schema, relname AS unique_constraint_name,
        'NONE' AS match_option, u.words AS update_rule, d.words AS delete_rule
 FROM pg_constraint
 JOIN pg_class i ON i.oid = conindid
@@ -127,7 +140,8 @@ JOIN actions d ON d.letter = confdeltype::text;
 CREATE VIEW information_schema.table_privileges AS
 SELECT pg_get_userbyid(relowner) AS grantor,
        g.grantee,
-       'daybook'::name AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+       'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
+       relname AS table_name,
        privilege AS privilege_type,
        CASE WHEN g.grantee = pg_get_userbyid(relowner) THEN 'YES' ELSE 'NO' END AS is_grantable
 FROM pg_table_grants g JOIN pg_class c ON c.oid = relid;

@@ -80,7 +80,12 @@ impl Job {
                 Position::UNCOMMITTED => Arc::clone(catalog),
                 _ => shared.catalogs.of(&shared.projection.view().latest()).ok()?,
             };
-            Some(Arc::new(Names { catalog: Arc::clone(catalog), today, role }) as _)
+            Some(Arc::new(Names {
+                catalog: Arc::clone(catalog),
+                today,
+                role,
+                path: Default::default(),
+            }) as _)
         });
         Context { names, ..self.context() }
     }

@@ -257,6 +257,14 @@ impl Call {
         self.is_write() || matches!(self.action(), Action::Command(CopyFrom(_) | Execute { .. }))
     }
 
+    /// The cursor's name and the count, if it is a `MOVE`.
+    pub fn as_move(&self) -> Option<(&str, u64)> {
+        match self.action() {
+            Action::Command(Command::Fetch { name, count, is_move: true }) => Some((name, *count)),
+            _ => None,
+        }
+    }
+
     pub(crate) fn locks_rows(&self) -> bool {
         matches!(self.action(), Action::Planned(source) if source.locks_rows)
     }

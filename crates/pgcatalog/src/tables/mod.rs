@@ -2,21 +2,29 @@
 //!
 //! A table's columns are declared as `name type`, or as `name type = text` if every row has the
 //! same value. Its function gives the other columns, in order.
+//!
+//! `*` leaves out the columns after a semicolon, and `tableoid`. A column that is added to a released
+//! table goes there, since a stored view's `*` must keep its columns.
 
 mod absent;
+mod dependencies;
 mod relations;
 mod roles;
 mod types;
 
 use std::sync::LazyLock;
 
-use daybook_value::{Context, Type, Value, text};
+use daybook_value::{Context, Result, Type, Value, text};
 
-use crate::Schema;
+use crate::Listing;
 use crate::objects::Oid;
 
 type Row = Vec<Value>;
-type Rows<'a> = Box<dyn Iterator<Item = Row> + 'a>;
+type Rows<'a> = Result<Box<dyn Iterator<Item = Row> + 'a>>;
+
+fn rows<'a>(all: impl IntoIterator<Item = Row, IntoIter: 'a>) -> Rows<'a> {
+    Ok(Box::new(all.into_iter()))
+}
 
 macro_rules! row {
     ($($value:expr),* $(,)?) => { vec![$(daybook_value::Value::from($value)),*] };
@@ -28,14 +36,16 @@ struct Declaration {
     /// The one that it has in PostgreSQL.
     oid: Oid,
     columns: &'static str,
-    rows: fn(Schema<'_>) -> Rows<'_>,
+    rows: fn(Listing<'_>) -> Rows<'_>,
 }
 
 pub struct Table {
     pub name: &'static str,
     pub oid: Oid,
     pub columns: Vec<Column>,
-    rows: fn(Schema<'_>) -> Rows<'_>,
+    /// How many of them `*` gives.
+    pub shown: usize,
+    rows: fn(Listing<'_>) -> Rows<'_>,
 }
 
 pub struct Column {
@@ -45,10 +55,13 @@ pub struct Column {
 }
 
 pub static TABLES: LazyLock<Vec<Table>> = LazyLock::new(|| {
-    let all = [relations::TABLES, roles::TABLES, types::TABLES, absent::TABLES];
+    let all =
+        [relations::TABLES, roles::TABLES, types::TABLES, dependencies::TABLES, absent::TABLES];
     let table = |&Declaration { name, oid, columns, rows }| {
-        let columns = columns.split(',').map(|column| Column::parse(column.trim())).collect();
-        Table { name, oid, columns, rows }
+        let shown = columns.split(';').take(1).flat_map(|first| first.split(',')).count();
+        let own = Column { name: "tableoid", ty: Type::Oid, constant: Some(oid.into()) };
+        let columns = columns.split([',', ';']).map(Column::parse).chain([own]).collect();
+        Table { name, oid, columns, shown, rows }
     };
     all.into_iter().flatten().map(table).collect()
 });
@@ -71,14 +84,14 @@ impl Column {
 }
 
 impl Table {
-    pub fn rows<'a>(&'a self, schema: Schema<'a>) -> impl Iterator<Item = Row> {
-        (self.rows)(schema).map(|given| {
+    pub fn rows<'a>(&'a self, listing: Listing<'a>) -> Rows<'a> {
+        rows((self.rows)(listing)?.map(|given| {
             let mut given = given.into_iter();
             let value = |column: &Column| column.constant.clone().or_else(|| given.next());
             let row: Option<Row> = self.columns.iter().map(value).collect();
             let row = row.filter(|_| given.next().is_none());
             row.unwrap_or_else(|| panic!("a row of {} has the wrong length", self.name))
-        })
+        }))
     }
 }
 
@@ -87,6 +100,6 @@ fn array<T: Into<Value>>(items: impl IntoIterator<Item = T>) -> Value {
 }
 
 /// One row, all of constants.
-fn single(_: Schema<'_>) -> Rows<'_> {
-    Box::new(std::iter::once(Vec::new()))
+fn single(_: Listing<'_>) -> Rows<'_> {
+    rows([Vec::new()])
 }

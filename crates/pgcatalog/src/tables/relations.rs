@@ -4,31 +4,31 @@ use std::ops::ControlFlow;
 
 use daybook_catalog::{Column, Constraint as KeyKind, Index, Relation, Table, Timing};
 use daybook_query::{ast, identifier, is_value_word, parse_expr};
-use daybook_value::Value;
+use daybook_value::{Result, Value};
 
-use super::roles::acl;
 use super::types::{DEFAULT_OPCLASS, collation, storage};
-use super::{Declaration, Row, Rows, array, row};
-use crate::Schema;
-use crate::definitions::action;
+use super::{Declaration, Row, Rows, array, row, rows};
+use crate::definitions::{self, action};
 use crate::objects::{
-    Constraint, Oid, Sequence, attnum, comments, default_of, index_oid, indexes, oid_of, role_oid,
-    sequences,
+    Constraint, Oid, attnum, class, has_default, index_oid, indexes, oid_of, role_oid,
 };
+use crate::sequences::sequences;
+use crate::{Listing, Sequence};
 
 pub(super) const TABLES: &[Declaration] = &[
     Declaration {
         name: "pg_class",
-        oid: 1259,
-        columns: "oid oid, relname name, relnamespace oid = 2200, reltype oid = 0,
+        oid: class::RELATION,
+        columns: "oid oid, relname name, relnamespace oid, reltype oid = 0,
             reloftype oid = 0, relowner oid, relam oid, reltablespace oid = 0, relpages int4 = 0,
             reltuples float4 = -1, reltoastrelid oid = 0, relhasindex bool, relisshared bool = f,
             relpersistence char = p, relkind char, relnatts int2, relchecks int2,
             relhasrules bool = f, relhastriggers bool, relhassubclass bool = f,
             relrowsecurity bool = f, relforcerowsecurity bool = f, relispopulated bool = t,
             relreplident char = d, relispartition bool = f, relacl text[],
-            reloptions text[] = null, relpartbound text = null",
-        rows: |schema| Box::new(schema.relations().flat_map(move |it| classes(schema, it))),
+            reloptions text[] = null, relpartbound text = null; relallvisible int4 = 0,
+            relfrozenxid oid = 0, relminmxid oid = 0",
+        rows: |listing| rows(listing.relations().flat_map(move |it| classes(listing, it))),
     },
     Declaration {
         name: "pg_attribute",
@@ -36,15 +36,15 @@ pub(super) const TABLES: &[Declaration] = &[
         columns: "attrelid oid, attname name, atttypid oid, attstattarget int4 = -1, attlen int2,
             attnum int2, attndims int4 = 0, atttypmod int4, attstorage char, attcompression char =,
             attnotnull bool, atthasdef bool, atthasmissing bool = f, attidentity char,
-            attgenerated char =, attisdropped bool = f, attislocal bool = t, attinhcount int4 = 0,
+            attgenerated char =, attisdropped bool, attislocal bool = t, attinhcount int4 = 0,
             attcollation oid, attacl text[] = null, attoptions text[] = null,
-            attfdwoptions text[] = null",
-        rows: |schema| Box::new(schema.relations().flat_map(attributes)),
+            attfdwoptions text[] = null; attalign char = i, attmissingval text[] = null",
+        rows: |listing| rows(listing.relations().flat_map(attributes)),
     },
     Declaration {
         name: "pg_attrdef",
-        oid: 2604,
-        columns: "adrelid oid, adnum int2, adbin text",
+        oid: class::DEFAULT,
+        columns: "adrelid oid, adnum int2, adbin text; oid oid",
         rows: defaults,
     },
     Declaration {
@@ -55,21 +55,21 @@ pub(super) const TABLES: &[Declaration] = &[
             indimmediate bool = t, indisclustered bool = f, indisvalid bool, indisready bool = t,
             indislive bool = t, indisreplident bool = f, indkey int2vector, indcollation oid[],
             indclass oid[], indoption int2vector, indexprs text = null, indpred text = null",
-        rows: |schema| {
-            Box::new(schema.tables().flat_map(|t| indexes(t).map(|index| index_row(t, &index))))
+        rows: |listing| {
+            rows(listing.tables().flat_map(|t| indexes(t).map(|index| index_row(t, &index))))
         },
     },
     Declaration {
         name: "pg_constraint",
-        oid: 2606,
+        oid: class::CONSTRAINT,
         columns: "oid oid, conrelid oid, convalidated bool, condeferrable bool, condeferred bool,
-            conname name, connamespace oid = 2200, contype char, contypid oid = 0,
+            conname name, connamespace oid, contype char, contypid oid = 0,
             conindid oid, conparentid oid = 0, conislocal bool = t, coninhcount int4 = 0,
             connoinherit bool = f, conkey int2[], conbin text, confrelid oid, confupdtype char,
             confdeltype char, confmatchtype char, confkey int2[]",
-        rows: |schema| {
-            Box::new(schema.tables().flat_map(move |table| {
-                schema.constraints(table).map(move |found| constraint_row(schema, table, found))
+        rows: |listing| {
+            rows(listing.tables().flat_map(move |table| {
+                listing.constraints(table).map(move |found| constraint_row(listing, table, found))
             }))
         },
     },
@@ -78,29 +78,14 @@ pub(super) const TABLES: &[Declaration] = &[
         oid: 2224,
         columns: "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8,
             seqmin int8, seqcache int8 = 1, seqcycle bool = f",
-        rows: |schema| Box::new(schema.tables().flat_map(sequences).map(sequence_row)),
-    },
-    // Only of sequences on their columns.
-    Declaration {
-        name: "pg_depend",
-        oid: 2608,
-        columns: "classid oid = 1259, objid oid, objsubid int4 = 0, refclassid oid = 1259,
-            refobjid oid, refobjsubid int4, deptype char",
-        rows: |schema| {
-            Box::new(schema.tables().flat_map(sequences).map(|it| {
-                let kind = if it.identity.is_serial { "a" } else { "i" };
-                row![it.oid(), oid_of(it.table.id), attnum(it.column), kind]
-            }))
-        },
+        rows: |listing| rows(listing.sequences().map(sequence_row)),
     },
     Declaration {
         name: "pg_description",
         oid: 2609,
-        columns: "objoid oid, classoid oid = 1259, objsubid int4, description text",
-        rows: |schema| {
-            Box::new(schema.tables().flat_map(|table| {
-                comments(table).map(|(number, text)| row![oid_of(table.id), number, text])
-            }))
+        columns: "objoid oid, classoid oid, objsubid int4, description text",
+        rows: |listing| {
+            rows(listing.comments().map(|it| row![it.oid, it.class, it.column, it.text]))
         },
     },
 ];
@@ -109,29 +94,35 @@ const BTREE: Oid = 403;
 /// `indoption` for `DESC NULLS FIRST`.
 const DESCENDING: i64 = 3;
 
-fn classes(schema: Schema, relation: &Relation) -> Vec<Row> {
-    let (id, name) = (relation.id(), relation.name());
-    let (owner, acl) = (role_oid(schema.catalog.owner(id)), acl(schema, id));
-    let sequence =
-        |oid, name: &str| row![oid, name, owner, 0, false, "S", 3, 0, false, Value::Null];
-    let table = match relation {
-        Relation::Table(table) => table,
-        Relation::View(view) => {
-            let width = view.columns.len() as i64;
-            return vec![row![oid_of(id), name, owner, 0, false, "v", width, 0, false, acl]];
+fn classes(listing: Listing, relation: &Relation) -> Vec<Row> {
+    let (id, namespace) = (relation.id(), listing.namespace_of(relation.schema()));
+    let owner = role_oid(listing.catalog.owner(id));
+    let class = |oid, name: &str, rest| [row![oid, name, namespace, owner], rest].concat();
+    let mut all = Vec::new();
+    match relation {
+        Relation::Table(table) => {
+            let (width, checks) = (i64::from(table.width), table.checks.len() as i64);
+            let is_indexed = indexes(table).next().is_some();
+            // psql looks for foreign keys, in either direction, only where there may be triggers.
+            let own = row![0, is_indexed, "r", width, checks, true, listing.acl(id)];
+            all.push(class(oid_of(id), &table.name, own));
+            all.extend(indexes(table).map(|index| {
+                let own =
+                    row![BTREE, false, "i", index.columns.len() as i64, 0, false, Value::Null];
+                class(index_oid(id, index.space), &index.name, own)
+            }));
         }
-        Relation::Sequence(_) => return vec![sequence(oid_of(id), name)],
-    };
-    let (width, checks) = (i64::from(table.width), table.checks.len() as i64);
-    let is_indexed = indexes(table).next().is_some();
-    // psql looks for foreign keys, in either direction, only where there may be triggers.
-    let own = row![oid_of(id), name, owner, 0, is_indexed, "r", width, checks, true, acl];
-    let indexes = indexes(table).map(|index| {
-        let (oid, width) = (index_oid(id, index.space), index.columns.len() as i64);
-        row![oid, &*index.name, owner, BTREE, false, "i", width, 0, false, Value::Null]
-    });
-    let sequences = sequences(table).map(|it| sequence(it.oid(), &it.name()));
-    [own].into_iter().chain(indexes).chain(sequences).collect()
+        Relation::View(view) => {
+            let own = row![0, false, "v", view.columns.len() as i64, 0, false, listing.acl(id)];
+            all.push(class(oid_of(id), &view.name, own));
+        }
+        Relation::Sequence(_) => {}
+    }
+    all.extend(sequences(relation).into_iter().map(|it| {
+        let acl = it.identity.filter(|it| it.is_serial).map(|_| listing.serial_acl(id));
+        class(it.oid, &it.name, row![0, false, "S", 3, 0, false, acl])
+    }));
+    all
 }
 
 fn attributes(relation: &Relation) -> Vec<Row> {
@@ -145,7 +136,12 @@ fn attributes(relation: &Relation) -> Vec<Row> {
             (0..).zip(&view.columns).map(|(cell, c)| bare(oid, (cell, &c.name, c.ty))).collect()
         }
         Relation::Table(table) => {
-            let mut rows: Vec<_> = table.columns.iter().map(|c| attribute_row(oid, c)).collect();
+            let mut rows = Vec::new();
+            for column in &table.columns {
+                let gap = rows.len() as i64 + 1..attnum(column);
+                rows.extend(gap.map(|number| dropped_row(oid, number)));
+                rows.push(attribute_row(oid, column));
+            }
             for index in indexes(table) {
                 let oid = index_oid(table.id, index.space);
                 let columns = (0..).zip(index.columns.iter().map(|&place| &table.columns[place]));
@@ -157,8 +153,7 @@ fn attributes(relation: &Relation) -> Vec<Row> {
 }
 
 fn attribute_row(relation: Oid, column: &Column) -> Row {
-    let (ty, is_serial) = (column.ty, column.identity.is_some_and(|identity| identity.is_serial));
-    let identity = column.identity.filter(|_| !is_serial);
+    let (ty, identity) = (column.ty, column.identity.filter(|identity| !identity.is_serial));
     row![
         relation,
         &*column.name,
@@ -168,17 +163,25 @@ fn attribute_row(relation: Oid, column: &Column) -> Row {
         ty.typmod(),
         storage(ty),
         column.not_null,
-        column.default.is_some() || is_serial,
+        has_default(column),
         identity.map_or("", |identity| if identity.always { "a" } else { "d" }),
+        false,
         collation(ty),
     ]
 }
 
-fn defaults(schema: Schema<'_>) -> Rows<'_> {
-    Box::new(schema.tables().flat_map(|table| {
-        let row = |c: &Column| Some(row![oid_of(table.id), attnum(c), default_of(table, c)?]);
-        table.columns.iter().filter_map(row)
-    }))
+/// A cell that no column has any more. pg_dump stops at a gap in the numbers.
+fn dropped_row(relation: Oid, number: i64) -> Row {
+    let name = format!("........pg.dropped.{number}........");
+    row![relation, name, 0, -1, number, -1, "p", false, false, "", true, 0]
+}
+
+fn defaults(listing: Listing<'_>) -> Rows<'_> {
+    let all = listing.defaults().map(|(oid, table, column)| {
+        let text = definitions::default(listing, table, column)?;
+        Ok(row![oid_of(table.id), attnum(column), text, oid])
+    });
+    rows(all.collect::<Result<Vec<_>>>()?)
 }
 
 fn attnums(table: &Table, places: &[usize]) -> Value {
@@ -218,26 +221,27 @@ fn index_row(table: &Table, index: &Index) -> Row {
     ]
 }
 
-fn constraint_row(schema: Schema, table: &Table, (oid, constraint): (Oid, Constraint)) -> Row {
+fn constraint_row(listing: Listing, table: &Table, (oid, constraint): (Oid, Constraint)) -> Row {
     let (is_valid, timing) = (constraint.is_valid(), constraint.timing());
     let is_deferred = timing == Timing::InitiallyDeferred;
+    let namespace = listing.namespace_of(&table.schema);
     let not_foreign = row![0, " ", " ", " ", Value::Null];
     let (own, foreign) = match constraint {
         Constraint::Key(index) => {
             let kind = if index.constraint == Some(KeyKind::PrimaryKey) { "p" } else { "u" };
             let (oid, columns) = (index_oid(table.id, index.space), attnums(table, &index.columns));
-            (row![&*index.name, kind, oid, columns, Value::Null], not_foreign)
+            (row![&*index.name, namespace, kind, oid, columns, Value::Null], not_foreign)
         }
-        Constraint::Check(check) => (
-            row![&*check.name, "c", 0, columns_in(table, &check.expression), &*check.expression],
-            not_foreign,
-        ),
+        Constraint::Check(check) => {
+            let columns = columns_in(table, &check.expression);
+            (row![&*check.name, namespace, "c", 0, columns, &*check.expression], not_foreign)
+        }
         Constraint::Foreign(key) => {
             let index = index_oid(key.parent, key.parent_key);
-            let target = schema.parent(key).map(|(parent, places)| attnums(parent, places));
+            let target = listing.parent(key).map(|(parent, places)| attnums(parent, places));
             let (on_update, on_delete) = (action(key.on_update).0, action(key.on_delete).0);
             (
-                row![&*key.name, "f", index, attnums(table, &key.columns), Value::Null],
+                row![&*key.name, namespace, "f", index, attnums(table, &key.columns), Value::Null],
                 row![oid_of(key.parent), on_update, on_delete, "s", target],
             )
         }
@@ -245,8 +249,7 @@ fn constraint_row(schema: Schema, table: &Table, (oid, constraint): (Oid, Constr
     [row![oid, oid_of(table.id), is_valid, !timing.is_fixed(), is_deferred], own, foreign].concat()
 }
 
-fn sequence_row(Sequence { column, identity, .. }: Sequence) -> Row {
-    let (start, max) =
-        (identity.start, column.ty.integer_range().map_or(i64::MAX, |range| range.1));
-    row![oid_of(identity.counter), column.ty.oid(), start, identity.increment, max, start.min(1)]
+fn sequence_row(it: Sequence) -> Row {
+    let (least, greatest) = it.bounds();
+    row![it.oid, it.ty.oid(), it.start, it.increment, greatest, least]
 }

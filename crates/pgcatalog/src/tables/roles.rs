@@ -1,22 +1,23 @@
 //! Roles, and their grants. No password verifier is ever shown.
 
-use daybook_catalog::{Privileges, Role, RoleId, spaces};
-use daybook_format::Space;
-use daybook_value::{Value, quote_identifier};
+use daybook_catalog::{PUBLIC, Role, RoleId};
+use daybook_value::{SqlError, SqlState, Value};
 
-use super::{Declaration, Row, Rows, array, row};
-use crate::Schema;
-use crate::objects::{NAMESPACES, PUBLIC, oid_of, role_oid};
+use super::{Declaration, Row, Rows, array, row, rows};
+use crate::Listing;
+use crate::objects::{class, oid_of, role_oid};
+
+const ROLE: &str = "rolname name, rolsuper bool, rolinherit bool = t, rolcreaterole bool,
+    rolcreatedb bool = f, rolcanlogin bool, rolreplication bool = f,
+    rolconnlimit int4 = -1, rolpassword text = ********, rolvaliduntil timestamptz = null,
+    rolbypassrls bool = f, rolconfig text[], oid oid";
 
 pub(super) const TABLES: &[Declaration] = &[
     Declaration {
         name: "pg_roles",
         oid: 12000,
-        columns: "rolname name, rolsuper bool, rolinherit bool = t, rolcreaterole bool,
-            rolcreatedb bool = f, rolcanlogin bool, rolreplication bool = f,
-            rolconnlimit int4 = -1, rolpassword text = ********, rolvaliduntil timestamptz = null,
-            rolbypassrls bool = f, rolconfig text[], oid oid",
-        rows: |schema| Box::new(schema.roles().map(move |role| role_row(schema, role))),
+        columns: ROLE,
+        rows: |listing| rows(listing.roles().map(move |role| role_row(listing, role))),
     },
     Declaration {
         name: "pg_auth_members",
@@ -26,11 +27,39 @@ pub(super) const TABLES: &[Declaration] = &[
     },
     Declaration {
         name: "pg_namespace",
-        oid: 2615,
-        columns: "oid oid, nspname name, nspowner oid = 10, nspacl text[]",
-        rows: |schema| {
-            let acl = move |oid| (oid == PUBLIC).then(|| acl(schema, spaces::PUBLIC_SCHEMA));
-            Box::new(NAMESPACES.into_iter().map(move |(oid, name)| row![oid, name, acl(oid)]))
+        oid: class::NAMESPACE,
+        columns: "oid oid, nspname name, nspowner oid, nspacl text[]",
+        rows: namespaces,
+    },
+    Declaration {
+        name: "pg_db_role_setting",
+        oid: 2964,
+        columns: "setdatabase oid = 0, setrole oid, setconfig text[]",
+        rows: |listing| {
+            let row = move |role: &Role| Some(row![role_oid(role.id), settings(listing, role)?]);
+            rows(listing.roles().filter_map(row))
+        },
+    },
+    Declaration {
+        name: "pg_authid",
+        oid: 1260,
+        columns: ROLE,
+        rows: |_| {
+            Err(SqlError::unsupported("reading pg_authid, which would have passwords,")
+                .with_hint("Read pg_roles. For pg_dumpall, add --no-role-passwords."))
+        },
+    },
+    // It is empty. But pg_dumpall reads it, and must not succeed with only some of the roles.
+    Declaration {
+        name: "pg_parameter_acl",
+        oid: 6243,
+        columns: "oid oid, parname text, paracl text[]",
+        rows: |listing| match listing.today.is_superuser(listing.role) {
+            true => rows([]),
+            false => {
+                let message = "only a superuser may list all roles and their privileges";
+                Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+            }
         },
     },
     // Daybook's own, beneath `information_schema.table_privileges`.
@@ -42,62 +71,44 @@ pub(super) const TABLES: &[Declaration] = &[
     },
 ];
 
-/// Each privilege's letter, in the order in which PostgreSQL writes them.
-const LETTERS: [(Privileges, char); 7] = [
-    (Privileges::INSERT, 'a'),
-    (Privileges::SELECT, 'r'),
-    (Privileges::UPDATE, 'w'),
-    (Privileges::DELETE, 'd'),
-    (Privileges::TRUNCATE, 'D'),
-    (Privileges::REFERENCES, 'x'),
-    (Privileges::CREATE, 'C'),
-];
-
-fn role_row(schema: Schema, role: &Role) -> Row {
+fn settings(listing: Listing, role: &Role) -> Option<Value> {
     let settings = role.settings.iter().map(|(name, value)| format!("{name}={value}"));
-    let is_shown = !role.settings.is_empty() && schema.acts_as(role.id);
-    let settings = is_shown.then(|| array(settings));
+    (!role.settings.is_empty() && listing.acts_as(role.id)).then(|| array(settings))
+}
+
+fn role_row(listing: Listing, role: &Role) -> Row {
+    let settings = settings(listing, role);
     row![&*role.name, role.superuser, role.superuser, role.login, settings, role_oid(role.id)]
 }
 
-fn memberships(schema: Schema<'_>) -> Rows<'_> {
-    let members = schema.catalog.roles().filter(move |role| schema.acts_as(role.id));
-    Box::new(members.flat_map(move |member| {
-        let groups = member.member_of.iter().filter(move |&&group| schema.acts_as(group));
+fn memberships(listing: Listing<'_>) -> Rows<'_> {
+    let members = listing.catalog.roles().filter(move |role| listing.acts_as(role.id));
+    rows(members.flat_map(move |member| {
+        let groups = member.member_of.iter().filter(move |&&group| listing.acts_as(group));
         groups.map(|&group| row![role_oid(group), role_oid(member.id)])
     }))
 }
 
-/// The owner's privileges, then the grants: all of them for the owner, and for others their own.
-fn grants(schema: Schema<'_>, relation: Space) -> impl Iterator<Item = (RoleId, Privileges)> {
-    let (owner, owns) = (schema.catalog.owner(relation), schema.today.owns(schema.role, relation));
-    let all = match relation {
-        spaces::PUBLIC_SCHEMA => Privileges::CREATE,
-        _ => Privileges::ON_TABLE,
-    };
-    let granted = schema.catalog.access(relation).into_iter().flat_map(|access| &access.grants);
-    let shown =
-        granted.filter(move |(role, _)| **role != owner && (owns || schema.acts_as(**role)));
-    [(owner, all)].into_iter().chain(shown.map(|(&role, &held)| (role, held)))
+/// pg_dump reads these before any relation.
+fn namespaces(listing: Listing<'_>) -> Rows<'_> {
+    listing.check_dump()?;
+    rows(listing.namespaces().map(move |it| {
+        let id = it.schema.map(|schema| schema.id);
+        let owner = id.map_or(RoleId::ADMINISTRATOR, |id| listing.catalog.owner(id));
+        // Even with no grants, since pg_dump takes NULL to mean that `public` is open to all.
+        let acl = id.map(|id| match it.name {
+            PUBLIC => listing.spell(&Vec::from_iter(listing.grants(id))),
+            _ => listing.acl(id),
+        });
+        row![it.oid, it.name, role_oid(owner), acl]
+    }))
 }
 
-/// An array of `grantee=letters/owner`, or NULL if nothing has been granted.
-pub(super) fn acl(schema: Schema, relation: Space) -> Value {
-    let name = |id| schema.catalog.role(id).map(|role| quote_identifier(&role.name));
-    let owner = name(schema.catalog.owner(relation)).unwrap_or_default();
-    let item = |(role, held): (RoleId, Privileges)| {
-        let letters = LETTERS.iter().filter(|(one, _)| held.contains(*one)).map(|one| one.1);
-        format!("{}={}/{owner}", name(role).unwrap_or_default(), String::from_iter(letters))
-    };
-    let items: Vec<_> = grants(schema, relation).map(item).collect();
-    (items.len() > 1).then(|| array(items)).into()
-}
-
-fn table_grants(schema: Schema<'_>) -> Rows<'_> {
-    Box::new(schema.relations().flat_map(move |relation| {
+fn table_grants(listing: Listing<'_>) -> Rows<'_> {
+    rows(listing.relations().flat_map(move |relation| {
         let oid = oid_of(relation.id());
-        grants(schema, relation.id()).flat_map(move |(role, held)| {
-            let grantee = schema.catalog.role(role).map_or("PUBLIC", |role| &role.name);
+        listing.grants(relation.id()).flat_map(move |(role, held)| {
+            let grantee = listing.catalog.role(role).map_or("PUBLIC", |role| &role.name);
             held.iter_names().map(move |(name, _)| row![oid, grantee, name])
         })
     }))

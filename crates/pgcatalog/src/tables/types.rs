@@ -1,9 +1,10 @@
-//! What is the same in every cluster: types, schemas and the one database.
+//! What is the same in every cluster: types and the one database.
 
 use daybook_value::Type;
 
-use super::{Declaration, Row, row, single};
-use crate::objects::{ARRAY_IN, Oid};
+use super::{Declaration, Row, row, rows, single};
+use crate::objects::Oid;
+use crate::procedures::{ARRAY_IN, receiver};
 
 pub(super) const TABLES: &[Declaration] = &[
     Declaration {
@@ -13,8 +14,9 @@ pub(super) const TABLES: &[Declaration] = &[
             typbyval bool, typtype char, typcategory char, typispreferred bool,
             typisdefined bool = t, typdelim char, typrelid oid = 0, typelem oid, typarray oid,
             typinput regproc, typstorage char, typnotnull bool = f, typbasetype oid = 0, typtypmod int4 = -1,
-            typndims int4 = 0, typcollation oid, typdefault text = null, typacl text[] = null",
-        rows: |_| Box::new(Type::all().chain([Type::INT2VECTOR]).map(type_row)),
+            typndims int4 = 0, typcollation oid, typdefault text = null, typacl text[] = null;
+            typreceive regproc, typsend regproc",
+        rows: |_| rows(Type::all().chain([Type::INT2VECTOR]).map(type_row)),
     },
     Declaration {
         name: "pg_database",
@@ -22,25 +24,28 @@ pub(super) const TABLES: &[Declaration] = &[
         columns: "oid oid = 16384, datname name = daybook, datdba oid = 10, encoding int4 = 6,
             datlocprovider char = c, datistemplate bool = f, datallowconn bool = t,
             datconnlimit int4 = -1, dattablespace oid = 1663, datcollate text = C,
-            datctype text = C.UTF-8, daticulocale text = null, datacl text[] = null",
+            datctype text = C.UTF-8, daticulocale text = null, datacl text[] = null;
+            datfrozenxid oid = 0, datminmxid oid = 0, datcollversion text = null",
         rows: single,
     },
     Declaration {
         name: "pg_tablespace",
         oid: 1213,
-        columns: "oid oid = 1663, spcname name = pg_default, spcowner oid = 10",
+        columns: "oid oid = 1663, spcname name = pg_default, spcowner oid = 10;
+            spcacl text[] = null, spcoptions text[] = null",
         rows: single,
     },
     Declaration {
         name: "pg_collation",
         oid: 3456,
-        columns: "oid oid = 100, collname name = default, collnamespace oid = 11",
+        columns: "oid oid = 100, collname name = default, collnamespace oid = 11;
+            collowner oid = 10, collencoding int4 = -1",
         rows: single,
     },
     Declaration {
         name: "pg_am",
         oid: 2601,
-        columns: "oid oid = 403, amname name = btree, amtype char = i",
+        columns: "oid oid = 403, amname name = btree, amtype char = i; amhandler oid = 0",
         rows: single,
     },
     // Every column of every index is ordered in its type's default way.
@@ -48,7 +53,7 @@ pub(super) const TABLES: &[Declaration] = &[
         name: "pg_opclass",
         oid: 2616,
         columns: "oid oid = 10000, opcmethod oid = 403, opcname name = default_ops,
-            opcnamespace oid = 11, opcdefault bool = t",
+            opcnamespace oid = 11, opcdefault bool = t; opcowner oid = 10",
         rows: single,
     },
 ];
@@ -83,5 +88,7 @@ fn type_row(ty: Type) -> Row {
         if ty.is_array() { ARRAY_IN } else { 0 },
         storage(ty),
         collation(ty),
+        receiver(ty),
+        receiver(ty) + 1,
     ]
 }

@@ -51,6 +51,26 @@ pub(super) fn qualified_calls(tokens: &mut [TokenWithSpan]) {
     }
 }
 
+/// Makes `OPERATOR(pg_catalog.=) ANY` an `= ANY`, which is all that the parser knows.
+pub(super) fn qualified_equals(tokens: &mut Vec<TokenWithSpan>) {
+    if !tokens.iter().any(|token| is_word(token, "operator")) {
+        return;
+    }
+    for token in std::mem::take(tokens) {
+        if (is_word(&token, "any") || is_word(&token, "all"))
+            && let [.., word, open, schema, period, sign, close] = &tokens[..]
+            && is_word(word, "operator")
+            && is_word(schema, "pg_catalog")
+            && [open, period, sign, close].map(|it| &it.token)
+                == [&Token::LParen, &Token::Period, &Token::Eq, &Token::RParen]
+        {
+            let sign = sign.clone();
+            tokens.splice(tokens.len() - 6.., [sign]);
+        }
+        tokens.push(token);
+    }
+}
+
 /// Makes `a ISNULL` an `a IS NULL`. The parser would take the word for an alias.
 pub(super) fn is_null(tokens: &mut Vec<TokenWithSpan>) {
     if !tokens.iter().any(|token| is_word(token, "isnull")) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use daybook_runtime::{Instant, block_for};
 use daybook_value::{Result, SqlError, Type, Value};
 
-use super::{SessionFunction, SessionHost, SessionTable, loads, receipt, requests, sessions};
+use super::{SessionFunction, SessionHost, SessionTable, dump, loads, receipt, requests, sessions};
 use crate::job::Job;
 use crate::settings::{POSITION, SERVER_VERSION, Settings};
 
@@ -51,10 +51,11 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
     },
     function(daybook_write::RANDOM_UUID, &[], Type::Uuid, random_uuid),
     function("pg_sequence_last_value", &[Type::RegClass], Type::Int8, |host, args| {
-        let identity = args[0].as_int().and_then(|oid| host.schema().identity(oid));
-        identity.iter().for_each(|it| host.view.depend_on_counter(it.counter));
-        let last = identity.map(|it| daybook_write::last_reserved(host.view.snapshot(), it));
-        Ok(last.transpose()?.flatten().into())
+        let identity = args[0].as_int().and_then(|oid| host.listing().sequence(oid)?.identity);
+        Ok(dump::last_reserved(host, identity)?.into())
+    }),
+    function("pg_export_snapshot", &[], Type::Text, |host, _| {
+        current_setting(host, &[POSITION.into()])
     }),
     sessions::CANCEL,
     sessions::TERMINATE,

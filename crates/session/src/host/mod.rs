@@ -1,6 +1,7 @@
 //! What a statement may name outside the catalog. The tables and functions that ask about sessions
 //! are here, in `TABLES` and `FUNCTIONS`. The rest are passed on to the crates that have them.
 
+mod dump;
 mod functions;
 mod loads;
 mod reads;
@@ -10,13 +11,11 @@ mod sessions;
 
 use std::cell::Cell;
 
-use daybook_catalog::{Catalog, Privileges, View, spaces};
+use daybook_catalog::{Catalog, Privileges, SearchPath, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
 use daybook_format::Position;
-use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema, ViewTexts};
-use daybook_query::{
-    Bounds, Edition, Extensions, Host, HostFunction, VirtualTable, shown_definition,
-};
+use daybook_pgcatalog::{Dump, FIRST_ID, Listing, PgCatalog, Server};
+use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, VirtualTable};
 use daybook_system::{System, SystemNames};
 use daybook_value::{Result, Type, Value, interrupt};
 
@@ -39,7 +38,8 @@ struct SessionTable {
     rows: fn(&SessionHost<'_>, &[Value], &Bounds, &mut Emit<'_>) -> Result<()>,
 }
 
-static TABLES: &[SessionTable] = &[functions::SETTINGS, functions::KEYWORDS, sessions::ACTIVITY];
+static TABLES: &[SessionTable] =
+    &[functions::SETTINGS, functions::KEYWORDS, sessions::ACTIVITY, dump::OPTIONS, dump::SEQUENCE];
 
 struct SessionFunction {
     schema: &'static str,
@@ -73,6 +73,10 @@ impl Extensions for HostNames {
             .or_else(|| PgCatalog.function(schema, name, args))
     }
 
+    fn hides_column(&self, table: u32, place: usize) -> bool {
+        PgCatalog.hides_column(table, place)
+    }
+
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
         PgCatalog.view(schema, name)
     }
@@ -103,6 +107,10 @@ impl Extensions for WatchedNames {
         self.note(function.id);
         self.calls_receipt.update(|calls| calls || name == receipt::RECEIPT.name);
         Some(function)
+    }
+
+    fn hides_column(&self, table: u32, place: usize) -> bool {
+        HostNames.hides_column(table, place)
     }
 
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
@@ -168,12 +176,16 @@ pub struct SessionHost<'a> {
 }
 
 impl SessionHost<'_> {
-    fn schema(&self) -> Schema<'_> {
-        Schema {
+    fn listing(&self) -> Listing<'_> {
+        let settings = &self.job.settings;
+        let dump = if settings.allows_partial_dump { Dump::Partial } else { Dump::Whole };
+        Listing {
             catalog: self.catalog,
             today: self.today,
             role: self.job.caller.role,
-            views: Some(self),
+            path: SearchPath::PUBLIC,
+            server: Some(self),
+            dump: settings.is_dumping.then_some(dump),
         }
     }
 
@@ -198,19 +210,20 @@ impl SessionHost<'_> {
     }
 }
 
-impl ViewTexts for SessionHost<'_> {
-    fn text_of(&self, view: &View) -> Result<Option<String>> {
-        if !self.edition()?.is_corrected() {
-            return Ok(Some(view.sql.clone()));
-        }
-        shown_definition(view, self.catalog, &HostNames)
+impl Server for SessionHost<'_> {
+    fn names(&self) -> &dyn Extensions {
+        &HostNames
+    }
+
+    fn edition(&self) -> Result<Edition> {
+        self.view.edition()
     }
 }
 
 impl Host for SessionHost<'_> {
     fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
         if id >= FIRST_ID {
-            return self.schema().call(id, args);
+            return self.listing().call(id, args);
         }
         if SystemNames::has(id) {
             return self.with_log(|log| log.call(id, args));
@@ -224,7 +237,7 @@ impl Host for SessionHost<'_> {
 
     fn rows(&self, id: u32, args: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
         if id >= FIRST_ID {
-            return self.schema().rows(id, args, bounds, emit);
+            return self.listing().rows(id, args, bounds, emit);
         }
         if ReadLogNames::has(id) {
             self.check_may_read_reads(self.today)?;
@@ -232,7 +245,7 @@ impl Host for SessionHost<'_> {
             // Later reads, its own among them, come after the transaction. So do their batches.
             self.view.depend_on(keys_before(self.job.now.into()));
             let rows = ReadLogRows { snapshot: self.view.snapshot(), catalogs, check };
-            return rows.rows(self.edition()?, id, args, bounds, emit);
+            return rows.rows(self.view.edition()?, id, args, bounds, emit);
         }
         if SystemNames::has(id) {
             return self.with_log(|log| log.rows(id, args, bounds, emit));

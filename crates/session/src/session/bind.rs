@@ -35,21 +35,24 @@ impl Session {
         Ok(call)
     }
 
-    /// The statement that says how to read these arguments. Bytes need a type at once, and for
-    /// `DECLARE` only its query has one.
+    /// The statement that says how to read these arguments. Bytes need a type at once.
     async fn typed_for(
         &mut self,
         statement: &Statement,
         arguments: &[Argument<'_>],
     ) -> Result<Statement> {
-        let (types, is_binary) = (statement.parameters(), |it| matches!(it, &Argument::Binary(_)));
+        let mut pairs = arguments.iter().zip(statement.parameters());
+        match pairs.any(|pair| matches!(pair, (Argument::Binary(_), Type::Unknown))) {
+            true => self.with_parameters_typed(statement).await,
+            false => Ok(statement.clone()),
+        }
+    }
+
+    /// For `DECLARE` that is its query, which alone gives them types.
+    pub async fn with_parameters_typed(&mut self, statement: &Statement) -> Result<Statement> {
+        let types = statement.parameters();
         match &statement.0.action {
-            Action::Command(Command::Declare { sql, .. })
-                if arguments
-                    .iter()
-                    .zip(types)
-                    .any(|(it, &ty)| ty == Type::Unknown && is_binary(it)) =>
-            {
+            Action::Command(Command::Declare { sql, .. }) if types.contains(&Type::Unknown) => {
                 Box::pin(self.prepare(sql, types, Freshness::Current)).await
             }
             _ => Ok(statement.clone()),

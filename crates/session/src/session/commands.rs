@@ -82,6 +82,7 @@ impl Session {
                 self.forget_named_statements();
                 Outcome::of("DEALLOCATE ALL")
             }
+            Command::SetSnapshot(position) => self.set_snapshot(position)?,
             Command::DiscardAll => self.discard_all()?,
             Command::Declare { name, sql, with_hold } => {
                 self.declare(name, sql, *with_hold, call, then).await?

@@ -199,6 +199,14 @@ impl Session {
         self.confirm_rows(taken).await.inspect_err(|_| self.fail_cursor(name))
     }
 
+    /// `MOVE`, for a portal's rows.
+    pub async fn skip_rows(&mut self, rows: &mut RowStream, count: u64) -> Result<Outcome> {
+        self.release().await?;
+        rows.pause();
+        let skipped = skip(rows, count).await;
+        self.confirm_rows(skipped).await
+    }
+
     fn fail_cursor(&mut self, name: &str) {
         let Some(cursor) = self.cursors.get_mut(name).filter(|it| it.is_drivers) else {
             return self.close_cursor(name);
@@ -225,12 +233,7 @@ impl Session {
         let rows = &mut cursor.ok_or_else(|| no_cursor(name))?.rows;
         rows.pause();
         if is_move {
-            let mut moved = 0;
-            while moved < count && rows.next().await?.is_some() {
-                moved += 1;
-            }
-            rows.pause();
-            return Ok(Outcome { tag: Some(Tag::counted("MOVE", moved)), ..Outcome::default() });
+            return skip(rows, count).await;
         }
         let outcome = rows.collect(count).await?;
         rows.pause();
@@ -298,6 +301,15 @@ impl Session {
             _ => Ok(self.release_last().await?.into()),
         }
     }
+}
+
+async fn skip(rows: &mut RowStream, count: u64) -> Result<Outcome> {
+    let mut moved = 0;
+    while moved < count && rows.next().await?.is_some() {
+        moved += 1;
+    }
+    rows.pause();
+    Ok(Outcome { tag: Some(Tag::counted("MOVE", moved)), ..Outcome::default() })
 }
 
 fn no_cursor(name: &str) -> SqlError {

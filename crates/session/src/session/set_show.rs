@@ -3,10 +3,11 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use daybook_value::setting::boolean;
+use daybook_value::setting::{boolean, invalid};
 use daybook_value::{Result, SqlError, SqlState, Type, Value, text};
 
 use super::{Session, TransactionStatus};
+use crate::errors::needs_block;
 use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, Settings};
 use crate::syntax::{Command, Operand, SettingCall, SettingUse};
 use crate::transaction::Work;
@@ -69,6 +70,20 @@ impl Session {
         }
         self.scopes.set_mode(is_read_only);
         Ok(())
+    }
+
+    pub(super) fn set_snapshot(&mut self, position: &str) -> Result<Outcome> {
+        if self.status == TransactionStatus::Idle {
+            return Err(needs_block("SET TRANSACTION SNAPSHOT"));
+        }
+        if self.has_queried {
+            let message = "SET TRANSACTION SNAPSHOT must be called before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        if position.is_empty() {
+            return Err(invalid(position, "a position"));
+        }
+        self.set("daybook.as_of_position", Some(position), true, "SET")
     }
 
     /// For a command that ends its request.

@@ -83,6 +83,7 @@ pub static KNOWN: &[Known] = &[
     setting("daybook.min_position", "", Rule::Parsed(|s, value| position(&mut s.floor, value))),
     setting("daybook.as_of_position", "", Rule::Parsed(|s, value| position(&mut s.as_of, value))),
     setting("daybook.wait_limit", "5s", Rule::Parsed(wait_limit)),
+    setting("daybook.partial_dump", "off", Rule::Parsed(partial_dump)),
     setting(ReadLogMode::SETTING, "strict", Rule::Fixed),
     // The session answers for this one itself.
     setting(POSITION, "", Rule::Fixed),
@@ -124,6 +125,7 @@ pub static KNOWN: &[Known] = &[
     reported("session_authorization", "", Rule::Fixed),
     reported("standard_conforming_strings", "on", TRUE),
     setting("statement_timeout", "0", Rule::Parsed(|s, v| duration(&mut s.statement_timeout, v))),
+    setting("synchronize_seqscans", "on", Rule::Parsed(synchronize_seqscans)),
     setting("synchronous_commit", "on", Rule::Met(&["off", "local", "remote_write", "true"])),
     reported("TimeZone", "UTC", Rule::Parsed(time_zone)),
     setting("transaction_isolation", "serializable", ISOLATION),
@@ -211,6 +213,17 @@ fn client_min_messages(settings: &mut Settings, value: &str) -> Result<Text> {
         _ => return Err(invalid(value, "notice, warning or error")),
     };
     Ok(level.into())
+}
+
+fn partial_dump(settings: &mut Settings, value: &str) -> Result<Text> {
+    settings.allows_partial_dump = boolean(value)?;
+    Ok(on_or_off(settings.allows_partial_dump))
+}
+
+/// A scan always starts at its beginning.
+fn synchronize_seqscans(settings: &mut Settings, value: &str) -> Result<Text> {
+    settings.is_dumping = !boolean(value)?;
+    Ok(on_or_off(!settings.is_dumping))
 }
 
 fn read_only_default(settings: &mut Settings, value: &str) -> Result<Text> {

@@ -51,6 +51,9 @@ pub struct Settings {
     pub is_read_only_by_default: bool,
     pub shows_notes: bool,
     pub shows_warnings: bool,
+    /// pg_dump is known by its `SET synchronize_seqscans TO off`.
+    pub is_dumping: bool,
+    pub allows_partial_dump: bool,
 }
 
 impl Default for Settings {
@@ -75,6 +78,8 @@ impl Default for Settings {
             is_read_only_by_default: false,
             shows_notes: true,
             shows_warnings: true,
+            is_dumping: false,
+            allows_partial_dump: false,
         };
         for known in KNOWN.iter().filter(|known| matches!(known.rule, Rule::Parsed(_))) {
             settings.set(known.name, known.default).expect("every default is valid");
@@ -195,11 +200,6 @@ fn find(name: &str) -> Option<(usize, &'static Known)> {
 }
 
 fn unrecognized(name: &str) -> SqlError {
-    // It is the first thing that pg_dump asks for and cannot have.
-    if name == "synchronize_seqscans" {
-        return SqlError::unsupported("pg_dump, which sets synchronize_seqscans,")
-            .with_hint("Use `daybook export` or `daybook backup`, or postgres_fdw.");
-    }
     let message = format!("unrecognized configuration parameter \"{name}\"");
     SqlError::new(SqlState::UNDEFINED_OBJECT, message)
 }

@@ -39,6 +39,8 @@ pub enum Command {
         is_read_only: Option<bool>,
         is_local: bool,
     },
+    /// `SET TRANSACTION SNAPSHOT`. A snapshot's name is its position.
+    SetSnapshot(String),
     ResetAll,
     Show(String),
     ShowAll,
@@ -199,9 +201,6 @@ fn transaction_modes(words: &mut Words<'_>) -> Result<Option<bool>> {
             is_read_only = Some(true);
         } else if words.eat("read write") {
             is_read_only = Some(false);
-        } else if words.eat("snapshot") {
-            return Err(SqlError::unsupported("SET TRANSACTION SNAPSHOT")
-                .with_hint("Give every connection the same daybook.as_of_position."));
         } else if !words.eat_any(&[
             "isolation level serializable",
             "isolation level repeatable read",
@@ -282,6 +281,9 @@ fn set(words: &mut Words<'_>) -> Result<Command> {
     let is_local = words.eat("local");
     if !is_local && !words.clone().eat("session authorization") {
         words.eat("session");
+    }
+    if words.eat("transaction snapshot") {
+        return words.scalar().map(Command::SetSnapshot);
     }
     if words.eat("transaction") {
         return Ok(Command::SetMode { is_read_only: transaction_modes(words)?, is_local: true });

@@ -3,7 +3,9 @@
 use std::mem;
 use std::pin::pin;
 
-use daybook_session::{Argument, Expected, Freshness, Reply, RowStream, Statement, Tag, Then};
+use daybook_session::{
+    Argument, Call, Expected, Freshness, Reply, RowStream, Statement, Tag, Then,
+};
 use daybook_value::{Result, SqlError, Text, Type};
 
 use super::portals::{Portal, State};
@@ -154,7 +156,8 @@ impl Connection {
             statement = fresh;
         }
         let columns = self.session.describe_statement(&statement).await?;
-        self.out.parameter_description(statement.parameters());
+        let typed = self.session.with_parameters_typed(&statement).await?;
+        self.out.parameter_description(typed.parameters());
         self.out.description(columns.as_deref(), &Formats::TEXT);
         statement.note_description(columns.as_deref());
         Ok(())
@@ -317,19 +320,24 @@ impl Connection {
     /// A query sees its transaction as it was at Bind, so it starts before the next write does.
     pub(super) async fn start_bound_queries(&mut self) -> Result<()> {
         while let Some((name, call)) = self.portals.bound_query(&self.session) {
-            self.session.resume()?;
-            self.portals.get(&name)?.state = State::Failed;
-            let started = Box::pin(self.session.start_bound(call));
-            let started = hangup::watch(&self.stream, &self.interrupter, pin!(started)).await?;
-            self.place_released();
-            self.portals.get(&name)?.state = match started {
-                Ok(mut rows) => {
-                    self.session.set_aside(&mut rows)?;
-                    State::Suspended(Box::new(rows))
-                }
-                Err(error) => State::Spoilt(error),
-            };
+            self.start_bound(&name, call).await?;
         }
+        Ok(())
+    }
+
+    pub(super) async fn start_bound(&mut self, name: &str, call: Call) -> Result<()> {
+        self.session.resume()?;
+        self.portals.get(name)?.state = State::Failed;
+        let started = Box::pin(self.session.start_bound(call));
+        let started = hangup::watch(&self.stream, &self.interrupter, pin!(started)).await?;
+        self.place_released();
+        self.portals.get(name)?.state = match started {
+            Ok(mut rows) => {
+                self.session.set_aside(&mut rows)?;
+                State::Suspended(Box::new(rows))
+            }
+            Err(error) => State::Spoilt(error),
+        };
         Ok(())
     }
 

@@ -4,6 +4,7 @@ mod copy;
 mod extended;
 mod hangup;
 mod held;
+mod moving;
 mod portals;
 mod results;
 mod simple;
@@ -207,6 +208,11 @@ impl Connection {
             self.reads_in_a_row = 0;
             self.close_ended_portals();
             self.start_bound_queries().await?;
+        }
+        if let Some((name, count)) = call.as_move()
+            && let Some(outcome) = Box::pin(self.move_portal(name, count)).await?
+        {
+            return Ok(Reply::Done(outcome));
         }
         let reply = pin!(self.session.execute(call, then));
         hangup::watch(&self.stream, &self.interrupter, reply).await
