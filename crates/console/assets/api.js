@@ -120,7 +120,7 @@ export async function timeline(record, signal) {
 }
 
 /**
- * @param {"now" | {position: string} | {time: string}} when
+ * @param {"now" | {for: Question} | {position: string} | {time: string}} when
  * @returns {Promise<Moment>}
  */
 export async function moment(when) {

@@ -5,7 +5,7 @@ import { clock } from "./clock.js";
 import { clusterPage } from "./cluster.js";
 import { box, el, field, form, later, PATIENCE_MS, problem } from "./dom.js";
 import { here, link, MOVED, pin } from "./place.js";
-import { queryPage } from "./query.js";
+import { queryPage, questionOf } from "./query.js";
 import { recordsPage } from "./records.js";
 
 const PAGES = new Map([
@@ -74,7 +74,8 @@ async function content(place, signal) {
     return clusterPage(signal);
   }
   try {
-    const moment = await api.moment(place.at ? { position: place.at } : "now");
+    const now = place.page === "query" && place.sql ? { for: questionOf(place, null) } : "now";
+    const moment = await api.moment(place.at ? { position: place.at } : now);
     signal.throwIfAborted();
     pin(moment.position);
     const page = place.page === "query" ? queryPage : recordsPage;

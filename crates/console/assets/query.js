@@ -17,15 +17,25 @@ const EXAMPLES = new Map([
 ]);
 
 /**
+ * @param {import("./place.js").Place} place
+ * @param {string | null} position
+ * @returns {api.Question}
+ */
+export function questionOf({ sql, parameter, zone, type }, position) {
+  const parameters = parameter.map((json) => JSON.parse(json));
+  return { sql, parameters, position, ...(zone && { zone, types: type }) };
+}
+
+/**
  * The query runs again at each position that is chosen.
  * @param {import("./place.js").Place} place
  * @param {api.Moment} moment
  * @param {AbortSignal} signal
  */
 export async function queryPage(place, { position }, signal) {
-  const { sql, parameter, askedBy, zone, type } = place;
-  /** @type {api.Row} */
-  const parameters = parameter.map((json) => JSON.parse(json));
+  const { sql, parameter, askedBy, zone } = place;
+  const question = questionOf(place, position);
+  const { parameters } = question;
   /** @param {string} text */
   const asking = (text) => ({
     sql: text,
@@ -78,8 +88,7 @@ export async function queryPage(place, { position }, signal) {
           : `This runs in UTC. The record has neither the zone that ${askedBy} worked in nor the parameters' types, so they may have been shown other rows.`,
       ),
     parameters.length > 0 && el("dl", {}, ...parameters.flatMap(given)),
-    sql.trim() &&
-      later(result({ sql, parameters, position, ...(zone && { zone, types: type }) }, signal)),
+    sql.trim() && later(result(question, signal)),
   );
 }
 

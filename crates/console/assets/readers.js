@@ -43,12 +43,14 @@ export function readersCard(view, key) {
   const parameters = [place.since, view.table.is.name, ...key];
   const call = parameters.slice(1).map((_, place) => `$${place + 2}`);
   const from = `FROM daybook.readers(${call.join(", ")}) WHERE time >= $1`;
-  const source = { sql: from, parameters, position: moment.latest };
+  const source = api
+    .moment({ for: { sql: `SELECT 1 ${from}`, parameters, position: null } })
+    .then(({ position }) => ({ sql: from, parameters, position }));
   return box(
     "readers",
     question,
-    later(summary(view, source)),
-    place.reader && later(reads(view, source)),
+    later(source.then((it) => summary(view, it))),
+    place.reader && later(source.then((it) => reads(view, it))),
   );
 }
 
@@ -97,14 +99,14 @@ function isQuery(statement) {
 /**
  * One role's reads, each with a link that asks the same at the same position.
  * @param {import("./records.js").View} view
- * @param {api.Question} source
+ * @param {api.Question & {position: string}} source
  * @returns {Promise<HTMLElement>}
  */
 async function reads(view, source) {
   const { place, moment, signal, table } = view;
   const parameters = [...source.parameters, place.reader];
   // Reads that arrive meanwhile would push others from one page to the next.
-  const through = /^\d+$/.test(place.through) ? place.through : moment.latest;
+  const through = /^\d+$/.test(place.through) ? place.through : source.position;
   const rest = `${source.sql} AND role = $${parameters.length} AND entry <= ${through} ORDER BY time DESC`;
   const columns =
     "time, person, certainty, position, statement, to_jsonb(parameters) AS parameters, " +

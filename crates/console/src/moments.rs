@@ -11,6 +11,7 @@ use daybook_value::{Result, SqlError, SqlState};
 use serde::Deserialize;
 use serde_json::{Value as Document, json};
 
+use crate::answers::Question;
 use crate::error::Answer;
 use crate::logins::Visitor;
 use crate::{Console, Surroundings, times};
@@ -19,6 +20,8 @@ use crate::{Console, Surroundings, times};
 #[serde(rename_all = "lowercase")]
 pub enum When {
     Now,
+    /// The present, with all that this query would see of it.
+    For(Question),
     Position(String),
     Time(String),
 }
@@ -31,6 +34,11 @@ pub async fn moment<S: Surroundings>(
     let mut session = console.engine.resume(&pass, &[]).await?;
     let (point, asked) = match when {
         When::Now => (None, None),
+        When::For(Question { sql, types, parameters, .. }) => {
+            let arguments: Vec<_> = parameters.iter().map(Option::as_deref).collect();
+            session.commit_records_for(&sql, &types, &arguments).await?;
+            (None, None)
+        }
         When::Position(text) => (Some(ReadPoint::AsOf(parse_position(&text)?)), None),
         When::Time(text) => {
             let time = times::read(&text, session.context().now.into())?.start;

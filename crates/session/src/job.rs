@@ -13,6 +13,7 @@ use daybook_value::{Context, Result, Timestamp, Value};
 use daybook_write::{Drawn, Execution};
 
 use crate::arguments::read_briefly;
+use crate::barrier::Barrier;
 use crate::budget::Budget;
 use crate::caller::Caller;
 use crate::description::stale;
@@ -37,6 +38,8 @@ pub struct Job {
     pub number: u64,
     /// What `pg_stat_activity` had when the statement first read it. It may run again.
     pub activity: std::sync::OnceLock<Arc<[Vec<Value>]>>,
+    /// `None` if its snapshot has all the records of reads that it should see.
+    pub barrier: Option<Arc<Barrier>>,
 }
 
 /// Where a job is running.
@@ -226,7 +229,7 @@ impl Job {
             plan.bound.check_explain(sight.today, self.caller.role)?;
         }
         let (budget, kept) = (&Budget::new(self, pace), planned.catalog.as_ref());
-        let view = HostView::new(sight.snapshot, sight.host_reads);
+        let view = HostView::new(sight.snapshot, sight.host_reads, self.barrier.as_deref());
         self.within_budget(budget, (view, sight.today), kept, |context| {
             let Some(arguments) = &self.arguments(planned, context.settings, pace)? else {
                 return Ok(false);
@@ -309,7 +312,7 @@ impl Job {
         let snapshot = txn.snapshot().clone();
         self.within_budget(
             budget,
-            (HostView::new(&snapshot, Some(host_reads)), catalog),
+            (HostView::new(&snapshot, Some(host_reads), self.barrier.as_deref()), catalog),
             None,
             |context| {
                 let mut run = Execution {

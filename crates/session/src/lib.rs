@@ -19,6 +19,7 @@
 
 mod activity;
 mod arguments;
+mod barrier;
 mod budget;
 mod caller;
 mod copy;

@@ -27,7 +27,7 @@ pub struct Needs {
     pub(crate) beyond: Beyond,
     /// It reads `pg_stat_activity`, which shows a superuser the sessions of other roles.
     pub(crate) shows_sessions: bool,
-    /// It reads the records of reads, or makes a receipt, which may.
+    /// It reads the records of reads.
     pub(crate) shows_records: bool,
 }
 
@@ -65,8 +65,7 @@ impl Needs {
         };
         let is_of_own_schema = catalog.version() == Position::UNCOMMITTED;
         let shows_sessions = bound.virtual_tables.iter().any(|&(id, _)| is_activity(id));
-        let shows_records =
-            calls_receipt || bound.virtual_tables.iter().any(|&(id, _)| ReadLogNames::has(id));
+        let shows_records = bound.virtual_tables.iter().any(|&(id, _)| ReadLogNames::has(id));
         Arc::new(Self { bound, is_of_own_schema, beyond, shows_sessions, shows_records })
     }
 

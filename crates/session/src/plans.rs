@@ -34,8 +34,6 @@ pub struct Source {
     pub shape: OnceLock<Fingerprint>,
     pub is_write: bool,
     is_insert: bool,
-    /// False for a write that is sure to read no relation but its own table.
-    pub may_query: bool,
     /// It is a query with `FOR UPDATE`.
     pub locks_rows: bool,
     pub is_shared: bool,
@@ -151,12 +149,6 @@ impl Sources {
     }
 }
 
-/// Strings and comments count too.
-fn has_any(sql: &str, words: &[&str]) -> bool {
-    let mut all = sql.split(|letter: char| !letter.is_ascii_alphabetic() && letter != '_');
-    all.any(|word| words.iter().any(|wanted| word.eq_ignore_ascii_case(wanted)))
-}
-
 impl Source {
     /// Whether its text has an `AS OF`.
     pub fn names_past(&self) -> bool {
@@ -164,11 +156,6 @@ impl Source {
         let arguments = vec![Value::Int(0); self.declared_types().len()];
         let point = self.at.as_ref().map(|it| it.resolve(&arguments, &<_>::default()));
         point.is_some_and(|it| !matches!(it, Ok(ReadPoint::AtLeast(_))))
-    }
-
-    /// Whether its text may name the records of reads.
-    pub fn names_records(&self) -> bool {
-        has_any(&self.sql, &["reads", "readers", "receipt"])
     }
 
     fn parse(sql: &str, declared: &[Type], is_shared: bool, sources: &Sources) -> Result<Self> {
@@ -188,8 +175,6 @@ impl Source {
             shape: OnceLock::new(),
             is_write: daybook_write::is_write(&statement),
             is_insert: daybook_write::is_insert(&statement),
-            may_query: !daybook_write::is_write(&statement)
-                || has_any(sql, &["select", "from", "using", "table", "receipt"]),
             is_shared,
             declared,
             has_given_types,

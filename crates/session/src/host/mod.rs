@@ -14,9 +14,11 @@ use daybook_catalog::{Catalog, Privileges, View, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
 use daybook_format::Position;
 use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema, ViewTexts};
+use daybook_projection::ReadAt;
 use daybook_query::{
     Bounds, Edition, Extensions, Host, HostFunction, VirtualTable, shown_definition,
 };
+use daybook_store::{Reader, Snapshot};
 use daybook_system::{System, SystemNames};
 use daybook_value::{Result, Type, Value, interrupt};
 
@@ -193,6 +195,19 @@ impl SessionHost<'_> {
         })
     }
 
+    /// Where the records of reads are read: in the statement's snapshot, unless the barrier is later.
+    fn snapshot_of_records(&self) -> Result<Snapshot> {
+        let (own, shared, waits) =
+            (self.view.snapshot(), self.job.shared(), &self.budget.log_waits);
+        let Some(barrier) = self.view.barrier else { return Ok(own.clone()) };
+        self.budget.may_block()?;
+        let whole = waits.ask(|left| async move { Ok(barrier.pass(shared, left).await) })??;
+        match whole > own.position() {
+            true => waits.ask(|left| shared.projection.read(ReadAt::AsOf(whole), left)),
+            false => Ok(own.clone()),
+        }
+    }
+
     fn check_may_read_reads(&self, today: &Catalog) -> Result<()> {
         today.check(self.job.caller.role, spaces::READ_LOG, "daybook.reads", Privileges::SELECT)
     }
@@ -231,7 +246,7 @@ impl Host for SessionHost<'_> {
             let (catalogs, check) = (&self.job.shared().catalogs, &interrupt::check);
             // Later reads, its own among them, come after the transaction. So do their batches.
             self.view.depend_on(keys_before(self.job.now.into()));
-            let rows = ReadLogRows { snapshot: self.view.snapshot(), catalogs, check };
+            let rows = ReadLogRows { snapshot: &self.snapshot_of_records()?, catalogs, check };
             return rows.rows(self.edition()?, id, args, bounds, emit);
         }
         if SystemNames::has(id) {

@@ -10,6 +10,8 @@ use daybook_query::Edition;
 use daybook_store::Snapshot;
 use daybook_value::Result;
 
+use crate::barrier::Barrier;
+
 /// Those of one run of a transaction.
 #[derive(Default)]
 pub struct HostReads(Mutex<Notes>);
@@ -45,17 +47,22 @@ pub struct HostView<'a> {
     snapshot: &'a Snapshot,
     /// `None` outside a transaction, and for the past.
     reads: Option<&'a HostReads>,
+    pub(super) barrier: Option<&'a Barrier>,
 }
 
 impl<'a> From<&'a Snapshot> for HostView<'a> {
     fn from(snapshot: &'a Snapshot) -> Self {
-        Self::new(snapshot, None)
+        Self::new(snapshot, None, None)
     }
 }
 
 impl<'a> HostView<'a> {
-    pub fn new(snapshot: &'a Snapshot, reads: Option<&'a HostReads>) -> Self {
-        Self { snapshot, reads }
+    pub fn new(
+        snapshot: &'a Snapshot,
+        reads: Option<&'a HostReads>,
+        barrier: Option<&'a Barrier>,
+    ) -> Self {
+        Self { snapshot, reads, barrier }
     }
 
     /// For its position, its schema and its log. Whoever reads any key must say so too.

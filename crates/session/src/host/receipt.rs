@@ -32,16 +32,29 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         parameters: parameters.iter().map(|given| given.as_str().map(String::from)).collect(),
     };
     let wanted = (!args[2].is_null()).then(|| position_from(&args[2], "position")).transpose()?;
-    let snapshot = snapshot_for(host, &question, wanted)?;
-    let (at, today) = (snapshot.position(), shared.catalogs.of(&snapshot.view().latest())?);
-
-    let edition = Edition::in_force(&snapshot)?;
-    let prepared = question.prepare(&snapshot, &*shared.catalogs.of(&snapshot)?, edition)?;
-    prepared.bound.check(&today, caller.role)?;
-    question.check_new(&prepared.bound)?;
-    if !prepared.bound.virtual_tables.is_empty() {
-        host.check_may_read_reads(&today)?;
-    }
+    let prepare = |snapshot| -> Result<_> {
+        let today = shared.catalogs.of(&Snapshot::view(snapshot).latest())?;
+        let edition = Edition::in_force(snapshot)?;
+        let prepared = question.prepare(snapshot, &*shared.catalogs.of(snapshot)?, edition)?;
+        prepared.bound.check(&today, caller.role)?;
+        question.check_new(&prepared.bound)?;
+        let shows_records = !prepared.bound.virtual_tables.is_empty();
+        if shows_records {
+            host.check_may_read_reads(&today)?;
+        }
+        Ok((shows_records, (snapshot, prepared, today)))
+    };
+    let names_no_position = wanted.is_none() && question.read_point()?.is_none();
+    let first = snapshot_for(host, &question, wanted)?;
+    let whole;
+    let (snapshot, prepared, today) = match prepare(&first)? {
+        (true, _) if names_no_position => {
+            whole = host.snapshot_of_records()?;
+            prepare(&whole)?.1
+        }
+        (_, ready) => ready,
+    };
+    let at = snapshot.position();
     let types = &vec![Type::Unknown; parameters.len()];
     let asked = Asked {
         sql: &question.statement,
@@ -52,7 +65,7 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         is_in_utc: true,
     };
     host.job.witness_inner_read(asked, (at, &today))?;
-    let answer = host.job.within(&snapshot, &today, |context| prepared.answer(context))?;
+    let answer = host.job.within(snapshot, &today, |context| prepared.answer(context))?;
 
     let (tip, checkpoint) =
         host.with_log(|log| Ok((log.fetch(at, at)?.after, log.signed_checkpoint(at)?)))?;

@@ -1,49 +1,42 @@
-//! A query of the records of reads must see those that only witnesses have so far.
+//! Passing the [`Barrier`] before a snapshot is chosen, so that one position has the whole answer.
+
+use std::sync::Arc;
 
 use daybook_format::Position;
-use daybook_projection::ReadAt;
-use daybook_store::{Reader, Snapshot};
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::Result;
 
 use super::Session;
 use crate::Call;
+use crate::barrier::Barrier;
 use crate::description::Expected;
 use crate::errors::unless_final;
 use crate::statement::Action;
 
 impl Session {
-    /// A snapshot with the record of every strict read that was answered before `fresh` was taken.
-    pub(super) async fn with_all_records(&self, fresh: Snapshot) -> Result<Snapshot> {
-        let (caller, shared) = (self.caller(), self.shared());
-        let committed = shared.read_log.commit_witnessed(&shared.projection, &fresh);
-        let in_time = async {
-            let outcome = caller.within_wait_limit(committed).await;
-            outcome.unwrap_or_else(|| {
-                let limit = caller.waits.limit();
-                let message = format!("waited {limit:?} for the latest records of reads to commit");
-                let hint =
-                    "Retry, or ask AS OF a position, which shows what had committed by then.";
-                Err(SqlError::new(SqlState::WAIT_LIMIT, message).with_hint(hint))
-            })
-        };
-        match caller.unless_canceled(in_time).await? {
-            true => caller.snapshot(ReadAt::Fresh).await,
-            false => Ok(fresh),
-        }
+    pub(super) async fn pass(&self, barrier: &Barrier) -> Result<Position> {
+        let caller = self.caller();
+        caller.unless_canceled(caller.waits.spend(|left| barrier.pass(self.shared(), left))).await
     }
 
-    /// The position that a transaction must move to, if this statement of it shows records.
+    /// Where a transaction should begin, if its first query is seen to read the records.
     pub(super) async fn floor_for_records(&mut self, call: &Call) -> Result<Option<Position>> {
         let Action::Planned(source) = call.action() else { return Ok(None) };
         let job = self.job(call.clone().expecting(Expected::Any));
         let planned = job.plan_anywhere(source, &self.shared().local_catalog()?).await;
-        let planned = unless_final(planned)?;
-        // It may name what its own transaction has made, or what this projection has yet to apply.
-        let is_shown = planned.map_or_else(|| source.names_records(), |it| it.needs.shows_records);
-        if !is_shown {
-            return Ok(None);
+        match (unless_final(planned)?, &self.barrier) {
+            (Some(planned), Some(barrier)) if planned.needs.shows_records => {
+                Box::pin(self.pass(barrier)).await.map(Some)
+            }
+            _ => Ok(None),
         }
-        let fresh = self.caller().snapshot(ReadAt::Fresh).await?;
-        Ok(Some(self.with_all_records(fresh).await?.position()))
+    }
+
+    /// Call as a transaction ends. A cursor that outlives it keeps the old barrier.
+    pub(super) fn renew_barrier(&mut self) {
+        let Some(barrier) = &mut self.barrier else { return };
+        match Arc::get_mut(barrier) {
+            Some(unshared) => *unshared = Barrier::default(),
+            None => *barrier = Arc::default(),
+        }
     }
 }

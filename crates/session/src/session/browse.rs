@@ -42,6 +42,32 @@ impl Session {
         today.tables().filter(may_read).map(with_lineage).collect()
     }
 
+    async fn bind_named(
+        &mut self,
+        sql: &str,
+        types: &[String],
+        arguments: &[Option<&str>],
+    ) -> Result<Call> {
+        let types =
+            types.iter().take(arguments.len()).map(|name| Type::parse(name).map(Type::base));
+        self.bind_text(sql, &types.collect::<Result<Vec<_>>>()?, arguments).await
+    }
+
+    /// If this query reads the records of reads, commits those that a query of the present would
+    /// see. One that is wrong is left to be refused when it is started.
+    pub async fn commit_records_for(
+        &mut self,
+        sql: &str,
+        types: &[String],
+        arguments: &[Option<&str>],
+    ) -> Result<()> {
+        self.snapshot(None).await?;
+        if let Ok(call) = self.bind_named(sql, types, arguments).await {
+            self.floor_for_records(&call).await?;
+        }
+        Ok(())
+    }
+
     /// Starts one query, with its arguments in text form and any names of their types. Any other statement is refused. After
     /// an error from this or from the rows, call [`Session::abort`].
     pub async fn start_query(
@@ -50,9 +76,7 @@ impl Session {
         types: &[String],
         arguments: &[Option<&str>],
     ) -> Result<RowStream> {
-        let types =
-            types.iter().take(arguments.len()).map(|name| Type::parse(name).map(Type::base));
-        let call = self.bind_text(sql, &types.collect::<Result<Vec<_>>>()?, arguments).await?;
+        let call = self.bind_named(sql, types, arguments).await?;
         if !call.is_query() || call.locks_rows() {
             self.at_fault = Some(Refused::text(sql));
             let message = match call.is_query() {

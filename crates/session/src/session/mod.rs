@@ -38,6 +38,7 @@ use foldhash::HashMap;
 pub use self::browse::Moment;
 use self::cursors::Cursor;
 pub use self::prepare::Freshness;
+use crate::barrier::Barrier;
 use crate::caller::{Caller, Seat};
 use crate::engine::Shared;
 use crate::fate::{Replaces, Untold};
@@ -75,6 +76,8 @@ pub struct Session {
     status: TransactionStatus,
     /// `None` until a transaction reads or writes.
     work: Option<Work>,
+    /// The transaction's. `None` if there are no witnesses.
+    barrier: Option<Arc<Barrier>>,
     /// What `now()` gives in the transaction, from BEGIN or once something has asked.
     began: Option<Timestamp>,
     /// The status that it had when its commit or rollback began. Only an error leaves this set.
@@ -124,6 +127,7 @@ impl Session {
         seat.0.renew_budget(&settings);
         let scopes = Scopes::new(Arc::new(settings));
         Self {
+            barrier: seat.0.engine.0.options.witnesses.is_some().then(Arc::default),
             seat,
             status: TransactionStatus::Idle,
             work: None,
@@ -333,13 +337,9 @@ impl Session {
                 false => Box::pin(self.read_in_request(call, point)).await,
             };
         }
-        let floor = match call.action() {
-            Action::Planned(source)
-                if source.may_query && self.shared().options.witnesses.is_some() =>
-            {
-                floor.max(Box::pin(self.floor_for_records(&call)).await?)
-            }
-            _ => floor,
+        let floor = match self.work.is_none() && self.barrier.is_some() && !call.is_write() {
+            true => floor.max(Box::pin(self.floor_for_records(&call)).await?),
+            false => floor,
         };
         self.add(call, floor.unwrap_or_default(), (is_alone, is_last), None).await
     }
@@ -367,6 +367,7 @@ impl Session {
     ) -> Result<Reply> {
         let is_command = matches!(call.action(), Action::Command(_));
         let (scopes, job) = (is_command.then(|| Arc::new(self.scopes.clone())), self.job(call));
+        let job = Job { barrier: self.barrier.clone(), ..job };
         let begin = || Work::new(&job.caller, &job.settings, self.last_write.take());
         let work = self.work.get_or_insert_with(begin);
         let is_in_block = self.status != TransactionStatus::Idle;
@@ -467,6 +468,7 @@ impl Session {
         self.take_position();
         end_scopes(&mut self.scopes);
         self.work = None;
+        self.renew_barrier();
         self.opening = Default::default();
         self.scopes.spend_label(&std::mem::take(&mut self.usage));
         (self.status, self.began) = (TransactionStatus::Idle, None);
@@ -506,6 +508,7 @@ impl Session {
             now,
             number: self.jobs,
             activity: <_>::default(),
+            barrier: None,
         }
     }
 

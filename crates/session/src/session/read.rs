@@ -116,9 +116,14 @@ impl Session {
             },
         };
         let mut query = self.query_at(job, snapshot).await?;
-        if point.is_none() && query.plan().needs.shows_records {
-            let whole = Box::pin(self.with_all_records(query.snapshot)).await?;
-            query = Box::pin(self.query_at(query.job, whole)).await?;
+        if point.is_none() && query.plan().uses_system && self.barrier.is_some() {
+            let shows_records = query.plan().needs.shows_records;
+            let barrier = query.job.barrier.insert(Arc::default());
+            if shows_records {
+                let whole = ReadPoint::AtLeast(Box::pin(self.pass(barrier)).await?);
+                let snapshot = Box::pin(self.snapshot(Some(whole))).await?;
+                query = Box::pin(self.query_at(query.job, snapshot)).await?;
+            }
         }
         if query.plan().bound.uses_clock && matches!(point, None | Some(ReadPoint::AtLeast(_))) {
             let present = self.shared().projection.last_agreed_time().unwrap_or_else(wall_clock);
