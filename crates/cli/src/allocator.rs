@@ -5,12 +5,14 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use daybook_memory::Counting;
+use daybook_memory::{Counting, Recycling};
 use libmimalloc_sys::{mi_collect, mi_malloc, mi_option_set_default, mi_option_t, mi_realloc};
 use mimalloc::MiMalloc;
 
+// SAFETY: there is no other, and `Counting` passes every call on.
 #[global_allocator]
-static ALLOCATOR: Counting<WordAligned> = Counting(WordAligned);
+static ALLOCATOR: Counting<Recycling<WordAligned>> =
+    Counting(unsafe { Recycling::new(WordAligned) });
 
 /// mimalloc, by its plain calls wherever a word's alignment is enough. [`MiMalloc`] always makes the
 /// aligned ones, which take twice the instructions: see `journal/cheap-path.md`.

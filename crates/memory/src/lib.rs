@@ -6,11 +6,17 @@
 //!
 //! Memory is credited to the thread that frees it. So whatever an account's work hands to another
 //! thread must come back to be freed, and what it leaves in a shared cache must be [`uncharged`].
+//!
+//! [`Recycling`] and [`prefetch`] shorten the waits for memory on the threads that serve clients.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
 mod account;
+mod prefetch;
+mod recycling;
 mod thread;
 
 pub use account::{Account, Allowance, Exceeded, Held};
+pub use prefetch::prefetch;
+pub use recycling::{Recycling, recycle_here};
 pub use thread::{Booking, Counting, Growth, book, check, is_short_of, uncharged, with_account};

@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use daybook_format::{KeyHash, KeyRange};
+use daybook_memory::prefetch;
 
-use crate::memory::prefetch;
 use crate::run::{Run, Span};
 use crate::source::Window;
 use crate::table::{Filter, Probe, STEM_BYTES};

@@ -103,19 +103,6 @@ fn prefer_huge_pages<T>(cells: &[MaybeUninit<T>]) {
     let _ = cells;
 }
 
-/// Starts loading a cache line, so that several misses overlap.
-#[inline(always)]
-pub fn prefetch<T>(item: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: SSE is part of x86-64, and a prefetch of any address has no visible effect.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch(item.cast(), _MM_HINT_T0);
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = item;
-}
-
 /// A bit for each byte that is a space, the first byte's lowest.
 #[inline(always)]
 pub fn spaces_in(bytes: &[u8; 64]) -> u64 {

@@ -57,10 +57,11 @@ impl<'a> Fields<'a> {
 
     /// Text that ends in a zero byte.
     pub fn text(&mut self) -> Result<&'a str> {
-        // Most portals have no name.
+        // Most portals have no name. A literal `""` has an address that is not mapped, and `memcmp`
+        // takes a hundred times as long on such a one.
         if let [0, rest @ ..] = self.0 {
             self.0 = rest;
-            return Ok("");
+            return Ok(&"\0"[..0]);
         }
         let end = memchr::memchr(0, self.0).ok_or_else(too_short)?;
         text::utf8(&self.take(end + 1)?[..end])

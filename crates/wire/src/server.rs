@@ -2,6 +2,9 @@
 
 use std::collections::HashMap;
 use std::future::poll_fn;
+use std::ops::Range;
+use std::pin::pin;
+use std::ptr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -9,6 +12,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use daybook_lock::Mutex;
+use daybook_memory::prefetch;
 use daybook_session::Engine;
 use tokio::net::TcpStream;
 
@@ -118,8 +122,34 @@ impl Client {
         self.connection.settle_in(waker.clone());
         let Registered(server, number) = &self.registered;
         server.sessions.lock().insert(*number, (waker, self.attendee.clone()));
-        let is_open = self.connection.run(&mut self.input, may_stay).await;
+        let own = Extent::of(&*self);
+        let is_open = {
+            let mut run = pin!(self.connection.run(&mut self.input, may_stay));
+            // Hundreds of others have been served since its last turn. Asked for together, its cache
+            // lines come sooner than when each await's state leads to the next.
+            let turn = poll_fn(move |task| {
+                own.prefetch();
+                Extent::of(&*run).prefetch();
+                run.as_mut().poll(task)
+            });
+            turn.await
+        };
         is_open.then_some(self)
+    }
+}
+
+/// A value's addresses.
+struct Extent(Range<usize>);
+
+impl Extent {
+    fn of<T>(value: &T) -> Self {
+        let start = ptr::from_ref(value).addr();
+        Self(start..start + size_of::<T>())
+    }
+
+    fn prefetch(&self) {
+        const LINE_BYTES: usize = 64;
+        self.0.clone().step_by(LINE_BYTES).map(ptr::without_provenance::<u8>).for_each(prefetch);
     }
 }
 

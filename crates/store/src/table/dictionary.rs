@@ -8,11 +8,12 @@ use std::sync::{Arc, OnceLock};
 
 use xxhash_rust::xxh3::xxh3_128;
 
+use daybook_memory::prefetch;
+
 use super::get_or_read;
 use super::words::Word;
 use crate::Result;
 use crate::folder::{FileId, FileRef, Folder, StoredFile};
-use crate::memory::prefetch;
 
 const MAGIC: [u8; 8] = *b"daydict\x01";
 pub const MAX_WORDS: usize = 32 << 10;

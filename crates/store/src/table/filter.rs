@@ -5,8 +5,7 @@
 use std::sync::Arc;
 
 use daybook_format::KeyHash;
-
-use crate::memory::prefetch;
+use daybook_memory::prefetch;
 
 /// A filter also has each key's **stem**: this many of its first bytes. So a scan of the keys that
 /// share a stem, such as one value's entries in an index, can pass most runs by.

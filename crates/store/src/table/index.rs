@@ -5,11 +5,11 @@
 
 use bytes::Bytes;
 use daybook_format::{Op, Position};
+use daybook_memory::prefetch;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::Extent;
 use crate::keys::{common_prefix, short_lead};
-use crate::memory::prefetch;
 
 /// The count, the first extent's start, and the length of the prefix that all fences share.
 const HEADER_BYTES: usize = 12;

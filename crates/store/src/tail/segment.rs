@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use daybook_format::{KeyHash, KeyRange, Label, Op, Position, Timestamp};
+use daybook_memory::prefetch;
 use smallvec::SmallVec;
 
 use super::order::Orders;
 use crate::VersionRef;
 use crate::keys::SortItem;
-use crate::memory::{AppendOnly, Appender, prefetch, zeroed_words};
+use crate::memory::{AppendOnly, Appender, zeroed_words};
 use crate::source::Window;
 use crate::stamps::StampRef;
 

@@ -1,0 +1,146 @@
+//! The threads that serve a projection's SQL connections: as few as the load needs.
+//!
+//! Waking a thread costs about as much as serving a request, and one that has slept finds its
+//! caches cold. So a light load is served on the thread that has the links to the log, where a
+//! request needs no other. Connections move only when the number of threads changes.
+//!
+//! Writers leave that thread first. They are answered in bursts, which cross between threads
+//! cheaply, and a lookup would wait behind one at each of its steps.
+
+mod need;
+
+use std::io;
+use std::iter::repeat_with;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use daybook_wire::{Client, Habit, Server};
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use self::need::{Need, Shares};
+use crate::descriptors::Slot;
+
+const REVIEW_GAP: Duration = Duration::from_millis(100);
+/// Above what the limits on long statements and on transactions' memory let wait at once, so that
+/// no work queues for a thread where no wait limit applies.
+const MAX_WAITING_THREADS: usize = 4096;
+
+/// A runtime of one thread. A spare takes its place while it waits for a disk.
+pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .worker_threads(1)
+        .max_blocking_threads(MAX_WAITING_THREADS)
+        .thread_name(name)
+        .thread_stack_size(8 << 20)
+        // Only the thread that runs the tasks parks, so long statements' threads keep no blocks.
+        .on_thread_park(daybook_memory::recycle_here)
+        .enable_all()
+        .build()
+}
+
+pub(crate) struct ClientThreads {
+    links: Handle,
+    writers: Pool,
+    readers: Pool,
+}
+
+impl ClientThreads {
+    /// Call it on the thread that has the links. Writers and readers may each have `most` others,
+    /// unless that is one. They run until the process ends.
+    pub fn start(most: usize) -> io::Result<Arc<Self>> {
+        let most = if most > 1 { most } else { 0 };
+        let (writers, readers) = (Pool::start("sql", most)?, Pool::start("sql-read", most)?);
+        let this = Arc::new(Self { links: Handle::current(), writers, readers });
+        tokio::spawn(Arc::clone(&this).follow_load(Need::new(most)));
+        Ok(this)
+    }
+
+    pub fn serve(self: &Arc<Self>, server: Server, socket: TcpStream, slot: Slot) {
+        let (this, seat) = (Arc::clone(self), self.seat(Habit::Writes));
+        self.next_thread(seat).spawn(async move {
+            if let Some(client) = server.admit(socket).await {
+                this.attend(client, seat, slot).await;
+            }
+        });
+    }
+
+    fn pool(&self, habit: Habit) -> &Pool {
+        match habit {
+            Habit::Writes => &self.writers,
+            Habit::Reads => &self.readers,
+        }
+    }
+
+    fn seat(&self, habit: Habit) -> Seat {
+        match self.pool(habit).used.load(Relaxed) {
+            0 => Seat::WithLinks,
+            used => Seat::InPool { habit, used },
+        }
+    }
+
+    /// An idle connection moves only with its next request, so the active ones are dealt evenly.
+    fn next_thread(&self, seat: Seat) -> &Handle {
+        let Seat::InPool { habit, used } = seat else { return &self.links };
+        let pool = self.pool(habit);
+        &pool.threads[pool.turn.fetch_add(1, Relaxed) % used]
+    }
+
+    /// Serves a client here for as long as it would be given the same seat, and then passes it on.
+    async fn attend(self: Arc<Self>, client: Box<Client>, seat: Seat, slot: Slot) {
+        if let Some(client) = client.serve_while(|habit| self.seat(habit) == seat).await {
+            self.pass_on(client, slot);
+        }
+    }
+
+    fn pass_on(self: &Arc<Self>, client: Box<Client>, slot: Slot) {
+        let seat = self.seat(client.habit());
+        self.next_thread(seat).spawn(Arc::clone(self).attend(client, seat, slot));
+    }
+
+    async fn follow_load(self: Arc<Self>, mut need: Need) {
+        let worked = || -> Vec<Duration> {
+            let threads = self.writers.threads.iter().chain(&self.readers.threads);
+            let threads = [&self.links].into_iter().chain(threads);
+            threads.map(|it| it.metrics().worker_total_busy_duration(0)).collect()
+        };
+        let mut before = worked();
+        loop {
+            let started = Instant::now();
+            tokio::time::sleep(REVIEW_GAP).await;
+            let (after, elapsed) = (worked(), started.elapsed());
+            let share = |(after, before): (&Duration, Duration)| {
+                (*after - before).div_duration_f64(elapsed)
+            };
+            let shares: Vec<_> = after.iter().zip(before).map(share).collect();
+            let (writers, readers) = shares[1..].split_at(self.writers.threads.len());
+            let (writers, readers) = need.review(Shares { links: shares[0], writers, readers });
+            self.writers.used.store(writers, Relaxed);
+            self.readers.used.store(readers, Relaxed);
+            before = after;
+        }
+    }
+}
+
+/// Where a client was dealt to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Seat {
+    WithLinks,
+    InPool { habit: Habit, used: usize },
+}
+
+struct Pool {
+    threads: Vec<Handle>,
+    /// How many threads are in use.
+    used: AtomicUsize,
+    turn: AtomicUsize,
+}
+
+impl Pool {
+    fn start(name: &str, most: usize) -> io::Result<Self> {
+        let threads = repeat_with(|| Ok(Box::leak(Box::new(runtime(name)?)).handle().clone()));
+        let threads = threads.take(most).collect::<io::Result<_>>()?;
+        Ok(Self { threads, used: 0.into(), turn: 0.into() })
+    }
+}

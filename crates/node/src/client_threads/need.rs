@@ -1,0 +1,135 @@
+//! How many threads of their own the writers and the readers need. It rises quickly and falls slowly.
+
+/// A thread's clients get more threads once it works for the share `busy` of the time. They give one
+/// up once the others could do all the work in the share `easy`, for several reviews.
+struct Limits {
+    busy: f64,
+    easy: f64,
+}
+
+/// Every request waits for the links' thread, so that one is kept emptier.
+const WITH_LINKS: Limits = Limits { busy: 0.5, easy: 0.35 };
+const IN_POOL: Limits = Limits { busy: 0.75, easy: 0.55 };
+const EASY_REVIEWS: u32 = 10;
+
+/// The share of the time for which each thread has worked since the last review.
+pub struct Shares<'a> {
+    pub links: f64,
+    pub writers: &'a [f64],
+    pub readers: &'a [f64],
+}
+
+pub struct Need {
+    writers: Count,
+    readers: Count,
+}
+
+impl Need {
+    pub fn new(most: usize) -> Self {
+        let count = || Count { threads: 0, most, easy_reviews: 0 };
+        Self { writers: count(), readers: count() }
+    }
+
+    /// Returns the writers' threads and the readers'. Those with none share the links' thread.
+    /// Writers are the first to leave it, and the last to come back.
+    pub fn review(&mut self, Shares { links, writers, readers }: Shares<'_>) -> (usize, usize) {
+        if self.writers.threads > 0 {
+            self.readers.review(links, readers, 0);
+        }
+        self.writers.review(links, writers, self.readers.threads.min(1));
+        (self.writers.threads, self.readers.threads)
+    }
+}
+
+struct Count {
+    threads: usize,
+    most: usize,
+    easy_reviews: u32,
+}
+
+impl Count {
+    fn review(&mut self, links: f64, own: &[f64], least: usize) {
+        let (work, is_full) = (own.iter().sum::<f64>(), own.iter().any(|&it| it > IN_POOL.busy));
+        let (is_busy, is_easy) = match self.threads {
+            0 => (links > WITH_LINKS.busy, false),
+            1 => (is_full, least == 0 && links + work < WITH_LINKS.easy),
+            threads => (is_full, work < IN_POOL.easy * (threads - 1) as f64),
+        };
+        self.easy_reviews = if is_easy && !is_busy { self.easy_reviews + 1 } else { 0 };
+        if is_busy {
+            self.threads = self.most.min(self.threads + self.threads.div_ceil(2).max(1));
+        } else if self.easy_reviews == EASY_REVIEWS {
+            (self.threads, self.easy_reviews) = (self.threads - 1, 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The threads in use after each review, for writes and reads that would each fill so many.
+    fn follow(need: &mut Need, (writes, reads): (f64, f64), reviews: usize) -> Vec<(usize, usize)> {
+        let review = |_| {
+            let mut links = 0.05;
+            let mut spread = |load: f64, threads: usize| {
+                links += if threads == 0 { load } else { 0.0 };
+                vec![(load / threads as f64).min(1.0); threads]
+            };
+            let writers = &spread(writes, need.writers.threads);
+            let readers = &spread(reads, need.readers.threads);
+            need.review(Shares { links: f64::min(links, 1.0), writers, readers })
+        };
+        (0..reviews).map(review).collect()
+    }
+
+    #[test]
+    fn threads_follow_the_load_up_at_once_and_down_slowly() {
+        let mut need = Need::new(8);
+        let mut writers = |load, reviews| {
+            Vec::from_iter(follow(&mut need, (load, 0.0), reviews).iter().map(|it| it.0))
+        };
+        assert_eq!(writers(0.4, 3), [0, 0, 0]);
+        assert_eq!(writers(3.0, 5), [1, 2, 3, 5, 5]);
+        assert_eq!(writers(20.0, 2), [8, 8]);
+        let falling = writers(0.1, 80);
+        assert_eq!([falling[8], falling[9], falling[78], falling[79]], [8, 7, 1, 0]);
+    }
+
+    #[test]
+    fn readers_stay_with_the_links_however_many_write() {
+        assert_eq!(follow(&mut Need::new(2), (20.0, 0.2), 4), [(1, 0), (2, 0), (2, 0), (2, 0)]);
+    }
+
+    #[test]
+    fn many_readers_leave_the_links_last_and_come_back_first() {
+        let mut need = Need::new(2);
+        assert_eq!(follow(&mut need, (0.0, 3.0), 4), [(1, 0), (1, 1), (1, 2), (1, 2)]);
+        let mut falling = follow(&mut need, (0.1, 0.1), 40);
+        falling.dedup();
+        assert_eq!(falling, [(1, 2), (1, 1), (1, 0), (0, 0)]);
+    }
+
+    #[test]
+    fn with_no_other_threads_all_stay_with_the_links() {
+        assert_eq!(follow(&mut Need::new(0), (5.0, 5.0), 3), [(0, 0); 3]);
+    }
+
+    #[test]
+    fn a_steady_load_moves_no_connections() {
+        let loads = || (0..60).map(|tenths| f64::from(tenths) / 10.0);
+        for load in loads().flat_map(|writes| loads().map(move |reads| (writes, reads))) {
+            let counts = follow(&mut Need::new(16), load, 300);
+            assert!(counts[100..].iter().all(|&count| count == counts[100]), "{load:?}");
+        }
+    }
+
+    #[test]
+    fn one_busy_connection_keeps_the_others_spread_out() {
+        let mut need = Need::new(4);
+        follow(&mut need, (1.0, 0.0), 1);
+        let shares = || Shares { links: 0.0, writers: &[1.0, 0.0, 0.0, 0.0], readers: &[] };
+        let counts: Vec<_> = (0..30).map(|_| need.review(shares()).0).collect();
+        assert_eq!(counts[2..], [4; 28]);
+    }
+}
