@@ -47,13 +47,13 @@ pub(crate) struct ClientThreads {
 }
 
 impl ClientThreads {
-    /// Call it on the thread that has the links. Writers and readers may each have `most` others,
-    /// unless that is one. They run until the process ends.
+    /// Call it on the thread that has the links, which counts toward the writers' `most`. Readers may
+    /// have as many again, unless that is one. They run until the process ends.
     pub fn start(most: usize) -> io::Result<Arc<Self>> {
-        let most = if most > 1 { most } else { 0 };
-        let (writers, readers) = (Pool::start("sql", most)?, Pool::start("sql-read", most)?);
+        let writers = Pool::start("sql", most - 1)?;
+        let readers = Pool::start("sql-read", if most > 1 { most } else { 0 })?;
         let this = Arc::new(Self { links: Handle::current(), writers, readers });
-        tokio::spawn(Arc::clone(&this).follow_load(Need::new(most)));
+        tokio::spawn(Arc::clone(&this).follow_load());
         Ok(this)
     }
 
@@ -99,7 +99,8 @@ impl ClientThreads {
         self.next_thread(seat).spawn(Arc::clone(self).attend(client, seat, slot));
     }
 
-    async fn follow_load(self: Arc<Self>, mut need: Need) {
+    async fn follow_load(self: Arc<Self>) {
+        let mut need = Need::new(self.writers.threads.len(), self.readers.threads.len());
         let worked = || -> Vec<Duration> {
             let threads = self.writers.threads.iter().chain(&self.readers.threads);
             let threads = [&self.links].into_iter().chain(threads);

@@ -25,9 +25,10 @@ pub struct Need {
 }
 
 impl Need {
-    pub fn new(most: usize) -> Self {
-        let count = || Count { threads: 0, most, easy_reviews: 0 };
-        Self { writers: count(), readers: count() }
+    /// Takes the most that each may have.
+    pub fn new(writers: usize, readers: usize) -> Self {
+        let count = |most| Count { threads: 0, most, easy_reviews: 0 };
+        Self { writers: count(writers), readers: count(readers) }
     }
 
     /// Returns the writers' threads and the readers'. Those with none share the links' thread.
@@ -85,7 +86,7 @@ mod tests {
 
     #[test]
     fn threads_follow_the_load_up_at_once_and_down_slowly() {
-        let mut need = Need::new(8);
+        let mut need = Need::new(8, 8);
         let mut writers = |load, reviews| {
             Vec::from_iter(follow(&mut need, (load, 0.0), reviews).iter().map(|it| it.0))
         };
@@ -98,12 +99,12 @@ mod tests {
 
     #[test]
     fn readers_stay_with_the_links_however_many_write() {
-        assert_eq!(follow(&mut Need::new(2), (20.0, 0.2), 4), [(1, 0), (2, 0), (2, 0), (2, 0)]);
+        assert_eq!(follow(&mut Need::new(2, 2), (20.0, 0.2), 4), [(1, 0), (2, 0), (2, 0), (2, 0)]);
     }
 
     #[test]
     fn many_readers_leave_the_links_last_and_come_back_first() {
-        let mut need = Need::new(2);
+        let mut need = Need::new(2, 2);
         assert_eq!(follow(&mut need, (0.0, 3.0), 4), [(1, 0), (1, 1), (1, 2), (1, 2)]);
         let mut falling = follow(&mut need, (0.1, 0.1), 40);
         falling.dedup();
@@ -112,21 +113,21 @@ mod tests {
 
     #[test]
     fn with_no_other_threads_all_stay_with_the_links() {
-        assert_eq!(follow(&mut Need::new(0), (5.0, 5.0), 3), [(0, 0); 3]);
+        assert_eq!(follow(&mut Need::new(0, 0), (5.0, 5.0), 3), [(0, 0); 3]);
     }
 
     #[test]
     fn a_steady_load_moves_no_connections() {
         let loads = || (0..60).map(|tenths| f64::from(tenths) / 10.0);
         for load in loads().flat_map(|writes| loads().map(move |reads| (writes, reads))) {
-            let counts = follow(&mut Need::new(16), load, 300);
+            let counts = follow(&mut Need::new(16, 16), load, 300);
             assert!(counts[100..].iter().all(|&count| count == counts[100]), "{load:?}");
         }
     }
 
     #[test]
     fn one_busy_connection_keeps_the_others_spread_out() {
-        let mut need = Need::new(4);
+        let mut need = Need::new(4, 4);
         follow(&mut need, (1.0, 0.0), 1);
         let shares = || Shares { links: 0.0, writers: &[1.0, 0.0, 0.0, 0.0], readers: &[] };
         let counts: Vec<_> = (0..30).map(|_| need.review(shares()).0).collect();
