@@ -25,7 +25,9 @@ def work_and_sleep(work: float, sleep: float) -> None:
 
 def main() -> None:
     count, work, sleep = (int(it) for it in sys.argv[1:])
-    processes = [Process(target=work_and_sleep, args=(work / 1e6, sleep / 1e6)) for _ in range(count)]
+    processes = [
+        Process(target=work_and_sleep, args=(work / 1e6, sleep / 1e6)) for _ in range(count)
+    ]
     for process in processes:
         process.start()
     time.sleep(0.3)

@@ -68,7 +68,9 @@ def wait_for(log: Path, word: str, process: subprocess.Popen[bytes]) -> None:
 def summary(report: Path) -> str:
     result = json.loads(report.read_text())["rounds"][0]
     line = result["lines"][0]
-    waits = [f"{line[it]['median_ms']:.1f}/{line[it]['p99_ms']:.1f}" for it in ("writes", "lookups")]
+    waits = [
+        f"{line[it]['median_ms']:.1f}/{line[it]['p99_ms']:.1f}" for it in ("writes", "lookups")
+    ]
     return (
         f"{line['acknowledged_a_second'] / 1e3:.0f}k w {waits[0]} "
         f"{line['lookups_a_second'] / 1e3:.1f}k r {waits[1]} wrong {result['wrong']['count']}"
