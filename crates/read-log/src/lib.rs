@@ -41,7 +41,7 @@ use self::custody::Custody;
 pub use self::custody::{adopt_folder, claim_earlier_folders};
 use self::entries::{Start, insert, transact};
 use self::keepsake::KeepsakeFile;
-pub use self::pace::FREE_BYTES;
+pub use self::pace::Allowance;
 use self::pace::Pace;
 pub use self::provisional::Provisional;
 use self::safe::Safe;
@@ -199,8 +199,9 @@ impl ReadLog {
     }
 
     /// Starts to make a record outlive this much. It waits for nothing.
-    pub fn add(&self, record: &Record<'_>, outlive: Outlive) -> Ticket {
-        let ticket = record.fit_to_keep(|it| self.enqueue(&mut self.queue.lock(), it).0.last);
+    pub fn add(&self, record: &Record<'_>, outlive: Outlive, allowance: Allowance) -> Ticket {
+        let ticket =
+            record.fit_to_keep(|it| self.enqueue(&mut self.queue.lock(), it, allowance).0.last);
         match outlive {
             Outlive::Disk => self.want_kept(ticket),
             _ => self.spool.iter().for_each(|spool| spool.start_saving(outlive)),
@@ -210,13 +211,13 @@ impl ReadLog {
 
     /// Adds a record that nothing will wait for. Until it is written, a kill leaves a gap.
     pub fn add_unawaited(&self, record: &Record<'_>) {
-        let ticket = self.add(record, Outlive::Process);
+        let ticket = self.add(record, Outlive::Process, Allowance::Usual);
         self.spool.iter().for_each(|spool| spool.sign().give_up(ticket));
     }
 
-    /// When a role's next answer may leave, if its long records have used up its allowance.
-    pub fn turn_of(&self, role: &str) -> Option<Instant> {
-        self.queue.lock().pace.turn_of(role)
+    /// When a role's next answer may leave, if its records have used up its allowance.
+    pub fn turn_of(&self, role: &str, allowance: Allowance) -> Option<Instant> {
+        self.queue.lock().pace.turn_of(role, allowance)
     }
 
     /// Whether an answer may leave with its record only in the folder. Ask once that has been added.
@@ -225,7 +226,12 @@ impl ReadLog {
     }
 
     /// Returns the batch that now ends with it, and where it starts in that batch's records.
-    fn enqueue<'q>(&self, queue: &'q mut Queue, record: &Record<'_>) -> (&'q mut Batch, usize) {
+    fn enqueue<'q>(
+        &self,
+        queue: &'q mut Queue,
+        record: &Record<'_>,
+        allowance: Allowance,
+    ) -> (&'q mut Batch, usize) {
         let (now, previous) = (wall_clock(), queue.newest);
         let copy = |batch, bytes: &[u8], ticket| {
             self.spool.iter().for_each(|spool| spool.push(batch, bytes, ticket));
@@ -256,7 +262,7 @@ impl ReadLog {
         let added = batch.packer.push(now, record);
         copy(batch.number, added, ticket);
         self.waiting_bytes.fetch_add(added.len(), Relaxed);
-        queue.pace.charge(Actor::decode(record.actor).role, added.len());
+        queue.pace.charge(Actor::decode(record.actor).role, allowance, added.len());
         batch.last = ticket;
         queue.newest = ticket;
         (batch, offset)

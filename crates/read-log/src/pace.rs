@@ -1,46 +1,84 @@
-//! Keeps one role's long records from filling the log's disks at the speed of its network.
+//! Keeps one role's records from filling the log's disks at the speed of its network.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use daybook_runtime::Instant;
 
-/// This much of each record is not counted, so ordinary reads are never slowed.
-pub const FREE_BYTES: usize = 1 << 10;
-const BYTES_PER_SECOND: f64 = (4 << 20) as f64;
-/// A role may be this far ahead of that pace.
-const BURST: Duration = Duration::from_secs(16);
+/// What a role's records may add to the log, through one projection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Allowance {
+    #[default]
+    Usual,
+    /// For a role that holds no privilege on any table or view, and so has no row to look at.
+    Ungranted,
+}
 
-/// For each role, when its bytes so far will have been paid for.
-#[derive(Default)]
-pub struct Pace(BTreeMap<String, Instant>);
-
-impl Pace {
-    pub fn charge(&mut self, role: &str, bytes: usize) {
-        if bytes > FREE_BYTES {
-            let now = Instant::now();
-            self.0.retain(|_, paid| *paid > now);
-            let cost = Duration::from_secs_f64((bytes - FREE_BYTES) as f64 / BYTES_PER_SECOND);
-            *self.0.entry(role.into()).or_insert(now) += cost;
+impl Allowance {
+    /// This much of each record is not counted, so ordinary reads are never slowed.
+    pub fn free_bytes(self) -> usize {
+        match self {
+            Self::Usual => 1 << 10,
+            Self::Ungranted => 0,
         }
     }
 
-    pub fn turn_of(&self, role: &str) -> Option<Instant> {
-        self.0.get(role)?.checked_sub(BURST).filter(|&turn| turn > Instant::now())
+    fn time_for(self, bytes: usize) -> Duration {
+        let bytes_per_second = match self {
+            Self::Usual => 4 << 20,
+            Self::Ungranted => 16 << 10,
+        };
+        Duration::from_secs_f64(bytes as f64 / f64::from(bytes_per_second))
+    }
+
+    /// A role may be this far ahead of its pace.
+    fn burst(self) -> Duration {
+        self.time_for(match self {
+            Self::Usual => 64 << 20,
+            Self::Ungranted => 8 << 20,
+        })
+    }
+}
+
+/// For each allowance and role, when its bytes so far will have been paid for.
+#[derive(Default)]
+pub struct Pace([BTreeMap<String, Instant>; 2]);
+
+impl Pace {
+    pub fn charge(&mut self, role: &str, allowance: Allowance, bytes: usize) {
+        if let Some(counted @ 1..) = bytes.checked_sub(allowance.free_bytes()) {
+            let (now, roles) = (Instant::now(), &mut self.0[allowance as usize]);
+            roles.retain(|_, paid| *paid > now);
+            *roles.entry(role.into()).or_insert(now) += allowance.time_for(counted);
+        }
+    }
+
+    pub fn turn_of(&self, role: &str, allowance: Allowance) -> Option<Instant> {
+        let paid = self.0[allowance as usize].get(role)?;
+        paid.checked_sub(allowance.burst()).filter(|&turn| turn > Instant::now())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::Allowance::{Ungranted, Usual};
     use super::*;
 
     #[test]
     fn only_the_role_with_many_long_records_waits() {
         let mut pace = Pace::default();
-        (0..1_000_000).for_each(|_| pace.charge("short", FREE_BYTES));
-        (0..500).for_each(|_| pace.charge("few", 128 << 10));
-        (0..100_000).for_each(|_| pace.charge("many", 128 << 10));
-        assert_eq!((pace.turn_of("short"), pace.turn_of("few")), (None, None));
-        assert!(pace.turn_of("many").unwrap() > Instant::now() + Duration::from_secs(2000));
+        (0..1_000_000).for_each(|_| pace.charge("short", Usual, Usual.free_bytes()));
+        (0..500).for_each(|_| pace.charge("few", Usual, 128 << 10));
+        (0..100_000).for_each(|_| pace.charge("many", Usual, 128 << 10));
+        assert_eq!((pace.turn_of("short", Usual), pace.turn_of("few", Usual)), (None, None));
+        assert!(pace.turn_of("many", Usual).unwrap() > Instant::now() + Duration::from_secs(2000));
+    }
+
+    #[test]
+    fn short_records_count_against_a_role_until_it_is_granted_something() {
+        let mut pace = Pace::default();
+        (0..1_000_000).for_each(|_| pace.charge("guest", Ungranted, 20));
+        assert!(pace.turn_of("guest", Ungranted).is_some());
+        assert_eq!(pace.turn_of("guest", Usual), None);
     }
 }

@@ -6,7 +6,7 @@
 
 use daybook_evidence::read_log::Record;
 
-use crate::{Batch, Outlive, ReadLog, Ticket};
+use crate::{Allowance, Batch, Outlive, ReadLog, Ticket};
 
 /// Dropping it makes the record void.
 pub struct Provisional<'a> {
@@ -19,10 +19,10 @@ pub struct Provisional<'a> {
 
 impl ReadLog {
     /// Adds a record to outlive a power cut. It counts only once it is [kept](Provisional::keep).
-    pub fn add_provisional(&self, record: &Record<'_>) -> Provisional<'_> {
+    pub fn add_provisional(&self, record: &Record<'_>, allowance: Allowance) -> Provisional<'_> {
         let provisional = record.fit_to_keep(|record| {
             let mut queue = self.queue.lock();
-            let (batch, offset) = self.enqueue(&mut queue, record);
+            let (batch, offset) = self.enqueue(&mut queue, record, allowance);
             batch.provisional.push(offset);
             Provisional { log: self, batch: batch.number, offset, ticket: batch.last }
         });

@@ -27,7 +27,7 @@ use crate::lockout::Admission;
 use crate::permit::Standing;
 use crate::pins::Pins;
 use crate::request::UsualDigest;
-use crate::witness::Unsent;
+use crate::witness::{KnownAllowance, Unsent};
 use crate::{Engine, errors};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +66,7 @@ pub(crate) struct Caller {
     pub seed: [u8; 32],
     pub usual_digest: UsualDigest,
     pub unsent: Unsent,
+    pub allowance: KnownAllowance,
     /// Each thread that is working for the caller holds a clone.
     pub long_work: Arc<()>,
 }
@@ -230,6 +231,7 @@ impl Engine {
                     seed: random(),
                     usual_digest: UsualDigest::default(),
                     unsent: Unsent::default(),
+                    allowance: KnownAllowance::default(),
                     long_work: Arc::default(),
                 })))));
             }

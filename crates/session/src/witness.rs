@@ -3,6 +3,7 @@
 //! A statement runs without waiting for its record: only its output waits, as `unsent` describes.
 //! A read that must wait for room runs on a thread of its own, and waits there before it starts.
 
+mod allowance;
 mod expired;
 mod repeats;
 mod unsent;
@@ -15,10 +16,11 @@ use std::time::Duration;
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
 use daybook_evidence::read_log::{Kind, MAX_REFUSED_BYTES, Record, put_parameter, type_names};
 use daybook_format::{Actor, ClusterVersion, Position};
-use daybook_read_log::{FREE_BYTES, Outlive, Provisional, ReadLog, Room, Ticket};
+use daybook_read_log::{Outlive, Provisional, ReadLog, Room, Ticket};
 use daybook_runtime::{block_on, timeout};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 
+pub(crate) use self::allowance::KnownAllowance;
 pub(crate) use self::unsent::Unsent;
 pub(crate) use self::writes::{Matched, is_read};
 use crate::caller::Caller;
@@ -127,9 +129,10 @@ impl Caller {
         let count = match event {
             Event::Login => {
                 tracing::debug!(role, ?peer, "login");
-                let ticket = self.read_log().add(&self.record(Kind::Login), Outlive::PowerCut);
+                _ = self.check_local_allowance();
+                let ticket = self.add(&self.record(Kind::Login), Outlive::PowerCut);
                 self.unsent.note(ticket, Outlive::PowerCut);
-                self.unsent.note_long();
+                self.unsent.note_counted();
                 &counts.logins
             }
             Event::FailedLogin => {
@@ -159,6 +162,7 @@ impl Caller {
         self.engine.0.counts.errors.fetch_add(1, Relaxed);
         self.unsent.forget_unreleased();
         self.read_log().wait_for(Room::Reserve).await;
+        let refused = self.check_local_allowance().ok().and(refused);
         let (statement, parameters) =
             refused.as_ref().map(|r| r.statement_and_parameters(&context)).unwrap_or_default();
         let record = Record {
@@ -169,13 +173,12 @@ impl Caller {
             ..self.record(Kind::Refusal)
         };
         let read_log = self.read_log();
-        self.note_length(&record);
         let (ticket, error) = if is_transient(&error) {
-            (read_log.add(&record, Outlive::Process), error)
+            (self.add(&record, Outlive::Process), error)
         } else {
             // Any other error may quote a row, so it is an answer too.
             let outlive = outlive_in(self.local_read_log_mode());
-            let ticket = read_log.add(&record, outlive);
+            let ticket = self.add(&record, outlive);
             let Err(instead) = self.wait_until_safe(ticket, self.for_answer(outlive)).await else {
                 return error;
             };
@@ -226,17 +229,14 @@ impl Caller {
     /// Adds the record of an answer, which cannot leave until that is safe.
     /// Returns the record's ticket if its answer must wait for it to commit.
     fn add_record(&self, record: &Record<'_>, mode: ReadLogMode) -> Option<Ticket> {
-        let ticket = self.read_log().add(record, outlive_in(mode));
-        self.note_length(record);
+        let ticket = self.add(record, outlive_in(mode));
         let outlive = self.for_answer(outlive_in(mode));
         self.unsent.note(ticket, outlive);
         (outlive == Outlive::Disk).then_some(ticket)
     }
 
-    fn note_length(&self, record: &Record<'_>) {
-        if record.statement.len() + record.parameters.len() + record.types.len() > FREE_BYTES {
-            self.unsent.note_long();
-        }
+    fn add(&self, record: &Record<'_>, outlive: Outlive) -> Ticket {
+        self.read_log().add(record, outlive, self.allowance_for(record))
     }
 
     /// What a record that has just been added must outlive, if its mode asks for `wanted`.
@@ -303,12 +303,13 @@ impl Job {
         today: &Catalog,
     ) -> Option<Provisional<'_>> {
         let caller = &*self.caller;
-        if caller.read_log_mode(today) != ReadLogMode::Synced {
+        if caller.read_log_mode(today) != ReadLogMode::Synced
+            || caller.check_allowance(today).is_err()
+        {
             return None;
         }
         Some(self.with_record(asked, (asked.kind(self.shared()), Some(at)), |record| {
-            caller.note_length(record);
-            caller.read_log().add_provisional(record)
+            caller.read_log().add_provisional(record, caller.allowance_for(record))
         }))
     }
 
@@ -350,6 +351,7 @@ impl Job {
         if mode == ReadLogMode::Off {
             return Ok(None);
         }
+        caller.check_allowance(today)?;
         self.with_record(asked, (asked.kind(self.shared()), Some(at)), |record| {
             if may_block && caller.must_wait_to_read(today) {
                 block_on(caller.unless_canceled(async {

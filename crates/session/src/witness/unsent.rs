@@ -31,7 +31,7 @@ pub(crate) struct Unsent {
     to_commit: AtomicU64,
     /// For results that an error may still replace.
     unreleased: AtomicU64,
-    /// The output must wait for its role's turn, as after a long record.
+    /// The output must wait for its role's turn, after a record that counts against its allowance.
     is_paced: AtomicBool,
 }
 
@@ -45,7 +45,7 @@ impl Unsent {
         last.fetch_max(ticket.0, Relaxed);
     }
 
-    pub(super) fn note_long(&self) {
+    pub(super) fn note_counted(&self) {
         self.is_paced.store(true, Relaxed);
     }
 
@@ -115,7 +115,7 @@ impl Caller {
         }
         self.waits.set_left(left);
         if unsent.is_paced.swap(false, Relaxed)
-            && let Some(turn) = self.read_log().turn_of(&self.name)
+            && let Some(turn) = self.read_log().turn_of(&self.name, self.allowance.get())
         {
             let turn = async {
                 sleep_until(turn).await;
