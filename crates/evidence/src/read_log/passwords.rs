@@ -8,6 +8,7 @@ use std::iter::once;
 
 use daybook_query::sqlparser::dialect::PostgreSqlDialect;
 use daybook_query::sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
+use memchr::memchr2_iter;
 
 use super::{Kind, Record};
 
@@ -45,10 +46,15 @@ impl Record<'_> {
     }
 
     fn sets_password(&self) -> bool {
-        let mut packed = self.parameters.windows(WORD.len());
-        (has(self.statement, WORD) || packed.any(|it| is(it, WORD)))
+        (mentions_password(self.statement.as_bytes()) || mentions_password(self.parameters))
             && sets_password(self.statement, &self.parameters().unwrap_or_default())
     }
+}
+
+/// Every record passes here, so it looks only where the word's rarest letter is.
+fn mentions_password(bytes: &[u8]) -> bool {
+    let starts = memchr2_iter(b'w', b'W', bytes).filter_map(|it| it.checked_sub("pass".len()));
+    starts.filter_map(|start| bytes.get(start..start + WORD.len())).any(|it| is(it, WORD))
 }
 
 /// Whether bytes spell a word that is given in lower case.
