@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use daybook_read_log::{Outlive, Ticket};
-use daybook_runtime::{Instant, sleep_until, timeout, timeout_at};
+use daybook_runtime::{sleep_until, timeout};
 use daybook_value::Result;
 
 use super::not_recorded;
@@ -127,15 +127,13 @@ impl Caller {
     }
 
     pub(super) async fn wait_until_safe(&self, ticket: Ticket, outlive: Outlive) -> Result<()> {
-        if self.read_log().is_soon_safe(ticket, outlive).await {
+        if self.waits.spend(|_| self.read_log().is_soon_safe(ticket, outlive)).await {
             return Ok(());
         }
-        let (least, limit) = (Instant::now() + LEAST_WAIT, self.waits.limit());
-        let mut safe = pin!(self.read_log().wait_until_safe(ticket, outlive));
-        let has_floor = outlive != Outlive::Disk || limit.is_zero();
-        match self.within_wait_limit(&mut safe).await {
-            None if has_floor => timeout_at(least, safe).await.ok(),
-            outcome => outcome,
+        let (safe, limit) = (self.read_log().wait_until_safe(ticket, outlive), self.waits.limit());
+        match limit.is_zero() {
+            true => timeout(LEAST_WAIT, safe).await.ok(),
+            false => self.within_wait_limit(safe).await,
         }
         .ok_or_else(|| not_recorded(limit))
     }
