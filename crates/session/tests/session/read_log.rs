@@ -247,6 +247,21 @@ async fn a_full_queue_stops_readers_and_loses_nothing() {
 }
 
 #[tokio::test]
+async fn a_role_with_no_privileges_is_bounded_until_it_is_granted_one() {
+    let (cluster, mut admin, _) = start(Options::default()).await;
+    admin.query("CREATE ROLE guest LOGIN; CREATE ROLE staff; GRANT staff TO guest").await.unwrap();
+    let mut guest = cluster.session(1, "guest").await;
+    // No output leaves before the script's end, so holding that back would bound nothing.
+    let script = String::from_iter((0..15_000).map(|it| format!("SELECT length('{it:900}');")));
+    assert_eq!(guest.query(&script).await.err().unwrap().code.as_str(), "54000");
+    let waiting = cluster.engines[1].stats().read_log_bytes;
+    assert!((8 << 20..900 * 15_000).contains(&waiting), "{waiting}");
+
+    admin.query("GRANT INSERT ON rx TO staff").await.unwrap();
+    guest.query(&script).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_strict_role_gets_no_answer_until_its_record_has_committed() {
     let (cluster, mut admin, mut ann) = start(Options::default()).await;
     admin.query("ALTER ROLE ann SET daybook.read_log = 'strict'").await.unwrap();
