@@ -33,6 +33,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has a disk that does not finish its writes"}
 
+      - alert: DaybookWitnessFailing
+        expr: daybook_witness_failing == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot keep records of reads"}
+
       - alert: DaybookReadLogBehind
         expr: daybook_read_log_waiting_bytes > 16 * 1024 * 1024
         for: 15s

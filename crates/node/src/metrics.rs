@@ -1,5 +1,7 @@
 //! `/metrics`, in Prometheus's text format.
 
+mod witnesses;
+
 use std::fmt::{Display, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -47,6 +49,7 @@ pub(crate) fn render(node: &Node) -> String {
             log(&mut page, &handle.status());
             page.flag("log_keeps_marker", handle.keeps_marker(), "Whether its marker is in place.");
             tree(&mut page, handle.tree.status());
+            witnesses::of_replica(&mut page, handle.ring_figures());
         }
         Role::Projection(handle) => {
             projection(&mut page, handle);
@@ -54,6 +57,7 @@ pub(crate) fn render(node: &Node) -> String {
             comparison(&mut page, handle);
             archives(&mut page, &handle.archiver.reports(), node.process().clock);
             clients(&mut page, handle.engine.stats());
+            witnesses::of_projection(&mut page, handle.engine.read_log().witness_figures());
         }
     }
     page.0

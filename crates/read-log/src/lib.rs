@@ -11,6 +11,7 @@
 mod committer;
 mod custody;
 mod entries;
+mod figures;
 mod gap;
 mod keepsake;
 mod pace;
@@ -40,6 +41,7 @@ use tokio::sync::{Notify, watch};
 use self::custody::Custody;
 pub use self::custody::{adopt_folder, claim_earlier_folders};
 use self::entries::{Start, insert, transact};
+pub use self::figures::WitnessFigures;
 use self::keepsake::KeepsakeFile;
 pub use self::pace::Allowance;
 use self::pace::Pace;

@@ -80,6 +80,8 @@ impl ReadLog {
                 let now = wall_clock();
                 transact(projection, Start::Fresh, |txn| seal(txn, &stream, &findings, now)).await;
                 witnessed.observe(projection);
+                let is_anothers = stream.opening.process != self.process;
+                witnessed.state.lock().figures.recoveries += u64::from(is_anothers);
             }
         }
     }

@@ -22,7 +22,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::{Notify, oneshot};
 
-use crate::{Batch, Queue, ReadLog, Ticket, wall_clock};
+use crate::{Batch, Queue, ReadLog, Ticket, WitnessFigures, wall_clock};
 
 /// The way to the log replicas. Their replies go to [`ReadLog::hear`].
 pub trait Witnesses: Debug + Send + Sync {
@@ -51,6 +51,7 @@ pub(crate) struct State {
     /// The last record of the last batch that left the queue without being sent.
     skipped: Ticket,
     pub barriers: BTreeMap<BarrierId, oneshot::Sender<Vec<Vec<u8>>>>,
+    pub figures: WitnessFigures,
 }
 
 /// Every record up to `last` is safe once the chunks before `end` are, and `skipped` has committed.
@@ -58,6 +59,7 @@ struct Mark {
     end: u64,
     last: Ticket,
     skipped: Ticket,
+    sent: Instant,
 }
 
 /// How much of a batch has become chunks.
@@ -71,8 +73,8 @@ pub(crate) struct Sent {
 impl Witnessed {
     pub fn new(link: Arc<dyn Witnesses>, projection: &str, process: u64) -> Self {
         let agent = Agent::new(projection.into(), process, link.count(), Timing::default());
-        let (marks, skipped, barriers) = Default::default();
-        let state = Mutex::new(State { agent, marks, skipped, barriers });
+        let (marks, skipped, barriers, figures) = Default::default();
+        let state = Mutex::new(State { agent, marks, skipped, barriers, figures });
         let (is_on, wanted, has_work) = Default::default();
         Self { link, began: Instant::now(), is_on, wanted, has_work, state }
     }
@@ -102,10 +104,15 @@ impl ReadLog {
         witnessed.has_work.notify_one();
     }
 
-    fn let_readers_go(&self, State { agent, marks, .. }: &mut State) {
+    fn let_readers_go(&self, State { agent, marks, figures, .. }: &mut State) {
         let safe = agent.writer().safe();
         let is_safe = |it: &mut Mark| it.end <= safe && self.committed.covers(it.skipped);
-        if let Some(mark) = std::iter::from_fn(|| marks.pop_front_if(is_safe)).last() {
+        let count = |mark: &Mark| {
+            figures.chunks += 1;
+            figures.waited += mark.sent.elapsed();
+        };
+        if let Some(mark) = std::iter::from_fn(|| marks.pop_front_if(is_safe)).inspect(count).last()
+        {
             self.kept.raise(mark.last);
         }
     }
@@ -123,7 +130,10 @@ impl ReadLog {
     pub(crate) fn release_witnesses(&self, batch: &Batch) {
         let Some(witnessed) = &self.witnessed else { return };
         let mut state = witnessed.state.lock();
-        batch.sent.into_iter().for_each(|sent| state.agent.commit(sent.end));
+        if let Some(Sent { end, .. }) = batch.sent {
+            state.figures.chunks_committed_first += end.saturating_sub(state.agent.writer().safe());
+            state.agent.commit(end);
+        }
         self.let_readers_go(&mut state);
         witnessed.has_work.notify_one();
     }
@@ -142,7 +152,7 @@ impl ReadLog {
         let State { agent, marks, skipped, .. } = &mut *witnessed.state.lock();
         agent.push(witnessed.time(), Chunk { opens_batch, bytes: bytes.into() });
         let end = agent.writer().end();
-        marks.push_back(Mark { end, last: batch.last, skipped: *skipped });
+        marks.push_back(Mark { end, last: batch.last, skipped: *skipped, sent: Instant::now() });
         batch.sent = Some(Sent { bytes: batch.packer.bytes(), end });
         witnessed.has_work.notify_one();
     }

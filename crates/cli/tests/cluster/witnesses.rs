@@ -96,6 +96,30 @@ async fn a_lost_projection_and_a_lost_minority_lose_no_answered_read() {
 }
 
 #[tokio::test]
+async fn metrics_show_witnessed_records_and_their_recovery() {
+    let (cluster, reads) = (Cluster::up(3, 2).await, Reads::default());
+    cluster.sql("proj1", SCHEMA).await;
+    let metric = async |node, name| cluster.counter(node, &format!("daybook_{name}")).await;
+    let look_and_kill = async {
+        let late = metric("proj1", "read_log_chunks_committed_first_total").await;
+        assert!(metric("proj1", "read_log_chunks_total").await > late);
+        let has_all = async || (metric("proj1", "read_log_witnesses").await == 3).then_some(());
+        until("a stream of three", has_all).await;
+        let has_synced = async || (metric("log2", "witness_syncs_total").await > 0).then_some(());
+        until("a sync", has_synced).await;
+        cluster.signal("proj1", Signal::KILL).await;
+    };
+    reads.until_killed(&cluster, look_and_kill).await;
+    let is_over = async || {
+        let is_recovered = metric("proj2", "read_log_recoveries_total").await > 0;
+        (is_recovered && metric("log2", "witness_held_bytes").await == 0).then_some(())
+    };
+    until("a recovery", is_over).await;
+    assert_eq!(metric("log2", "witness_sound").await, 1);
+    assert_eq!(metric("log2", "witness_failing").await, 0);
+}
+
+#[tokio::test]
 async fn records_outlast_the_end_of_every_process_and_marker() {
     let (mut cluster, reads) = (Cluster::up(3, 2).await, Reads::default());
     cluster.sql("proj1", SCHEMA).await;

@@ -32,6 +32,7 @@ use crate::report::{LogReport, NodeState, RoleReport};
 use crate::{NodeError, clock};
 use inbox::{Arrival, Inbox};
 use orderer::Orderer;
+pub(crate) use witness::RingFigures;
 use witness::WitnessHandle;
 
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
@@ -101,6 +102,10 @@ impl LogHandle {
 
     pub fn keeps_marker(&self) -> bool {
         self.marker.as_ref().is_some_and(KeptMarker::is_in_place)
+    }
+
+    pub fn ring_figures(&self) -> RingFigures {
+        self.inbox.witness.figures()
     }
 
     pub fn condition(&self) -> Condition {

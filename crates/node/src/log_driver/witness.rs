@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use daybook_cluster::{Lane, Network, Peer};
 use daybook_disk::Disk;
@@ -32,6 +32,17 @@ struct Shared {
     /// `None` until the first message, so that nothing is stored before the cluster's version allows.
     witness: Mutex<Option<Witness>>,
     network: Network,
+    /// Those that the syncing thread keeps.
+    figures: Mutex<RingFigures>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RingFigures {
+    pub is_sound: bool,
+    pub is_failing: bool,
+    pub held_bytes: usize,
+    pub syncs: u64,
+    pub syncing: Duration,
 }
 
 impl WitnessHandle {
@@ -41,25 +52,30 @@ impl WitnessHandle {
         marker: &MarkerPlace,
         network: &Network,
     ) -> Self {
-        let shared = Arc::new(Shared { witness: Mutex::new(None), network: network.clone() });
+        let (witness, figures) = Default::default();
+        let shared = Arc::new(Shared { witness, network: network.clone(), figures });
         let (wake, woken) = mpsc::sync_channel(1);
         let (own, memory, boot) = (shared.clone(), marker.disk.clone(), marker.boot);
         spawn_worker("witness", Priority::Normal, move || {
             let open =
                 || Witness::open(&Config::new(cluster, id, boot, rand::random()), &*disk, &*memory);
-            let mut has_failed = false;
             for () in woken {
-                let outcome = own.write_all(open);
-                if let (Err(error), false) = (&outcome, has_failed) {
-                    tracing::warn!(%error, "this replica cannot witness records of reads");
-                }
-                has_failed = outcome.is_err();
-                if has_failed {
+                if let Err(error) = own.write_all(open) {
+                    if !std::mem::replace(&mut own.figures.lock().is_failing, true) {
+                        tracing::warn!(%error, "this replica cannot witness records of reads");
+                    }
                     sleep(RETRY_PAUSE);
                 }
             }
         });
         Self { shared, wake, confirmed_at: OnceLock::new() }
+    }
+
+    pub fn figures(&self) -> RingFigures {
+        let held_bytes =
+            self.shared.witness.lock().as_ref().map_or(0, |it| it.keeper().held_bytes());
+        let is_sound = self.is_sound();
+        RingFigures { is_sound, held_bytes, ..*self.shared.figures.lock() }
     }
 
     pub fn hear(&self, from: ProjectionId, message: ToWitness) {
@@ -91,9 +107,11 @@ impl Shared {
         if self.witness.lock().is_none() {
             let witness = open()?;
             *self.witness.lock() = Some(witness);
+            self.figures.lock().is_failing = false;
         }
         while let Some(job) = self.next_job() {
-            let done = job.run();
+            let began = Instant::now();
+            let (done, took) = (job.run(), began.elapsed());
             let failure = done.failure().map(|error| io::Error::other(error.to_string()));
             let mut slot = self.witness.lock();
             let Some(witness) = slot.as_mut() else { break };
@@ -101,8 +119,16 @@ impl Shared {
             drop(slot);
             self.send(replies);
             failure.map_or(Ok(()), Err)?;
+            self.count_sync(took);
         }
         Ok(())
+    }
+
+    fn count_sync(&self, time: Duration) {
+        let mut figures = self.figures.lock();
+        figures.syncs += 1;
+        figures.syncing += time;
+        figures.is_failing = false;
     }
 
     fn next_job(&self) -> Option<Job> {
