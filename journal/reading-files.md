@@ -26,6 +26,8 @@ The last costs a flag for files with every field quoted, which 0.4.0 read as mos
   misread `12,50` and `Lee,Ann`. No list can be whole. Now a row wider than the header is refused, and `--trailing-separators N` says how rows end.
   It takes a number, since a bare flag would let the same slip through in a file that does end its rows so. It costs such files one option,
   which the refusal names. It is no part of a load's digest, so one that 0.4.0 stopped goes on with it.
+  That refused RxNorm's own files, which 0.4.0 read with `--columns` alone. So their format is named: no header, no escapes, and a bar after each field.
+  The price is one malformed file that has the same bytes: bars, no header, and in every row one bare bar in a value and an empty last column.
 - **Guessed types.** Taking away the guessed column's vote was not enough: `"12,5",1.234` would have gone from 1234 to 1.234 in silence.
   So a guess can still cast doubt. Under `--create` a table that exists counts as guessed, or a rerun would read the file otherwise than the run that made it.
 - **Far years** are read only where a date is expected, since `123-04-05` is more likely a part's number. `2024010112` stays refused, though SQL reads it as the year 202401.

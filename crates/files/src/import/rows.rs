@@ -180,7 +180,7 @@ impl Source {
     }
 
     /// A row that ends with a separator has the same bytes as one with a split value and an empty
-    /// last column. So only the header or the user can say that it does.
+    /// last column. So only the header, the format or the user can say that it does.
     fn check_width(&self, record: &Record) -> Result<(), LineProblem> {
         let (found, expected) = (record.width(), self.layout.names.len());
         if found < expected || record.extent() > expected {
@@ -189,11 +189,19 @@ impl Source {
         let extra = found - expected;
         match self.options.trailing_separators.map(usize::from) {
             Some(said) if said != extra => Err(LineProblem::OtherEnding { extra, said }),
-            None if found > self.layout.header_width => {
+            None if found > self.layout.header_width && !self.is_bar_terminated(record) => {
                 Err(LineProblem::Wider { found, expected: self.layout.header_width, extra })
             }
             _ => Ok(()),
         }
+    }
+
+    /// The format of RxNorm's and UMLS's files: no header, no escapes, and a bar after each field.
+    fn is_bar_terminated(&self, record: &Record) -> bool {
+        self.layout.separator == b'|'
+            && !self.options.columns.is_empty()
+            && record.width() == self.layout.names.len() + 1
+            && !record.fields().any(|field| field.text.ends_with('\\'))
     }
 
     fn check_shape(&self, record: &Record) -> Result<(), ImportError> {

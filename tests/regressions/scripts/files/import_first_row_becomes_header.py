@@ -21,7 +21,7 @@ def check() -> list[str]:
             "".join(f"ATN|TERM_{n}|expanded_form|Meaning of term {n}|\n" for n in range(30))
         )
         load = ("import", "--config", c.config, "--table", "doc", "--create", file)
-        named = (*load, "--columns", "dockey,value,type,expl", "--trailing-separators", "1")
+        named = (*load, "--columns", "dockey,value,type,expl")
         done = daybook(*(named if CONTROL else load))
         if done.returncode:
             assert "--columns" in done.stderr, done.stderr

@@ -54,7 +54,7 @@ fn a_row_that_is_wider_than_its_fellows_is_refused() {
 }
 
 #[test]
-fn only_the_header_or_the_user_can_say_that_rows_end_with_a_separator() {
+fn the_header_or_the_user_says_that_rows_end_with_a_separator() {
     let texts = "a text, b text, c text";
     for row in ["x,1,200", "x,12,50", "x,Lee,Ann", "x,Lee, Jr", "x|day\\|night", "x;\"1\";2"] {
         let separator = &row[1..2];
@@ -75,6 +75,15 @@ fn only_the_header_or_the_user_can_say_that_rows_end_with_a_separator() {
     }
     let flags = "--trailing-separators 1 --empty-rows null";
     assert_eq!(rows("a,b\nx,y,\n,,\n", "", flags), "x|y\nNULL|NULL");
+}
+
+#[test]
+fn a_file_with_no_header_may_have_a_bar_after_each_field() {
+    let (texts, flags) = ("a text, b text", "--columns a,b");
+    assert_eq!(rows("w|x|\ny||\n", texts, flags), "w|x\ny|NULL");
+    for slipped in ["w|x|\ny|Lee|Ann|\n", "w||\nLee|Ann||\n", "w|\nLee|Ann|\n"] {
+        refused(slipped, texts, flags, &["line 2: ", "--skip-lines"]);
+    }
 }
 
 #[test]
