@@ -29,17 +29,31 @@ Two more came from reading, and each has a test that fails without its fix:
 - The weekly reading condemned only the snapshot that it had leased. For a large store that is always retired by then, and its heirs kept the damaged file.
 - The grace ran from the time in the proposal that retired a snapshot, so a stall shortened it. A later transaction now starts it. Two hundred random seeds missed this, and a stall at every step finds it.
 
+## What a second look found
+
+Real processes under load, with kills, pauses, emptied and old disks, schema changes and a moving horizon, lost nothing and restored no wrong answer. The finds were all about waiting or silence. Each has a script.
+
+| Problem | Options | Choice |
+|---|---|---|
+| A projection that stopped serving during its turn was never stepped again, so the turn kept its old files. On a disk of 1.6 times the store it could not rebuild. | Let go at once, or after a turn's 30 seconds | After 30 seconds. An election must not cost hours of copying. |
+| A manifest that gave an error, and so was not damaged, stopped every later snapshot. | Sort errors into passing and lasting, or depend on no old file after a lapse | The second. A lapse nearly always changes the publisher, which means a whole copy anyway. The weekly reading asks for the same after 30 failures. |
+| `archive snapshot` never ended while three projections took turns at failing. It would also have given up on a long copy after a rejection. | | A lapse is a setback, and the register says whether the attempt has advanced. |
+| `verify` and `restore` went by the listing, and so passed over a lost manifest in silence. They ignored decay too. | Tell the archive's series by its files, or by its name | By its name. By its files, a copy that had gone on by itself was blamed for lacking its source's later snapshots. |
+| `verify` read the snapshot after the log, by when a running cluster had deleted it. | | It reads the snapshot first, within the time that a restore has. |
+
 ## Wrong guesses in the tests
 
 - The check for leftover files did not wait for the archive to catch up, though nothing may be deleted before that. It now waits, and fails if the archive stays behind.
 - The check of leases went on for 30 seconds after the reader had released one. I first blamed the grace for that.
-- I assumed that two projections share no file, and so that all of the first snapshot would go. In one run 1 of its 8 pieces was rightly still needed. The test now demands exactly the kept snapshots' files.
+- I assumed that two projections share no file, and so that all of the first snapshot would go. In one run 1 of its 8 pieces was rightly still needed. The test now demands exactly the kept snapshots' files, and that some piece goes.
+- The check of a restore's 30 seconds counted from the last change before a snapshot was retired. It now counts from the retirement.
+- The publisher that is not fenced had to lose a file in the first seed that failed. It also hides a snapshot from a restore, so those seeds are now passed over. One must still lose a file.
 
 ## Planted bugs
 
 `cargo test -p daybook-archive --features planted-bugs --test uploading planted`
 
-| Bug | First seed |
+| Bug | First seed, when it was planted |
 |---|--:|
 | Uploads are collected before they are listed | 0 |
 | A late deletion hits a reused name | 0 |
@@ -61,4 +75,5 @@ The seeded tests use a model of a store. The real comparison is tested in `crate
 - Publishing and confirming have one request out at a time. A new piece is read back once by its publisher, and up to four times by the checker: for its hash, its file's name, its hints and its rows.
 - Each attempt has its own files, so a publisher that restarts copies the new ones again.
 - Confirming and sweeping list every piece, and a restore every manifest. Where nothing may be deleted those lists grow.
+- An archive that is emptied and started again under its name reports its old snapshot until the next listing, for up to ten minutes.
 - Cleanup rewrites the oldest run, which is then copied and compared whole. Old runs have no cap yet.

@@ -13,7 +13,7 @@ use daybook_format::{ClusterId, Position, Tip};
 use daybook_proof::{Entries, EntriesError, PublicKeys};
 use parking_lot::Mutex;
 
-use crate::file::{HEAD, Kind, part_name};
+use crate::file::{File, HEAD, Kind, part_name};
 use crate::head::Head;
 use crate::objects::{if_there, list_parts};
 use crate::small::Small;
@@ -103,6 +103,10 @@ impl<O: Objects + Sync> Archive<O> {
         self.decayed.lock().iter().cloned().collect()
     }
 
+    pub(crate) fn note_decay(&self, file: &File) {
+        self.decayed.lock().extend(file.is_decayed.then(|| file.name.clone()));
+    }
+
     /// Finds the archive's end, and returns the header that states it. That goes at least as far as
     /// the head says. Call it before reading: even if it fails, it has found what can be.
     pub fn last(&self) -> Result<Header, ArchiveError> {
@@ -163,9 +167,7 @@ impl<O: Objects + Sync> Archive<O> {
         sound.sort_by_key(|it| it.header.before.position);
         for stored in sound {
             if (stored.header.before.position..stored.header.after.position).contains(&end) {
-                self.decayed
-                    .lock()
-                    .extend(stored.file.is_decayed.then(|| stored.file.name.clone()));
+                self.note_decay(&stored.file);
                 used.insert(std::mem::replace(&mut end, stored.header.after.position), stored);
             }
         }

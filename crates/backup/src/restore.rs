@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use daybook_archive::snapshot::Found;
+use daybook_archive::snapshot::{Found, Namings};
 use daybook_archive::{Archive, ArchiveError, Damage, Part, Place};
 use daybook_catalog::{ClusterKey, is_key_of_genesis, is_password_of_genesis};
 use daybook_cluster::{Ancestor, Config, Home, KeyFile, Layout, Peer, Settings};
@@ -135,7 +135,7 @@ impl Restore {
         let reason = &format!("restored from cluster {from} at position {}", self.position);
         let body = daybook_catalog::genesis_after(self.position, reason);
 
-        let (mut start, mut doubts) = (None, Vec::new());
+        let (mut start, mut doubts, namings) = (None, Vec::new(), Namings::of(&self.archive));
         let write = |mut disks: Vec<Arc<dyn Disk>>, genesis: Genesis<'_>| {
             let (log, genesis) = (disks.swap_remove(0), Genesis { body: &body, ..genesis });
             let store = RealDisk::new(&stores[0]);
@@ -145,11 +145,14 @@ impl Restore {
                 start =
                     snapshot::install_newest(&self.archive, self.position, &store, &mut doubts)?;
             }
-            tip = self.make(log, genesis, (store, start), progress)?;
+            tip = self.make(log, genesis, (store, start), &namings, progress)?;
             Ok::<_, BackupError>(copy::spread(&[&logs, &stores])?)
         };
         let old = Ancestor { home: &self.old_home, keeps_authority: self.keeps_authority };
         let config = daybook_node::found(held, layout, settings, Some(old), write)?;
+        if doubts.is_empty() && !self.replays {
+            doubts.extend(namings.check(start.map(|it| it.named)).err().map(|it| it.to_string()));
+        }
         let snapshot = start.map(|it| it.named.tip.position);
         Ok(Restored { config, from, tip, decayed: self.archive.decayed(), snapshot, doubts })
     }
@@ -160,6 +163,7 @@ impl Restore {
         log: Arc<dyn Disk>,
         genesis: Genesis<'_>,
         (store, start): (Arc<dyn Disk>, Option<Found>),
+        namings: &Namings,
         mut progress: impl FnMut(Position),
     ) -> Result<Tip, BackupError> {
         let loaded = start.map_or(Position::ORIGIN, |it| it.named.tip.position);
@@ -176,6 +180,7 @@ impl Restore {
             let wanted =
                 |after| Vec::from_iter(parts.iter().flat_map(|part| self.wanted_of(part, after)));
             let (stretches, new) = (wanted(Position::ORIGIN), wanted(loaded));
+            new.iter().for_each(|stretch| namings.note(stretch));
             // They keep their compressed form for the builder.
             stretches.iter().for_each(|stretch| _ = stretch.entries.packed());
             let run = (!new.is_empty()).then(|| loader.make_run(&new)).transpose()?;

@@ -1,5 +1,6 @@
 //! A backup or an archive as a copy of the log, for `verify` and for replaying a receipt.
 
+use daybook_archive::snapshot::{Named, Namings};
 use daybook_archive::{Archive, ArchiveError, Damage, Header, Keyring, Place};
 use daybook_evidence::LogCopy;
 use daybook_format::protocol::Stretch;
@@ -9,6 +10,7 @@ use daybook_proof::{Entries, EntriesError, PublicKeys};
 pub struct Saved {
     archive: Archive,
     last: Header,
+    namings: Namings,
 }
 
 impl Saved {
@@ -24,7 +26,7 @@ impl Saved {
         }
         let last = archive.last()?;
         signers.map_or(Ok(()), |keys| last.check_signature(keys))?;
-        Ok(Self { archive, last })
+        Ok(Self { namings: Namings::of(&archive), archive, last })
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -46,9 +48,15 @@ impl Saved {
         self.archive.check_to(self.last()).and_then(|()| self.check_rest())
     }
 
-    /// Reads the snapshot that a restore would start from, if there is one, and returns its position.
-    pub fn check_snapshot(&self) -> Result<Option<Position>, ArchiveError> {
+    /// Reads the snapshot that a restore would start from, if there is one. Do that before reading
+    /// the log, which may take longer than a running cluster keeps it.
+    pub fn read_snapshot(&self) -> Result<Option<Named>, ArchiveError> {
         crate::snapshot::check_newest(&self.archive, self.last())
+    }
+
+    /// Once every entry has been read: checks that they name no newer snapshot.
+    pub fn check_is_newest(&self, read: Option<Named>) -> Result<(), ArchiveError> {
+        self.namings.check(read)
     }
 
     /// See [`Archive::check_unopened`].
@@ -72,7 +80,7 @@ impl Entries for Saved {
         if requested > self.last() {
             return Err(unreadable(ArchiveError::Outside { requested, last: self.last() }));
         }
-        self.archive.read(after, last)
+        self.archive.read(after, last).inspect(|it| self.namings.note(it))
     }
 }
 

@@ -58,8 +58,8 @@ fn install(archive: &Archive, named: &Named, disk: &Arc<dyn Disk>) -> Result<(),
     Ok(importer.install()?)
 }
 
-/// Reads all of the snapshot that a restore would try first. Returns its position.
-pub fn check_newest(archive: &Archive, last: Position) -> Result<Option<Position>, ArchiveError> {
+/// Reads all of the snapshot that a restore would try first.
+pub fn check_newest(archive: &Archive, last: Position) -> Result<Option<Named>, ArchiveError> {
     let Some(Found { named, .. }) = archive.snapshots(last)?.next().transpose()? else {
         return Ok(None);
     };
@@ -67,7 +67,7 @@ pub fn check_newest(archive: &Archive, last: Position) -> Result<Option<Position
     let offsets = |file: &Listing| (0..file.bytes).step_by(manifest.piece_bytes as usize);
     let pieces = manifest.files.iter().flat_map(|file| offsets(file).map(move |at| (file, at)));
     share_out(pieces.collect(), |(file, offset)| archive.piece(&manifest, file, offset).map(drop))?;
-    Ok(Some(named.tip.position))
+    Ok(Some(named))
 }
 
 /// Works through `items` on several threads, roughly in order, until the first error.

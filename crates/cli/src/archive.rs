@@ -175,9 +175,10 @@ fn snapshot(home: &Home) -> anyhow::Result<()> {
         }
         let serving = survey.nodes.iter().filter(is_serving).count();
         let may_finish = |it: &&ArchiveState| {
-            it.whole.snapshot_problem.is_none()
-                && it.whole.damage.is_none()
-                && it.working.len() >= 2
+            it.whole.is_snapshot_advancing
+                || it.whole.snapshot_problem.is_none()
+                    && it.whole.damage.is_none()
+                    && it.working.len() >= 2
         };
         if serving >= 2 && waiting.iter().any(may_finish) {
             well_at = Instant::now();

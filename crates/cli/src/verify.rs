@@ -121,6 +121,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             say!("not checked: the entries themselves, since it {SHUT}");
         }
         Folder::Backup(backup) => {
+            let snapshot = backup.read_snapshot();
             say!("backup of cluster {}", backup.cluster());
             report_log(&*backup, Against { checkpoints, other: given }).with_context(failed)?;
             let in_snapshot = || {
@@ -129,8 +130,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                     args.data.display()
                 )
             };
-            if let Some(position) = backup.check_snapshot().with_context(in_snapshot)? {
-                say!("snapshot of position {position}: its files are those that the log names");
+            let newest = snapshot.and_then(|it| backup.check_is_newest(it).map(|()| it));
+            match newest.with_context(in_snapshot)?.map(|it| it.tip.position) {
+                Some(at) => {
+                    say!("snapshot of position {at}: its files are those that the log names")
+                }
+                None => say!("no snapshot: a restore replays every entry"),
             }
             match keys {
                 Some(_) => say!("every entry is under a checkpoint that these keys signed"),

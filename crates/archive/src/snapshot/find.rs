@@ -1,18 +1,69 @@
 //! Finding snapshots in an archive, with no cluster to ask. Only the archived log can name one.
 
 use bytes::Bytes;
-use daybook_format::{Entry, Position, Tip};
+use daybook_format::protocol::Stretch;
+use daybook_format::{ClusterId, Entry, Position, Tip};
 use daybook_proof::Entries;
+use parking_lot::Mutex;
 
 use super::manifest::{Listing, Manifest, ManifestName};
-use super::register::{Named, Register};
-use crate::{Archive, ArchiveError, Objects, blocking};
+use super::piece;
+use super::register::{Named, Register, Series};
+use crate::{Archive, ArchiveError, Damage, Objects, blocking};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Found {
     pub named: Named,
     /// The log up to here names it. It was read out of order, so check this against the whole chain.
     pub naming: Tip,
+}
+
+fn registers(stretch: &Stretch, cluster: ClusterId) -> impl Iterator<Item = Register> {
+    let entries = stretch.entries.entries().flat_map(|it| it.and_then(Entry::decode));
+    entries
+        .flat_map(|entry| entry.body.writes())
+        .filter(|write| write.key.starts_with(Register::KEY_PREFIX))
+        .filter_map(move |write| Register::decode(write.value, cluster))
+}
+
+/// Learns from the log which snapshot is an archive's newest. No listing shows a lost manifest.
+pub struct Namings {
+    cluster: ClusterId,
+    /// Only the place's name tells which of the log's archives it is. `None` if it has no piece of
+    /// that series, as a plain backup or a copy has not.
+    series: Option<Series>,
+    /// With a position by which the log said so.
+    newest: Mutex<(Position, Option<Named>)>,
+}
+
+impl Namings {
+    pub fn of(archive: &Archive) -> Self {
+        let (cluster, place) = (archive.cluster(), archive.objects());
+        let may_have_pieces = |series: &Series| {
+            let prefix = series.piece_prefix();
+            !blocking(place.list(&prefix, &prefix, 1)).is_ok_and(|it| it.is_empty())
+        };
+        let series = place.full_name().ok().map(|name| Register::new(cluster, &name).series);
+        Self { cluster, series: series.filter(may_have_pieces), newest: Mutex::default() }
+    }
+
+    /// They may come in any order.
+    pub fn note(&self, stretch: &Stretch) {
+        let Some(series) = self.series else { return };
+        for register in registers(stretch, self.cluster).filter(|it| it.series == series) {
+            let mut newest = self.newest.lock();
+            if newest.0 <= stretch.after.position {
+                *newest = (stretch.after.position, register.kept().last());
+            }
+        }
+    }
+
+    /// Checks that none is newer than the first that was found. Note every entry after that one first.
+    pub fn check(&self, found: Option<Named>) -> Result<(), ArchiveError> {
+        let is_newer = |it: &Named| found.is_none_or(|found| found.tip.position < it.tip.position);
+        let lost = self.newest.lock().1.filter(is_newer);
+        lost.map_or(Ok(()), |it| Err(Damage::Missing.of(it.file_name())))
+    }
 }
 
 impl<O: Objects + Sync> Archive<O> {
@@ -33,12 +84,9 @@ impl<O: Objects + Sync> Archive<O> {
         while after < last {
             let stretch =
                 self.read(after, last).map_err(ArchiveError::failed("read", "the log"))?;
-            let entries = stretch.entries.entries().flat_map(|it| it.and_then(Entry::decode));
-            let registers = entries
-                .flat_map(|entry| entry.body.writes())
-                .filter(|write| write.key.starts_with(Register::KEY_PREFIX))
-                .filter_map(|write| Register::decode(write.value, self.cluster()));
-            for register in registers.filter(|it| it.series == name.series) {
+            for register in
+                registers(&stretch, self.cluster()).filter(|it| it.series == name.series)
+            {
                 let is_under_way =
                     register.attempt.is_some_and(|it| it.generation == name.generation);
                 if !is_under_way {
@@ -52,11 +100,15 @@ impl<O: Objects + Sync> Archive<O> {
     }
 
     pub fn manifest(&self, named: &Named) -> Result<Manifest, ArchiveError> {
-        blocking(Manifest::read(self.objects(), self.keys(), named))
+        let stored = blocking(piece::fetch(self.objects(), &named.file_name(), named.hash))?;
+        self.note_decay(&stored);
+        Manifest::open(stored, self.keys(), named)
     }
 
     /// See [`Manifest::read_piece`].
     pub fn piece(&self, of: &Manifest, file: &Listing, offset: u64) -> Result<Bytes, ArchiveError> {
-        blocking(of.read_piece(self.objects(), self.keys(), file, offset))
+        let stored = blocking(of.fetch_piece(self.objects(), file, offset))?;
+        self.note_decay(&stored);
+        of.open_piece(stored, self.keys(), file, offset)
     }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::piece::{self, Sealed};
 use super::register::{Named, Series};
+use crate::file::File;
 use crate::{ArchiveError, Damage, Keyring, Objects};
 
 const MANIFEST_PREFIX: &str = "snapshots/";
@@ -93,7 +94,10 @@ impl Manifest {
         keys: &Keyring,
         named: &Named,
     ) -> Result<Self, ArchiveError> {
-        let file = piece::fetch(objects, &named.file_name(), named.hash).await?;
+        Self::open(piece::fetch(objects, &named.file_name(), named.hash).await?, keys, named)
+    }
+
+    pub(super) fn open(file: File, keys: &Keyring, named: &Named) -> Result<Self, ArchiveError> {
         let manifest = postcard::from_bytes::<Self>(&piece::open(&file, keys)?).ok();
         let fits = |it: &Self| (it.series, it.tip) == (named.series, named.tip) && it.is_whole();
         manifest.filter(fits).ok_or_else(|| Damage::Unreadable.of(file.name))
@@ -136,10 +140,28 @@ impl Manifest {
         file: &Listing,
         offset: u64,
     ) -> Result<Bytes, ArchiveError> {
+        self.open_piece(self.fetch_piece(objects, file, offset).await?, keys, file, offset)
+    }
+
+    pub(super) async fn fetch_piece(
+        &self,
+        objects: &impl Objects,
+        file: &Listing,
+        offset: u64,
+    ) -> Result<File, ArchiveError> {
+        let piece = file.pieces[(offset / u64::from(self.piece_bytes)) as usize];
+        piece::fetch(objects, &piece.name(self.series), piece.hash).await
+    }
+
+    pub(super) fn open_piece(
+        &self,
+        stored: File,
+        keys: &Keyring,
+        file: &Listing,
+        offset: u64,
+    ) -> Result<Bytes, ArchiveError> {
         let size = u64::from(self.piece_bytes);
-        let (piece, left) =
-            (file.pieces[(offset / size) as usize], file.bytes - offset / size * size);
-        let stored = piece::fetch(objects, &piece.name(self.series), piece.hash).await?;
+        let left = file.bytes - offset / size * size;
         let plain =
             Some(piece::open(&stored, keys)?).filter(|it| it.len() as u64 == left.min(size));
         plain.ok_or_else(|| Damage::Unreadable.of(stored.name))

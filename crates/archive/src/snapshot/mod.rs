@@ -25,12 +25,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use daybook_format::{Position, Tip};
 
-pub use find::Found;
+pub use find::{Found, Namings};
 pub use lease::Lease;
 pub use manifest::{Listing, Manifest};
 pub use mounted::Mounted;
 pub use piece::PIECE_BYTES;
-pub use register::{Named, Register};
+pub use register::{Named, Register, TERM};
 pub use snapshotter::{Seat, Snapshotter};
 
 use crate::ArchiveError;

@@ -24,6 +24,8 @@ const DUE: [(u64, u64); 2] = [(100_000, 600), (1_000, 86_400)];
 /// After a setback. It doubles with each in a row, up to about an hour.
 const RETRY_GAP: Duration = Duration::from_secs(2);
 const MOST_DOUBLINGS: u32 = 11;
+/// An offer is given up once this many turns at confirming it have lapsed.
+const CHECKS: u8 = 3;
 
 /// Tells one register's files from another's, in an archive that was copied or has two names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,9 +65,17 @@ pub(super) struct Attempt {
     /// The publisher, and after the offer, whoever has undertaken to confirm it.
     pub worker: Option<ProjectionId>,
     heard_at: Duration,
+    /// Whether what was heard then was progress, and not just the start of a turn.
+    has_advanced: bool,
+    /// How often it has been undertaken.
+    checks: u8,
 }
 
 impl Attempt {
+    fn awaits_check(&self) -> bool {
+        self.offer.is_some() && self.checks < CHECKS
+    }
+
     fn is_open(&self, now: Duration) -> bool {
         self.worker.is_none() || now.abs_diff(self.heard_at) >= TERM
     }
@@ -176,6 +186,11 @@ impl Register {
         }
     }
 
+    /// Whether an attempt has lately made progress, whatever became of earlier ones.
+    pub fn is_advancing(&self, now: Duration) -> bool {
+        self.attempt.is_some_and(|it| it.has_advanced && now.abs_diff(it.heard_at) < TERM)
+    }
+
     /// Whether somebody is waiting for the next.
     pub(super) fn is_urgent(&self) -> bool {
         self.wanted > self.position() || self.is_afresh
@@ -197,7 +212,7 @@ impl Register {
     }
 
     pub(super) fn may_claim(&self, now: Duration, applied: Position) -> bool {
-        self.attempt.is_none_or(|it| it.offer.is_none() && it.is_open(now))
+        self.attempt.is_none_or(|it| !it.awaits_check() && it.is_open(now))
             && self.is_due(now, applied)
     }
 
@@ -210,11 +225,22 @@ impl Register {
     ) -> Option<Attempt> {
         self.may_claim(now, applied).then_some(())?;
         self.generation += 1;
-        self.endings += u64::from(self.attempt.is_some());
+        if let Some(lapsed) = self.attempt {
+            self.abandon(lapsed.generation, "the last attempt stopped making progress", now);
+            // It may have stuck at an old file that cannot be read.
+            self.is_afresh = true;
+        }
         let (generation, base) = (self.generation, self.kept().last().filter(|_| !self.is_afresh));
-        let (publisher, worker) = (me, Some(me));
-        self.attempt =
-            Some(Attempt { generation, publisher, base, offer: None, worker, heard_at: now });
+        self.attempt = Some(Attempt {
+            generation,
+            publisher: me,
+            base,
+            offer: None,
+            worker: Some(me),
+            heard_at: now,
+            has_advanced: false,
+            checks: 0,
+        });
         self.attempt
     }
 
@@ -223,7 +249,8 @@ impl Register {
     }
 
     pub(super) fn renew(&mut self, generation: u64, me: ProjectionId, now: Duration) -> Option<()> {
-        self.attempt_of(generation).filter(|it| it.worker == Some(me))?.heard_at = now;
+        let attempt = self.attempt_of(generation).filter(|it| it.worker == Some(me))?;
+        (attempt.heard_at, attempt.has_advanced) = (now, true);
         Some(())
     }
 
@@ -232,19 +259,24 @@ impl Register {
             |it: &Attempt| it.generation == named.generation || planted("publisher-not-fenced");
         let attempt = self.attempt.as_mut().filter(|it| is_own(it) && it.offer.is_none())?;
         (attempt.offer, attempt.worker, attempt.heard_at) = (Some(named), None, now);
+        attempt.has_advanced = true;
         Some(())
     }
 
     pub(super) fn may_undertake(&self, me: ProjectionId, now: Duration) -> bool {
         let is_other = |it: Attempt| it.publisher != me || planted("publisher-confirms-itself");
-        self.attempt.is_some_and(|it| it.offer.is_some() && is_other(it) && it.is_open(now))
+        self.attempt.is_some_and(|it| it.awaits_check() && is_other(it) && it.is_open(now))
     }
 
     /// Takes on the confirming of what another has offered.
     pub(super) fn undertake(&mut self, me: ProjectionId, now: Duration) -> Option<Attempt> {
         self.may_undertake(me, now).then_some(())?;
         let attempt = self.attempt.as_mut()?;
-        (attempt.worker, attempt.heard_at) = (Some(me), now);
+        (attempt.worker, attempt.heard_at, attempt.has_advanced) = (Some(me), now, false);
+        attempt.checks += 1;
+        if attempt.checks > 1 {
+            self.set_back("the check of the last that was published stopped making progress", now);
+        }
         self.attempt
     }
 
@@ -257,10 +289,9 @@ impl Register {
             at: planted("grace-from-proposal").then_some(now),
         }));
         if attempt.base.is_none() {
-            self.checked_at = now;
+            (self.checked_at, self.is_afresh) = (now, false);
         }
-        (self.preferred, self.is_afresh, self.setback) = (Some(attempt.publisher), false, None);
-        self.dispute = None;
+        (self.preferred, self.dispute, self.setback) = (Some(attempt.publisher), None, None);
         Some(())
     }
 

@@ -70,6 +70,11 @@ impl<R: Rows> Snapshotter<R> {
         self.sweeper.undeleted.as_deref()
     }
 
+    /// Lets go of its store's files. The turn lapses by itself.
+    pub fn give_up_turn(&mut self) {
+        self.turn = None;
+    }
+
     pub fn is_due(&self, now: Duration) -> bool {
         now.abs_diff(self.rest.0) >= self.rest.1
     }
@@ -111,7 +116,7 @@ impl<R: Rows> Snapshotter<R> {
             return Ok(());
         }
         if let Some(recheck) = &mut self.recheck
-            && !recheck.step((writer.objects, writer.keys), registry).await?
+            && !recheck.step(writer, registry).await?
         {
             return self.recheck.take().expect("it has just stepped").end(registry).await;
         }
@@ -124,7 +129,7 @@ impl<R: Rows> Snapshotter<R> {
         let age = RECHECK_AGE + RECHECK_PATIENCE * seat.rank.min(1);
         let is_stale =
             !register.kept.is_empty() && registry.now().saturating_sub(register.checked_at) >= age;
-        if is_stale && self.recheck.is_none() {
+        if is_stale && !register.is_afresh && self.recheck.is_none() {
             writer.check_archive().await?;
             self.recheck = Recheck::begin(registry, seat.me).await?;
         }

@@ -1,6 +1,6 @@
 //! A bucket in memory, whose replies may be lost, late, repeated or wrong.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -43,6 +43,8 @@ pub struct Contents {
     /// The share of requests that go wrong.
     pub faults: f64,
     pub is_locked: bool,
+    /// Over a faulty link, every read of these fails.
+    pub unreadable: BTreeSet<String>,
     pub listed_names: usize,
 }
 
@@ -107,6 +109,7 @@ impl Bucket {
             random: ChaCha8Rng::seed_from_u64(seed),
             faults: 0.0,
             is_locked: false,
+            unreadable: BTreeSet::new(),
             listed_names: 0,
         };
         let contents = Arc::new(Mutex::new(contents));
@@ -164,6 +167,9 @@ impl Bucket {
 
     async fn get_versioned(&self, name: &str) -> Result<Option<(Bytes, u64)>, ArchiveError> {
         self.request(6, |contents, fault| {
+            if self.is_faulty && contents.unreadable.contains(name) {
+                return lost();
+            }
             let mut lies = self.lies.lock();
             let (count, found) =
                 (lies.entry(name.into()).or_default(), contents.files.get(name).cloned());

@@ -136,7 +136,7 @@ async fn a_lost_site_comes_back_the_same_from_a_snapshot_from_an_older_one_and_b
     cluster.expect_refusal(&format!("{restore} --keep-ca"), "copy the cluster's ca.crt").await;
     fs::write(cluster.scratch().join("old/keys/ca.crt"), &authority).unwrap();
     let (older, newest) = (Some(snapshots[0].0), Some(snapshots[1].0));
-    assert!(cluster.run("verify --data one --keys old").await.contains("snapshot"));
+    assert!(cluster.run("verify --data one --keys old").await.contains("snapshot of position"));
     let mut check = async |flags: &str, damaged: Option<PathBuf>, start: Option<u64>| {
         if let Some(piece) = damaged {
             fs::write(piece, "decayed").unwrap();
@@ -204,11 +204,7 @@ async fn old_snapshots_are_deleted_while_drills_go_on_and_the_last_two_stay_whol
         Vec::from_iter(pieces.collect::<BTreeSet<_>>())
     };
     let needed = std::thread::spawn(list).join().unwrap();
-    eprintln!(
-        "{} of {} first pieces are needed",
-        first.iter().filter(|it| needed.contains(it)).count(),
-        first.len()
-    );
+    assert!(first.iter().any(|it| !needed.contains(it)), "no piece is due to be deleted");
 
     let drill = async |flags: &str, start: u64| {
         let restore = format!(

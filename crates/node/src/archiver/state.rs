@@ -28,6 +28,8 @@ pub struct ArchiveReport {
     pub snapshot_position: u64,
     /// Why there is no newer one, though one is due.
     pub snapshot_problem: Option<String>,
+    /// Whether the work on a newer one has lately made progress.
+    pub is_snapshot_advancing: bool,
     /// Why it cannot be added to, or checked.
     pub problem: Option<String>,
     /// What was found wrong with its files, and could not be mended.
@@ -110,6 +112,7 @@ impl Gauges {
         let newest = kept.rfind(|&it| is_archived || it <= report.snapshot_position);
         report.snapshot_position = newest.unwrap_or(0);
         report.snapshot_problem = now.and_then(|now| register.problem(now));
+        report.is_snapshot_advancing = now.is_some_and(|now| register.is_advancing(now));
     }
 
     pub(super) fn report(&self) -> ArchiveReport {

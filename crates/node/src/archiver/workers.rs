@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
-use daybook_archive::snapshot::{PIECE_BYTES, Seat, Snapshotter};
+use daybook_archive::snapshot::{PIECE_BYTES, Seat, Snapshotter, TERM};
 use daybook_archive::{
     Archive, ArchiveError, Copies, Keyring, Log, PART_BYTES, Place, Upkeep, Uploader, Writer,
     blocking,
@@ -146,13 +146,13 @@ impl Worker {
     fn run(
         &self,
         which: usize,
-        mut step: impl FnMut(&Place, Position, &Gauges) -> Option<Result<(), ArchiveError>>,
+        mut step: impl FnMut(&Place, &Gauges) -> Option<Result<(), ArchiveError>>,
     ) {
         let mut place = None;
         while let Some(gauges) = self.gauges.upgrade() {
             let (outcome, gap) = match &place {
                 Some(place) => {
-                    let outcome = self.around.commit().and_then(|it| step(place, it, &gauges));
+                    let outcome = step(place, &gauges);
                     let gap =
                         if matches!(outcome, Some(Ok(()))) { Duration::ZERO } else { LOOK_GAP };
                     (outcome, gap)
@@ -183,7 +183,8 @@ impl Worker {
 
     fn upload(&self) {
         let (mut uploader, started) = (Uploader::default(), Instant::now());
-        self.run(UPLOADER, |place, commit, gauges| {
+        self.run(UPLOADER, |place, gauges| {
+            let commit = self.around.commit()?;
             let now = Some(started.elapsed()).filter(|&now| uploader.is_due(now, commit))?;
             let writer = self.writer(place, &*self.around);
             let outcome = blocking(uploader.step(&writer, now, (commit, self.around.seat().rank)));
@@ -201,9 +202,16 @@ impl Worker {
         let (store, keys) = (around.projection.store().clone(), self.keys.clone());
         let mut snapshotter =
             Snapshotter::new(OwnRows { store, place: place.into(), keys }, PIECE_BYTES);
-        self.run(SNAPSHOTS, |objects, _, _| {
-            let begun_at =
-                agreed_time(&around.projection).filter(|&now| snapshotter.is_due(now))?;
+        let mut in_touch_at = Instant::now();
+        self.run(SNAPSHOTS, |objects, _| {
+            let now = around.commit().and_then(|_| agreed_time(&around.projection));
+            if now.is_some() {
+                in_touch_at = Instant::now();
+            } else if in_touch_at.elapsed() >= TERM {
+                // To serve again, it may need the room of the files that its turn keeps.
+                snapshotter.give_up_turn();
+            }
+            let begun_at = now.filter(|&now| snapshotter.is_due(now))?;
             let (writer, registry) =
                 (self.writer(objects, around), InLog { around, place, begun_at });
             let had_deleted = snapshotter.undeleted().is_none();
@@ -217,7 +225,8 @@ impl Worker {
 
     fn keep_up(&self) {
         let mut upkeep = Upkeep::default();
-        self.run(UPKEEP, |place, _, gauges| {
+        self.run(UPKEEP, |place, gauges| {
+            self.around.commit()?;
             let now = SystemTime::UNIX_EPOCH.elapsed().ok().filter(|&now| upkeep.is_due(now))?;
             // It falls to the uploader, which has shown that it can reach the archive. While there
             // is nothing to upload there may be none, so the first in line does it too.

@@ -7,6 +7,7 @@ mod rows;
 mod site;
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 
 use daybook_archive::ArchiveError;
 use daybook_format::{ClusterId, Position};
@@ -161,6 +162,61 @@ fn damage_is_acted_on_though_newer_snapshots_overtake_the_reading() {
     assert!(is_replaced && site.confirmed.borrow().len() > 3);
 }
 
+#[test]
+fn a_decayed_manifest_is_mended() {
+    let world = &World::new(0);
+    let site = Site::new(world, &world.log);
+    let mut processes = site.processes();
+    site.take_snapshot(&mut processes);
+    let name = &world.names("snapshots/")[0];
+    let sound = world.bucket.contents.lock().files[name].0.clone();
+    let decayed = [&sound[..40], &[!sound[40]], &sound[41..]].concat();
+    world.bucket.contents.lock().files.get_mut(name).unwrap().0 = decayed.into();
+    world.pass(6 * 86_400_000);
+    site.run(&mut processes, 30);
+    assert_eq!(world.bucket.contents.lock().files[name].0, sound);
+}
+
+/// As a bad sector or cold storage would have it. No answer shows damage.
+#[test]
+fn files_that_turn_unreadable_at_any_step_are_done_without() {
+    let cases =
+        ["store/", "snapshots/"].into_iter().flat_map(|it| (0..150).map(move |at| (it, at)));
+    for (folder, step) in cases {
+        let world = &World::new(0);
+        let site = Site::new(world, &world.log);
+        let mut processes = site.processes();
+        site.take_snapshot(&mut processes);
+        site.begin_snapshot(&mut processes, step);
+        let unreadable = BTreeSet::from_iter(world.names(folder));
+        world.bucket.contents.lock().unreadable.clone_from(&unreadable);
+        site.take_snapshot(&mut processes);
+        world.pass(6 * 86_400_000);
+        site.run(&mut processes, 120);
+        let newest = site.registry.latest().register.kept().last().unwrap();
+        let files = &site.confirmed.borrow()[&newest.generation];
+        assert!(files.is_disjoint(&unreadable), "{folder} at step {step}");
+    }
+}
+
+#[test]
+fn a_long_copy_after_a_setback_shows_that_it_goes_on() {
+    let world = &World::new(0);
+    let site = Site::new(world, &world.log);
+    let mut processes = site.processes();
+    (0..1000).for_each(|_| _ = world.log.append(None));
+    site.begin_snapshot(&mut processes, 150);
+    processes[0] = site.process(0);
+    let mut states = Vec::new();
+    for _ in 0..400 {
+        site.step(&mut processes);
+        let (register, now) = (site.registry.latest().register, world.now.get());
+        states.push((register.is_advancing(now), register.problem(now).is_some()));
+    }
+    states.dedup();
+    assert_eq!(states, [(true, false), (false, false), (false, true), (true, true)]);
+}
+
 /// The projections stand still for 40 seconds, at each step of a snapshot that retires another.
 fn stalls() {
     for stall_at in 0..150 {
@@ -168,13 +224,7 @@ fn stalls() {
         let site = Site::new(world, &world.log);
         let mut processes = site.processes();
         (0..2).for_each(|_| site.take_snapshot(&mut processes));
-        site.registry.request();
-        for _ in 0..stall_at {
-            site.flush(0);
-            world.pass(200);
-            processes.iter_mut().for_each(poll);
-            site.check();
-        }
+        site.begin_snapshot(&mut processes, stall_at);
         for _ in 0..40 {
             world.log.append(None);
             site.run(&mut processes[PROJECTIONS..], 1);

@@ -8,14 +8,24 @@ use crate::world::World;
 
 const SEEDS: u64 = 200;
 
-fn expect_caught(bug: &'static str, scenario: fn(&World), words: &str) {
+/// Each seed that fails with the bug, and what it says.
+fn failures(bug: &'static str, scenario: fn(&World)) -> impl Iterator<Item = (u64, String)> {
     plant(bug);
-    let failure = |seed| catch_unwind(AssertUnwindSafe(|| scenario(&World::new(seed)))).err();
-    let (seed, panic) =
-        (0..SEEDS).find_map(|seed| Some((seed, failure(seed)?))).expect("it was not caught");
-    let said = panic.downcast_ref::<String>().map(|it| &**it).or(panic.downcast_ref().copied());
-    assert!(said.unwrap().contains(words), "seed {seed} failed otherwise: {said:?}");
-    println!("{bug} was caught by seed {seed}");
+    (0..SEEDS).filter_map(move |seed| {
+        let panic = catch_unwind(AssertUnwindSafe(|| scenario(&World::new(seed)))).err()?;
+        let said = panic.downcast_ref::<String>().map(|it| &**it).or(panic.downcast_ref().copied());
+        Some((seed, said.unwrap().into()))
+    })
+}
+
+fn expect_first(mut failures: impl Iterator<Item = (u64, String)>, words: &str) {
+    let (seed, said) = failures.next().expect("it was not caught");
+    assert!(said.contains(words), "seed {seed} failed otherwise: {said}");
+    println!("it was caught by seed {seed}");
+}
+
+fn expect_caught(bug: &'static str, scenario: fn(&World), words: &str) {
+    expect_first(failures(bug, scenario), words);
 }
 
 #[test]
@@ -50,7 +60,9 @@ fn a_late_deletion_that_hits_a_reused_name() {
 
 #[test]
 fn a_stalled_publisher_that_is_not_fenced() {
-    expect_caught("publisher-not-fenced", super::faults, "a file");
+    // That also hides its snapshot from a restore, which may show before any file is lost.
+    let failures = failures("publisher-not-fenced", super::faults);
+    expect_first(failures.filter(|it| !it.1.contains("would miss the newest")), "a file");
 }
 
 #[test]

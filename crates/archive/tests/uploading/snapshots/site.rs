@@ -29,8 +29,8 @@ pub struct Site<'a> {
     pub destroyed: RefCell<BTreeMap<String, u64>>,
     /// The generation that the reader has a lease on, and when it last renewed that.
     leased: Cell<Option<(u64, Duration)>>,
-    /// The snapshots that a restore may have chosen, each with when it last could.
-    promised: RefCell<BTreeMap<u64, Duration>>,
+    /// The snapshots that a restore may have chosen, each with when it stopped being kept.
+    promised: RefCell<BTreeMap<u64, Option<Duration>>>,
     /// The leased reads that went on after their snapshot was retired, and finished.
     pub late_reads: Cell<usize>,
     checked: Cell<(u64, usize)>,
@@ -168,13 +168,13 @@ impl<'a> Site<'a> {
             return;
         }
         let now = self.world.now.get();
+        self.promised.borrow_mut().retain(|_, since| now < *since.get_or_insert(now) + GRACE);
         for named in self.registry.latest().register.kept() {
             let mut confirmed = self.confirmed.borrow_mut();
             confirmed.entry(named.generation).or_insert_with(|| self.check_new(&named));
             // A restore may choose it now.
-            self.promised.borrow_mut().insert(named.generation, now);
+            self.promised.borrow_mut().insert(named.generation, None);
         }
-        self.promised.borrow_mut().retain(|_, since| now < *since + GRACE);
         let archived = blocking(reached(&self.world.bucket.link(false, false))).unwrap();
         let mut needed: Vec<_> = self.promised.borrow().keys().copied().collect();
         needed.extend(self.leased.get().filter(|it| now < it.1 + GRACE).map(|it| it.0));
@@ -269,6 +269,19 @@ impl<'a> Site<'a> {
             self.flush(0);
             self.world.run(processes, 1, || self.check());
         }
+    }
+
+    /// Lets each go on by half a request, in a fifth of a second.
+    pub fn step(&self, processes: &mut [Process<'_>]) {
+        self.flush(0);
+        self.world.pass(200);
+        processes.iter_mut().for_each(poll);
+        self.check();
+    }
+
+    pub fn begin_snapshot(&self, processes: &mut [Process<'_>], steps: usize) {
+        self.registry.request();
+        (0..steps).for_each(|_| self.step(processes));
     }
 
     /// With the faults over, a snapshot that is asked for comes.
