@@ -19,6 +19,10 @@ def decay(file: Path) -> None:
     file.write_bytes(content)
 
 
+def lose(file: Path) -> None:
+    file.unlink()
+
+
 def lose_all(file: Path) -> None:
     shutil.rmtree(file.parent)
 
@@ -53,7 +57,7 @@ def check() -> list[str]:
         for folder, harm in [
             ("store", decay),
             ("snapshots", decay),
-            ("snapshots", Path.unlink),
+            ("snapshots", lose),
             ("snapshots", lose_all),
         ]:
             shutil.rmtree(copy, ignore_errors=True)
