@@ -1,6 +1,7 @@
 //! What a statement may name outside the catalog. The tables and functions that ask about sessions
 //! are here, in `TABLES` and `FUNCTIONS`. The rest are passed on to the crates that have them.
 
+mod dump;
 mod functions;
 mod loads;
 mod reads;
@@ -10,13 +11,13 @@ mod sessions;
 
 use std::cell::Cell;
 
-use daybook_catalog::{Catalog, Privileges, View, spaces};
+use daybook_catalog::{Catalog, Privileges, SearchPath, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
 use daybook_format::Position;
-use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema, ViewTexts};
-use daybook_query::{
-    Bounds, Edition, Extensions, Host, HostFunction, VirtualTable, shown_definition,
-};
+use daybook_pgcatalog::{Dump, FIRST_ID, Listing, PgCatalog, Server};
+use daybook_projection::ReadAt;
+use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, VirtualTable};
+use daybook_store::{Reader, Snapshot};
 use daybook_system::{System, SystemNames};
 use daybook_value::{Result, Type, Value, interrupt};
 
@@ -39,7 +40,8 @@ struct SessionTable {
     rows: fn(&SessionHost<'_>, &[Value], &Bounds, &mut Emit<'_>) -> Result<()>,
 }
 
-static TABLES: &[SessionTable] = &[functions::SETTINGS, functions::KEYWORDS, sessions::ACTIVITY];
+static TABLES: &[SessionTable] =
+    &[functions::SETTINGS, functions::KEYWORDS, sessions::ACTIVITY, dump::OPTIONS, dump::SEQUENCE];
 
 struct SessionFunction {
     schema: &'static str,
@@ -73,6 +75,10 @@ impl Extensions for HostNames {
             .or_else(|| PgCatalog.function(schema, name, args))
     }
 
+    fn hides_column(&self, table: u32, place: usize) -> bool {
+        PgCatalog.hides_column(table, place)
+    }
+
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
         PgCatalog.view(schema, name)
     }
@@ -103,6 +109,10 @@ impl Extensions for WatchedNames {
         self.note(function.id);
         self.calls_receipt.update(|calls| calls || name == receipt::RECEIPT.name);
         Some(function)
+    }
+
+    fn hides_column(&self, table: u32, place: usize) -> bool {
+        HostNames.hides_column(table, place)
     }
 
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
@@ -168,12 +178,16 @@ pub struct SessionHost<'a> {
 }
 
 impl SessionHost<'_> {
-    fn schema(&self) -> Schema<'_> {
-        Schema {
+    fn listing(&self) -> Listing<'_> {
+        let settings = &self.job.settings;
+        let dump = if settings.allows_partial_dump { Dump::Partial } else { Dump::Whole };
+        Listing {
             catalog: self.catalog,
             today: self.today,
             role: self.job.caller.role,
-            views: Some(self),
+            path: SearchPath::PUBLIC,
+            server: Some(self),
+            dump: settings.is_dumping.then_some(dump),
         }
     }
 
@@ -193,24 +207,38 @@ impl SessionHost<'_> {
         })
     }
 
+    /// Where the records of reads are read: in the statement's snapshot, unless the barrier is later.
+    fn snapshot_of_records(&self) -> Result<Snapshot> {
+        let (own, shared, waits) =
+            (self.view.snapshot(), self.job.shared(), &self.budget.log_waits);
+        let Some(barrier) = self.view.barrier else { return Ok(own.clone()) };
+        self.budget.may_block()?;
+        let whole = waits.ask(|left| async move { Ok(barrier.pass(shared, left).await) })??;
+        match whole > own.position() {
+            true => waits.ask(|left| shared.projection.read(ReadAt::AsOf(whole), left)),
+            false => Ok(own.clone()),
+        }
+    }
+
     fn check_may_read_reads(&self, today: &Catalog) -> Result<()> {
         today.check(self.job.caller.role, spaces::READ_LOG, "daybook.reads", Privileges::SELECT)
     }
 }
 
-impl ViewTexts for SessionHost<'_> {
-    fn text_of(&self, view: &View) -> Result<Option<String>> {
-        if !self.edition()?.is_corrected() {
-            return Ok(Some(view.sql.clone()));
-        }
-        shown_definition(view, self.catalog, &HostNames)
+impl Server for SessionHost<'_> {
+    fn names(&self) -> &dyn Extensions {
+        &HostNames
+    }
+
+    fn edition(&self) -> Result<Edition> {
+        self.view.edition()
     }
 }
 
 impl Host for SessionHost<'_> {
     fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
         if id >= FIRST_ID {
-            return self.schema().call(id, args);
+            return self.listing().call(id, args);
         }
         if SystemNames::has(id) {
             return self.with_log(|log| log.call(id, args));
@@ -224,15 +252,15 @@ impl Host for SessionHost<'_> {
 
     fn rows(&self, id: u32, args: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
         if id >= FIRST_ID {
-            return self.schema().rows(id, args, bounds, emit);
+            return self.listing().rows(id, args, bounds, emit);
         }
         if ReadLogNames::has(id) {
             self.check_may_read_reads(self.today)?;
             let (catalogs, check) = (&self.job.shared().catalogs, &interrupt::check);
             // Later reads, its own among them, come after the transaction. So do their batches.
             self.view.depend_on(keys_before(self.job.now.into()));
-            let rows = ReadLogRows { snapshot: self.view.snapshot(), catalogs, check };
-            return rows.rows(self.edition()?, id, args, bounds, emit);
+            let rows = ReadLogRows { snapshot: &self.snapshot_of_records()?, catalogs, check };
+            return rows.rows(self.view.edition()?, id, args, bounds, emit);
         }
         if SystemNames::has(id) {
             return self.with_log(|log| log.rows(id, args, bounds, emit));
