@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anyhow::ensure;
 use clap::builder::PossibleValuesParser;
-use daybook_sim::{SCENARIOS, Tally};
+use daybook_sim::{FIRST_SQL_SEED, SCENARIOS, Tally};
 
 use crate::output::remark;
 
@@ -15,6 +15,9 @@ pub struct Args {
     /// The first seed. By default, a random one.
     #[arg(long)]
     seed: Option<u64>,
+    /// Draws the first seed from those that run SQL sessions.
+    #[arg(long, conflicts_with_all = ["seed", "scenario"])]
+    sql: bool,
     /// How many consecutive seeds to run.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     seeds: u64,
@@ -31,7 +34,8 @@ fn scenario_names() -> PossibleValuesParser {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let first = args.seed.unwrap_or_else(|| rand::random::<u64>() >> 16);
+    let least = if args.sql { FIRST_SQL_SEED } else { 0 };
+    let first = args.seed.unwrap_or_else(|| least + (rand::random::<u64>() >> 16));
     let Some(end) = first.checked_add(args.seeds) else {
         anyhow::bail!("seeds end at {}; start from a lower one", u64::MAX - 1)
     };

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use random::{Random, random};
-pub use simulated::Simulated;
+pub use simulated::{Driven, Simulated};
 pub use task::{
     Job, JobFailed, block_at_most, block_for, block_on, first, is_parallel, spawn, spawn_blocking,
     spawn_thread, yield_now,

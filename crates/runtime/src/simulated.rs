@@ -29,11 +29,15 @@ const LEAST_WAIT: Duration = Duration::from_micros(1);
 pub struct Simulated {
     this: Weak<Self>,
     origin: Instant,
+    /// Otherwise its owner does.
+    moves_clock: bool,
+    prepare_thread: Box<dyn Fn() + Send + Sync>,
     state: Mutex<State>,
 }
 
 struct State {
     now: Instant,
+    since_1970: Duration,
     /// Draws use another, so that one more of them changes no schedule.
     schedule: ChaCha8Rng,
     draws: ChaCha8Rng,
@@ -77,17 +81,14 @@ impl Simulated {
     /// # Panics
     /// If `main` waits for something that can never happen.
     pub fn run<T>(seed: u64, main: impl Future<Output = T>) -> T {
-        struct Stop(Arc<Simulated>);
+        Self::start(seed, true, Box::new(|| {})).enter(|| crate::block_on(main))
+    }
 
-        impl Drop for Stop {
-            fn drop(&mut self) {
-                self.0.stop_all();
-            }
-        }
-
+    fn start(seed: u64, moves_clock: bool, prepare_thread: Box<dyn Fn() + Send + Sync>) -> Driven {
         let origin = Instant(std::time::Instant::now());
         let state = Mutex::new(State {
             now: origin,
+            since_1970: FIRST_WALL_TIME,
             schedule: ChaCha8Rng::seed_from_u64(seed),
             draws: ChaCha8Rng::seed_from_u64(!seed),
             last_number: 0,
@@ -97,11 +98,13 @@ impl Simulated {
             turn: None,
             is_ending: false,
         });
-        let runtime = Arc::new_cyclic(|this| Self { this: this.clone(), origin, state });
-        enter(runtime.clone(), || {
-            let _stop = Stop(runtime);
-            crate::block_on(main)
-        })
+        Driven(Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            origin,
+            moves_clock,
+            prepare_thread,
+            state,
+        }))
     }
 
     fn waker(&self, number: u64) -> Waker {
@@ -118,29 +121,42 @@ impl Simulated {
     /// On the scheduler's thread: gives turns until the one for `mine` is drawn.
     fn run_others(&self, mine: u64) {
         loop {
-            let mut guard = self.state.lock();
-            let state = &mut *guard;
-            let can_run = |number: &&u64| **number == mine || state.waiters.contains_key(number);
-            let Some(&next) = state.woken.iter().filter(can_run).choose(&mut state.schedule) else {
-                drop(guard);
-                self.pass_time();
-                continue;
-            };
-            state.woken.remove(&next);
-            let Some(waiter) = state.waiters.remove(&next) else { return };
-            drop(guard);
-            self.give_turn(next, waiter);
+            match self.give_next_turn(Some(mine)) {
+                Some(drawn) if drawn == mine => return,
+                Some(_) => {}
+                None => self.pass_time(),
+            }
         }
     }
 
+    /// Returns whose turn it drew, if anything can run. The caller takes the one for `mine`.
+    fn give_next_turn(&self, mine: Option<u64>) -> Option<u64> {
+        let mut guard = self.state.lock();
+        let state = &mut *guard;
+        let can_run = |number: &&u64| Some(**number) == mine || state.waiters.contains_key(number);
+        let next = *state.woken.iter().filter(can_run).choose(&mut state.schedule)?;
+        state.woken.remove(&next);
+        let waiter = state.waiters.remove(&next);
+        drop(guard);
+        waiter.into_iter().for_each(|waiter| self.give_turn(next, waiter));
+        Some(next)
+    }
+
     fn pass_time(&self) {
-        let mut state = self.state.lock();
+        assert!(self.moves_clock, "a task blocks the thread that it shares with others");
+        let state = self.state.lock();
         let (&(at, _), _) = state.timers.first_key_value().expect("all wait, and for no timer");
-        state.now = at;
-        let later = state.timers.split_off(&(at, u64::MAX));
-        let due = std::mem::replace(&mut state.timers, later);
+        let since_1970 = state.since_1970 + (at - state.now);
         drop(state);
-        due.into_values().for_each(Waker::wake);
+        self.set_clocks(at, since_1970);
+    }
+
+    fn set_clocks(&self, now: Instant, since_1970: Duration) {
+        let mut state = self.state.lock();
+        (state.now, state.since_1970) = (now, since_1970);
+        let due: Vec<_> = state.timers.extract_if(..=(now, u64::MAX), |_, _| true).collect();
+        drop(state);
+        due.into_iter().for_each(|(_, waker)| waker.wake());
     }
 
     fn give_turn(&self, number: u64, waiter: Waiter) {
@@ -190,6 +206,7 @@ impl Simulated {
         _ = first_turn.recv();
         let _give_back = GiveBack(Arc::clone(&self));
         let is_ending = self.state.lock().is_ending;
+        (self.prepare_thread)();
         enter(self, || if is_ending { drop(work) } else { work() });
     }
 
@@ -201,6 +218,47 @@ impl Simulated {
                 self.give_turn(number, waiter);
             }
         }
+    }
+}
+
+/// One process of a larger simulation, which gives it its turns and its time. Dropping it stops
+/// every task and thread.
+pub struct Driven(Arc<Simulated>);
+
+impl Driven {
+    /// `prepare_thread` runs first on each thread that it starts.
+    pub fn new(seed: u64, prepare_thread: impl Fn() + Send + Sync + 'static) -> Self {
+        Simulated::start(seed, false, Box::new(prepare_thread))
+    }
+
+    pub fn enter<T>(&self, work: impl FnOnce() -> T) -> T {
+        enter(self.0.clone(), work)
+    }
+
+    /// `steady` counts from any moment, and must not fall.
+    pub fn set_clocks(&self, steady: Duration, since_1970: Duration) {
+        self.0.set_clocks(self.0.origin + steady, since_1970);
+    }
+
+    /// # Panics
+    /// If a task blocks until a later time, or for anything outside this runtime.
+    pub fn give_turns(&self, most: usize) {
+        self.enter(|| (0..most).try_for_each(|_| self.0.give_next_turn(None).map(drop)));
+    }
+
+    /// How long it needs no turn, unless something outside wakes it. `None` is for ever.
+    pub fn idle_for(&self) -> Option<Duration> {
+        let state = self.0.state.lock();
+        if state.woken.iter().any(|number| state.waiters.contains_key(number)) {
+            return Some(Duration::ZERO);
+        }
+        state.timers.first_key_value().map(|(&(at, _), _)| at - state.now)
+    }
+}
+
+impl Drop for Driven {
+    fn drop(&mut self) {
+        self.enter(|| self.0.stop_all());
     }
 }
 
@@ -219,7 +277,7 @@ impl Runtime for Simulated {
     }
 
     fn since_1970(&self) -> Duration {
-        FIRST_WALL_TIME + (self.now() - self.origin)
+        self.state.lock().since_1970
     }
 
     fn timer(&self, at: Instant) -> Task {

@@ -65,7 +65,7 @@ impl World {
         }
     }
 
-    fn heal(&mut self) {
+    pub fn heal(&mut self) {
         self.profile.faults.clear();
         let longest_pause = std::mem::take(&mut self.profile.outage);
         self.note(|| "HEAL".to_owned());

@@ -6,6 +6,7 @@
 //! - `faults` breaks things, in a mix that `profile` draws for each seed.
 //! - `check` knows the right answers, and shares no code with the store.
 //! - `witnesses` records the reads of later seeds, and recovers those records.
+//! - `sql` gives the projections of still later seeds their engines, and clients that send SQL.
 //! - `heal` ends each run by requiring progress from a healed majority.
 //! - `script` runs the named scenarios, under the same checks.
 //! - `planted` proves the checks, by having them catch known bugs.
@@ -25,6 +26,7 @@ mod planted;
 mod profile;
 mod run;
 mod script;
+mod sql;
 mod trees;
 mod witnesses;
 mod workload;
@@ -34,4 +36,5 @@ pub use campaign::campaign;
 pub use planted::{Catch, PLANTED_BUGS, first_seed_for, hunt, with_bug};
 pub use run::{RARE_PATHS, Report, Tally, run};
 pub use script::{SCENARIOS, run_script};
+pub use sql::FIRST_SQL_SEED;
 pub use witnesses::FIRST_WITNESSED_SEED;

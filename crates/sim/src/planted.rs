@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use daybook_format::probe;
 
-use crate::{FIRST_WITNESSED_SEED, campaign, run};
+use crate::{FIRST_SQL_SEED, FIRST_WITNESSED_SEED, campaign, run};
 
 /// Every name that the log, the store and the projection pass to [`probe::planted`].
 pub const PLANTED_BUGS: &[&str] = &include!(concat!(env!("OUT_DIR"), "/planted_bugs.rs"));
@@ -17,7 +17,16 @@ pub struct Catch {
 
 /// Where the seeds begin that can meet this bug.
 pub fn first_seed_for(bug: &str) -> u64 {
-    if bug.starts_with("witness-") { FIRST_WITNESSED_SEED } else { 0 }
+    match bug.split_once('-') {
+        Some(("witness", _)) => FIRST_WITNESSED_SEED,
+        Some(("sql", _)) => FIRST_SQL_SEED,
+        _ => 0,
+    }
+}
+
+/// The bug that is planted on this thread, for the threads that work for it.
+pub(crate) fn planted_here() -> &'static str {
+    PLANTED_BUGS.iter().copied().find(|bug| probe::planted(bug)).unwrap_or_default()
 }
 
 /// Runs `story` with a bug planted on this thread. Without [`probe::CAN_PLANT`], nothing is.

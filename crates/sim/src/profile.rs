@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::faults::FaultKind;
+use crate::sql::Sql;
 use crate::witnesses::Witnessing;
 use crate::world::Weather;
 
@@ -20,6 +21,8 @@ pub enum Plot {
     Overload,
     /// No fault, and every client at a few rows.
     Contention,
+    /// Sessions, with many faults or none.
+    Sql,
 }
 
 #[derive(Clone, Debug)]
@@ -70,6 +73,7 @@ pub struct Profile {
     pub outage: Duration,
     pub duration: Duration,
     pub witnessing: Option<Witnessing>,
+    pub sql: Option<Sql>,
 }
 
 impl Profile {
@@ -105,6 +109,7 @@ impl Profile {
             outage: Duration::ZERO,
             duration: Duration::ZERO,
             witnessing: None,
+            sql: None,
         }
     }
 
@@ -230,12 +235,12 @@ impl Profile {
 }
 
 /// About a `share` of the kinds, each with a weight.
-fn some_of(rng: &mut impl Rng, kinds: &[FaultKind], share: f64) -> Vec<(FaultKind, u32)> {
+pub fn some_of<T: Copy>(rng: &mut impl Rng, kinds: &[T], share: f64) -> Vec<(T, u32)> {
     let weigh = |&kind| rng.random_bool(share).then(|| (kind, pick(rng, &[1, 3, 10])));
     kinds.iter().filter_map(weigh).collect()
 }
 
-fn micros(rng: &mut impl Rng, choices: &[u64]) -> Duration {
+pub fn micros(rng: &mut impl Rng, choices: &[u64]) -> Duration {
     Duration::from_micros(pick(rng, choices))
 }
 

@@ -8,6 +8,7 @@ use daybook_format::probe;
 
 use crate::check::count_to;
 use crate::profile::{Plot, Profile};
+use crate::sql::FIRST_SQL_SEED;
 use crate::witnesses::FIRST_WITNESSED_SEED;
 use crate::world::World;
 
@@ -57,13 +58,18 @@ impl Tally {
 
 /// Runs one seed: load and faults in a mix that it draws, then healing.
 pub fn run(seed: u64, verbose: bool) -> Report {
-    let draw = if seed < FIRST_WITNESSED_SEED { Profile::draw } else { Profile::witnessed };
+    let draw = match seed {
+        ..FIRST_WITNESSED_SEED => Profile::draw,
+        FIRST_WITNESSED_SEED..FIRST_SQL_SEED => Profile::witnessed,
+        FIRST_SQL_SEED.. => Profile::with_sql,
+    };
     observe(World::new(seed, draw, verbose), |world| {
         world.start_all();
         match world.profile.plot {
             Plot::LoneFault => return world.suffer_lone_fault(),
             Plot::Overload => return world.suffer_overload(),
             Plot::Contention => return world.suffer_contention(),
+            Plot::Sql => return world.serve_sql(),
             Plot::ManyFaults => {}
         }
         world.start_load();
@@ -80,10 +86,12 @@ pub(crate) fn observe(mut world: World, story: impl FnOnce(&mut World)) -> Repor
         let text = panic.downcast_ref::<String>().map(String::as_str);
         text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic").to_owned()
     });
+    world.trace_dialogue();
     let (mut tally, checker) = (world.tally.clone(), world.checker.borrow());
     tally.collect_probes();
     tally.simulated = Duration::from_micros(world.now.0);
     tally.work = checker.outcomes.clone();
+    tally.work.extend(checker.sql.iter().flat_map(|ledger| ledger.counts.clone()));
     tally.work.insert("entries", count_to(checker.commit()) as u64);
     Report { trace: world.trace(), violation, tally }
 }

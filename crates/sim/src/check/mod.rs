@@ -6,6 +6,7 @@ mod log;
 mod model;
 mod projections;
 mod records;
+pub mod sql;
 mod transactions;
 mod tree;
 
@@ -39,6 +40,8 @@ pub struct Checker {
     pub transactions: transactions::Transactions,
     pub projections: projections::Projections,
     pub records: records::Records,
+    /// In a run with SQL, it takes the place of `transactions` and of the numbered records.
+    pub sql: Option<sql::Ledger>,
     /// A horizon that a client has been told is in force on every projection.
     pub horizon_everywhere: Position,
     /// How many requests ended in each way.
@@ -58,6 +61,7 @@ impl Checker {
             transactions: transactions::Transactions::default(),
             projections: projections::Projections::default(),
             records: records::Records::default(),
+            sql: profile.sql.as_ref().map(|_| sql::Ledger::new(!profile.faults.is_empty())),
             horizon_everywhere: Position::ORIGIN,
             outcomes: BTreeMap::new(),
             committed_at: Vec::new(),
@@ -85,7 +89,14 @@ impl Checker {
         let mut committed_term = None;
         for bytes in self.log.observe(id, replica) {
             let entry = Entry::decode(&bytes).expect("a committed entry decodes");
-            if entry.body.label.reason == crate::witnesses::REASON {
+            let is_of_records = entry.body.label.reason == crate::witnesses::REASON;
+            if let Some(ledger) = &mut self.sql {
+                ledger.committed(&entry);
+                if is_of_records {
+                    self.records.follow_streams(&entry);
+                    ledger.reads.committed(&entry, self.records.open.values());
+                }
+            } else if is_of_records {
                 self.records.committed(&entry);
             } else if matches!(entry.header.kind, Kind::Transaction { .. }) {
                 self.transactions.committed(&entry, &self.model);

@@ -24,17 +24,27 @@ impl Records {
     }
 
     pub(super) fn committed(&mut self, entry: &Entry<'_>) {
+        let position = entry.header.position;
+        for write in entry.body.writes().filter(|write| !Stream::keys().contains(write.key)) {
+            assert_eq!(write.op, Op::Insert, "entry {position} changed a batch of records");
+            for record in records_in(write.value) {
+                assert_ne!(record, GAP, "a minority of lost disks left a gap at {position}");
+                let first = self.logged.insert(record, position);
+                assert_eq!(first, None, "record {record} is in the log again at {position}");
+                self.owed.remove(&record);
+            }
+        }
+        let sealed = self.follow_streams(entry);
+        if let Some((record, epoch)) = self.owed.iter().find(|(_, epoch)| sealed.contains(epoch)) {
+            panic!("entry {position} sealed stream {epoch} without answered record {record}");
+        }
+    }
+
+    /// Returns those that the entry seals.
+    pub(super) fn follow_streams(&mut self, entry: &Entry<'_>) -> Vec<Epoch> {
         let (position, mut sealed) = (entry.header.position, Vec::new());
-        for write in entry.body.writes() {
-            if !Stream::keys().contains(write.key) {
-                assert_eq!(write.op, Op::Insert, "entry {position} changed a batch of records");
-                for record in records_in(write.value) {
-                    assert_ne!(record, GAP, "a minority of lost disks left a gap at {position}");
-                    let first = self.logged.insert(record, position);
-                    assert_eq!(first, None, "record {record} is in the log again at {position}");
-                    self.owed.remove(&record);
-                }
-            } else if write.op == Op::Delete {
+        for write in entry.body.writes().filter(|write| Stream::keys().contains(write.key)) {
+            if write.op == Op::Delete {
                 sealed.extend(self.open.remove(write.key).map(|stream| stream.epoch));
             } else {
                 let stream = Stream::decode(position, write.value).expect("a stream decodes");
@@ -42,9 +52,7 @@ impl Records {
                 assert_eq!(last, None, "entry {position} changed an open stream");
             }
         }
-        if let Some((record, epoch)) = self.owed.iter().find(|(_, epoch)| sealed.contains(epoch)) {
-            panic!("entry {position} sealed stream {epoch} without answered record {record}");
-        }
+        sealed
     }
 
     /// Returns whether it relied on witnesses.

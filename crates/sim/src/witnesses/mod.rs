@@ -62,7 +62,11 @@ impl Profile {
 impl World {
     /// Call once the load has ended.
     pub fn check_records_commit(&mut self) {
-        let is_done = |world: &Self| world.checker.borrow().records.owed().is_empty();
+        let is_done = |world: &Self| {
+            let checker = world.checker.borrow();
+            checker.records.owed().is_empty()
+                && checker.sql.iter().all(|it| it.reads.are_all_logged())
+        };
         assert!(self.run_until(RECOVERY, is_done), "answered reads are not logged after healing");
     }
 }

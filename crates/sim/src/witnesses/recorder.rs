@@ -45,7 +45,7 @@ impl Recorder {
 
 impl World {
     pub fn new_recorder(&mut self) -> Option<Rc<RefCell<Recorder>>> {
-        let timing = self.profile.witnessing?.timing;
+        let timing = self.profile.witnessing.filter(|_| self.profile.sql.is_none())?.timing;
         Some(Rc::new(RefCell::new(Recorder {
             agent: Agent::new(String::new(), self.rng.random(), self.profile.logs, timing),
             checker: self.checker.clone(),

@@ -70,7 +70,8 @@ impl LogNode {
     pub fn create(rng: &mut impl Rng, profile: &Profile, id: LogId) -> Self {
         let mut node = Self::blank(rng, profile, id);
         let replicas = usize::from(profile.logs);
-        let genesis = Genesis { cluster: CLUSTER, replicas, body: Body::EMPTY };
+        let body = if profile.sql.is_some() { &crate::sql::GENESIS } else { Body::EMPTY };
+        let genesis = Genesis { cluster: CLUSTER, replicas, body };
         daybook_log::create(Arc::new(node.machine.disk.clone()), genesis, profile.log_sizes())
             .expect("a new disk takes a log");
         node.machine.backups.push(node.machine.disk.copy(0));

@@ -19,6 +19,8 @@ pub struct Machine {
     pub disk: SimDisk,
     /// Rises with each start and stop. Work that belongs to an earlier life is dropped.
     pub life: u64,
+    /// Rises with each loss of power, from 1.
+    pub boot: u64,
     /// While the process is paused, the work that has piled up.
     pub held: Option<Vec<Work>>,
     /// Whether the process runs for only the last 10 ms of every 50.
@@ -54,6 +56,7 @@ impl Machine {
         Self {
             disk: SimDisk::new(rng.random()),
             life: 0,
+            boot: 1,
             held: None,
             starved: false,
             busy_until: Time::default(),
@@ -109,6 +112,7 @@ impl Machine {
 
     pub fn end_life(&mut self, power_lost: bool) {
         self.life += 1;
+        self.boot += u64::from(power_lost);
         self.held = None;
         if power_lost { self.disk.lose_power() } else { self.disk.restart() }
     }

@@ -22,12 +22,13 @@ use crate::check::Checker;
 use crate::faults::{Ambush, FaultKind, Undo};
 use crate::profile::{Profile, up_to};
 use crate::run::Tally;
+use crate::sql::Clients;
 use crate::workload::Stream;
 pub use logs::{CLUSTER, LogNode};
 pub use machine::{EPOCH, Machine};
 pub use network::{Network, Route, Weather};
 pub use projections::ProjectionNode;
-pub use tasks::{Stopwatch, Surroundings};
+pub use tasks::{Stopwatch, Surroundings, Tasks};
 
 /// How a simulated disk words the failures that may stop a node.
 const DISK_FAILURES: [&str; 2] = ["simulated sync failure", "simulated read failure"];
@@ -59,6 +60,8 @@ pub enum Work {
     Scrub,
     /// Wakes a client's paused request.
     Resume(u64),
+    /// Lets an engine's tasks and threads run.
+    Turns,
 }
 
 pub enum Event {
@@ -70,6 +73,8 @@ pub enum Event {
     },
     Start(Node),
     Request,
+    /// Wakes a SQL client.
+    Client(u64),
     Stream,
     Fault,
     Strike(FaultKind, Node),
@@ -87,6 +92,7 @@ pub struct World {
     /// Whether clients keep making requests.
     pub loaded: bool,
     pub stream: Option<Stream>,
+    pub clients: Clients,
     pub ambushes: Vec<Ambush>,
     /// When the last job of a slowed disk will have ended, and the last straggler have arrived.
     pub delays_end: Time,
@@ -115,6 +121,7 @@ impl World {
             now: Time::default(),
             loaded: false,
             stream: None,
+            clients: Clients::default(),
             ambushes: Vec::new(),
             delays_end: Time::default(),
             tally: Tally::default(),
@@ -162,6 +169,11 @@ impl World {
         if self.verbose {
             eprintln!("{:>10.6} {}", self.now.0 as f64 / 1e6, text());
         }
+    }
+
+    pub fn note_in_trace(&mut self, text: String) {
+        self.trace.update(text.as_bytes());
+        self.note(|| format!("{text:.1000}"));
     }
 
     pub fn schedule(&mut self, after: Duration, event: Event) {
@@ -270,6 +282,7 @@ impl World {
             }
             Event::Start(node) => self.start(node),
             Event::Request => self.next_request(),
+            Event::Client(task) => self.wake_client(task),
             Event::Stream => self.continue_stream(),
             Event::Fault => self.next_fault(),
             Event::Strike(kind, node) => self.strike(kind, node),
@@ -333,6 +346,9 @@ impl World {
     /// Ends the node's process at once. It stays down until it is started.
     pub fn stop(&mut self, node: Node, power_lost: bool) {
         self.note(|| format!("{node:?} stops, power lost: {power_lost}"));
+        if let Node::Projection(index) = node {
+            self.kill_server(index);
+        }
         self.machine(node).end_life(power_lost);
         match node {
             Node::Log(index) => self.stop_log(index, power_lost),

@@ -19,6 +19,7 @@ use rand::Rng;
 use super::tasks::{Surroundings, Tasks};
 use super::{Machine, Node, Work, World};
 use crate::profile::{Profile, pick};
+use crate::sql::Server;
 use crate::witnesses::Recorder;
 use crate::workload::check_whole_state;
 
@@ -34,6 +35,7 @@ pub struct ProjectionNode {
     /// The most entries that it has applied in one step.
     pub largest_batch: u64,
     pub recorder: Option<Rc<RefCell<Recorder>>>,
+    pub server: Option<Server>,
     process: Option<Process>,
 }
 
@@ -70,6 +72,7 @@ impl ProjectionNode {
             loses_donor: false,
             largest_batch: 0,
             recorder: None,
+            server: None,
             process: None,
         }
     }
@@ -142,6 +145,7 @@ impl World {
             check_whole_state(&recovered, &self.checker.borrow()).expect("a recovered store reads");
         }
         self.projections[index].recorder = self.new_recorder();
+        self.projections[index].server = self.new_server(index);
         for work in [Work::Flush, Work::Merge, Work::Scrub] {
             self.schedule_own(Node::Projection(index), TICK, work);
         }
@@ -165,6 +169,9 @@ impl World {
         let now = self.projections[index].machine.clocks(self.now).time;
         if let Work::Projection(Input::FromLog(from, FromLog::Witness(message))) = work {
             self.note(|| format!("{node:?} <- {from} {:.300}", format!("{message:?}")));
+            if self.profile.sql.is_some() {
+                return self.tell_read_log(index, from, message);
+            }
             self.hear_witness(index, from, message);
             return self.step_recorder(index);
         }
@@ -208,6 +215,7 @@ impl World {
             }
             Work::Donate(to, message) => self.send_to_peer(index, to, &message),
             Work::Resume(task) => process.tasks.wake(task),
+            Work::Turns => self.clear_alarm(index),
             Work::Flush => self.step_store(node, work, || store.flush_step(now)),
             Work::Merge => self.step_store(node, work, || store.merge_step(now)),
             Work::Scrub => self.step_store(node, work, || store.scrub_step()),
@@ -256,6 +264,7 @@ impl World {
             }
         }
         self.step_recorder(index);
+        self.step_server(index, &mut effects);
         projection.flush(&mut effects);
         effects.into_iter().for_each(|effect| self.send_from_projection(index, effect));
         let damaged = self.machine(node).damaged;

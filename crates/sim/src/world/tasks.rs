@@ -44,6 +44,14 @@ impl Surroundings {
         std::future::poll_fn(poll).await;
     }
 
+    /// A pause that no other waking cuts short.
+    pub async fn sleep(&self, duration: Duration) {
+        let end = self.readings.get().now + duration;
+        self.pause(duration).await;
+        let has_ended = || self.readings.get().now >= end;
+        std::future::poll_fn(|_| if has_ended() { Poll::Ready(()) } else { Poll::Pending }).await;
+    }
+
     pub fn stopwatch(&self) -> Stopwatch {
         Stopwatch { start: self.readings.get(), readings: self.readings.clone() }
     }
@@ -120,6 +128,10 @@ impl Tasks {
         self.running.insert(self.spawned, Task { future, waker });
         self.wake(self.spawned);
         self.woken.lock().expect("one thread").len() == 1
+    }
+
+    pub fn has_woken(&self) -> bool {
+        !self.woken.lock().expect("one thread").is_empty()
     }
 
     pub fn wake(&self, task: u64) {

@@ -1,0 +1,239 @@
+//! Checking each response as it reaches its client.
+
+use daybook_format::Position;
+
+use super::refusals::oldest_named;
+use super::transcript::{Sent, Transcript};
+use super::{Ledger, TryId};
+use crate::sql::step::{Change, Step, When, Write};
+use crate::sql::{Lines, Response};
+
+pub struct Exchange<'a> {
+    pub attempt: TryId,
+    pub response: &'a Response,
+    pub was_canceled: bool,
+}
+
+/// What one connection has been told.
+pub struct Seen {
+    pub projection: usize,
+    /// `daybook.position`, as a driver has it.
+    pub position: Option<Position>,
+    /// The highest at which it has written, or read the present.
+    pub present: Position,
+}
+
+impl Ledger {
+    pub fn hear(&mut self, exchange: &Exchange<'_>, seen: &mut Seen) {
+        let Exchange { attempt, response, .. } = *exchange;
+        let Response { answers, error, position, .. } = response;
+        let (from, error_text) =
+            (seen.projection + 1, error.as_ref().map(|it| (it.code.to_string(), &it.message)));
+        self.dialogue
+            .push(format!("{attempt} <- proj{from} at {position:?} {error_text:?} {answers:?}"));
+        let earlier = seen.position;
+        seen.position =
+            position.as_ref().map_or(earlier, |text| text.parse().ok().map(Position::new));
+        let had_ended = self.has_ended(attempt);
+        let checked = self.note_answers(exchange, seen).and_then(|()| match error {
+            Some(error) => self
+                .check_error(&error.code.to_string(), exchange)
+                .map_err(|it| format!("{it}: {error}")),
+            None => self.check_position(attempt, earlier, seen),
+        });
+        let checked = checked.and_then(|()| match !had_ended && self.has_ended(attempt) {
+            true => self.check_acknowledgement(attempt, seen),
+            false => Ok(()),
+        });
+        checked.unwrap_or_else(|wrong| panic!("{attempt}: {wrong}"));
+    }
+
+    fn has_ended(&self, attempt: TryId) -> bool {
+        matches!(self.transcript(attempt).ending(), Some(Sent { told: Some((Ok(_), _)), .. }))
+    }
+
+    fn note_answers(&mut self, exchange: &Exchange<'_>, seen: &Seen) -> Result<(), String> {
+        let TryId { request, number } = exchange.attempt;
+        let written_at = self.requests[request].written.map(|(position, _)| position);
+        let transcript = &mut self.requests[request].tries[number];
+        let is_alone = transcript.sent.len() == 1;
+        let waiting = transcript.sent.iter_mut().filter(|sent| sent.told.is_none());
+        for (sent, lines) in waiting.zip(&exchange.response.answers) {
+            sent.told = Some((Ok(lines.clone()), self.known.commit));
+            *self.counts.entry("sql-answer").or_default() += 1;
+            if number == 0 && oldest_named(&sent.step).is_some_and(|it| it < sent.known.horizon) {
+                return Err(format!("`{}` was answered below the horizon", sent.step.text()));
+            }
+            if is_read(&sent.step, lines, number == 0) {
+                let at = match sent.step {
+                    Step::Select(_, _, When::AsOf(position)) if number == 0 => Some(position),
+                    Step::Select(..) | Step::CopyOut(_) if is_alone => seen.position,
+                    _ => None,
+                };
+                let _ = written_at;
+                self.reads.answered(request, seen.projection, at);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_error(&mut self, code: &str, exchange: &Exchange<'_>) -> Result<(), String> {
+        let (attempt, now) = (exchange.attempt, self.known.commit);
+        let sent = &self.transcript(attempt).sent;
+        let place = sent.iter().position(|sent| sent.told.is_none()).unwrap_or(sent.len() - 1);
+        if !self.has_cause(code, &sent[place].step, exchange) {
+            return Err(format!("`{}` got {code} without a cause", sent[place].step.text()));
+        }
+        self.count(match code {
+            "40001" => "sql-conflict",
+            "40003" => "sql-in-doubt",
+            "42501" => "sql-denied",
+            "57014" => "sql-canceled",
+            "YD002" => "sql-expired",
+            "YD004" => "sql-id-closed",
+            _ => "sql-other-error",
+        });
+        let transcript = self.transcript_mut(attempt);
+        let unrun = transcript.sent.split_off(place + 1);
+        transcript.sent[place].told = Some((Err(code.into()), now));
+        self.explain(attempt)?;
+        // All that was sent may yet commit.
+        if code == "40003" {
+            let transcript = self.transcript_mut(attempt);
+            transcript.sent[place].told = None;
+            transcript.sent.extend(unrun);
+        }
+        Ok(())
+    }
+
+    /// Some one position must give every answer so far.
+    fn explain(&self, attempt: TryId) -> Result<(), String> {
+        let transcript = self.transcript(attempt);
+        self.at_some_position(transcript, |at| transcript.replay(&self.timeline, at).map(drop))
+    }
+
+    fn at_some_position(
+        &self,
+        transcript: &Transcript,
+        test: impl Fn(Position) -> Result<(), String>,
+    ) -> Result<(), String> {
+        let (oldest, mut reasons) = (oldest_snapshot(transcript), Vec::new());
+        for (since, _) in self.timeline.span(oldest, self.known.commit) {
+            let Err(reason) = test(oldest.max(*since)) else { return Ok(()) };
+            reasons.push(reason);
+        }
+        Err(format!("no position gives its answers: {}", reasons.join("; ")))
+    }
+
+    /// The last answer must be true at the position that came with it.
+    fn check_position(
+        &self,
+        attempt: TryId,
+        earlier: Option<Position>,
+        seen: &mut Seen,
+    ) -> Result<(), String> {
+        self.explain(attempt)?;
+        let transcript = self.transcript(attempt);
+        let last = &transcript.sent.last().expect("something was sent").step;
+        let wrong = || format!("`{}` reported position {:?}", last.text(), seen.position);
+        let reported = seen.position.filter(|&it| it <= self.known.commit).ok_or_else(wrong);
+        let require = |is_right: bool| if is_right { Ok(()) } else { Err(wrong()) };
+        match *last {
+            _ if !transcript.is_first => Ok(()),
+            Step::LookUpType => require(earlier.is_none() || seen.position == earlier),
+            Step::Select(_, _, When::AsOf(position)) => require(reported? == position),
+            Step::Select(..) | Step::CopyOut(_) if !transcript.has(Step::writes) => {
+                let reported = reported?;
+                require(reported >= oldest_snapshot(transcript).max(seen.present))?;
+                seen.present = reported;
+                transcript.replay(&self.timeline, reported).map(drop)
+            }
+            Step::Fetch(_) if has_true_cursor(transcript) => {
+                let is_of_cursor =
+                    |step: &Step| matches!(step, Step::Declare { .. } | Step::Fetch(_));
+                transcript.replay_only(is_of_cursor, &self.timeline, reported?).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The client has just been told that its transaction committed.
+    fn check_acknowledgement(&mut self, attempt: TryId, seen: &mut Seen) -> Result<(), String> {
+        let (request, transcript) = (&self.requests[attempt.request], self.transcript(attempt));
+        if request.has_failed {
+            return Err("it succeeded, though an earlier try had failed for good".into());
+        }
+        let mut known = self.known;
+        let outcome = match request.written {
+            Some((position, by)) => {
+                transcript.replay(&self.timeline, position.previous())?;
+                if seen.position != Some(position) && !transcript.builds_index() {
+                    return Err(format!(
+                        "it committed at {position}, and was told {:?}",
+                        seen.position
+                    ));
+                }
+                seen.present = seen.present.max(position);
+                if by == attempt.number { "sql-committed" } else { "sql-repeated" }
+            }
+            None => {
+                self.at_some_position(transcript, |at| {
+                    let is_idle = transcript.replay(&self.timeline, at)? == *self.timeline.at(at);
+                    is_idle.then_some(()).ok_or(format!("at {at} it writes, but it has no entry"))
+                })?;
+                "sql-wrote-nothing"
+            }
+        };
+        let mut steps = transcript.sent.iter().map(|sent| &sent.step).peekable();
+        while let Some(step) = steps.next() {
+            match *step {
+                _ if steps.peek() == Some(&&Step::RollbackTo) => {}
+                Step::Alter(_, Change::Revoke | Change::GiveTo(_)) => {
+                    let position = request.written.map_or(transcript.began.commit, |it| it.0);
+                    known.access = known.access.max(position);
+                }
+                Step::AdvanceHorizon(to) if self.horizon < to => {
+                    return Err(format!("the horizon is still at {}", self.horizon));
+                }
+                Step::AdvanceHorizon(to) => known.horizon = known.horizon.max(to),
+                _ => {}
+            }
+        }
+        self.known = known;
+        self.count(outcome);
+        Ok(())
+    }
+}
+
+/// The oldest position at which a transaction may be running.
+fn oldest_snapshot(transcript: &Transcript) -> Position {
+    let floor = |sent: &Sent| match (&sent.step, &sent.told) {
+        (Step::Select(_, _, When::AtLeast(token)), _) => *token,
+        (Step::Select(_, _, When::Now), Some((Ok(_), _))) if transcript.is_first => {
+            transcript.began.commit.max(sent.known.horizon)
+        }
+        _ => transcript.began.commit,
+    };
+    transcript.sent.iter().map(floor).max().expect("something was sent")
+}
+
+/// Whether some position has the rows of its cursor: they show none of its writes, or all.
+fn has_true_cursor(transcript: &Transcript) -> bool {
+    let mut parts = transcript.sent.split(|sent| matches!(sent.step, Step::Declare { .. }));
+    let mut writes = || parts.next().is_some_and(|part| part.iter().any(|sent| sent.step.writes()));
+    let (before, after) = (writes(), writes());
+    !before || !after && transcript.ending().is_some()
+}
+
+/// Whether the manual promises a record of this answer. A repeat needs one only for rows.
+fn is_read(step: &Step, lines: &Lines, is_first_try: bool) -> bool {
+    match step {
+        Step::Fetch(_) => false,
+        _ if !is_first_try => step.shows_rows() && !lines.is_empty(),
+        Step::Declare { .. } | Step::Write(_, Write::Summarize(_)) => true,
+        _ if step.shows_rows() => true,
+        Step::Write(_, Write::InsertMissing(_)) => lines[0] != "INSERT 0 2",
+        Step::Write(..) => lines[0].ends_with(" 0"),
+        _ => false,
+    }
+}

@@ -1,0 +1,193 @@
+//! What SQL clients must be told. The log gives the order of their transactions, and a model that
+//! runs them alone in that order gives every answer.
+
+mod answers;
+mod reads;
+mod refusals;
+mod replay;
+mod tables;
+mod timeline;
+mod transcript;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use daybook_catalog::spaces;
+use daybook_format::{Actor, Entry, Position, key};
+
+pub use answers::{Exchange, Seen};
+use refusals::is_modelled;
+pub use refusals::is_transient;
+use timeline::Timeline;
+use transcript::{Known, Sent, Transcript};
+
+use crate::sql::step::{Role, Step};
+
+/// One sending of a request. Its entry has the request as its person, and the number as its reason.
+#[derive(Clone, Copy)]
+pub struct TryId {
+    pub request: usize,
+    pub number: usize,
+}
+
+impl fmt::Display for TryId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "request {} try {}", self.request, self.number)
+    }
+}
+
+struct Request {
+    role: Role,
+    began: Known,
+    tries: Vec<Transcript>,
+    /// Where it committed, and which try did.
+    written: Option<(Position, usize)>,
+    /// Its client has been told of an error that every later try must get too.
+    has_failed: bool,
+}
+
+pub struct Ledger {
+    has_faults: bool,
+    timeline: Timeline,
+    requests: Vec<Request>,
+    known: Known,
+    /// A position that has the tables.
+    first: Position,
+    /// As it has committed.
+    horizon: Position,
+    pub reads: reads::Reads,
+    pub counts: BTreeMap<&'static str, u64>,
+    /// What has been sent and heard, until the trace takes it.
+    dialogue: Vec<String>,
+}
+
+impl Ledger {
+    pub fn new(has_faults: bool) -> Self {
+        Self {
+            has_faults,
+            timeline: Timeline::new(),
+            requests: Vec::new(),
+            known: Known::default(),
+            first: Position::ORIGIN,
+            horizon: Position::ORIGIN,
+            reads: reads::Reads::default(),
+            counts: BTreeMap::new(),
+            dialogue: Vec::new(),
+        }
+    }
+
+    /// Call once the tables have been made.
+    pub fn open(&mut self) {
+        self.first = self.known.commit;
+    }
+
+    pub fn first(&self) -> Position {
+        self.first
+    }
+
+    pub fn commit(&self) -> Position {
+        self.known.commit
+    }
+
+    pub fn oldest_retained(&self) -> Position {
+        self.first.max(self.horizon)
+    }
+
+    pub fn last_reader(&self) -> Option<usize> {
+        self.reads.last_reader
+    }
+
+    pub fn next_request(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn take_dialogue(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.dialogue)
+    }
+
+    fn count(&mut self, outcome: &'static str) {
+        *self.counts.entry(outcome).or_default() += 1;
+    }
+
+    fn transcript(&self, attempt: TryId) -> &Transcript {
+        &self.requests[attempt.request].tries[attempt.number]
+    }
+
+    fn transcript_mut(&mut self, attempt: TryId) -> &mut Transcript {
+        &mut self.requests[attempt.request].tries[attempt.number]
+    }
+
+    pub fn begin_request(&mut self, role: Role) -> usize {
+        let (began, tries) = (self.known, Vec::new());
+        self.requests.push(Request { role, began, tries, written: None, has_failed: false });
+        self.requests.len() - 1
+    }
+
+    pub fn begin_try(&mut self, request: usize) -> TryId {
+        let Request { role, began, ref mut tries, .. } = self.requests[request];
+        let (is_first, sent) = (tries.is_empty(), Vec::new());
+        tries.push(Transcript { role, began, is_first, sent, messages: 0, is_refused: false });
+        TryId { request, number: tries.len() - 1 }
+    }
+
+    pub fn send(&mut self, attempt: TryId, steps: &[Step]) {
+        let text = steps.iter().map(Step::text).collect::<Vec<_>>().join("; ");
+        self.dialogue.push(format!("{attempt} as {:?}: {text}", self.transcript(attempt).role));
+        let (known, transcript) = (self.known, self.transcript_mut(attempt));
+        transcript.sent.extend(steps.iter().cloned().map(|step| Sent { step, known, told: None }));
+        transcript.messages += 1;
+    }
+
+    /// The client will not go on from the error that it has just heard.
+    pub fn give_up(&mut self, attempt: TryId, is_in_savepoint: bool) {
+        let Request { tries, written, has_failed, .. } = &mut self.requests[attempt.request];
+        let transcript = &mut tries[attempt.number];
+        let has_committed =
+            matches!(transcript.ending(), Some(Sent { told: Some((Ok(_), _)), .. }));
+        let told = transcript.sent.last().and_then(|last| last.told.clone());
+        let Some((Err(code), _)) = told.filter(|_| !has_committed) else { return };
+        transcript.is_refused = true;
+        *has_failed |= is_modelled(&code) && !is_in_savepoint;
+        if let Some((position, by)) = *written {
+            let is_true = by != attempt.number && is_transient(&code) && code != "YD004";
+            assert!(is_true, "{attempt} got {code}, but try {by} had committed at {position}");
+        }
+    }
+
+    pub(super) fn committed(&mut self, entry: &Entry<'_>) {
+        let (position, label) = (entry.header.position, entry.body.label);
+        self.known.commit = position;
+        if let Some(write) = entry.body.writes().find(|write| write.key == key::HORIZON) {
+            self.horizon = key::horizon_from(write.value).expect("a horizon decodes");
+        }
+        let Ok(request) = Actor::decode(label.actor).person.parse() else { return };
+        // It proves that locks held, or says what became of an id.
+        if entry.body.writes().all(|write| spaces::REQUESTS.range().contains(write.key)) {
+            return;
+        }
+        let attempt = TryId { request, number: label.reason.parse().unwrap_or(0) };
+        self.apply(attempt, position)
+            .unwrap_or_else(|wrong| panic!("{attempt} committed at {position}, but {wrong}"));
+    }
+
+    fn apply(&mut self, attempt: TryId, position: Position) -> Result<(), String> {
+        self.dialogue.push(format!("{attempt} has committed at {position}"));
+        let (request, transcript) = (&self.requests[attempt.request], self.transcript(attempt));
+        match request.written {
+            Some(_) if transcript.builds_index() => return Ok(()),
+            Some((first, _)) => return Err(format!("the request had done so at {first}")),
+            None if request.has_failed || transcript.is_refused => {
+                return Err("its client had been told that it failed".into());
+            }
+            None if transcript.ending().is_none() => return Err("it had not asked to".into()),
+            None => {}
+        }
+        let at = position.previous();
+        let tables = transcript.replay(&self.timeline, at)?;
+        transcript.check_meanings(&self.timeline, at)?;
+        transcript.check_locks(&self.timeline, at)?;
+        self.timeline.push(position, tables);
+        self.requests[attempt.request].written = Some((position, attempt.number));
+        Ok(())
+    }
+}

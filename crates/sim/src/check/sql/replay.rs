@@ -1,0 +1,107 @@
+//! One transaction, run alone at one position.
+
+use std::collections::VecDeque;
+
+use daybook_format::Position;
+
+use super::tables::{Answer, TableId, Tables};
+use super::timeline::Timeline;
+use crate::sql::INVITED;
+use crate::sql::step::{Name, Query, Step, When, Write, other};
+
+pub struct Replay<'a> {
+    timeline: &'a Timeline,
+    at: Position,
+    pub tables: Tables,
+    savepoints: Vec<Tables>,
+    /// The rows that are left, and the tables that they came from.
+    cursor: (VecDeque<String>, Vec<TableId>),
+}
+
+impl<'a> Replay<'a> {
+    pub fn new(timeline: &'a Timeline, at: Position) -> Self {
+        let tables = timeline.at(at).clone();
+        Self { timeline, at, tables, savepoints: Vec::new(), cursor: Default::default() }
+    }
+
+    pub fn run(&mut self, step: &Step) -> Answer {
+        let tag = match *step {
+            Step::Begin => "BEGIN",
+            Step::Commit => "COMMIT",
+            Step::SetLocal(..) => "SET",
+            Step::LookUpType => "int4",
+            Step::WhoLooked(_) => "t",
+            Step::LockTable(_) => "LOCK TABLE",
+            Step::CopyIn(_) => INVITED,
+            Step::AdvanceHorizon(_) => "CALL",
+            Step::Alter(table, change) => self.tables.alter(table, change),
+            Step::Savepoint => {
+                self.savepoints.push(self.tables.clone());
+                "SAVEPOINT"
+            }
+            Step::Release => {
+                self.savepoints.pop();
+                "RELEASE"
+            }
+            Step::RollbackTo => {
+                self.tables = self.savepoints.last().expect("there is a savepoint").clone();
+                "ROLLBACK"
+            }
+            Step::Declare { table, query, .. } => {
+                self.cursor = (self.select(table, query, When::Now)?.into(), self.reads(step));
+                "DECLARE CURSOR"
+            }
+            Step::Fetch(count) => {
+                return Ok(self.cursor.0.drain(..count.min(self.cursor.0.len())).collect());
+            }
+            Step::Select(table, query, when) => return self.select(table, query, when),
+            Step::CopyOut(table) => return self.select(table, Query::All, When::Now),
+            Step::LockRow(table, id) => {
+                let row = self.tables.named(table).rows.get(&id);
+                return Ok(Vec::from_iter(row.map(|row| row.n.to_string())));
+            }
+            Step::CopyData(table, ref rows) => {
+                rows.iter()
+                    .try_for_each(|&row| self.tables.named_mut(table).insert(row).map(drop))?;
+                &format!("COPY {}", rows.len())
+            }
+            Step::Write(table, write) => return self.tables.write(table, write),
+        };
+        Ok(vec![tag.into()])
+    }
+
+    fn seen(&self, when: When) -> (&Tables, Position) {
+        match when {
+            When::AsOf(position) => (self.timeline.at(position), position),
+            When::Now | When::AtLeast(_) => (&self.tables, self.at),
+        }
+    }
+
+    fn select(&self, table: Name, query: Query, when: When) -> Answer {
+        let (tables, at) = self.seen(when);
+        Ok(self.timeline.answer(table, query, tables, at))
+    }
+
+    /// The tables on which the next step needs `SELECT`.
+    pub fn reads(&self, step: &Step) -> Vec<TableId> {
+        let (name, query, when) = match *step {
+            Step::Fetch(_) => return self.cursor.1.clone(),
+            Step::Select(table, query, when) => (table, query, when),
+            Step::Declare { table, query, .. } => (table, query, When::Now),
+            Step::Write(_, Write::Insert(_) | Write::Truncate) => return Vec::new(),
+            Step::Write(table, Write::Summarize(_)) => (table, Query::Join, When::Now),
+            Step::Write(table, _) | Step::LockRow(table, _) | Step::CopyOut(table) => {
+                (table, Query::All, When::Now)
+            }
+            _ => return Vec::new(),
+        };
+        let (tables, at) = self.seen(when);
+        match query {
+            Query::Join => vec![tables.named(name).id, tables.named(other(name)).id],
+            Query::Feed(from) => {
+                self.timeline.span(from, at).iter().map(|(_, it)| it.named(name).id).collect()
+            }
+            _ => vec![tables.named(name).id],
+        }
+    }
+}

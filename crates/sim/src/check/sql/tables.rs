@@ -1,0 +1,181 @@
+//! The tables at one position, and what each statement does to them. It shares no code with SQL.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use daybook_format::Position;
+
+use crate::sql::Lines;
+use crate::sql::step::{BALLAST, Change, Name, Role, TABLES, Values, Write, other};
+
+/// What a statement gives, or its SQLSTATE.
+pub type Answer = Result<Lines, String>;
+/// It stays with a table through renames.
+pub type TableId = usize;
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Tables(BTreeMap<Name, Rc<Table>>);
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Table {
+    pub id: TableId,
+    /// Those after `id` and `n`.
+    pub columns: [Column; 2],
+    pub rows: BTreeMap<i64, Row>,
+    pub clerk_may_read: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Column {
+    name: Name,
+    /// No other column of its table has ever had the same.
+    pub default: i64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Row {
+    pub n: i64,
+    pub cells: [i64; 2],
+    /// `None` until it commits.
+    pub position: Option<Position>,
+}
+
+impl Table {
+    fn place(&self, name: Name) -> usize {
+        self.columns.iter().position(|column| column.name == name).expect("it has that column")
+    }
+
+    pub fn cell(&self, row: &Row, name: Name) -> i64 {
+        row.cells[self.place(name)]
+    }
+
+    pub fn sum(&self) -> i64 {
+        self.rows.values().map(|row| row.n).sum()
+    }
+
+    pub fn defaults(&self) -> [i64; 2] {
+        self.columns.map(|column| column.default)
+    }
+
+    pub fn insert(&mut self, [id, n, third, fourth]: Values) -> Result<usize, String> {
+        match self.rows.insert(id, Row { n, cells: [third, fourth], position: None }) {
+            _ if n < 0 => Err("23514".into()),
+            Some(_) => Err("23505".into()),
+            None => Ok(1),
+        }
+    }
+
+    fn insert_if_missing(&mut self, id: i64, n: i64) -> usize {
+        let [third, fourth] = self.defaults();
+        usize::from(!self.rows.contains_key(&id) && self.insert([id, n, third, fourth]).is_ok())
+    }
+
+    fn update(&mut self, id: i64, change: impl FnOnce(&mut Values)) -> Result<usize, String> {
+        let Some(Row { n, cells: [third, fourth], .. }) = self.rows.remove(&id) else {
+            return Ok(0);
+        };
+        let mut values = [id, n, third, fourth];
+        change(&mut values);
+        self.insert(values)
+    }
+}
+
+impl Tables {
+    /// As [`crate::sql::step::SCHEMA`] leaves them.
+    pub fn new() -> Self {
+        let columns = [Column { name: "x", default: 2 }, Column { name: "y", default: 3 }];
+        let table =
+            |id| Rc::new(Table { id, columns, rows: BTreeMap::new(), clerk_may_read: true });
+        Self(TABLES.into_iter().zip((0..).map(table)).collect())
+    }
+
+    pub fn named(&self, name: Name) -> &Table {
+        &self.0[name]
+    }
+
+    pub fn named_mut(&mut self, name: Name) -> &mut Table {
+        Rc::make_mut(self.0.get_mut(name).expect("there is such a table"))
+    }
+
+    pub fn with_id(&self, id: TableId) -> &Table {
+        self.0.values().find(|table| table.id == id).expect("no table is dropped")
+    }
+
+    pub fn commit_at(&mut self, position: Position) {
+        let is_written =
+            |table: &&mut Rc<Table>| table.rows.values().any(|it| it.position.is_none());
+        for table in self.0.values_mut().filter(is_written) {
+            Rc::make_mut(table)
+                .rows
+                .values_mut()
+                .for_each(|row| _ = row.position.get_or_insert(position));
+        }
+    }
+
+    /// After an error, the tables are fit only to be thrown away.
+    pub fn write(&mut self, name: Name, write: Write) -> Answer {
+        let sum = self.named(other(name)).sum();
+        let table = self.named_mut(name);
+        let (x_place, y_place) = (2 + table.place("x"), 2 + table.place("y"));
+        let (verb, count) = match write {
+            Write::Insert(values) => ("INSERT 0", table.insert(values)?),
+            Write::Upsert { id, n } => {
+                ("INSERT 0", table.update(id, |row| row[1] += n)? + table.insert_if_missing(id, n))
+            }
+            Write::InsertMissing(id) => {
+                ("INSERT 0", table.insert_if_missing(id, 1) + table.insert_if_missing(id + 1, 1))
+            }
+            Write::AddBallast => (
+                "INSERT 0",
+                BALLAST.map(|id| table.insert_if_missing(id, id - BALLAST.start())).sum(),
+            ),
+            Write::Add { id, amount, returns } => {
+                let count = table.update(id, |row| row[1] += amount)?;
+                if returns {
+                    return Ok(Vec::from_iter(table.rows.get(&id).map(|row| row.n.to_string())));
+                }
+                ("UPDATE", count)
+            }
+            Write::SetX { id, x } => ("UPDATE", table.update(id, |row| row[x_place] = x)?),
+            Write::Summarize(id) => ("UPDATE", table.update(id, |row| row[y_place] = sum)?),
+            Write::ChangeKey { from, to } => ("UPDATE", table.update(from, |row| row[0] = to)?),
+            Write::RaiseMatching(n) => {
+                let matching = table.rows.values_mut().filter(|row| row.n == n);
+                ("UPDATE", matching.map(|row| (row.n, row.position) = (n + 1, None)).count())
+            }
+            Write::Delete(id) => ("DELETE", usize::from(table.rows.remove(&id).is_some())),
+            Write::Truncate => {
+                table.rows.clear();
+                return Ok(vec!["TRUNCATE TABLE".into()]);
+            }
+        };
+        Ok(vec![format!("{verb} {count}")])
+    }
+
+    /// Returns its tag.
+    pub fn alter(&mut self, name: Name, change: Change) -> &'static str {
+        let table = self.named_mut(name);
+        match change {
+            Change::ReplaceColumn { name, default } => {
+                let kept = 1 - table.place(name);
+                table.columns = [table.columns[kept], Column { name, default }];
+                table.rows.values_mut().for_each(|row| row.cells = [row.cells[kept], default]);
+            }
+            Change::RenameColumn { from, to } => table.columns[table.place(from)].name = to,
+            Change::Rename(to) => {
+                let table = self.0.remove(name);
+                self.0.extend(table.map(|table| (to, table)));
+            }
+            Change::Grant | Change::GiveTo(Role::Clerk) => table.clerk_may_read = true,
+            Change::Revoke | Change::GiveTo(Role::Admin) => table.clerk_may_read = false,
+            Change::CreateIndex | Change::DropIndex | Change::GrantWrites => {}
+        }
+        match change {
+            Change::CreateIndex => "CREATE INDEX",
+            Change::DropIndex => "DROP INDEX",
+            Change::Grant | Change::GrantWrites => "GRANT",
+            Change::Revoke => "REVOKE",
+            _ => "ALTER TABLE",
+        }
+    }
+}

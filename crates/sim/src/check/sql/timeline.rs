@@ -1,0 +1,150 @@
+//! The tables at every position, and the answers to queries.
+
+use std::collections::BTreeSet;
+
+use daybook_format::Position;
+
+use super::tables::{Row, Table, TableId, Tables};
+use crate::sql::step::{BALLAST, Name, Query, other};
+use crate::sql::{LONG, Lines, NULL};
+
+/// The tables after each client's entry, from the origin.
+pub struct Timeline(Vec<(Position, Tables)>);
+
+impl Timeline {
+    pub fn new() -> Self {
+        Self(vec![(Position::ORIGIN, Tables::new())])
+    }
+
+    pub fn push(&mut self, position: Position, mut tables: Tables) {
+        tables.commit_at(position);
+        self.0.push((position, tables));
+    }
+
+    fn place(&self, position: Position) -> usize {
+        self.0.partition_point(|(since, _)| *since <= position) - 1
+    }
+
+    pub fn at(&self, position: Position) -> &Tables {
+        &self.0[self.place(position)].1
+    }
+
+    /// Every state from one position to another, each with the position that made it.
+    pub fn span(&self, from: Position, to: Position) -> &[(Position, Tables)] {
+        &self.0[self.place(from.min(to))..=self.place(to)]
+    }
+
+    /// `tables` are those of position `at`, with the reader's own changes.
+    pub fn answer(&self, name: Name, query: Query, tables: &Tables, at: Position) -> Lines {
+        let table = tables.named(name);
+        let rows = table.rows.iter();
+        match query {
+            Query::All => rows
+                .map(|(id, Row { n, cells: [third, fourth], .. })| {
+                    format!("{id}\t{n}\t{third}\t{fourth}")
+                })
+                .collect(),
+            Query::Padded => {
+                let few = table.rows.range(..BALLAST.start());
+                few.map(|(id, row)| format!("{id}\t{}\t{LONG}", row.n)).collect()
+            }
+            Query::Row(id) => Vec::from_iter(table.rows.get(&id).map(|row| {
+                let (x, y) = (table.cell(row, "x"), table.cell(row, "y"));
+                format!("{}\t{x}\t{y}\t{}", row.n, or_null(row.position))
+            })),
+            Query::Matching(n) => {
+                rows.filter(|(_, row)| row.n == n).map(|(id, _)| id.to_string()).collect()
+            }
+            Query::Sum => vec![format!("{}\t{}", rows.len(), table.sum())],
+            Query::Join => {
+                let right = tables.named(other(name));
+                let x = |id| Some(right.cell(right.rows.get(id)?, "x"));
+                rows.filter_map(|(id, row)| Some(format!("{id}\t{}\t{}", row.n, x(id)?))).collect()
+            }
+            Query::History { start, n } => self.history(table.id, start, at, n),
+            Query::Diff(from, to) => self.diff(table.id, from, to),
+            Query::Feed(from) => self.feed(name, from, at),
+        }
+    }
+
+    fn history(&self, table: TableId, start: Position, at: Position, n: Option<i64>) -> Lines {
+        let initial = self.at(start).with_id(table).rows.iter();
+        let mut versions =
+            Vec::from_iter(initial.map(|(&id, row)| (id, row.position, row.n, "initial")));
+        for [(_, old), (position, new)] in self.span(start, at).array_windows() {
+            for (id, old, new) in pairs(old.with_id(table), new.with_id(table)) {
+                if old.map(|row| row.position) != new.map(|row| row.position) {
+                    let (n, op) = outcome(old, new);
+                    versions.push((id, Some(*position), n, op));
+                }
+            }
+        }
+        versions.retain(|version| n.is_none_or(|n| version.2 == n));
+        versions.sort_unstable();
+        versions
+            .iter()
+            .map(|(id, at, n, op)| format!("{id}\t{n}\t{}\t{op}", or_null(*at)))
+            .collect()
+    }
+
+    fn diff(&self, table: TableId, from: Position, to: Position) -> Lines {
+        let values = |row: Option<&Row>| row.map(|row| (row.n, row.cells));
+        pairs(self.at(from).with_id(table), self.at(to).with_id(table))
+            .filter(|(_, old, new)| values(*old) != values(*new))
+            .map(|(id, old, new)| (id, outcome(old, new)))
+            .map(|(id, (n, op))| format!("{id}\t{n}\t{op}"))
+            .collect()
+    }
+
+    fn feed(&self, name: Name, from: Position, at: Position) -> Lines {
+        let mut lines = Lines::new();
+        for [(_, before), (position, after)] in self.span(from, at).array_windows() {
+            let (before, after) = (before.named(name), after.named(name));
+            let version =
+                |table: &Table, row: &Row| (row.position, ["x", "y"].map(|it| table.cell(row, it)));
+            for (id, old, new) in pairs(before, after) {
+                let mut give = |old: Option<&Row>, new: Option<&Row>| {
+                    let versions =
+                        [old.map(|it| version(before, it)), new.map(|it| version(after, it))];
+                    if versions[0] != versions[1] {
+                        let [was, is] = versions.map(|it| or_null(it.map(|(_, [x, _])| x)));
+                        lines.push(format!(
+                            "{position}\t{id}\t{}\t{was}\t{is}",
+                            outcome(old, new).1
+                        ));
+                    }
+                };
+                if before.id == after.id {
+                    give(old, new);
+                } else {
+                    give(old, None);
+                    give(None, new);
+                }
+            }
+        }
+        lines
+    }
+}
+
+/// Each key that either has, with its row in both.
+fn pairs<'a>(
+    old: &'a Table,
+    new: &'a Table,
+) -> impl Iterator<Item = (i64, Option<&'a Row>, Option<&'a Row>)> {
+    let keys: BTreeSet<i64> = old.rows.keys().chain(new.rows.keys()).copied().collect();
+    keys.into_iter().map(|id| (id, old.rows.get(&id), new.rows.get(&id)))
+}
+
+/// The `n` that a change shows, and its `_op`.
+fn outcome(old: Option<&Row>, new: Option<&Row>) -> (i64, &'static str) {
+    match (old, new) {
+        (None, Some(new)) => (new.n, "insert"),
+        (Some(_), Some(new)) => (new.n, "update"),
+        (Some(old), None) => (old.n, "delete"),
+        (None, None) => unreachable!("a change has a row"),
+    }
+}
+
+fn or_null(value: Option<impl ToString>) -> String {
+    value.map_or(NULL.into(), |value| value.to_string())
+}

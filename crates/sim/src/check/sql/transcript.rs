@@ -1,0 +1,176 @@
+//! What one try sent and was told, and whether running it alone at some position explains that.
+
+use daybook_format::Position;
+
+use super::refusals::is_modelled;
+use super::replay::Replay;
+use super::tables::{Answer, TableId, Tables};
+use super::timeline::Timeline;
+use crate::sql::step::{Change, Role, Step, When, Write};
+
+/// What all clients together know at one moment.
+#[derive(Clone, Copy, Default)]
+pub struct Known {
+    pub commit: Position,
+    /// A `REVOKE` has returned, so no projection goes by older privileges than these.
+    pub access: Position,
+    /// `advance_horizon` has returned, so no projection answers below this.
+    pub horizon: Position,
+}
+
+pub struct Sent {
+    pub step: Step,
+    /// When it was sent.
+    pub known: Known,
+    /// With the commit point when it came.
+    pub told: Option<(Answer, Position)>,
+}
+
+pub struct Transcript {
+    pub role: Role,
+    /// When the request's first try began. A repeat may have that one's answers.
+    pub began: Known,
+    pub is_first: bool,
+    pub sent: Vec<Sent>,
+    pub messages: usize,
+    /// Its client has been told that it wrote nothing.
+    pub is_refused: bool,
+}
+
+impl Transcript {
+    pub fn has(&self, test: impl Fn(&Step) -> bool) -> bool {
+        self.sent.iter().any(|sent| test(&sent.step))
+    }
+
+    /// Such a statement may commit several entries.
+    pub fn builds_index(&self) -> bool {
+        self.has(|step| matches!(step, Step::Alter(_, Change::CreateIndex)))
+    }
+
+    /// The statement that ends the transaction, if that has been sent.
+    pub fn ending(&self) -> Option<&Sent> {
+        match self.sent.first()?.step {
+            Step::Begin => self.sent.iter().find(|sent| sent.step == Step::Commit),
+            _ => self.sent.last().filter(|last| !matches!(last.step, Step::CopyIn(_))),
+        }
+    }
+
+    /// The tables that it leaves if it runs alone at `at`, or else why it cannot have run there.
+    pub fn replay(&self, timeline: &Timeline, at: Position) -> Result<Tables, String> {
+        self.replay_only(|_| true, timeline, at)
+    }
+
+    pub fn replay_only(
+        &self,
+        is_wanted: impl Fn(&Step) -> bool,
+        timeline: &Timeline,
+        at: Position,
+    ) -> Result<Tables, String> {
+        let mut replay = Replay::new(timeline, at);
+        for sent in self.sent.iter().filter(|sent| is_wanted(&sent.step)) {
+            let wrong = |what: &str| format!("at {at}, `{}` {what}", sent.step.text());
+            self.check_access(sent, &replay.reads(&sent.step), timeline, at).map_err(wrong)?;
+            let told = sent.told.as_ref().map(|(answer, _)| answer);
+            if matches!(told, Some(Err(code)) if !is_modelled(code)) {
+                continue;
+            }
+            let expected = replay.run(&sent.step);
+            if told.map_or(expected.is_err(), |told| *told != expected) {
+                return Err(wrong(&difference(&expected, told)));
+            }
+        }
+        Ok(replay.tables)
+    }
+
+    /// A statement goes by privileges that were in force at some time while it ran.
+    fn check_access(
+        &self,
+        Sent { step, known, told }: &Sent,
+        reads: &[TableId],
+        timeline: &Timeline,
+        at: Position,
+    ) -> Result<(), &'static str> {
+        let allows = |tables: &Tables| {
+            self.role == Role::Admin || reads.iter().all(|&id| tables.with_id(id).clerk_may_read)
+        };
+        let verdicts = |from, to| timeline.span(from, to).iter().map(|(_, tables)| allows(tables));
+        let is_local = matches!(step, Step::Select(_, _, When::AsOf(_) | When::AtLeast(_)));
+        let oldest = if is_local { known.access } else { known.access.max(self.began.commit) };
+        match told {
+            None if !allows(timeline.at(at)) => Err("is not allowed"),
+            // A repeat is still told what its first try did.
+            Some((Ok(lines), _)) if !self.is_first && (lines.is_empty() || !step.shows_rows()) => {
+                Ok(())
+            }
+            Some((Ok(_), now)) if !verdicts(oldest, *now).any(|allows| allows) => {
+                Err("was answered after REVOKE had returned")
+            }
+            Some((Err(code), now))
+                if code == "42501" && verdicts(self.began.access, *now).all(|it| it) =>
+            {
+                Err("was denied to a role that had the privilege")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Call if it commits on the state at `at`. An answered write must still mean what it did.
+    pub fn check_meanings(&self, timeline: &Timeline, at: Position) -> Result<(), String> {
+        for Sent { step, told, .. } in self.before_own_changes() {
+            let (Step::Write(name, _) | Step::CopyIn(name), Some((Ok(_), then))) = (step, told)
+            else {
+                continue;
+            };
+            let is_by_place = matches!(step, Step::CopyIn(_) | Step::Write(_, Write::Insert(_)));
+            let meaning = |tables: &Tables| {
+                let table = tables.named(name);
+                (table.id, is_by_place.then(|| table.defaults()))
+            };
+            let earlier = timeline.span(self.began.commit, *then);
+            if earlier.iter().all(|(_, tables)| meaning(tables) != meaning(timeline.at(at))) {
+                return Err(format!("`{}` was answered for another table or columns", step.text()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Likewise. Nobody else may have written what it was told that it had locked.
+    pub fn check_locks(&self, timeline: &Timeline, at: Position) -> Result<(), String> {
+        for Sent { step, told, .. } in self.before_own_changes() {
+            let (name, keys, then) = match (step, told) {
+                (Step::LockTable(name), Some((Ok(_), then))) => (name, 0..=i64::MAX, *then),
+                (Step::LockRow(name, id), Some((Ok(rows), then))) if !rows.is_empty() => {
+                    (name, *id..=*id, *then)
+                }
+                _ => continue,
+            };
+            let versions = |at| {
+                let rows = timeline.at(at).named(name).rows.range(keys.clone());
+                rows.map(|(id, row)| (id, row.position))
+            };
+            // Schema changes wait for no lock, so the name may have passed to another table.
+            let mut bearers =
+                timeline.span(self.began.commit, at).iter().map(|it| it.1.named(name).id);
+            let is_one_table = bearers.all(|id| id == timeline.at(at).named(name).id);
+            if is_one_table && !versions(then).eq(versions(at)) {
+                return Err(format!("another wrote after {then}, under `{}`", step.text()));
+            }
+        }
+        Ok(())
+    }
+
+    /// The statements whose names mean what they do in the committed schema.
+    fn before_own_changes(&self) -> impl Iterator<Item = &Sent> {
+        self.sent.iter().take_while(|sent| !matches!(sent.step, Step::Alter(..)))
+    }
+}
+
+/// Leaves out the lines with which both begin.
+fn difference(expected: &Answer, told: Option<&Answer>) -> String {
+    let (Ok(expected), Some(Ok(told))) = (expected, told) else {
+        return format!("gives {expected:?}, not {told:?}");
+    };
+    let same = expected.iter().zip(told).take_while(|(ours, theirs)| ours == theirs).count();
+    let [expected, told] = [expected, told].map(|it| Vec::from_iter(it[same..].iter().take(4)));
+    format!("gives {expected:?}, not {told:?}, after {same} lines")
+}

@@ -1,0 +1,227 @@
+//! A client. It outlives the projections that it talks to, and retries as the manual says.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use daybook_format::Position;
+use daybook_runtime::first;
+use daybook_session::TransactionStatus;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::{mpsc, oneshot};
+
+use super::Sql;
+use super::connection::{Message, Opening, Response};
+use super::draw::Draw;
+use super::step::{Role, SCHEMA, Step};
+use crate::check::Checker;
+use crate::check::sql::{Exchange, Ledger, Seen, TryId, is_transient};
+use crate::profile::{millis, pick, up_to};
+use crate::world::Surroundings;
+
+const MOST_TRIES: usize = 6;
+const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Where each projection takes connections.
+pub type Doors = Rc<RefCell<BTreeMap<usize, mpsc::UnboundedSender<Opening>>>>;
+
+pub struct Client {
+    pub role: Role,
+    pub habits: Sql,
+    /// The only projection that it uses, if it has one.
+    pub home: Option<usize>,
+    pub rng: ChaCha8Rng,
+    pub doors: Doors,
+    pub checker: Rc<RefCell<Checker>>,
+    pub around: Surroundings,
+    pub line: Option<Line>,
+}
+
+/// A client's end of a connection.
+pub struct Line {
+    messages: mpsc::UnboundedSender<Message>,
+    seen: Seen,
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Ending {
+    Done,
+    Failed,
+    TryAgain,
+    /// With the id to go on under.
+    Closed(String),
+}
+
+impl Client {
+    fn ledger(&self) -> RefMut<'_, Ledger> {
+        RefMut::map(self.checker.borrow_mut(), |it| it.sql.as_mut().expect("the run has SQL"))
+    }
+
+    pub async fn create_schema(&mut self) {
+        let script = format!("BEGIN; SET LOCAL daybook.request_id = 'schema'; {SCHEMA}; COMMIT");
+        loop {
+            self.connect().await;
+            if self.command(script.clone()).await {
+                return self.ledger().open();
+            }
+        }
+    }
+
+    pub async fn make_random_request(&mut self) {
+        let (request, first, commit, last_reader) = {
+            let ledger = self.ledger();
+            (ledger.next_request(), ledger.first(), ledger.commit(), ledger.last_reader())
+        };
+        let (rng, role, keys) = (&mut self.rng, self.role, self.habits.keys);
+        let mut draw = Draw { rng, role, keys, request, first, commit, last_reader };
+        let program = draw.program(&self.habits.themes);
+        let has_id = program.iter().any(Step::writes) && self.rng.random_bool(self.habits.ids);
+        self.request(&program, has_id).await;
+        if self.rng.random_ratio(1, 30) {
+            self.line = None;
+        }
+        self.think().await;
+    }
+
+    /// Returns how its last try ended.
+    pub async fn request(&mut self, program: &[Step], has_id: bool) -> Ending {
+        let request = self.ledger().begin_request(self.role);
+        let (mut id, mut ending) = (has_id.then(|| format!("request-{request}")), Ending::TryAgain);
+        for _ in 0..if has_id { MOST_TRIES } else { 1 } {
+            // The person names the request in its entry and in its reads' records.
+            let greeting = format!(
+                "CLOSE ALL; RESET daybook.request_id; RESET daybook.reason; \
+                 SET daybook.person = '{request}'"
+            );
+            while !self.command(greeting.clone()).await {
+                self.connect().await;
+            }
+            let attempt = self.ledger().begin_try(request);
+            ending = self.attempt(attempt, labelled(program, id.as_deref(), attempt)).await;
+            match &ending {
+                Ending::Closed(next) => id = Some(next.clone()),
+                Ending::TryAgain => {}
+                // As if the answer had been lost on its way.
+                _ if has_id && self.rng.random_ratio(1, 4) => self.line = None,
+                _ => break,
+            }
+            self.think().await;
+        }
+        ending
+    }
+
+    async fn attempt(&mut self, attempt: TryId, mut rest: VecDeque<Step>) -> Ending {
+        let has_id = rest.iter().any(|step| matches!(step, Step::SetLocal(..)));
+        let is_block = rest[0] == Step::Begin;
+        let most = if is_block { pick(&mut self.rng, &[1, 1, 3, usize::MAX]) } else { usize::MAX };
+        let mut is_guarded = false;
+        while !rest.is_empty() {
+            let steps = next_message(&rest, most);
+            let Some(response) = self.exchange(attempt, &steps).await else {
+                return Ending::TryAgain;
+            };
+            for step in rest.drain(..response.answers.len()) {
+                is_guarded = step == Step::Savepoint || is_guarded && !ends_savepoint(&step);
+            }
+            if let Some(error) = response.error {
+                let code = error.code.to_string();
+                // A repeat would have to go on from the same errors.
+                let may_go_on = !code.starts_with("40") && !(has_id && is_transient(&code));
+                let is_failed = response.status == Some(TransactionStatus::Failed);
+                let end = rest.iter().position(ends_savepoint).filter(|&end| end > 0);
+                let Some(end) = end.filter(|_| is_guarded && may_go_on && is_failed) else {
+                    self.ledger().give_up(attempt, is_guarded);
+                    self.command("ROLLBACK".into()).await;
+                    return match &*code {
+                        "YD004" => Ending::Closed(error.detail.as_deref().expect("an id").into()),
+                        code if is_transient(code) => Ending::TryAgain,
+                        _ => Ending::Failed,
+                    };
+                };
+                rest.drain(..end);
+                rest[0] = Step::RollbackTo;
+            }
+            if !rest.is_empty() && self.rng.random() {
+                self.think().await;
+            }
+        }
+        Ending::Done
+    }
+
+    /// Sends statements, and has what comes back checked.
+    async fn exchange(&mut self, attempt: TryId, steps: &[Step]) -> Option<Response> {
+        let soon = millis(&mut self.rng, &[0, 2, 20]);
+        let cancel_after =
+            self.rng.random_bool(self.habits.cancels).then(|| up_to(&mut self.rng, soon));
+        self.ledger().send(attempt, steps);
+        let response = self.send(steps.iter().map(Step::text).collect(), cancel_after).await?;
+        let mut line = self.line.take().expect("it has just answered");
+        let exchange =
+            Exchange { attempt, response: &response, was_canceled: cancel_after.is_some() };
+        self.ledger().hear(&exchange, &mut line.seen);
+        self.line = Some(line);
+        Some(response)
+    }
+
+    /// Sends what the model need not know of. If that fails, it hangs up.
+    async fn command(&mut self, text: String) -> bool {
+        let response = self.send(vec![text], None).await;
+        self.line.take_if(|_| response.is_none_or(|response| response.error.is_some()));
+        self.line.is_some()
+    }
+
+    /// `None` if the connection is lost or given up. Its session may still be at work.
+    async fn send(
+        &mut self,
+        texts: Vec<String>,
+        cancel_after: Option<Duration>,
+    ) -> Option<Response> {
+        let (line, (respond, response)) = (self.line.take()?, oneshot::channel());
+        line.messages.send(Message { texts, cancel_after, respond }).ok()?;
+        let give_up = async {
+            self.around.sleep(self.habits.patience).await;
+            None
+        };
+        let response = first(async { response.await.ok() }, give_up).await?;
+        self.line = Some(line);
+        Some(response)
+    }
+
+    async fn connect(&mut self) {
+        self.around.sleep(up_to(&mut self.rng, RECONNECT_PAUSE)).await;
+        let (doors, (sender, messages)) = (self.doors.borrow(), mpsc::unbounded_channel());
+        let usable = doors.iter().filter(|(index, _)| self.home.is_none_or(|home| home == **index));
+        let (&projection, door) = usable.choose(&mut self.rng).expect("a projection has started");
+        _ = door.send(Opening { role: self.role, wait_limit: self.habits.wait_limit, messages });
+        let seen = Seen { projection, position: None, present: Position::ORIGIN };
+        self.line = Some(Line { messages: sender, seen });
+    }
+
+    async fn think(&mut self) {
+        let longest = self.habits.thought * pick(&mut self.rng, &[0, 1, 1, 4]);
+        self.around.sleep(up_to(&mut self.rng, longest)).await;
+    }
+}
+
+fn ends_savepoint(step: &Step) -> bool {
+    matches!(step, Step::Release | Step::RollbackTo)
+}
+
+/// The reason names the try in its entry.
+fn labelled(program: &[Step], id: Option<&str>, attempt: TryId) -> VecDeque<Step> {
+    let (begin, rest) = program.split_at(usize::from(program[0] == Step::Begin));
+    let label = id.into_iter().flat_map(|id| {
+        let reason = Step::SetLocal("daybook.reason", attempt.number.to_string());
+        [reason, Step::SetLocal("daybook.request_id", id.into())]
+    });
+    begin.iter().cloned().chain(label).chain(rest.iter().cloned()).collect()
+}
+
+fn next_message(rest: &VecDeque<Step>, most: usize) -> Vec<Step> {
+    let is_last = |step| matches!(step, &Step::CopyIn(_) | &Step::CopyData(..) | &Step::Commit);
+    let count = rest.iter().position(is_last).map_or(most, |last| most.min(last + 1));
+    rest.iter().take(count).cloned().collect()
+}

@@ -1,0 +1,156 @@
+//! A projection's end of one client's connection. It calls its session as the wire protocol does.
+
+use std::future::pending;
+use std::time::Duration;
+
+use daybook_runtime::{first, sleep};
+use daybook_session::{CopyIn, Engine, Outcome, POSITION, Reply, Session, Then, TransactionStatus};
+use daybook_value::{Result, SqlError};
+use tokio::sync::{mpsc, oneshot};
+
+use super::step::Role;
+
+/// How an answer shows a value of over [`LONGEST_SHOWN`] bytes.
+pub const LONG: &str = "long";
+pub const NULL: &str = "\\N";
+/// The answer to the start of a `COPY ... FROM`.
+pub const INVITED: &str = "send the data";
+const LONGEST_SHOWN: usize = 1000;
+
+/// A statement's rows, with tabs between their values, or else its tag.
+pub type Lines = Vec<String>;
+
+pub struct Opening {
+    pub role: Role,
+    pub wait_limit: Duration,
+    pub messages: mpsc::UnboundedReceiver<Message>,
+}
+
+pub struct Message {
+    /// Statements, or the data of the `COPY` that has just begun.
+    pub texts: Vec<String>,
+    pub cancel_after: Option<Duration>,
+    pub respond: oneshot::Sender<Response>,
+}
+
+#[derive(Debug, Default)]
+pub struct Response {
+    pub answers: Vec<Lines>,
+    /// It belongs to the first statement with no answer.
+    pub error: Option<SqlError>,
+    /// The value of `daybook.position`, if that was reported.
+    pub position: Option<String>,
+    /// `None` if the connection has ended.
+    pub status: Option<TransactionStatus>,
+}
+
+struct Connection {
+    session: Session,
+    copy: Option<CopyIn>,
+    /// `None` for a result that is held.
+    answers: Vec<Option<Lines>>,
+}
+
+/// A failed login only closes the connection.
+pub async fn serve(engine: Engine, Opening { role, wait_limit, mut messages }: Opening) {
+    let settings = [("daybook.wait_limit".into(), format!("{}ms", wait_limit.as_millis()))];
+    let Ok(login) = engine.begin_login(role.name(), None).await else { return };
+    let Ok(session) = login.admit(&settings).await else { return };
+    let key = session.cancel_key();
+    let mut connection = Connection { session, copy: None, answers: Vec::new() };
+    while let Some(Message { texts, cancel_after, respond }) = messages.recv().await {
+        let cancel = async {
+            if let Some(delay) = cancel_after {
+                sleep(delay).await;
+                engine.cancel(key);
+            }
+            pending().await
+        };
+        let response = first(Box::pin(connection.respond(&texts)), cancel).await;
+        let has_ended = response.status.is_none();
+        if respond.send(response).is_err() || has_ended {
+            return;
+        }
+    }
+}
+
+impl Connection {
+    async fn respond(&mut self, texts: &[String]) -> Response {
+        let error = match self.run(texts).await {
+            Ok(()) => None,
+            Err(error) => Some(self.session.abort(error).await),
+        };
+        if let Err(fatal) = self.session.wait_for_records().await {
+            return Response { error: Some(fatal), ..Response::default() };
+        }
+        let mut released = self.session.take_released().map(|outcome| lines(&outcome));
+        let answers = self.answers.drain(..).map_while(|it| it.or_else(|| released.next()));
+        let mut response = Response { answers: answers.collect(), error, ..Response::default() };
+        drop(released);
+        self.session.report_parameters(|name, value| {
+            if name == POSITION {
+                response.position = Some(value.to_owned());
+            }
+        });
+        if self.copy.is_none() {
+            self.session.rest();
+        }
+        Response { status: Some(self.session.status()), ..response }
+    }
+
+    async fn run(&mut self, texts: &[String]) -> Result<()> {
+        if let Some(mut copy) = self.copy.take() {
+            copy.push(texts.concat().as_bytes())?;
+            let reply = self.session.execute(copy.finish(), Then::More).await?;
+            self.deliver(reply).await?;
+        } else {
+            self.session.forget_cancel();
+            let mut calls = self.session.parse_script(&texts.join("; ")).await?.into_iter();
+            while let Some(call) = calls.next() {
+                let then = if calls.len() == 0 { Then::Sync } else { Then::More };
+                let reply = self.session.execute(call, then).await?;
+                self.deliver(reply).await?;
+            }
+        }
+        if self.copy.is_none() {
+            self.session.sync().await?;
+        }
+        self.session.release().await
+    }
+
+    async fn deliver(&mut self, reply: Reply) -> Result<()> {
+        let answer = match reply {
+            Reply::Done(outcome) => Some(lines(&outcome)),
+            Reply::Held => None,
+            Reply::Streaming(mut rows) => {
+                self.session.note_rows(&rows);
+                Some(lines(&rows.collect(u64::MAX).await?))
+            }
+            Reply::CopyIn(copy) => {
+                self.copy = Some(*copy);
+                Some(vec![INVITED.into()])
+            }
+            Reply::CopyOut(mut copy) => {
+                let mut lines = Lines::new();
+                while let Some(rows) = copy.next().await? {
+                    lines.extend(rows.map(|row| String::from_utf8_lossy(row).trim_end().into()));
+                }
+                Some(lines)
+            }
+        };
+        self.answers.push(answer);
+        Ok(())
+    }
+}
+
+fn lines(outcome: &Outcome) -> Lines {
+    let show = |value: Option<String>| match value {
+        Some(text) if text.len() > LONGEST_SHOWN => LONG.into(),
+        value => value.unwrap_or(NULL.into()),
+    };
+    let line = |row: Vec<_>| row.into_iter().map(show).collect::<Vec<_>>().join("\t");
+    match &outcome.table {
+        Some(table) => table.text_rows().map(line).collect(),
+        None => outcome.tag.iter().map(ToString::to_string).collect(),
+    }
+}

@@ -1,0 +1,169 @@
+//! Runs in which each projection has a real engine, and clients send it SQL.
+
+mod client;
+mod connection;
+mod draw;
+mod server;
+pub mod step;
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use client::{Client, Doors, Ending};
+pub use connection::{INVITED, LONG, Lines, NULL, Response};
+use draw::Theme;
+pub use server::{GENESIS, Server, name_of};
+use step::{Query, Role, Step, TABLES, When};
+
+use crate::profile::{Plot, Profile, micros, millis, pick, some_of};
+use crate::world::{Event, Tasks, Weather, World};
+
+/// This seed and later ones have SQL.
+pub const FIRST_SQL_SEED: u64 = 1_000_000_000_000_000;
+/// How long clients may take to finish where nothing is broken.
+const FINISH: Duration = Duration::from_secs(120);
+
+/// What the clients of one run are like.
+#[derive(Clone, Debug)]
+pub struct Sql {
+    clients: usize,
+    keys: i64,
+    themes: Vec<(Theme, u32)>,
+    /// The share of writes that have a request id.
+    ids: f64,
+    /// The share of messages that a cancel follows.
+    cancels: f64,
+    /// The usual pause between two messages, at most.
+    thought: Duration,
+    /// How long a client waits for an answer before it hangs up.
+    patience: Duration,
+    wait_limit: Duration,
+    /// The longest that a task or thread which could run waits for its turn.
+    turn_gap: Duration,
+}
+
+#[derive(Default)]
+pub struct Clients {
+    tasks: Tasks,
+    doors: Doors,
+}
+
+impl Profile {
+    pub fn with_sql(rng: &mut impl Rng) -> Self {
+        let mut profile = Self::witnessed(rng);
+        let share = pick(rng, &[0.3, 0.6, 1.0]);
+        let mut themes = some_of(rng, Theme::ALL, share);
+        themes.push((Theme::Write, 3));
+        // A thousand rows in tiny files would take most of a campaign's time.
+        profile.tiny = rng.random_bool(0.7);
+        themes.retain(|(theme, _)| *theme != Theme::Bulk || !profile.tiny);
+        let mut sql = Sql {
+            clients: pick(rng, &[3, 6, 10]),
+            keys: pick(rng, &[2, 5, 12]),
+            themes,
+            ids: pick(rng, &[0.0, 0.3, 0.9]),
+            cancels: pick(rng, &[0.0, 0.02, 0.2]),
+            thought: millis(rng, &[10, 30, 100]),
+            patience: millis(rng, &[300, 3000, 30_000]),
+            wait_limit: profile.wait_limit,
+            turn_gap: micros(rng, &[10, 200, 2000]),
+        };
+        profile.duration = sql.thought * 20 + millis(rng, &[1000, 3000]);
+        // Without faults, clients get far more done, and few errors have an excuse.
+        if rng.random_ratio(1, 4) {
+            profile.faults.clear();
+        }
+        if profile.faults.is_empty() {
+            profile.weather = Weather { latency: profile.weather.latency, ..Weather::CALM };
+            (profile.duration, sql.wait_limit) = (sql.thought * 60, FINISH);
+        }
+        Self { plot: Plot::Sql, sql: Some(sql), projections: profile.projections.min(4), ..profile }
+    }
+}
+
+impl World {
+    pub fn serve_sql(&mut self) {
+        let habits = self.profile.sql.clone().expect("the run has SQL");
+        let careful =
+            Sql { cancels: 0.0, patience: FINISH, wait_limit: FINISH / 8, ..habits.clone() };
+        self.add_client(Role::Admin, &careful, async |mut client| client.create_schema().await);
+        self.finish_clients("the schema was never made");
+        let is_loaded = Rc::new(Cell::new(true));
+        for role in [Role::Admin, Role::Clerk].into_iter().cycle().take(habits.clients) {
+            let is_loaded = is_loaded.clone();
+            self.add_client(role, &habits, async move |mut client| {
+                while is_loaded.get() {
+                    client.make_random_request().await;
+                }
+            });
+        }
+        if self.profile.faults.is_empty() {
+            self.run_for(self.profile.duration);
+        } else {
+            self.start_faults();
+            self.run_for(self.profile.duration);
+            self.heal();
+            self.run_for(habits.thought * 10);
+        }
+        is_loaded.set(false);
+        self.finish_clients("a request never ended after healing");
+        self.audit(&careful);
+        self.check_records_commit();
+    }
+
+    /// Every projection shows both tables, and all their retained history.
+    fn audit(&mut self, habits: &Sql) {
+        let start = self.checker.borrow().sql.as_ref().expect("the run has SQL").oldest_retained();
+        for index in self.members() {
+            self.add_client(Role::Admin, habits, async move |mut client| {
+                client.home = Some(index);
+                for query in [Query::All, Query::History { start, n: None }] {
+                    for program in TABLES.map(|table| [Step::Select(table, query, When::Now)]) {
+                        while client.request(&program, false).await == Ending::TryAgain {}
+                    }
+                }
+            });
+        }
+        self.finish_clients("a projection answers no query after healing");
+    }
+
+    fn add_client(&mut self, role: Role, habits: &Sql, life: impl AsyncFnOnce(Client) + 'static) {
+        let (doors, checker) = (self.clients.doors.clone(), self.checker.clone());
+        let (habits, rng) = (habits.clone(), ChaCha8Rng::from_rng(&mut self.rng));
+        self.clients.tasks.spawn(|around| async move {
+            life(Client { role, habits, home: None, rng, doors, checker, around, line: None })
+                .await;
+        });
+        self.poll_clients();
+    }
+
+    fn finish_clients(&mut self, otherwise: &str) {
+        assert!(self.run_until(FINISH, |world| world.clients.tasks.len() == 0), "{otherwise}");
+    }
+
+    pub fn wake_client(&mut self, task: u64) {
+        self.clients.tasks.wake(task);
+        self.poll_clients();
+    }
+
+    pub fn poll_clients(&mut self) {
+        if !self.clients.tasks.has_woken() {
+            return;
+        }
+        self.clients.tasks.record(|readings| readings.now = self.now);
+        for (task, pause) in self.clients.tasks.poll() {
+            self.schedule(pause, Event::Client(task));
+        }
+        (0..self.projections.len()).for_each(|index| self.set_alarm(index));
+        self.trace_dialogue();
+    }
+
+    pub fn trace_dialogue(&mut self) {
+        let dialogue = self.checker.borrow_mut().sql.as_mut().map(|it| it.take_dialogue());
+        dialogue.into_iter().flatten().for_each(|line| self.note_in_trace(line));
+    }
+}
