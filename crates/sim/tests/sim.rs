@@ -1,9 +1,11 @@
 //! The named scenarios, and some hundreds of fixed seeds.
 
 use daybook_format::Position;
-use daybook_sim::{FIRST_WITNESSED_SEED, SCENARIOS, Tally, campaign, run, run_script};
+use daybook_sim::{FIRST_SQL_SEED, FIRST_WITNESSED_SEED, SCENARIOS, Tally, campaign, run, run_script};
 
 const FIXED_SEEDS: std::ops::Range<u64> = 0..300;
+
+const SQL_SEEDS: u64 = 200;
 
 /// Each scenario runs on seeds 1 to this.
 const SCENARIO_SEEDS: u64 = 5;
@@ -44,6 +46,41 @@ fn witnessed_seeds_log_every_answered_read_once() {
     never.retain(|path| path.starts_with("witness-"));
     assert_eq!(never, [""; 0], "the faults no longer reach these");
     assert!(tally.work["record-witnessed"] > 10_000 && tally.work["barrier"] > 100, "{tally:?}");
+}
+
+#[test]
+fn sql_sessions_keep_every_promise() {
+    let mut tally = Tally::default();
+    campaign(
+        FIRST_SQL_SEED..FIRST_SQL_SEED + SQL_SEEDS,
+        |seed| run(seed, false),
+        |seed, report| {
+            assert_eq!(report.violation, None, "replay: daybook sim --seed {seed} --verbose");
+            tally.add(&report.tally);
+            true
+        },
+    );
+    let endings = ["committed", "repeated", "conflict", "in-doubt", "denied", "canceled", "expired", "id-closed"];
+    for ending in endings.map(|ending| format!("sql-{ending}")) {
+        assert!(tally.work.get(&*ending) > Some(&10), "{ending} is rare: {:?}", tally.work);
+    }
+}
+
+#[test]
+fn a_seed_with_sql_and_faults_has_one_trace() {
+    let traces = [(); 2].map(|()| {
+        let mut traces = Vec::new();
+        campaign(
+            FIRST_SQL_SEED..FIRST_SQL_SEED + 40,
+            |seed| run(seed, false),
+            |_, report| {
+                traces.push(report.trace);
+                true
+            },
+        );
+        traces
+    });
+    assert_eq!(traces[0], traces[1]);
 }
 
 #[test]

@@ -26,6 +26,9 @@ impl Session {
             if work.fate() != Fate::Unwritten {
                 self.untold.note(work.fate());
             }
+            if aborted.replaced.as_ref().is_none_or(|replaced| !replaced.is_at_fault) {
+                error = self.unless_committed_earlier(error);
+            }
             if let Some(replaced) = aborted.replaced {
                 self.positions.rewind();
                 if replaced.is_at_fault {
@@ -64,11 +67,29 @@ impl Session {
         } else {
             self.end(Scopes::roll_back);
         }
-        let error =
-            Box::pin(self.caller().witness_refusal(error, refused, (context, &person))).await;
+        let was_final = !is_transient(&error);
+        error = Box::pin(self.caller().witness_refusal(error, refused, (context, &person))).await;
+        // A `ROLLBACK` would now fail the request for good, with an error that its client never got.
+        if was_final && is_transient(&error) && self.work.is_some() && !self.settings().request_id.is_empty() {
+            error = doom(&error);
+            (self.work, self.doom) = (None, Some(error.clone()));
+        }
         self.forget_cancel();
         self.renew_wait_limit();
         if is_outcome { as_outcome(error) } else { error }
+    }
+
+    /// A `REVOKE` or the horizon can stop a repeat half way. No client retries those errors, so they
+    /// would say that a request which has committed had failed.
+    fn unless_committed_earlier(&self, error: SqlError) -> SqlError {
+        if [SqlState::INSUFFICIENT_PRIVILEGE, SqlState::BEFORE_HORIZON].contains(&error.code)
+            && let Ok(Some((record, position))) = self.repeated_request()
+            && record.has_succeeded()
+            && record.steps.iter().all(|step| step.result.as_ref().err() != Some(&error))
+        {
+            return Fate::Committed(position).qualify(error);
+        }
+        error
     }
 }
 

@@ -54,7 +54,6 @@ impl Ledger {
 
     fn note_answers(&mut self, exchange: &Exchange<'_>, seen: &Seen) -> Result<(), String> {
         let TryId { request, number } = exchange.attempt;
-        let written_at = self.requests[request].written.map(|(position, _)| position);
         let transcript = &mut self.requests[request].tries[number];
         let is_alone = transcript.sent.len() == 1;
         let waiting = transcript.sent.iter_mut().filter(|sent| sent.told.is_none());
@@ -70,7 +69,6 @@ impl Ledger {
                     Step::Select(..) | Step::CopyOut(_) if is_alone => seen.position,
                     _ => None,
                 };
-                let _ = written_at;
                 self.reads.answered(request, seen.projection, at);
             }
         }

@@ -9,12 +9,15 @@ use daybook_witness::Stream;
 
 use crate::sql::name_of;
 
+/// A request, and a projection that it asked.
+type Reader = (usize, String);
+
 #[derive(Default)]
 pub struct Reads {
-    /// The positions in each request's records.
-    logged: BTreeMap<usize, Vec<Option<Position>>>,
-    /// How many reads each request has had answered.
-    answered: BTreeMap<usize, usize>,
+    /// The positions in each one's records.
+    logged: BTreeMap<Reader, Vec<Option<Position>>>,
+    /// How many reads each has had answered.
+    answered: BTreeMap<Reader, usize>,
     owed: Vec<Owed>,
     /// With their projections.
     open_streams: BTreeMap<Epoch, String>,
@@ -23,8 +26,8 @@ pub struct Reads {
 
 #[derive(Debug)]
 struct Owed {
-    request: usize,
-    /// How many records the request needs, with this one.
+    reader: Reader,
+    /// How many records it needs, with this one.
     count: usize,
     /// The position that the record must name, if that is known.
     at: Option<Position>,
@@ -42,7 +45,7 @@ impl Reads {
                 if record.kind.name() == Kind::Read.name()
                     && let Ok(request) = Actor::decode(record.actor).person.parse()
                 {
-                    self.logged.entry(request).or_default().push(record.position);
+                    self.logged.entry((request, batch.projection.into())).or_default().push(record.position);
                 }
             }
         }
@@ -51,10 +54,11 @@ impl Reads {
     }
 
     pub fn answered(&mut self, request: usize, projection: usize, at: Option<Position>) {
-        let (count, name) = (self.answered.entry(request).or_default(), name_of(projection));
+        let reader = (request, name_of(projection));
+        let count = self.answered.entry(reader.clone()).or_default();
         *count += 1;
-        let streams = self.open_streams.iter().filter(|it| *it.1 == name).map(|it| *it.0).collect();
-        self.owed.push(Owed { request, count: *count, at, streams });
+        let streams = self.open_streams.iter().filter(|it| *it.1 == reader.1).map(|it| *it.0).collect();
+        self.owed.push(Owed { reader, count: *count, at, streams });
         self.last_reader = Some(request);
         self.check();
     }
@@ -64,12 +68,12 @@ impl Reads {
     }
 
     fn check(&mut self) {
-        self.owed.retain(|Owed { request, count, at, streams }| {
-            let logged = self.logged.get(request).map_or(&[][..], Vec::as_slice);
+        self.owed.retain(|Owed { reader, count, at, streams }| {
+            let logged = self.logged.get(reader).map_or(&[][..], Vec::as_slice);
             let is_logged = logged.len() >= *count && (at.is_none() || logged.contains(at));
             assert!(
                 is_logged || streams.iter().any(|epoch| self.open_streams.contains_key(epoch)),
-                "read {count} of request {request}, at {at:?}, was answered and has no record among {logged:?}"
+                "read {count} of request {reader:?}, at {at:?}, was answered and has no record among {logged:?}"
             );
             !is_logged
         });

@@ -4,7 +4,7 @@ use daybook_format::Position;
 
 use super::transcript::Transcript;
 use super::{Exchange, Ledger};
-use crate::sql::step::{Query, Step, When};
+use crate::sql::step::{Name, Query, Step, When};
 
 /// Whether the tables alone decide that a statement gets it.
 pub fn is_modelled(code: &str) -> bool {
@@ -29,25 +29,25 @@ impl Ledger {
     /// `step` is the statement that got the error.
     pub(super) fn has_cause(&self, code: &str, step: &Step, exchange: &Exchange<'_>) -> bool {
         let transcript = self.transcript(exchange.attempt);
+        let may_be_withheld = !transcript.is_first && self.has_revoked_since(transcript.began.access);
+        let has_expired = transcript.began.commit < self.horizon;
+        let was_cut_short = self.has_faults || exchange.was_canceled;
         match code {
             // The replay judges these.
             "23505" | "23514" | "42501" => true,
             "57014" => exchange.was_canceled,
-            "40001" => self.has_faults || exchange.was_canceled || may_conflict(transcript),
-            "40003" => {
-                let may_be_withheld =
-                    !transcript.is_first && self.has_revoked_since(transcript.began.access);
-                self.has_faults
-                    || may_be_withheld
-                    || exchange.was_canceled && transcript.has(Step::writes)
-            }
+            // It also stands for any error that takes a command about a savepoint with it.
+            "40001" => was_cut_short || may_conflict(transcript) || has_expired && transcript.has(|step| *step == Step::Savepoint),
+            "40003" => was_cut_short || may_be_withheld || !transcript.is_first && has_expired,
+            // It has gone on from a denial that took the place of a failed request's rows.
+            "22023" => may_be_withheld && self.requests[exchange.attempt.request].written.is_none(),
             "YD002" => {
-                let named = transcript.sent.iter().filter_map(|sent| oldest_named(&sent.step));
-                named.chain([transcript.began.commit]).any(|position| position < self.horizon)
+                let mut named = transcript.sent.iter().filter_map(|sent| oldest_named(&sent.step));
+                has_expired || named.any(|position| position < self.horizon)
             }
             "YD004" => !transcript.is_first,
             "55000" => {
-                matches!(*step, Step::Select(_, Query::Diff(from, to), _) if self.has_new_columns(from, to))
+                matches!(*step, Step::Select(name, Query::Diff(from, _), _) if self.is_redefined_since(name, from))
             }
             "YD003" | "57P03" | "58030" | "XX001" => self.has_faults,
             _ => false,
@@ -59,9 +59,10 @@ impl Ledger {
         states.any(|(_, tables)| (0..2).any(|id| !tables.with_id(id).clerk_may_read))
     }
 
-    fn has_new_columns(&self, from: Position, to: Position) -> bool {
-        let columns = |at| [0, 1].map(|id| self.timeline.at(at).with_id(id).defaults());
-        columns(from) != columns(to)
+    /// Whether a name has stood for another table, or other columns, since then.
+    fn is_redefined_since(&self, name: Name, position: Position) -> bool {
+        let states = self.timeline.span(position, self.known.commit).array_windows();
+        states.map(|[old, new]| (old.1.named(name), new.1.named(name))).any(|(old, new)| (old.id, old.columns) != (new.id, new.columns))
     }
 }
 
