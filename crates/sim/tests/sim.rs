@@ -1,7 +1,9 @@
 //! The named scenarios, and some hundreds of fixed seeds.
 
 use daybook_format::Position;
-use daybook_sim::{FIRST_SQL_SEED, FIRST_WITNESSED_SEED, SCENARIOS, Tally, campaign, run, run_script};
+use daybook_sim::{
+    FIRST_SQL_SEED, FIRST_WITNESSED_SEED, SCENARIOS, Tally, campaign, run, run_script,
+};
 
 const FIXED_SEEDS: std::ops::Range<u64> = 0..300;
 
@@ -60,7 +62,16 @@ fn sql_sessions_keep_every_promise() {
             true
         },
     );
-    let endings = ["committed", "repeated", "conflict", "in-doubt", "denied", "canceled", "expired", "id-closed"];
+    let endings = [
+        "committed",
+        "repeated",
+        "conflict",
+        "in-doubt",
+        "denied",
+        "canceled",
+        "expired",
+        "id-closed",
+    ];
     for ending in endings.map(|ending| format!("sql-{ending}")) {
         assert!(tally.work.get(&*ending) > Some(&10), "{ending} is rare: {:?}", tally.work);
     }

@@ -70,7 +70,11 @@ impl Session {
         let was_final = !is_transient(&error);
         error = Box::pin(self.caller().witness_refusal(error, refused, (context, &person))).await;
         // A `ROLLBACK` would now fail the request for good, with an error that its client never got.
-        if was_final && is_transient(&error) && self.work.is_some() && !self.settings().request_id.is_empty() {
+        if was_final
+            && is_transient(&error)
+            && self.work.is_some()
+            && !self.settings().request_id.is_empty()
+        {
             error = doom(&error);
             (self.work, self.doom) = (None, Some(error.clone()));
         }

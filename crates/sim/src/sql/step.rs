@@ -38,6 +38,8 @@ impl Role {
 pub enum Step {
     Begin,
     Commit,
+    /// Never sent. It stands for the end of a message, where an error can still come.
+    End,
     Savepoint,
     Release,
     RollbackTo,
@@ -162,6 +164,7 @@ impl Step {
         match self {
             Self::Begin => "BEGIN".into(),
             Self::Commit => "COMMIT".into(),
+            Self::End => "the end".into(),
             Self::Savepoint => "SAVEPOINT s".into(),
             Self::Release => "RELEASE s".into(),
             Self::RollbackTo => "ROLLBACK TO s".into(),

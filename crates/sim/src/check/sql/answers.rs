@@ -77,8 +77,12 @@ impl Ledger {
 
     fn check_error(&mut self, code: &str, exchange: &Exchange<'_>) -> Result<(), String> {
         let (attempt, now) = (exchange.attempt, self.known.commit);
+        let (known, sent) = (self.known, &mut self.transcript_mut(attempt).sent);
+        let place = sent.iter().take_while(|sent| sent.told.is_some()).count();
+        if place == sent.len() {
+            sent.push(Sent { step: Step::End, known, told: None });
+        }
         let sent = &self.transcript(attempt).sent;
-        let place = sent.iter().position(|sent| sent.told.is_none()).unwrap_or(sent.len() - 1);
         if !self.has_cause(code, &sent[place].step, exchange) {
             return Err(format!("`{}` got {code} without a cause", sent[place].step.text()));
         }

@@ -45,7 +45,10 @@ impl Reads {
                 if record.kind.name() == Kind::Read.name()
                     && let Ok(request) = Actor::decode(record.actor).person.parse()
                 {
-                    self.logged.entry((request, batch.projection.into())).or_default().push(record.position);
+                    self.logged
+                        .entry((request, batch.projection.into()))
+                        .or_default()
+                        .push(record.position);
                 }
             }
         }
@@ -57,7 +60,8 @@ impl Reads {
         let reader = (request, name_of(projection));
         let count = self.answered.entry(reader.clone()).or_default();
         *count += 1;
-        let streams = self.open_streams.iter().filter(|it| *it.1 == reader.1).map(|it| *it.0).collect();
+        let streams =
+            self.open_streams.iter().filter(|it| *it.1 == reader.1).map(|it| *it.0).collect();
         self.owed.push(Owed { reader, count: *count, at, streams });
         self.last_reader = Some(request);
         self.check();

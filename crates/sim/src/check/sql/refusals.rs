@@ -29,15 +29,21 @@ impl Ledger {
     /// `step` is the statement that got the error.
     pub(super) fn has_cause(&self, code: &str, step: &Step, exchange: &Exchange<'_>) -> bool {
         let transcript = self.transcript(exchange.attempt);
-        let may_be_withheld = !transcript.is_first && self.has_revoked_since(transcript.began.access);
+        let may_be_withheld =
+            !transcript.is_first && self.has_revoked_since(transcript.began.access);
         let has_expired = transcript.began.commit < self.horizon;
         let was_cut_short = self.has_faults || exchange.was_canceled;
         match code {
+            _ if *step == Step::End && transcript.has(|it| *it == Step::Commit) => code == "40003",
             // The replay judges these.
             "23505" | "23514" | "42501" => true,
             "57014" => exchange.was_canceled,
             // It also stands for any error that takes a command about a savepoint with it.
-            "40001" => was_cut_short || may_conflict(transcript) || has_expired && transcript.has(|step| *step == Step::Savepoint),
+            "40001" => {
+                was_cut_short
+                    || may_conflict(transcript)
+                    || has_expired && transcript.has(|step| *step == Step::Savepoint)
+            }
             "40003" => was_cut_short || may_be_withheld || !transcript.is_first && has_expired,
             // It has gone on from a denial that took the place of a failed request's rows.
             "22023" => may_be_withheld && self.requests[exchange.attempt.request].written.is_none(),
@@ -62,7 +68,9 @@ impl Ledger {
     /// Whether a name has stood for another table, or other columns, since then.
     fn is_redefined_since(&self, name: Name, position: Position) -> bool {
         let states = self.timeline.span(position, self.known.commit).array_windows();
-        states.map(|[old, new]| (old.1.named(name), new.1.named(name))).any(|(old, new)| (old.id, old.columns) != (new.id, new.columns))
+        states
+            .map(|[old, new]| (old.1.named(name), new.1.named(name)))
+            .any(|(old, new)| (old.id, old.columns) != (new.id, new.columns))
     }
 }
 

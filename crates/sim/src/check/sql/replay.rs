@@ -28,6 +28,7 @@ impl<'a> Replay<'a> {
         let tag = match *step {
             Step::Begin => "BEGIN",
             Step::Commit => "COMMIT",
+            Step::End => "",
             Step::SetLocal(..) => "SET",
             Step::LookUpType => "int4",
             Step::WhoLooked(_) => "t",
