@@ -129,7 +129,7 @@ impl Client {
             if let Some(error) = response.error {
                 let code = error.code.to_string();
                 // A repeat would have to go on from the same errors.
-                let may_go_on = !code.starts_with("40") && !(has_id && is_transient(&code));
+                let may_go_on = !(code.starts_with("40") || has_id && is_transient(&code));
                 let is_failed = response.status == Some(TransactionStatus::Failed);
                 let end = rest.iter().position(ends_savepoint).filter(|&end| end > 0);
                 let Some(end) = end.filter(|_| is_guarded && may_go_on && is_failed) else {
