@@ -1,0 +1,83 @@
+//! Every error has a cause.
+
+use daybook_format::Position;
+
+use super::transcript::Transcript;
+use super::{Exchange, Ledger};
+use crate::sql::step::{Name, Query, Step, When};
+
+/// Whether the tables alone decide that a statement gets it.
+pub fn is_modelled(code: &str) -> bool {
+    code.starts_with("23")
+}
+
+/// Whether the same request may succeed if it is sent again.
+pub fn is_transient(code: &str) -> bool {
+    ["40", "53", "57", "58", "XX001", "YD003", "YD004"].iter().any(|it| code.starts_with(it))
+}
+
+/// The oldest position that a statement names.
+pub fn oldest_named(step: &Step) -> Option<Position> {
+    match *step {
+        Step::Select(_, query, When::AsOf(position)) => query.start().or(Some(position)),
+        Step::Select(_, query, _) => query.start(),
+        _ => None,
+    }
+}
+
+impl Ledger {
+    /// `step` is the statement that got the error.
+    pub(super) fn has_cause(&self, code: &str, step: &Step, exchange: &Exchange<'_>) -> bool {
+        let transcript = self.transcript(exchange.attempt);
+        let may_be_withheld =
+            !transcript.is_first && self.has_revoked_since(transcript.began.access);
+        let has_expired = transcript.began.commit < self.horizon;
+        let was_cut_short = self.has_faults || exchange.was_canceled;
+        match code {
+            _ if *step == Step::End && transcript.has(|it| *it == Step::Commit) => code == "40003",
+            // The replay judges these.
+            "23505" | "23514" | "42501" => true,
+            "57014" => exchange.was_canceled,
+            // It also stands for any error that takes a command about a savepoint with it.
+            "40001" => {
+                was_cut_short
+                    || may_conflict(transcript)
+                    || has_expired && transcript.has(|step| *step == Step::Savepoint)
+            }
+            "40003" => was_cut_short || may_be_withheld || !transcript.is_first && has_expired,
+            // It has gone on from a denial that took the place of a failed request's rows.
+            "22023" => may_be_withheld && self.requests[exchange.attempt.request].written.is_none(),
+            "YD002" => {
+                let mut named = transcript.sent.iter().filter_map(|sent| oldest_named(&sent.step));
+                has_expired || named.any(|position| position < self.horizon)
+            }
+            "YD004" => !transcript.is_first,
+            "55000" => {
+                matches!(*step, Step::Select(name, Query::Diff(from, _), _) if self.is_redefined_since(name, from))
+            }
+            "YD003" | "57P03" | "58030" | "XX001" => self.has_faults,
+            _ => false,
+        }
+    }
+
+    fn has_revoked_since(&self, position: Position) -> bool {
+        let mut states = self.timeline.span(position, self.known.commit).iter();
+        states.any(|(_, tables)| (0..2).any(|id| !tables.with_id(id).clerk_may_read))
+    }
+
+    /// Whether a name has stood for another table, or other columns, since then.
+    fn is_redefined_since(&self, name: Name, position: Position) -> bool {
+        let states = self.timeline.span(position, self.known.commit).array_windows();
+        states
+            .map(|[old, new]| (old.1.named(name), new.1.named(name)))
+            .any(|(old, new)| (old.id, old.columns) != (new.id, new.columns))
+    }
+}
+
+/// A reader never conflicts, and nor does a writer that has been shown nothing.
+fn may_conflict(transcript: &Transcript) -> bool {
+    let shows_early =
+        |step: &Step| matches!(step, Step::Declare { .. } | Step::CopyOut(_) | Step::Select(..));
+    transcript.has(|step| step.writes() || step.locks())
+        && (transcript.messages > 1 || transcript.has(shows_early))
+}
