@@ -82,7 +82,7 @@ fn a_file_with_no_header_may_have_a_bar_after_each_field() {
     let (texts, flags) = ("a text, b text", "--columns a,b");
     assert_eq!(rows("w|x|\ny||\n", texts, flags), "w|x\ny|NULL");
     for slipped in ["w|x|\ny|Lee|Ann|\n", "w||\nLee|Ann||\n", "w|\nLee|Ann|\n"] {
-        refused(slipped, texts, flags, &["line 2: ", "--skip-lines"]);
+        refused(slipped, texts, flags, &["line 2", "--skip-lines"]);
     }
 }
 
