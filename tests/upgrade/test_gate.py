@@ -174,3 +174,27 @@ def test_a_backup_goes_on_across_the_rise_and_only_this_build_verifies_it(
         label.write_text(label.read_text().replace("layout 6", "layout 7"))
         assert "cluster version 7" in refusal(new, "verify", "--data", folder)
         assert "cluster version 7" in refusal(new, *cluster.node_arguments(folder.name))
+
+
+def test_schemas_wait_for_the_version(cluster: Cluster, new: Path) -> None:
+    statements = [
+        "CREATE SCHEMA north",
+        "GRANT CREATE ON DATABASE daybook TO PUBLIC",
+        "REVOKE USAGE ON SCHEMA public FROM PUBLIC",
+        "ALTER SCHEMA public RENAME TO south",
+    ]
+    cluster.sql("CREATE VIEW early AS SELECT id, 'rx'::regclass::text FROM public.rx")
+    cluster.replace(new, *NODES[:-1])
+    for sql in [*statements, "DROP SCHEMA public CASCADE"]:
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="version 6"):
+            cluster.sql(sql)
+    cluster.sql("CREATE SCHEMA IF NOT EXISTS public; GRANT ALL ON SCHEMA public TO PUBLIC")
+    assert cluster.sql("SELECT id FROM rx WHERE id = 1") == [(1,)]
+    types = "SELECT DISTINCT _types FROM daybook.readers('rx', '1')"
+    assert cluster.sql(types, NODES[-1]) == [(["integer"],)]
+
+    rise(cluster, new)
+    for sql in [*statements, "ALTER TABLE south.rx SET SCHEMA north"]:
+        cluster.sql(sql)
+    assert cluster.sql("SELECT * FROM south.early") == [(1, "north.rx")]
+    assert cluster.sql(types.replace("'rx'", "'north.rx'")) == [(["integer"],)]

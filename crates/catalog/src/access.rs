@@ -123,7 +123,7 @@ bitflags::bitflags! {
         const DELETE = 8;
         const TRUNCATE = 16;
         const REFERENCES = 32;
-        /// On a schema: making tables and views.
+        /// On a schema: making tables and views. On the database: making schemas.
         const CREATE = 64;
         /// On a schema: naming what is in it.
         const USAGE = 128;

@@ -13,8 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::record::Scope;
 use crate::size::Sizes;
 use crate::{
-    Access, ForeignKey, Index, PUBLIC, QualifiedName, Role, RoleId, Schema, Sequence, Table, View,
-    spaces,
+    Access, ForeignKey, QualifiedName, Role, RoleId, Schema, Sequence, Table, View, spaces,
 };
 
 /// Something in a schema that has an owner.
@@ -167,17 +166,8 @@ impl Catalog {
         Self { version: Position::UNCOMMITTED, ..self }
     }
 
-    /// A table or view in the schema `public`.
-    pub fn relation(&self, name: &str) -> Option<&Relation> {
-        self.relation_in(PUBLIC, name)
-    }
-
     pub fn relation_by_id(&self, id: Space) -> Option<&Relation> {
         self.relations.get(&id)
-    }
-
-    pub fn table(&self, name: &str) -> Option<&Arc<Table>> {
-        self.relation(name)?.as_table()
     }
 
     pub fn table_by_id(&self, id: Space) -> Option<&Arc<Table>> {
@@ -201,12 +191,6 @@ impl Catalog {
 
     pub fn views(&self) -> impl Iterator<Item = &Arc<View>> {
         self.relations().filter_map(Relation::as_view)
-    }
-
-    pub fn index(&self, name: &str) -> Option<(&Arc<Table>, &Index)> {
-        self.tables().find_map(|table| {
-            table.indexes.iter().find(|index| index.name == name).map(|index| (table, index))
-        })
     }
 
     /// The foreign keys that point at `parent`, each with the table that has it.

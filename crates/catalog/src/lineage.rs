@@ -8,7 +8,7 @@ use daybook_store::Reader;
 use daybook_value::Result;
 
 use crate::record::{decode, relations_range};
-use crate::{Relation, Table, spaces};
+use crate::{QualifiedName, Relation, Table, spaces};
 
 /// A table's definitions, oldest first: the one in force at the horizon, and every later one.
 #[derive(Clone, Debug, Default)]
@@ -60,13 +60,18 @@ pub fn existed_before(reader: &dyn Reader, table: Space) -> Result<bool> {
 }
 
 /// The entry since which a view has meant `table` by `name`, or [`Position::UNCOMMITTED`].
-pub fn meant_since(reader: &dyn Reader, view: Space, name: &str, table: Space) -> Result<Position> {
+pub fn meant_since(
+    reader: &dyn Reader,
+    view: Space,
+    name: &QualifiedName,
+    table: Space,
+) -> Result<Position> {
     let mut records = reader.history(&KeyRange::single(&definition_key(view)))?;
     let mut since = Position::UNCOMMITTED;
     while let Some(record) = records.next()? {
         let means_it = record.op != Op::Delete
             && matches!(decode(record.value)?, Relation::View(view)
-                if view.sources.iter().any(|it| it.id == table && it.name == name));
+                if view.sources.iter().any(|it| it.id == table && it.schema == name.schema && it.name == name.name));
         since = if means_it { since.min(record.position) } else { Position::UNCOMMITTED };
     }
     Ok(since)
@@ -84,12 +89,19 @@ pub fn defined_by(entry: &Body<'_>, table: Space) -> Result<Option<Arc<Table>>> 
 
 /// The retained positions at which a relation other than `table` had its name.
 pub fn namesakes(reader: &dyn Reader, table: &Table) -> Result<Vec<Range<Position>>> {
-    let others = bearers(reader, &table.name)?.into_iter().filter(|(id, _)| *id != table.id);
+    let others = bearers(reader, Some(&table.schema), &table.name)?
+        .into_iter()
+        .filter(|(id, _)| *id != table.id);
     Ok(others.map(|(_, span)| span).collect())
 }
 
 /// Each retained definition of a relation with this name, as its id and the positions that have it.
-pub fn bearers(reader: &dyn Reader, name: &str) -> Result<Vec<(Space, Range<Position>)>> {
+/// No `schema` means any.
+pub fn bearers(
+    reader: &dyn Reader,
+    schema: Option<&str>,
+    name: &str,
+) -> Result<Vec<(Space, Range<Position>)>> {
     let quoted = serde_json::to_string(name).expect("a name always encodes");
     let mut records = reader.history(&relations_range())?;
     let (mut spans, mut holder) = (Vec::<(Space, Range<Position>)>::new(), Vec::new());
@@ -102,7 +114,7 @@ pub fn bearers(reader: &dyn Reader, name: &str) -> Result<Vec<(Space, Range<Posi
         let may_have_name = str::from_utf8(record.value).map_or(true, |it| it.contains(&quoted));
         if record.op != Op::Delete && may_have_name {
             let relation: Relation = decode(record.value)?;
-            if relation.name() == name {
+            if relation.name() == name && schema.is_none_or(|it| it == relation.schema()) {
                 spans.push((relation.id(), record.position..Position::UNCOMMITTED));
                 holder.extend_from_slice(record.key);
             }

@@ -32,7 +32,11 @@ impl QualifiedName {
 
 impl fmt::Display for QualifiedName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if is_public(&self.schema) { self.name.fmt(f) } else { self.quoted().fmt(f) }
+        if is_public(&self.schema) || self.schema.is_empty() {
+            self.name.fmt(f)
+        } else {
+            self.quoted().fmt(f)
+        }
     }
 }
 
@@ -63,7 +67,7 @@ impl Table {
 
     /// Whether its key, or one of its indexes or sequences, has this name.
     fn has_part(&self, name: &str) -> bool {
-        self.key_name == name
+        !self.key.is_empty() && self.key_name == name
             || self.indexes.iter().any(|index| index.name == name)
             || self.columns.iter().any(|it| self.sequence_name(it).as_deref() == Some(name))
     }
@@ -122,7 +126,8 @@ impl Catalog {
     pub fn table_called(&self, path: &SearchPath, text: &str) -> Result<Option<&Arc<Table>>> {
         let exact = self.resolve(path, None, text).and_then(Relation::as_table);
         let qualified = name_in_text(text)
-            .and_then(|(schema, name)| self.relation_in(&schema?, &name)?.as_table());
+            .filter(|_| text.contains('.'))
+            .and_then(|(schema, name)| self.resolve(path, schema.as_deref(), &name)?.as_table());
         match (exact, qualified) {
             // Within `public`, receipts from before there were schemas mean the exact name.
             (Some(one), Some(other)) if one.schema != PUBLIC || other.schema != PUBLIC => {
@@ -140,6 +145,7 @@ impl Catalog {
         let name = given.as_str().unwrap_or_default();
         let table = match given.as_int() {
             Some(id) => self.table_by_id(Space(id as u32)),
+            None if given.is_null() => None,
             None => self.table_called(path, name)?,
         };
         table.ok_or_else(|| {

@@ -61,29 +61,27 @@ impl SearchPath {
     }
 
     /// Whether it comes to [`SearchPath::PUBLIC`] for every role, since the catalog has no other schema.
-    #[inline]
-    pub fn is_plain_in(&self, catalog: &Catalog) -> bool {
+    fn is_plain_in(&self, catalog: &Catalog) -> bool {
         let has_only_public = || catalog.relation_names.keys().all(|schema| is_public(schema));
         !matches!(self.0, Schemas::Other(_))
             && if catalog.is_whole() { catalog.schemas.is_empty() } else { has_only_public() }
     }
 
-    /// Without repeats, the schemas that `catalog` lacks, and those that the role may not use
-    /// `today`. It never has `daybook`, whose names must always be qualified.
+    /// For a statement that reads `catalog`. It leaves out repeats, the schemas that exist neither there
+    /// nor `today`, and those that the role may not use today. It never has `daybook`, whose names must always be qualified.
     pub fn in_effect(&self, role: RoleId, catalog: &Catalog, today: &Catalog) -> Self {
-        if self.is_plain_in(catalog) {
+        if self.is_plain_in(catalog) && self.is_plain_in(today) {
             return Self::default();
         }
         let user = || today.role(role).map_or("", |role| &role.name);
-        let exists = |name: &str| {
+        let existed = |name: &str| {
             catalog.relation_names.contains_key(name) || catalog.schema(name).is_some()
         };
         let is_usable = |name: &&str| {
             matches!(*name, "pg_catalog" | "information_schema")
-                || exists(name)
-                    && today
-                        .schema(name)
-                        .is_none_or(|it| today.holds(role, it.id, Privileges::USAGE))
+                || today
+                    .schema(name)
+                    .map_or_else(|| existed(name), |it| today.holds(role, it.id, Privileges::USAGE))
         };
         let mut names = Vec::new();
         for name in self.iter().map(|it| if it == USER { user() } else { it }).filter(is_usable) {

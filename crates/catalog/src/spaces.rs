@@ -21,7 +21,7 @@ pub const IDENTITIES: Space = Space(5);
 pub const RETENTION: Space = Space::RETENTION;
 /// Holds no keys. Names `daybook.log` in grants.
 pub const LOG: Space = Space(7);
-/// Holds no keys. Names the schema `public` in grants.
+/// Holds no keys. Names the first schema, `public`, in grants.
 pub const PUBLIC_SCHEMA: Space = Space(8);
 /// How far expired request ids have been deleted, and when the keys of dropped tables last were.
 pub const SWEEPS: Space = Space(9);
@@ -32,6 +32,8 @@ pub const PASSWORDS: Space = Space(16);
 pub const ABANDONED: Space = Space(17);
 /// Holds no keys. Names `daybook.changes` in grants, from cluster version 6.
 pub const FEED: Space = Space(20);
+/// Holds no keys. Names the database in grants, from cluster version 6.
+pub const DATABASE: Space = Space(32);
 
 /// The first table, view or index. Each later one takes the next number; none is used twice.
 pub const FIRST_USER: Space = Space(256);

@@ -6,7 +6,7 @@ use daybook_format::Space;
 use daybook_value::{Reading, Type};
 use serde::{Deserialize, Serialize};
 
-use crate::{QualifiedName, Relation, SearchPath, Table};
+use crate::{PUBLIC, QualifiedName, Relation, SearchPath, Table, name_in_text};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
@@ -29,7 +29,8 @@ pub struct View {
     /// Where its bare names are looked for, among those.
     #[serde(default, skip_serializing_if = "SearchPath::is_public")]
     pub path: SearchPath,
-    /// For each `regclass` constant in `sql` whose object has been renamed, what to write today.
+    /// For each `regclass` constant in `sql` whose object has been renamed, or was found outside
+    /// `public` by a bare name, what to write today.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub renamed: BTreeMap<String, String>,
     /// Whether earlier positions have another query under the same id.
@@ -75,6 +76,14 @@ impl View {
     fn meant_by(&self, name: &str) -> Option<Space> {
         let within = |schema| self.sources.iter().find(|it| it.schema == schema && it.name == name);
         self.path.iter().find_map(within).map(|source| source.id)
+    }
+
+    /// What a `regclass` constant in its query stands for today. `None` if it is an OID, or no name.
+    pub fn class(&self, written: &str) -> Option<QualifiedName> {
+        let text = self.renamed.get(written).map_or(written, String::as_str);
+        let is_oid = text == "-" || text.trim().parse::<u32>().is_ok();
+        let (schema, name) = name_in_text(text).filter(|_| !is_oid)?;
+        Some(QualifiedName::new(schema.as_deref().unwrap_or(PUBLIC), name))
     }
 
     pub fn qualified_name(&self) -> QualifiedName {

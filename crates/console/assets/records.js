@@ -5,7 +5,7 @@ import { box, el, grouped, later, problem, value } from "./dom.js";
 import { amend, go } from "./place.js";
 import { readersCard } from "./readers.js";
 import { extent, grid, heading, pager } from "./results.js";
-import { condition, historyOf, matching, quoted, searchForm, tidied } from "./search.js";
+import { condition, historyOf, matching, searchForm, tidied } from "./search.js";
 import { timelineCard } from "./timeline.js";
 
 /** @typedef {import("./place.js").Place} Place */
@@ -59,15 +59,16 @@ export async function recordsPage(place, moment, signal) {
  * @param {AbortSignal} signal
  * @returns {Promise<api.Shape | null>}
  */
-async function namesake({ name, columns, key }, { position }, signal) {
-  const sql = `SELECT * FROM ${quoted(name)} LIMIT 0`;
+async function namesake(today, { position }, signal) {
+  const { columns, key } = today;
+  const sql = `SELECT * FROM ${today.sql} LIMIT 0`;
   const answer = await unless(/^42P01$/, api.query({ sql, parameters: [], position }, signal));
   if (!answer) {
     return null;
   }
   const names = answer.columns.map((column) => column.name);
   return {
-    name,
+    ...today,
     columns: names.map((name) => columns.find((it) => it.name === name) ?? { name, kind: "text" }),
     key: key.every((part) => names.includes(part)) ? key : [],
   };
@@ -134,7 +135,7 @@ async function search(view) {
  * @param {import("./search.js").Condition} [wanted]
  */
 async function list({ table, place, moment: { position }, signal }, shape, wanted) {
-  const from = `FROM ${quoted(shape.name)}${wanted ? ` WHERE ${wanted.sql}` : ""}`;
+  const from = `FROM ${shape.sql}${wanted ? ` WHERE ${wanted.sql}` : ""}`;
   const question = { sql: `SELECT * ${from}`, parameters: wanted?.parameters ?? [], position };
   const skip = Math.max(0, Number.parseInt(place.skip, 10) || 0);
   const sql = `${question.sql} LIMIT ${PAGE_RECORDS + 1} OFFSET ${skip}`;
@@ -203,7 +204,7 @@ async function state({ table, moment: { position }, signal }, key) {
     return box("card state", shape ? keyless : unborn(table));
   }
   const none = box("empty", "There is no such record at this position.");
-  const sql = `SELECT * FROM ${quoted(shape.name)} WHERE ${matching(shape.key)}`;
+  const sql = `SELECT * FROM ${shape.sql} WHERE ${matching(shape.key)}`;
   const question = { sql, parameters: key, position };
   // No record had a key that the column's type of that time cannot hold.
   const answer = await unless(/^22(003|007|008|P02)$/, api.query(question, signal));

@@ -8,7 +8,7 @@ import { go } from "./place.js";
 /** @typedef {{sql: string, parameters: string[], words: string}} Condition */
 
 /** @param {string} name */
-export function quoted(name) {
+function quoted(name) {
   return `"${name.replaceAll('"', '""')}"`;
 }
 
@@ -22,9 +22,9 @@ export function matching(columns) {
  * @param {api.Shape} shape
  * @param {{hasStart: boolean}} form Without a start, only a listing is answered past a horizon.
  */
-export function historyOf({ name, key }, { hasStart }) {
+export function historyOf({ sql, key }, { hasStart }) {
   const start = hasStart ? ", daybook.horizon()" : "";
-  return `history('${quoted(name).replaceAll("'", "''")}'${start}) WHERE ${matching(key)}`;
+  return `history('${sql.replaceAll("'", "''")}'${start}) WHERE ${matching(key)}`;
 }
 
 /**

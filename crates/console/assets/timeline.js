@@ -32,6 +32,7 @@ const VERBS = new Map([
 /** @type {Map<string, (field: Field, event: Event) => string>} */
 const SCHEMA_CHANGES = new Map([
   ["rename table", (it) => `The table ${it.old} was renamed ${it.new}.`],
+  ["set schema", (it) => `The table's schema changed from ${it.old} to ${it.new}.`],
   [
     "add column",
     (it, { isBetweenLives }) =>

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use daybook_catalog::{Column, Table};
+use daybook_catalog::{Column, PUBLIC, Table};
 use daybook_value::Type;
 use serde_json::{Value as Document, json};
 
@@ -22,7 +22,7 @@ pub async fn tables<S: Surroundings>(
     let (position, session) =
         (parse_position(&position)?, console.engine.resume(&pass, &[]).await?);
     let mut tables = session.readable_tables().await?;
-    tables.sort_by(|(a, _), (b, _)| a.name.cmp(&b.name));
+    tables.sort_by_cached_key(|(it, _)| (it.schema != PUBLIC, it.qualified_name()));
     let described = tables.iter().map(|(today, lineage)| {
         let was = lineage.at(position).map(|then| describe(then, today));
         json!({ "id": today.id.0.to_string(), "is": describe(today, today), "was": was })
@@ -34,7 +34,8 @@ fn describe(table: &Table, today: &Table) -> Document {
     let columns = table.columns.iter().map(|it| json!({ "name": it.name, "kind": kind(it.ty) }));
     let key: Vec<_> = key_columns(table, today).iter().map(|column| &column.name).collect();
     json!({
-        "name": table.name,
+        "name": table.qualified_name().to_string(),
+        "sql": table.qualified_name().quoted(),
         "columns": columns.collect::<Vec<_>>(),
         "key": key,
         "isKeyed": table.primary_key().is_some(),

@@ -222,7 +222,11 @@ impl<'a> Record<'a> {
 
     /// All that is retained. If the horizon moves meanwhile, the queries are refused.
     fn history_of(&self, table: &Table) -> String {
-        format!("history({}, {})", quote_literal(&quote_identifier(&table.name)), self.now.horizon)
+        format!(
+            "history({}, {})",
+            quote_literal(&table.qualified_name().quoted()),
+            self.now.horizon
+        )
     }
 
     fn history(&self, table: &Table) -> String {
@@ -303,7 +307,7 @@ impl<'a> Record<'a> {
         {
             return Ok(Some(state.clone()));
         }
-        let (columns, name) = (column_list(table), quote_identifier(&table.name));
+        let (columns, name) = (column_list(table), table.qualified_name().quoted());
         let (source, parameters) = match row {
             Some(row) => (
                 format!("{} WHERE _stored_row = $1 AND _until IS NULL", self.history_of(table)),
@@ -361,7 +365,9 @@ impl<'a> Record<'a> {
              FROM daybook.schema_changes($1) \
              WHERE position >= {first} AND position < {before} AND op <> 'create table'"
         );
-        let page = self.ask(sql, vec![Some(self.today.name.clone())], self.now.position).await?;
+        let page = self
+            .ask(sql, vec![Some(self.today.qualified_name().quoted())], self.now.position)
+            .await?;
         let event = |row: Row| {
             let [name, old, new] = [0, 1, 2].map(|place| row[STAMP.len() + place].clone());
             Ok((position_in(&row)?, Event::new(&row, vec![Field { name, old: Some(old), new }])))

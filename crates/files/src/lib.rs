@@ -43,9 +43,23 @@ pub struct Column {
 }
 
 /// Reads a table's name. As in SQL, a plain one is folded to lower case, and a quoted one is not.
+/// It gives the name itself, or SQL's spelling if there is a schema or any other dot.
 pub fn table_name(text: &str) -> Result<String, String> {
-    let schemas = ["public.", "\"public\"."];
-    let text = schemas.iter().find_map(|schema| text.strip_prefix(schema)).unwrap_or(text);
+    let mut is_quoted = false;
+    let is_dot = |c: char| {
+        is_quoted ^= c == '"';
+        !is_quoted && c == '.'
+    };
+    match &text.split(is_dot).map(plain_name).collect::<Result<Vec<_>, _>>()?[..] {
+        [name] if !name.contains('.') => Ok(name.clone()),
+        parts @ ([_] | [_, _]) => {
+            Ok(Vec::from_iter(parts.iter().map(|it| quote_identifier(it))).join("."))
+        }
+        _ => Err("give a table, or a schema and a table".into()),
+    }
+}
+
+fn plain_name(text: &str) -> Result<String, String> {
     let name = match text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
         Some(quoted) => quoted.replace("\"\"", "\""),
         None if text.chars().all(|c| c.is_alphanumeric() || c == '_') => text.to_ascii_lowercase(),
@@ -54,9 +68,14 @@ pub fn table_name(text: &str) -> Result<String, String> {
     if name.is_empty() { Err("the name is empty".into()) } else { Ok(name) }
 }
 
+/// What [`table_name`] gave, for a statement.
+fn table_in_sql(table: &str) -> String {
+    if table.contains('.') { table.into() } else { quote_identifier(table) }
+}
+
 /// The query for a whole table.
 pub fn select_all(table: &str) -> String {
-    format!("SELECT * FROM {}", quote_identifier(table))
+    format!("SELECT * FROM {}", table_in_sql(table))
 }
 
 fn columns_of(statement: &Statement) -> Result<Vec<Column>, SqlError> {

@@ -5,7 +5,7 @@
 //! unless its own `WHERE` keeps it after the horizon, or the whole statement is a plain listing.
 //! The statement and the horizon decide that before any row is read, so it tells nothing of rows.
 
-use daybook_catalog::{existed_before, spaces};
+use daybook_catalog::{PUBLIC, QualifiedName, existed_before, spaces};
 use daybook_format::{Position, Space, Timestamp, key};
 use daybook_store::Reader;
 use daybook_value::{Context, Result, SqlError, SqlState, Value, quote_identifier};
@@ -26,7 +26,7 @@ pub struct HistoryUses {
 #[derive(Clone, Debug)]
 pub(crate) struct Use {
     pub table: Space,
-    pub name: String,
+    pub name: QualifiedName,
     /// The stored view whose text has it.
     pub view: Option<String>,
     pub slots: TableSlots,
@@ -140,7 +140,12 @@ impl Use {
 
     /// The call, with `start` after the table's name, and where it stands.
     fn written(&self, start: &str) -> String {
-        let name = quote_identifier(&self.name).replace('\'', "''");
+        let name = if self.name.schema == PUBLIC {
+            quote_identifier(&self.name.name)
+        } else {
+            self.name.quoted()
+        };
+        let name = name.replace('\'', "''");
         let schema = if self.table < spaces::FIRST_USER { "daybook." } else { "" };
         let place = self.view.as_ref().map_or(String::new(), |it| format!(" in view \"{it}\""));
         format!("history('{schema}{name}'{start}){place}")

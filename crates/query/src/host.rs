@@ -3,6 +3,7 @@
 
 use std::ops::RangeInclusive;
 
+use daybook_catalog::SearchPath;
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, Type, Value};
 
@@ -59,6 +60,11 @@ pub trait Extensions {
     /// Whether `*` leaves out the column at this place of a table.
     fn hides_column(&self, _table: u32, _place: usize) -> bool {
         false
+    }
+
+    /// The one in effect for the statement's own bare names.
+    fn search_path(&self) -> &SearchPath {
+        SearchPath::PUBLIC
     }
 
     /// The text of a query that the name stands for.

@@ -37,7 +37,7 @@ mod tree;
 
 pub use bind::{
     Binder, Bound, ColumnUse, Portable, Purpose, RelationUse, Typed, is_catalog_name,
-    is_value_word, shown_definition, type_from,
+    is_value_word, qualified_name, shown_definition, type_from,
 };
 pub use edition::Edition;
 pub use env::{Context, Env};

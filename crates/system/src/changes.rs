@@ -14,12 +14,14 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Index, Privileges, Table, spaces, tables_since};
+use daybook_catalog::{
+    Catalog, Denial, Index, Privileges, QualifiedName, Route, Table, spaces, tables_since,
+};
 use daybook_format::{Entry, Op, Position, Space, Write};
 use daybook_projection::ReadError;
 use daybook_query::Bounds;
 use daybook_store::{Reader, Snapshot, VersionRef};
-use daybook_value::{Result, SqlError, SqlState, Type, Value};
+use daybook_value::{Result, SqlError, Type, Value};
 use daybook_write::read_error;
 
 use crate::log::{position_value, role_in, text_or_null};
@@ -38,6 +40,8 @@ pub(crate) const OF_ALL: SystemTable = SystemTable {
         ("op", Type::Text),
         ("old", Type::Jsonb),
         ("new", Type::Jsonb),
+        ("_schema", Type::Text),
+        ("_table", Type::Text),
     ],
     rows: changes,
 };
@@ -87,11 +91,9 @@ fn start(snapshot: &Snapshot, after: &Value) -> Result<Position> {
 
 /// The table of that name at the position read.
 pub(crate) fn table_called(system: &System<'_>, name: &Value) -> Result<Arc<Table>> {
-    let name = name.as_str().unwrap_or_default();
     let catalog = system.catalogs.definitions(system.snapshot)?;
-    catalog.table(name).cloned().ok_or_else(|| {
-        SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
-    })
+    let path = system.search_path.in_effect(system.role, &catalog, system.today);
+    catalog.table_given(&path, name).cloned()
 }
 
 struct Feed<'a> {
@@ -118,9 +120,11 @@ impl Feed<'_> {
         }
         let live = today.table_by_id(table.id).map(|it| &it.name);
         let dropped = today.access(table.id).and_then(|it| it.dropped_as.as_ref());
+        let schema = today.schema_of(table.id).map_or(&table.schema, |it| &it.name);
         let name = live.or(dropped).unwrap_or(&table.name);
-        today.check(*role, table.id, name, Privileges::SELECT).map_err(|error| {
-            let grant = if today.relation(name).is_some_and(|it| it.id() != table.id) {
+        today.decide(*role, table.id, Privileges::SELECT, Route::Direct).map_err(|denial| {
+let error = denial.error(&QualifiedName::new(schema, name).to_string());
+let grant = if matches!(denial, Denial::Usage(_)) { "Grant USAGE on that schema, or SELECT on daybook.changes" } else if today.relation_in(schema, name).is_some_and(|it| it.id() != table.id) {
                 "That table was dropped, and its name is used again. Grant SELECT on daybook.changes"
             } else {
                 "Grant SELECT on that table or on daybook.changes"
@@ -238,7 +242,8 @@ impl Step<'_> {
     /// In a feed of several tables, only the name says which one a row is in.
     fn kept(&self, id: Space) -> Option<&Arc<Table>> {
         let [Some(old), Some(new)] = self.sides(id) else { return None };
-        let is_named_alike = self.feed.named.len() == 1 || old.name == new.name;
+        let is_named_alike =
+            self.feed.named.len() == 1 || (&old.schema, &old.name) == (&new.schema, &new.name);
         (is_named_alike && old.space() == new.space()).then_some(old)
     }
 
@@ -375,10 +380,12 @@ impl Step<'_> {
             header.time.into(),
             role_in(body.label.actor),
             text_or_null(body.label.reason),
-            Value::text(&table.name),
+            table.qualified_name().to_string().into(),
             op.into(),
             old.transpose()?.into(),
             new.transpose()?.into(),
+            Value::text(&table.schema),
+            Value::text(&table.name),
         ])
     }
 }

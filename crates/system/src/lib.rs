@@ -11,7 +11,7 @@ mod proofs;
 mod schema_changes;
 mod waits;
 
-use daybook_catalog::{Catalog, CatalogCache, RoleId};
+use daybook_catalog::{Catalog, CatalogCache, RoleId, SearchPath};
 use daybook_format::Position;
 use daybook_projection::Projection;
 use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
@@ -94,6 +94,8 @@ pub struct System<'a> {
     /// Privileges are today's, whatever position is read.
     pub today: &'a Catalog,
     pub role: RoleId,
+    /// As the session has set it.
+    pub search_path: &'a SearchPath,
     pub context: Context,
     pub waits: &'a LogWaits<'a>,
     /// Fails once the statement should stop. For loops that may give no row for a long time.

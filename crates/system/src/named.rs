@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Table, meant_since, tables_since};
+use daybook_catalog::{Catalog, QualifiedName, Table, meant_since, name_in_text, tables_since};
 use daybook_format::{Position, Space};
 use daybook_query::Edition;
 use daybook_value::{Result, Value};
@@ -16,7 +16,7 @@ use crate::changes::table_called;
 
 pub(crate) struct Named {
     /// As the statement or the view has it.
-    pub name: String,
+    pub name: QualifiedName,
     /// The one at the position read.
     pub table: Arc<Table>,
     /// The name stands for `table` from here on.
@@ -26,7 +26,7 @@ pub(crate) struct Named {
 }
 
 impl Named {
-    /// `args` has the tables' names at the position read, then each as it was written, and last the
+    /// `args` has the tables at the position read, then each one's whole name as it was meant, and last the
     /// id of the view that has the call. All but the first kind may be NULL.
     pub fn all(system: &System<'_>, args: &[Value], after: Position) -> Result<Vec<Self>> {
         let (view, args) = args.split_last().expect("the binder adds it");
@@ -48,20 +48,24 @@ impl Named {
         in_view: Option<(Space, &str)>,
         after: Position,
     ) -> Result<Self> {
-        let (snapshot, name) = (system.snapshot, table.name.clone());
+        let (snapshot, name) = (system.snapshot, table.qualified_name());
         // 0.4.0 goes by the name at the position read, and fills each gap with that table.
         let mut named = Self { name, table, since: Position::UNCOMMITTED, bearers: Vec::new() };
         if snapshot.view().schema_changed() <= after || !Edition::in_force(snapshot)?.is_corrected()
         {
             return Ok(named);
         }
-        if let Some((view, written)) = in_view {
-            named.name = written.to_owned();
-            named.since = meant_since(snapshot, view, written, named.table.id)?;
+        if let Some((view, written)) = in_view
+            && let Some((Some(schema), name)) = name_in_text(written)
+        {
+            named.name = QualifiedName { schema, name };
+            named.since = meant_since(snapshot, view, &named.name, named.table.id)?;
         }
         if named.since > after {
             named.bearers = tables_since(snapshot, after)?;
-            named.bearers.retain(|(at, table)| table.name == named.name && *at <= named.since);
+            named
+                .bearers
+                .retain(|(at, table)| table.qualified_name() == named.name && *at <= named.since);
         }
         Ok(named)
     }
@@ -72,6 +76,10 @@ impl Named {
             return &self.table;
         }
         let next = || self.bearers.iter().find(|(at, _)| *at > position).map(|(_, table)| table);
-        catalog.table(&self.name).or_else(next).unwrap_or(&self.table)
+        catalog
+            .relation_named(&self.name)
+            .and_then(|it| it.as_table())
+            .or_else(next)
+            .unwrap_or(&self.table)
     }
 }

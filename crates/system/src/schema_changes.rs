@@ -62,6 +62,9 @@ fn event(op: &str, column: Option<&Column>, old: Option<&str>, new: Option<&str>
 
 fn differences(system: &System<'_>, old: &Table, new: &Table) -> Result<Vec<Event>> {
     let mut events = Vec::new();
+    if old.schema != new.schema {
+        events.push(event("set schema", None, Some(&old.schema), Some(&new.schema)));
+    }
     if old.name != new.name {
         events.push(event("rename table", None, Some(&old.name), Some(&new.name)));
     }

@@ -15,6 +15,7 @@ pub const MAX_RELATIONS: usize = 10_000;
 pub const MAX_SPACE: usize = (1 << 24) - 1;
 /// What one role that is no superuser may take of the second half of them.
 pub const MAX_LATE_SPACES: usize = 1 << 20;
+pub const MAX_SCHEMAS: usize = 10_000;
 pub const MAX_ROLES: usize = 100_000;
 pub const MAX_NAME_BYTES: usize = 63;
 /// An encoded key or index entry.

@@ -1,24 +1,15 @@
 //! From the names in a statement to the things that they stand for.
 
-use std::sync::Arc;
+use std::fmt::Display;
 
-use daybook_catalog::{Catalog, Relation, Table};
+use daybook_catalog::{Catalog, Relation, SYSTEM_SCHEMAS, Schema, SearchPath, Table};
+pub(crate) use daybook_query::qualified_name as split;
 use daybook_query::{identifier, is_value_word};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 
 use crate::errors::denied;
 use crate::limits::MAX_NAME_BYTES;
-
-/// A name's schema, if it has one, and its last part.
-pub(crate) fn split(name: &ast::ObjectName) -> Result<(Option<String>, String)> {
-    let parts: Option<Vec<_>> = name.0.iter().map(ast::ObjectNamePart::as_ident).collect();
-    match parts.as_deref() {
-        Some([name]) => Ok((None, identifier(name))),
-        Some([schema, name]) => Ok((Some(identifier(schema)), identifier(name))),
-        _ => Err(SqlError::unsupported(format_args!("a name of the form {name}"))),
-    }
-}
 
 /// A name that may not be qualified.
 pub(crate) fn bare(name: &ast::ObjectName) -> Result<String> {
@@ -28,34 +19,39 @@ pub(crate) fn bare(name: &ast::ObjectName) -> Result<String> {
     }
 }
 
-/// The name of something in the schema `public`, the only one that statements may change.
-pub(crate) fn in_public(name: &ast::ObjectName) -> Result<String> {
-    let (schema, name) = split(name)?;
-    match schema.as_deref() {
-        None | Some("public") => Ok(name),
-        Some(schema @ ("daybook" | "pg_catalog" | "information_schema")) => {
-            Err(denied(format!("permission denied: schema {schema} is read-only")))
-        }
-        Some(schema) => Err(no_schema(schema)),
+/// One that statements may change.
+pub(crate) fn schema<'c>(catalog: &'c Catalog, name: &str) -> Result<&'c Schema> {
+    check_not_system(name)?;
+    catalog.schema(name).ok_or_else(|| no_schema(name))
+}
+
+fn check_not_system(schema: &str) -> Result<()> {
+    if SYSTEM_SCHEMAS.contains(&schema) {
+        return Err(denied(format!("permission denied: schema {schema} is read-only")));
     }
+    Ok(())
 }
 
 pub(crate) fn no_schema(schema: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{schema}\" does not exist"))
 }
 
-pub(crate) fn no_relation(name: &str) -> SqlError {
+pub(crate) fn no_relation(name: impl Display) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
 }
 
-pub(crate) fn relation<'c>(catalog: &'c Catalog, name: &ast::ObjectName) -> Result<&'c Relation> {
-    let name = in_public(name)?;
-    catalog.relation(&name).ok_or_else(|| no_relation(&name))
-}
-
-pub(crate) fn table<'c>(catalog: &'c Catalog, name: &ast::ObjectName) -> Result<&'c Arc<Table>> {
-    let relation = relation(catalog, name)?;
-    relation.as_table().ok_or_else(|| wrong_kind(relation.name(), "a table"))
+/// The one whose rows a statement writes.
+pub(crate) fn relation<'c>(
+    catalog: &'c Catalog,
+    path: &SearchPath,
+    name: &ast::ObjectName,
+) -> Result<&'c Relation> {
+    let (schema, name) = split(name)?;
+    schema.as_deref().map_or(Ok(()), check_not_system)?;
+    let found = catalog.resolve(path, schema.as_deref(), &name);
+    found.ok_or_else(|| {
+        no_relation(schema.map_or(name.clone(), |schema| format!("{schema}.{name}")))
+    })
 }
 
 pub(crate) fn wrong_kind(name: &str, wanted: &str) -> SqlError {

@@ -4,7 +4,7 @@ use daybook_catalog::{Catalog, existed_before};
 use daybook_format::{Position, Space, Timestamp};
 use daybook_query::{Binder, Context, Cut, Env, parse_query};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{self as value, Interval, Result, quote_identifier};
+use daybook_value::{self as value, Interval, Result};
 
 use crate::Execution;
 use crate::period::cutoff;
@@ -43,14 +43,14 @@ fn notices(
     let mut found = Vec::new();
     for view in catalog.views() {
         env.check()?;
-        let query = parse_query(&format!("SELECT * FROM public.{}", quote_identifier(&view.name)))?;
+        let query = parse_query(&format!("SELECT * FROM {}", view.qualified_name().quoted()))?;
         let mut binder = Binder::new(catalog, run.extensions, Vec::new());
         // One that no longer binds is refused already.
         let Ok(bound) = binder.query(&query).and_then(|_| binder.finish()) else { continue };
         if let Some(call) = bound.history.first_without_start(cut, &is_older, env)? {
             found.push(format!(
                 "view \"{}\" will need a start, such as daybook.horizon(), for {call}",
-                view.name
+                view.qualified_name()
             ));
         }
     }

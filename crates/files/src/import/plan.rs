@@ -74,7 +74,7 @@ impl Plan {
         }
         format!(
             "CREATE TABLE {} (\n  {}\n)",
-            quote_identifier(source.options.table.as_deref().unwrap_or_default()),
+            crate::table_in_sql(source.options.table.as_deref().unwrap_or_default()),
             lines.join(",\n  ")
         )
     }

@@ -80,11 +80,15 @@ impl Rules {
         state: State,
     ) -> Result<(), ImportError> {
         let id = server.identity(table).await?.ok_or(ImportError::Altered)?;
+        let name = server
+            .ask(&format!("SELECT daybook.table_name({})", quote_literal(table)))
+            .await?
+            .ok_or(ImportError::Altered)?;
         let state = if let State::Whole = state { "whole" } else { "open" };
         let (marks, sought) = (self.marks.join(" "), self.sought());
         let text = format!("{state},{place},{receipt},{marks} {}", sought.join(" "));
         // Each mark is in the id of one note, where a racing load of the same file watches for it.
-        let scopes = [id, format!("{}:{table}", table.len())];
+        let scopes = [id, format!("{}:{name}", name.len())];
         for (scope, mark) in scopes.iter().zip(sought.iter().cycle()) {
             let series = format!("notes/{scope}/{state}/{mark}/{}", digest([text.as_bytes()]));
             server.put((&series, 0), &text, table, &[]).await?;

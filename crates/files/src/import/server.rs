@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use daybook_client::{Client, ClientError, Target, run};
-use daybook_value::{SqlState, quote_identifier, quote_literal};
+use daybook_value::{SqlState, quote_literal};
 use futures_util::SinkExt;
 
 use super::conditions::Condition;
@@ -211,7 +211,7 @@ impl Server {
                 Slot::Taken(receipt) => return Ok(receipt),
                 Slot::Free(vacancy) => vacancy,
             };
-            let sql = format!("COPY {} FROM STDIN", quote_identifier(table));
+            let sql = format!("COPY {} FROM STDIN", crate::table_in_sql(table));
             let pieces = vec![Piece { sql, data: Some(Bytes::new()), line: None }];
             let shipment = Shipment { vacancy, digest, conditions, pieces, lines: &[] };
             let sent = self.load(&shipment).await;
@@ -327,7 +327,7 @@ impl Server {
         Ok(results.into_iter().flat_map(|it| it.rows).flatten().flatten().collect())
     }
 
-    async fn ask(&mut self, sql: &str) -> Result<Option<String>, ClientError> {
+    pub async fn ask(&mut self, sql: &str) -> Result<Option<String>, ClientError> {
         self.persist(async |client| value(client, sql).await).await
     }
 

@@ -1,7 +1,7 @@
 //! A table as an import found it.
 
 use daybook_client::Rows;
-use daybook_value::{SqlError, Type, quote_identifier, quote_literal};
+use daybook_value::{SqlError, Type, quote_literal};
 
 use crate::Column;
 
@@ -21,7 +21,7 @@ impl Shape {
              FROM pg_catalog.pg_attribute WHERE attrelid = {}::regclass \
              AND attnum > 0 AND NOT attisdropped ORDER BY attnum",
             quote_literal(table),
-            quote_literal(&quote_identifier(table))
+            quote_literal(&crate::table_in_sql(table))
         )
     }
 

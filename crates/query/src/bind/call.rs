@@ -13,8 +13,14 @@ use crate::tree::AggregateCall;
 use crate::{Comparison, Expr, identifier};
 
 /// No definition may keep these. They answer for whoever runs the statement, and 0.4.0 lacks them.
-const FOR_IMPORT: [&str; 5] =
-    ["table_is_empty", "load_is_known", "load_is_unfinished", "load_name_is_taken", "load_receipt"];
+const FOR_IMPORT: [&str; 6] = [
+    "table_name",
+    "table_is_empty",
+    "load_is_known",
+    "load_is_unfinished",
+    "load_name_is_taken",
+    "load_receipt",
+];
 
 /// What a call has in and after its brackets.
 #[derive(Default)]

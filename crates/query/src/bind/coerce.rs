@@ -1,5 +1,6 @@
 //! Giving operands the types that their uses want.
 
+use daybook_catalog::PUBLIC;
 use daybook_value::{
     Cast, Coercion, Context, Dependence, Function, Result, SqlError, SqlState, Type, Value,
     common_type,
@@ -7,7 +8,7 @@ use daybook_value::{
 use sqlparser::ast;
 
 use super::scope::Column;
-use super::{Binder, Purpose, Query, Typed};
+use super::{Binder, Purpose, Query, Typed, is_catalog_name};
 use crate::Expr;
 
 impl Typed {
@@ -118,13 +119,16 @@ impl Binder<'_> {
         Ok(Expr::Cast { cast, input: Box::new(expr) })
     }
 
-    /// In a stored view, a `regclass` constant follows its object through renames.
+    /// In a stored view, a `regclass` constant follows its object through renames and moves.
     fn class(&mut self, name: Expr) -> Expr {
         let (Some(view), Some(Value::Text(written))) = (self.stored_view(), name.as_const()) else {
             return name;
         };
         let written = written.to_string();
-        let today = view.renamed.get(&written).map(|today| Expr::constant(today.as_str()));
+        let today = view
+            .class(&written)
+            .filter(|it| it.schema != PUBLIC || !is_catalog_name(self.extensions, &it.name));
+        let today = today.map(|today| Expr::constant(today.quoted()));
         self.classes.insert((view.id, written));
         today.unwrap_or(name)
     }

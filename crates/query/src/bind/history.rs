@@ -40,8 +40,8 @@ impl Binder<'_> {
         let Versions::History(start) = &scan.versions else { return };
         self.history.uses.push(Use {
             table: scan.table.id,
-            name: scan.undisguised.name.clone(),
-            view: self.stored_view().map(|view| view.name.clone()),
+            name: scan.undisguised.qualified_name(),
+            view: self.stored_view().map(|view| view.qualified_name().to_string()),
             slots: scan.slots,
             start: start.as_deref().cloned(),
             floors: Vec::new(),

@@ -73,14 +73,16 @@ impl Binder<'_> {
         let TableFactor::Table { name, alias, args: None, .. } = factor else {
             return if only.is_some() { Ok(None) } else { Err(refusal()) };
         };
+        let own = name.0.iter().filter_map(ast::ObjectNamePart::as_ident).cloned();
+        let qualifier = alias.as_ref().map_or_else(|| own.collect(), |it| vec![it.name.clone()]);
         let (_, name) = qualified_name(name)?;
         let called = alias.as_ref().map_or(name.clone(), |alias| identifier(&alias.name));
         if only.is_some_and(|only| only != called) {
             return Ok(None);
         }
-        let named = self.level().scope.tables.iter().find(|table| table.name == called);
-        let slots = named.and_then(|table| table.slots).ok_or_else(refusal)?;
-        let is_it = |used: &&RelationUse| used.name == name && used.through.is_none();
+        let named = self.named_table(&qualifier)?;
+        let (slots, id) = named.slots.zip(named.table).ok_or_else(refusal)?;
+        let is_it = |used: &&RelationUse| used.id == id && used.through.is_none();
         let table = self.relations.iter().find(is_it).cloned().ok_or_else(refusal)?;
         self.locked.push(Locked { table, may_wait });
         Ok(Some(Column::in_slot("_key", slots.key(), Type::Bytea)))

@@ -30,7 +30,7 @@ mod window;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, RoleId, Table, View};
+use daybook_catalog::{Catalog, Privileges, RoleId, Route, SearchPath, Table, View, split_name};
 use daybook_format::Space;
 use daybook_value::{Coercion, Reading, Result, SqlError, SqlState, Text, TimeZone, Type};
 use sqlparser::ast;
@@ -114,6 +114,7 @@ struct OpenView {
     /// `None` for one of the host's.
     id: Option<Space>,
     catalog: Option<Catalog>,
+    path: SearchPath,
     /// What its query works in. A reader's own zone must not move the rows that it shows.
     zone: Option<TimeZone>,
 }
@@ -206,8 +207,11 @@ impl Bound {
             let needs_no_view =
                 |view: &Space| is_past(view) && today.allows(role, used.id, Privileges::SELECT);
             let view = used.through.filter(|view| !needs_no_view(view));
-            let reader = view.map_or(role, |view| today.reader(view));
-            today.check(reader, used.id, &used.name, Privileges::SELECT)
+            let (reader, route) =
+                view.map_or((role, Route::Direct), |view| (today.reader(view), Route::View));
+            today
+                .decide(reader, used.id, Privileges::SELECT, route)
+                .map_err(|it| it.error(&used.name))
         })?;
         for Locked { table, .. } in &self.locked {
             today.check(role, table.id, &table.name, Privileges::UPDATE)?;
@@ -340,7 +344,9 @@ impl<'a> Binder<'a> {
     /// Puts a table's columns in scope, in the next free slots.
     pub fn add_table(&mut self, table: &Arc<Table>, alias: &str) -> Result<TableSlots> {
         let (scan, scope) = self.scan(table, alias, Versions::Live)?;
-        self.level().scope.extend(scope)?;
+        self.level()
+            .scope
+            .extend(scope.in_schema((alias == table.name).then_some(&table.schema)))?;
         self.tables.push(scan.clone());
         Ok(scan.slots)
     }
@@ -534,11 +540,8 @@ fn unsupported(syntax: &impl std::fmt::Display) -> SqlError {
 }
 
 /// A name's schema, if it has one, and its last part.
-fn qualified_name(name: &ast::ObjectName) -> Result<(Option<String>, String)> {
-    let parts: Option<Vec<_>> = name.0.iter().map(ast::ObjectNamePart::as_ident).collect();
-    match parts.as_deref() {
-        Some([name]) => Ok((None, identifier(name))),
-        Some([schema, name]) => Ok((Some(identifier(schema)), identifier(name))),
-        _ => Err(SqlError::unsupported(format_args!("a name with a database, as in {name},"))),
-    }
+pub fn qualified_name(name: &ast::ObjectName) -> Result<(Option<String>, String)> {
+    let parts: Option<Vec<_>> = name.0.iter().map(|part| part.as_ident().map(identifier)).collect();
+    let parts = parts.ok_or_else(|| unsupported(name))?;
+    split_name(&parts).map(|(schema, name)| (schema.map(str::to_owned), name.to_owned()))
 }

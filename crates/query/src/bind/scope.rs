@@ -1,5 +1,6 @@
 //! Which names mean which values.
 
+use daybook_catalog::{PUBLIC, SYSTEM_SCHEMAS, split_name};
 use daybook_format::Space;
 use daybook_value::{Result, SetFunction, SqlError, SqlState, Type};
 use sqlparser::ast;
@@ -38,6 +39,8 @@ impl Column {
 #[derive(Clone, Debug)]
 pub(super) struct NamedTable {
     pub name: String,
+    /// Set if it is a stored relation with no alias.
+    pub schema: Option<String>,
     pub columns: Vec<Column>,
     /// Set if its rows are a table's, or its versions.
     pub table: Option<Space>,
@@ -68,6 +71,7 @@ impl Scope {
         }
         let table = (!name.is_empty()).then(|| NamedTable {
             name,
+            schema: None,
             columns: columns.clone(),
             table: None,
             slots: None,
@@ -76,8 +80,15 @@ impl Scope {
         Ok(Self { tables: table.into_iter().collect(), columns })
     }
 
+    pub fn in_schema(mut self, schema: Option<&str>) -> Self {
+        self.tables.iter_mut().for_each(|table| table.schema = schema.map(str::to_owned));
+        self
+    }
+
     pub fn extend(&mut self, other: Self) -> Result<()> {
-        if let Some(twice) = other.tables.iter().find(|table| self.table(&table.name).is_some()) {
+        if let Some(twice) =
+            other.tables.iter().find(|new| self.tables.iter().any(|it| it.clashes_with(new)))
+        {
             let message = format!("table name \"{}\" specified more than once", twice.name);
             return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
         }
@@ -89,9 +100,19 @@ impl Scope {
     pub fn visible(&self) -> impl Iterator<Item = &Column> {
         self.columns.iter().filter(|column| !column.hidden)
     }
+}
 
-    fn table(&self, name: &str) -> Option<&NamedTable> {
-        self.tables.iter().find(|table| table.name == name)
+impl NamedTable {
+    fn clashes_with(&self, other: &Self) -> bool {
+        let schemas = self.schema.as_ref().zip(other.schema.as_ref());
+        self.name == other.name && schemas.is_none_or(|(own, theirs)| own == theirs)
+    }
+
+    fn is_called(&self, schema: Option<&str>, name: &str) -> bool {
+        // Stored views and receipts may have any of the first four schemas before any item.
+        let own = self.schema.as_deref().unwrap_or(PUBLIC);
+        self.name == name
+            && schema.is_none_or(|it| it == own || own == PUBLIC && SYSTEM_SCHEMAS.contains(&it))
     }
 }
 
@@ -267,14 +288,21 @@ impl Binder<'_> {
 
     /// The table that `table` or `schema.table` names.
     pub(super) fn named_table(&self, qualifier: &[ast::Ident]) -> Result<&NamedTable> {
-        let ([name] | [_, name]) = qualifier else {
-            return Err(SqlError::unsupported("a column name with a database"));
-        };
-        let name = identifier(name);
-        self.scopes().find_map(|scope| scope.table(&name)).ok_or_else(|| {
-            let message = format!("missing FROM-clause entry for table \"{name}\"");
-            SqlError::new(SqlState::UNDEFINED_TABLE, message)
-        })
+        let parts = Vec::from_iter(qualifier.iter().map(identifier));
+        let (schema, name) = split_name(&parts)?;
+        for scope in self.scopes() {
+            let mut found = scope.tables.iter().filter(|table| table.is_called(schema, name));
+            match (found.next(), found.next()) {
+                (Some(only), None) => return Ok(only),
+                (Some(_), Some(_)) => {
+                    let message = format!("table reference \"{name}\" is ambiguous");
+                    return Err(SqlError::new(SqlState::AMBIGUOUS_ALIAS, message));
+                }
+                (None, _) => {}
+            }
+        }
+        let message = format!("missing FROM-clause entry for table \"{}\"", parts.join("."));
+        Err(SqlError::new(SqlState::UNDEFINED_TABLE, message))
     }
 
     /// Notes that the statement uses a value in scope, if that is a table's column.
@@ -308,13 +336,6 @@ impl Binder<'_> {
             }
             SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {shown} does not exist"))
         };
-        if let [.., schema, table] = qualifier
-            && !["public", "daybook", "pg_catalog", "information_schema"]
-                .contains(&&*identifier(schema))
-        {
-            let message = format!("missing FROM-clause entry for table \"{schema}.{table}\"");
-            return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message));
-        }
         if !qualifier.is_empty() {
             let table = self.named_table(qualifier)?;
             let place = find(&table.columns, &name)?;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Relation, Table, View, spaces};
+use daybook_catalog::{Catalog, Relation, SearchPath, Table, View, name_in_text, spaces};
 use daybook_format::Space;
 use daybook_value::{Coercion, Result, SetFunction, SqlError, SqlState, TimeZone, Type, Value};
 use sqlparser::ast;
@@ -33,6 +33,17 @@ fn table_arguments(schema: Option<&str>, function: &str) -> Range<usize> {
     }
 }
 
+/// Reads the first argument of `history()` or `diff()`.
+pub(super) fn name_with_history(text: &str) -> Result<(Option<String>, String)> {
+    match parse_expr(text) {
+        Ok(ast::Expr::Identifier(name)) => Ok((None, identifier(&name))),
+        Ok(ast::Expr::CompoundIdentifier(parts)) => qualified_name(&parts.into()),
+        _ => Ok(name_in_text(text)
+            .filter(|it| it.0.is_some())
+            .unwrap_or_else(|| (None, text.to_ascii_lowercase()))),
+    }
+}
+
 /// Whether `pg_catalog` has a table or a view of this name.
 pub fn is_catalog_name(extensions: &dyn Extensions, name: &str) -> bool {
     let schema = Some("pg_catalog");
@@ -44,6 +55,26 @@ pub fn is_catalog_name(extensions: &dyn Extensions, name: &str) -> bool {
 impl Binder<'_> {
     pub(super) fn catalog(&self) -> &Catalog {
         self.views.iter().rev().find_map(|view| view.catalog.as_ref()).unwrap_or(self.catalog)
+    }
+
+    fn path(&self) -> &SearchPath {
+        self.views.last().map_or(self.extensions.search_path(), |view| &view.path)
+    }
+
+    /// The system schema that a bare name is found in, unless a user's comes first.
+    fn system_schema_of(&mut self, name: &str) -> Option<&'static str> {
+        const STANDARD: &str = "information_schema";
+        // A stored view keeps what its names meant.
+        if self.views.is_empty() && is_catalog_name(self.extensions, name) {
+            return Some("pg_catalog");
+        }
+        let has_it = |schema: &&str| match *schema {
+            STANDARD => self.extensions.view(Some(STANDARD), name).is_some(),
+            _ => self.catalog().relation_in(schema, name).is_some(),
+        };
+        self.path().iter().find(has_it).filter(|&schema| schema == STANDARD)?;
+        self.new_form = Some("a bare name from information_schema");
+        Some(STANDARD)
     }
 
     pub(super) fn open_view(&self) -> Option<Space> {
@@ -58,10 +89,11 @@ impl Binder<'_> {
     /// Finds a table or view, and notes that it is read.
     fn relation(&mut self, schema: Option<&str>, name: &str) -> Option<Relation> {
         let in_host_view = self.views.last().is_some_and(|view| view.id.is_none());
-        let is_public = schema.map_or(!in_host_view, |schema| schema == "public");
+
         let relation = match (schema, name) {
             (Some("daybook"), "holds") => spaces::holds().clone().into(),
-            _ => self.catalog().relation(name).filter(|_| is_public)?.clone(),
+            (None, _) if in_host_view => return None,
+            _ => self.catalog().resolve(self.path(), schema, name)?.clone(),
         };
         let used =
             RelationUse { id: relation.id(), name: name.to_owned(), through: self.open_view() };
@@ -89,17 +121,23 @@ impl Binder<'_> {
             return self.derived(query, &name, alias);
         }
         self.note_relation_meant(written);
-        // `pg_catalog` comes first. A stored view keeps what its names meant.
-        let is_catalog =
-            schema.is_none() && self.views.is_empty() && is_catalog_name(self.extensions, &name);
-        let query = match if is_catalog { None } else { self.relation(schema, &name) } {
+        let schema = schema.or_else(|| self.system_schema_of(&name));
+        let relation = self.relation(schema, &name);
+        let home = relation.as_ref().filter(|_| alias.is_none()).map(|it| it.schema().to_owned());
+        let at_home = |(node, scope): (Node, Scope)| (node, scope.in_schema(home.as_deref()));
+        let query = match relation {
             Some(Relation::Table(table)) => {
-                return self.aliased_scan(&table, &name, Versions::Live, alias);
+                return self.aliased_scan(&table, &name, Versions::Live, alias).map(at_home);
             }
             Some(Relation::View(view)) => {
                 let zone = TimeZone::parse(view.zone_name())?;
                 let catalog = Some(self.catalog().seen_by(&view));
-                let open = OpenView { id: Some(view.id), catalog, zone: Some(zone) };
+                let open = OpenView {
+                    id: Some(view.id),
+                    catalog,
+                    path: view.path.clone(),
+                    zone: Some(zone),
+                };
                 let mark = self.history_mark();
                 let query = self.view(open, &view.sql)?;
                 self.expand_view(mark, &query.node);
@@ -118,7 +156,15 @@ impl Binder<'_> {
             ) {
                 (Some(sql), _) => {
                     self.note_mention(Read::System, &name);
-                    self.view(OpenView { id: None, catalog: None, zone: None }, sql)?
+                    self.view(
+                        OpenView {
+                            id: None,
+                            catalog: None,
+                            path: SearchPath::default(),
+                            zone: None,
+                        },
+                        sql,
+                    )?
                 }
                 (None, Some(table)) => {
                     self.note_mention(Read::System, &name);
@@ -132,7 +178,7 @@ impl Binder<'_> {
                 (None, None) => return Err(no_relation(schema, &name)),
             },
         };
-        self.derived(query, &name, alias)
+        self.derived(query, &name, alias).map(at_home)
     }
 
     fn view(&mut self, view: OpenView, sql: &str) -> Result<Query> {
@@ -299,11 +345,7 @@ impl Binder<'_> {
                 "{function}() of anything but a table's name in single quotes"
             ))
         })?;
-        let (schema, name) = match parse_expr(text) {
-            Ok(ast::Expr::Identifier(name)) => (None, identifier(&name)),
-            Ok(ast::Expr::CompoundIdentifier(parts)) => qualified_name(&parts.into())?,
-            _ => (None, text.to_ascii_lowercase()),
-        };
+        let (schema, name) = name_with_history(text)?;
         // A diff names its own positions.
         self.start_mention(versions.is_history().then_some(written));
         match self.relation(schema.as_deref(), &name) {
@@ -353,18 +395,27 @@ impl Binder<'_> {
         Ok(Query { node: Node::Generate(generator), columns })
     }
 
-    /// In a stored view, a table's name that is a constant follows that table through renames.
-    fn follow_table(&mut self, name: &mut Expr) {
-        let Some(written) = name.as_const().and_then(Value::as_str) else { return };
-        let Some(id) = self.catalog().table(written).map(|table| table.id) else {
-            let by_name = self.catalog.table(written).map(|table| table.id);
-            return self.unrecorded_sources.extend(self.open_view().zip(by_name));
+    /// In a stored view, a table's name that is a constant follows that table through renames and
+    /// moves. Gives the table's whole name as the view knows it.
+    fn follow_table(&mut self, name: &mut Expr) -> Result<Option<String>> {
+        let Some(written) = name.as_const().and_then(Value::as_str) else { return Ok(None) };
+        let source = self.catalog().table_called(self.path(), written)?.cloned();
+        let table = match source {
+            Some(source) => source,
+            None => {
+                let Some(today) = self.catalog.table_called(self.path(), written)? else {
+                    return Ok(None);
+                };
+                self.unrecorded_sources.extend(self.open_view().zip(Some(today.id)));
+                Arc::clone(today)
+            }
         };
         if self.views.is_empty() {
-            self.named_tables.insert(id);
-        } else if let Some(today) = self.catalog.table_by_id(id) {
-            *name = Expr::constant(today.name.as_str());
+            self.named_tables.insert(table.id);
+        } else {
+            *name = Expr::constant(i64::from(table.id.0));
         }
+        Ok(Some(table.qualified_name().quoted()))
     }
 
     fn virtual_table(
@@ -377,13 +428,12 @@ impl Binder<'_> {
         let args = self.bind_exprs(args.iter().copied())?;
         let mut args = self.coerce_all(args, table.parameters.iter().copied())?;
         let mut written = Vec::new();
-        if name == "changes" {
-            written
-                .extend(args[1..].iter().map(|it| it.as_const().cloned().unwrap_or(Value::Null)));
-            written.push(self.open_view().map(|view| i64::from(view.0)).into());
-        }
         for argument in args.iter_mut().take(table_arguments.end).skip(table_arguments.start) {
-            self.follow_table(argument);
+            written.push(self.follow_table(argument)?.into());
+        }
+        match name {
+            "changes" => written.push(self.open_view().map(|view| i64::from(view.0)).into()),
+            _ => written.clear(),
         }
         let mut columns = Vec::new();
         for (column, ty) in &table.columns {

@@ -108,7 +108,7 @@ impl Past {
                         named: &Table,
                         cache: &OnceLock<Result<Vec<Range<Position>>>>| {
             let then = self.lineage.at(end);
-            if then.is_none_or(|then| then.name != named.name) {
+            if then.is_none_or(|then| then.name != named.name || then.schema != named.schema) {
                 let spans = cache.get_or_init(|| namesakes(&committed(env)?, named));
                 let spans = spans.as_ref().map_err(Clone::clone)?;
                 if let Some(span) = spans.iter().find(|span| span.contains(&end)) {

@@ -8,7 +8,14 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::respell::{is_word, starts_with};
 
-const TAGS: [&str; 3] = ["ALTER SEQUENCE", "ALTER TABLE", "SET CONSTRAINTS"];
+const TAGS: [&str; 6] = [
+    "ALTER SCHEMA",
+    "ALTER VIEW",
+    "CREATE SCHEMA",
+    "ALTER SEQUENCE",
+    "ALTER TABLE",
+    "SET CONSTRAINTS",
+];
 
 /// One such statement.
 pub struct Carried<'a> {
@@ -18,7 +25,11 @@ pub struct Carried<'a> {
 
 pub(super) fn wrap(tokens: &mut Vec<TokenWithSpan>) {
     let opens = |tag: &&str| tokens.len() > 2 && starts_with(tokens, tag);
-    let is_lacking = |tag: &&str| *tag != "ALTER TABLE" || alters_identity(tokens);
+    let is_lacking = |tag: &&str| match *tag {
+        "ALTER TABLE" => alters_identity(tokens) || sets_schema(tokens),
+        "ALTER VIEW" => sets_schema(tokens),
+        _ => true,
+    };
     let Some(tag) = TAGS.into_iter().find(opens).filter(is_lacking) else { return };
     let spelt = |token: &TokenWithSpan| match &token.token {
         Token::Word(word) if word.quote_style.is_some() => {
@@ -31,6 +42,10 @@ pub(super) fn wrap(tokens: &mut Vec<TokenWithSpan>) {
     let name = Token::make_word(tag, Some('"'));
     let call = [Token::make_keyword("CALL"), name, Token::LParen, rest, Token::RParen];
     *tokens = call.map(TokenWithSpan::wrap).into();
+}
+
+fn sets_schema(tokens: &[TokenWithSpan]) -> bool {
+    tokens.last_chunk::<3>().is_some_and(|end| starts_with(end, "set schema"))
 }
 
 /// Whether it has `ALTER [COLUMN] c`, and then `RESTART`, `DROP IDENTITY` or `SET GENERATED`.
@@ -55,6 +70,12 @@ impl<'a> Carried<'a> {
         let ast::Value::SingleQuotedString(rest) = &rest.value else { return None };
         let name = &name.as_ident()?.value;
         Some(Self { tag: TAGS.into_iter().find(|tag| tag == name)?, rest })
+    }
+
+    /// Whether it moves a relation with `SET SCHEMA`.
+    pub fn sets_schema(&self) -> bool {
+        matches!(self.tag, "ALTER TABLE" | "ALTER VIEW" | "ALTER SEQUENCE")
+            && super::only_statement(self.rest).is_ok_and(|tokens| sets_schema(&tokens))
     }
 
     /// Reads all that follows the statement's first two words.

@@ -85,6 +85,7 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     let (mut tokens, at) = read_clause::extract(tokens)?;
     nested::refuse_by_opening(&tokens)?;
     respell::role_statement(&mut tokens);
+    respell::role_path(&mut tokens);
     respell::is_null(&mut tokens);
     respell::not_exists(&mut tokens);
     respell::refuse_unicode_names(&tokens)?;

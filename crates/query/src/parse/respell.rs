@@ -1,6 +1,6 @@
 //! PostgreSQL's spellings that `sqlparser` reads as another dialect's.
 
-use daybook_value::{Result, SqlError};
+use daybook_value::{Result, SqlError, quote_identifier};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
@@ -26,6 +26,36 @@ pub(super) fn role_statement(tokens: &mut Vec<TokenWithSpan>) {
         if !tokens[3..].iter().any(|t| matches!(keyword(t), Keyword::LOGIN | Keyword::NOLOGIN)) {
             tokens.push(TokenWithSpan::wrap(Token::make_keyword("LOGIN")));
         }
+    }
+}
+
+/// Makes one string of the list in `ALTER ROLE r SET search_path = a, b`.
+pub(super) fn role_path(tokens: &mut Vec<TokenWithSpan>) {
+    const LIST: usize = 6;
+    let is_of_role = starts_with(tokens, "alter role") || starts_with(tokens, "alter user");
+    if !is_of_role
+        || tokens.len() <= LIST
+        || !starts_with(&tokens[3..], "set search_path")
+        || is_word(&tokens[LIST], "default")
+        || is_word(&tokens[LIST - 1], "from")
+    {
+        return;
+    }
+    let name = |item: &[TokenWithSpan]| match item {
+        [only] => match &only.token {
+            Token::Word(word) => {
+                Some(quote_identifier(&super::identifier(&word.to_ident(only.span))))
+            }
+            Token::SingleQuotedString(name) => Some(quote_identifier(name)),
+            _ => None,
+        },
+        _ => None,
+    };
+    let names: Option<Vec<_>> =
+        tokens[LIST..].split(|it| it.token == Token::Comma).map(name).collect();
+    if let Some(names) = names {
+        tokens.truncate(LIST);
+        tokens.push(TokenWithSpan::wrap(Token::SingleQuotedString(names.join(", "))));
     }
 }
 

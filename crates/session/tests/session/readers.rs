@@ -206,3 +206,33 @@ async fn a_read_after_a_write_in_its_transaction_cannot_be_settled() {
         assert_eq!(say(&mut admin, &listed).await.concat(), expected, "{script}");
     }
 }
+
+#[tokio::test]
+async fn the_same_text_is_listed_for_the_table_that_its_path_found() {
+    let (cluster, mut admin, mut ann) = start().await;
+    let north = "CREATE SCHEMA north; CREATE TABLE north.patients (id TEXT PRIMARY KEY, name TEXT);
+        INSERT INTO north.patients VALUES ('17', 'Cy')";
+    admin.query(north).await.unwrap();
+    for (path, sql, in_north, in_public) in [
+        ("north, public", "SELECT * FROM patients WHERE id = '17'", "certain", ""),
+        ("public, north", "SELECT * FROM patients WHERE id = '17'", "", "certain"),
+        ("public", "SELECT * FROM north.patients WHERE id = '18'", "", ""),
+        ("public", "SELECT * FROM history('north.patients')", "possible", ""),
+        ("north", "UPDATE patients SET name = name WHERE id = '17' RETURNING name", "certain", ""),
+        ("north", "DELETE FROM patients WHERE id = '17' AND name = ''", "certain", ""),
+        ("north", "COPY patients TO STDOUT", "possible", ""),
+        ("north, public", "SELECT * FROM everyone", "", "possible"),
+        ("north", "SELECT * FROM patients a, public.patients WHERE a.id = '18'", "possible", "possible"),
+    ] {
+        for (table, expected) in [("north.patients", in_north), ("patients", in_public)] {
+            ann.query(&format!("SET search_path = {path}")).await.unwrap();
+            say(&mut ann, sql).await;
+            let listed = verdicts(&cluster, &mut admin, &format!("'{table}', '17'")).await;
+            assert_eq!(listed, expected, "{table}, after {sql} under {path}");
+        }
+    }
+    admin.query("ALTER SCHEMA north RENAME TO east; SET search_path = east").await.unwrap();
+    let first = "SELECT _search_path, _relations = ARRAY[daybook.table_id('patients')::text]
+        FROM daybook.readers('patients', '17') WHERE role = 'ann' ORDER BY time LIMIT 1";
+    assert_eq!(say(&mut admin, first).await, ["| north, public | t"]);
+}

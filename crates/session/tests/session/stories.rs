@@ -79,6 +79,7 @@ stories!(
     requests,
     reservations,
     savepoints,
+    schemas,
     settings,
     statements,
     truncate,

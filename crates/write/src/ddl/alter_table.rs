@@ -29,8 +29,8 @@ impl Editor<'_, '_> {
         else {
             return Err(SqlError::unsupported("this form of ALTER TABLE"));
         };
-        let name = names::in_public(name)?;
-        let Some(id) = self.catalog.relation(&name).map(Relation::id) else {
+        let name = self.existing(name, *if_exists)?;
+        let Some(id) = self.catalog.relation_named(&name).map(Relation::id) else {
             if let ([Op::OwnerTo { new_owner }], Some(_)) =
                 (&operations[..], self.sequence_in_use(&name))
             {
@@ -38,7 +38,7 @@ impl Editor<'_, '_> {
             }
             return self.skip_if(*if_exists, names::no_relation(&name));
         };
-        self.require_owner(id, &name)?;
+        self.require_owner(id, &name.name)?;
         // An index that is built after the commit could not take other operations back with it.
         self.run.alone &=
             operations.len() == 1 && matches!(operations[0], Op::AddConstraint { .. });
@@ -222,7 +222,7 @@ impl Editor<'_, '_> {
         let names = indexed.map(|name| (name, true)).chain(others.map(|name| (name, false)));
         let (name, is_index) = { names }.find(|(name, _)| *name == old).ok_or(missing)?;
         if is_index {
-            self.check_free(&new)?;
+            self.check_free(&table.schema, &new)?;
         }
         *name = new;
         table.checks.sort_by(|a, b| a.name.cmp(&b.name));

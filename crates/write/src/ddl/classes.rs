@@ -6,17 +6,36 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use daybook_catalog::View;
-use daybook_pgcatalog::{classes_of, public_class};
-use daybook_value::{Result, quote_identifier};
+use daybook_catalog::{PUBLIC, QualifiedName, Relation, View, name_in_text};
+use daybook_pgcatalog::classes_of;
+use daybook_value::Result;
 use sqlparser::ast::{AlterTableOperation, DropBehavior, Statement};
 
 use super::Editor;
 
 impl Editor<'_, '_> {
+    /// Ties a new view's bare constants to what its author's path finds.
+    pub(super) fn fix_classes(&mut self, view: &mut View) -> Result<()> {
+        let path = self.run.extensions.search_path();
+        if path.is_public() {
+            return Ok(());
+        }
+        for (id, written) in self.read(&self.catalog, view)?.classes {
+            if id == view.id
+                && let Some((None, name)) = name_in_text(&written)
+                && let Some(schema) = self.catalog.locate(path, &name).filter(|&it| it != PUBLIC)
+            {
+                view.renamed.insert(written, QualifiedName::new(schema, name).quoted());
+            }
+        }
+        self.catalog.put_relation(view.clone());
+        Ok(())
+    }
+
     pub(super) fn follow_classes(&mut self, statement: &Statement) -> Result<()> {
         let freed = self.freed_names();
-        let views = self.catalog.views().filter(|view| freed.keys().any(|it| may_name(view, it)));
+        let views =
+            self.catalog.views().filter(|view| freed.keys().any(|it| may_name(view, &it.name)));
         let mut orphans = Vec::new();
         for view in Vec::from_iter(views.cloned()) {
             self.run.env().check()?;
@@ -26,11 +45,9 @@ impl Editor<'_, '_> {
             let Ok(bound) = self.read(self.before, old) else { continue };
             let mut followed = View::clone(&view);
             for (_, written) in bound.classes.into_iter().filter(|(id, _)| *id == view.id) {
-                let name = public_class(view.renamed.get(&written).unwrap_or(&written));
-                match name.and_then(|name| freed.get_key_value(&name)) {
+                match view.class(&written).and_then(|name| freed.get_key_value(&name)) {
                     Some((_, Some(new))) => {
-                        let new = format!("public.{}", quote_identifier(new));
-                        followed.renamed.insert(written, new);
+                        followed.renamed.insert(written, new.quoted());
                     }
                     Some((name, None)) => orphans.push((Arc::clone(&view), name)),
                     None => {}
@@ -49,19 +66,24 @@ impl Editor<'_, '_> {
     }
 
     /// The names that the statement has taken from their objects, each with any new name.
-    fn freed_names(&self) -> BTreeMap<String, Option<String>> {
+    fn freed_names(&self) -> BTreeMap<QualifiedName, Option<QualifiedName>> {
         let mut freed = BTreeMap::new();
         for old in self.before.relations() {
             let new = self.catalog.relation_by_id(old.id());
             if new.is_some_and(|new| std::ptr::eq(old, new)) {
                 continue;
             }
-            let now = BTreeMap::from_iter(new.into_iter().flat_map(classes_of));
-            let gone = classes_of(old).filter(|(_, name)| !now.values().any(|it| it == name));
+            let now = BTreeMap::from_iter(new.into_iter().flat_map(qualified_classes));
+            let gone =
+                qualified_classes(old).filter(|(_, name)| !now.values().any(|it| it == name));
             freed.extend(gone.map(|(oid, name)| (name, now.get(&oid).cloned())));
         }
         freed
     }
+}
+
+fn qualified_classes(relation: &Relation) -> impl Iterator<Item = (i64, QualifiedName)> {
+    classes_of(relation).map(|(oid, name)| (oid, QualifiedName::new(relation.schema(), name)))
 }
 
 /// Spares most views their binding. Quotes and escapes can hide only a name with other characters.

@@ -3,7 +3,7 @@
 //! No change rewrites a committed row: old rows are read through [`Column::missing`], so they
 //! keep their position, time and actor.
 
-use daybook_catalog::{Column, Identity, Table};
+use daybook_catalog::{Column, Identity, QualifiedName, Table};
 use daybook_format::{Space, row};
 use daybook_query::{Expr, identifier, parse_expr, type_from};
 use daybook_store::Reader;
@@ -41,6 +41,7 @@ impl Editor<'_, '_> {
         definition: &ast::ColumnDef,
     ) -> Result<Vec<TableConstraint>> {
         let mut table = self.table(id);
+        let home = table.qualified_name();
         let name = identifier(&definition.name);
         names::check_not_value_word(&definition.name)?;
         check_column_name(&table, &name)?;
@@ -49,7 +50,7 @@ impl Editor<'_, '_> {
         let ty = serial.map_or_else(|| storable_type(&definition.data_type), Ok)?;
         let mut column = Column::new(name, ty);
         if serial.is_some() {
-            self.make_identity(&table.name, &mut column, Numbering::Serial, &[])?;
+            self.make_identity(&home, &mut column, Numbering::Serial, &[])?;
         }
         let (mut constraints, mut nullable) = (Vec::new(), false);
         for ast::ColumnOptionDef { name, option } in &definition.options {
@@ -58,7 +59,7 @@ impl Editor<'_, '_> {
                 ColumnOption::NotNull => column.not_null = true,
                 ColumnOption::Default(default) => {
                     check_no_default(&column)?;
-                    self.set_default(&mut column, default)?;
+                    self.set_default(&home.schema, &mut column, default)?;
                 }
                 ColumnOption::Generated {
                     generated_as,
@@ -67,7 +68,7 @@ impl Editor<'_, '_> {
                     ..
                 } => {
                     let options = sequence_options.as_deref().unwrap_or_default();
-                    self.make_identity(&table.name, &mut column, (*generated_as).into(), options)?;
+                    self.make_identity(&home, &mut column, (*generated_as).into(), options)?;
                 }
                 other => constraints.push(as_table_constraint(&definition.name, name, other)?),
             }
@@ -131,6 +132,7 @@ impl Editor<'_, '_> {
     ) -> Result<()> {
         use ast::AlterColumnOperation as Op;
         let mut table = self.table(id);
+        let home = table.qualified_name();
         let place = names::place(&table, &identifier(name))?;
         let is_primary =
             table.declared_primary_key().is_some_and(|key| key.places.contains(&place));
@@ -149,7 +151,7 @@ impl Editor<'_, '_> {
             Op::SetDefault { value } => {
                 self.release_sequence(&mut table, place)?;
                 self.catalog.put_relation(table.clone());
-                self.set_default(&mut table.columns[place], value)?;
+                self.set_default(&home.schema, &mut table.columns[place], value)?;
             }
             Op::DropDefault => {
                 column.default = None;
@@ -158,7 +160,7 @@ impl Editor<'_, '_> {
             Op::AddGenerated { generated_as, sequence_options } => {
                 let kind = generated_as.map_or(Numbering::ByDefault, Numbering::from);
                 let options = sequence_options.as_deref().unwrap_or_default();
-                self.make_identity(&table.name, column, kind, options)?;
+                self.make_identity(&home, column, kind, options)?;
                 column.not_null = false;
                 self.set_not_null(&mut table, place)?;
             }
@@ -182,9 +184,14 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    fn set_default(&mut self, column: &mut Column, default: &ast::Expr) -> Result<()> {
+    fn set_default(
+        &mut self,
+        schema: &str,
+        column: &mut Column,
+        default: &ast::Expr,
+    ) -> Result<()> {
         if let Some(name) = sequences::named_by_default(default) {
-            return self.take_sequence(column, name);
+            return self.take_sequence(schema, column, name);
         }
         self.definition_binder().expr_as(default, column.ty)?;
         column.default = Some(stored_text(default, parse_expr)?);
@@ -194,7 +201,7 @@ impl Editor<'_, '_> {
 
     fn make_identity(
         &mut self,
-        table: &str,
+        table: &QualifiedName,
         column: &mut Column,
         kind: Numbering,
         options: &[ast::SequenceOptions],
@@ -208,10 +215,17 @@ impl Editor<'_, '_> {
         if !(least..=greatest).contains(&start) {
             return Err(SqlError::invalid_parameter("START is out of range"));
         }
-        let stem = format!("{table}_{}", column.name);
-        let invented = || Ok(names::numbered(&stem, "seq", |name| self.is_taken(name)));
-        let name = name.map_or_else(invented, names::in_public)?;
-        self.check_free(&name)?;
+        let stem = format!("{}_{}", table.name, column.name);
+        let name = match name.map(names::split).transpose()? {
+            Some((Some(schema), _)) if schema != table.schema => {
+                return Err(sequences::apart_from_table());
+            }
+            Some((_, name)) => name,
+            None => {
+                names::numbered(&stem, "seq", |name| self.catalog.is_taken(&table.schema, name))
+            }
+        };
+        self.check_free(&table.schema, &name)?;
         let (always, is_serial) = (kind == Numbering::Always, kind == Numbering::Serial);
         let counter = self.new_counter()?;
         let identity = Identity {

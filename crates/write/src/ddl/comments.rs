@@ -17,7 +17,7 @@ impl Editor<'_, '_> {
     ) -> Result<()> {
         limits::check(text.map_or(0, str::len), MAX_DEFINITION_BYTES, "a comment", "bytes")?;
         let (mut table, place) = match kind {
-            CommentObject::Table => (Table::clone(names::table(&self.catalog, name)?), None),
+            CommentObject::Table => (Table::clone(self.table_named(name)?), None),
             CommentObject::Column => {
                 self.column_named(name).map(|(it, place)| (it, Some(place)))?
             }

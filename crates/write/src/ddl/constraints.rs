@@ -104,10 +104,10 @@ impl Editor<'_, '_> {
         let name = match name {
             Some(name) => given_name(&table, name)?,
             None => names::invent(&table, named_after, suffix, |name| {
-                self.is_taken(name) || has_constraint(&table, name)
+                self.catalog.is_taken(&table.schema, name) || has_constraint(&table, name)
             }),
         };
-        self.check_free(&name)?;
+        self.check_free(&table.schema, &name)?;
         if is_primary {
             if table.declared_primary_key().is_some() {
                 let name = &table.name;
@@ -220,7 +220,7 @@ impl Editor<'_, '_> {
         let timing = timing(characteristics.as_ref())?;
         let mut table = self.table(id);
         limits::check(table.foreign_keys.len() + 1, MAX_INDEXES, "a table", "foreign keys")?;
-        let parent = names::table(&self.catalog, foreign_table)?;
+        let parent = self.table_named(foreign_table)?;
         self.catalog.check(self.run.role, parent.id, &parent.name, Privileges::REFERENCES)?;
         let own = names::places(&table, columns.iter().map(identifier))?;
         let referred = names::places(parent, referred_columns.iter().map(identifier))?;

@@ -7,18 +7,16 @@ use sqlparser::ast::{self, TableConstraint};
 
 use super::{Editor, already_exists};
 use crate::errors::refuse_if;
-use crate::names;
 
 impl Editor<'_, '_> {
     pub(super) fn create_table(&mut self, create: &ast::CreateTable) -> Result<()> {
         check_clauses(create)?;
-        let name = names::in_public(&create.name)?;
-        self.require_create()?;
+        let name = self.to_create(&create.name)?;
         if self.is_taken(&name) {
-            return self.skip_if(create.if_not_exists, already_exists(&name));
+            return self.skip_if(create.if_not_exists, already_exists(&name.name));
         }
         let id = self.new_relation(&name)?;
-        self.catalog.put_relation(Table::new(id, name));
+        self.catalog.put_relation(Table { schema: name.schema, ..Table::new(id, name.name) });
         let mut constraints = Vec::new();
         for column in &create.columns {
             constraints.extend(self.add_column(id, column)?);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use daybook_catalog::{Catalog, Relation, View};
 use daybook_format::Space;
 use daybook_query::{Binder, Bound, ColumnUse, parse_query};
-use daybook_value::{Result, SqlError, SqlState, quote_identifier};
+use daybook_value::{Result, SqlError, SqlState};
 
 use super::Editor;
 use crate::dml::{bind_check, bind_default};
@@ -45,7 +45,7 @@ impl Editor<'_, '_> {
     ) -> Result<()> {
         while let Some(view) = views.pop() {
             if self.catalog.relation_by_id(view.id).is_some() {
-                self.cascade_to(&format!("view {}", view.name), change, cascade)?;
+                self.cascade_to(&format!("view {}", view.qualified_name()), change, cascade)?;
                 self.catalog.remove_relation(view.id);
                 views.extend(self.views_over(view.id));
             }
@@ -104,7 +104,7 @@ impl Editor<'_, '_> {
 
     /// Binds a query of the whole view, which must have the columns that it was declared with.
     pub(super) fn read(&self, catalog: &Catalog, view: &View) -> Result<Bound> {
-        let query = parse_query(&format!("SELECT * FROM public.{}", quote_identifier(&view.name)))?;
+        let query = parse_query(&format!("SELECT * FROM {}", view.qualified_name().quoted()))?;
         let mut binder = Binder::new(catalog, self.run.extensions, Vec::new());
         let plan = binder.query(&query)?;
         let is_kept = view.columns.iter().zip(plan.columns()).all(|(old, new)| old.admits(new.ty));

@@ -25,6 +25,9 @@ impl Editor<'_, '_> {
             ObjectType::Sequence => {
                 written.iter().try_for_each(|name| self.drop_sequence(name, if_exists, cascade))
             }
+            ObjectType::Schema => {
+                written.iter().try_for_each(|name| self.drop_schema(name, if_exists, cascade))
+            }
             ObjectType::Index => {
                 written.iter().try_for_each(|name| self.drop_index(name, if_exists, cascade))
             }
@@ -43,8 +46,8 @@ impl Editor<'_, '_> {
         let noun = if kind == ObjectType::Table { "table" } else { "view" };
         let mut dropped = Vec::new();
         for name in written {
-            let name = names::in_public(name)?;
-            let Some(relation) = self.catalog.relation(&name) else {
+            let name = self.existing(name, if_exists)?;
+            let Some(relation) = self.catalog.relation_named(&name) else {
                 let message = format!("{noun} \"{name}\" does not exist");
                 self.skip_if(if_exists, SqlError::new(SqlState::UNDEFINED_TABLE, message))?;
                 continue;
@@ -53,14 +56,23 @@ impl Editor<'_, '_> {
                 (relation, kind),
                 (Relation::Table(_), ObjectType::Table) | (Relation::View(_), ObjectType::View)
             ) {
-                return Err(names::wrong_kind(&name, &format!("a {noun}")));
+                return Err(names::wrong_kind(&name.name, &format!("a {noun}")));
             }
-            self.require_owner(relation.id(), &name)?;
+            self.require_right_to_drop(relation.id(), &name.name)?;
             dropped.push((relation.id(), format!("drop {noun} {name}")));
         }
+        self.remove_relations(&dropped, cascade)
+    }
+
+    /// Each comes with the change that removes it, for messages.
+    pub(super) fn remove_relations(
+        &mut self,
+        dropped: &[(Space, String)],
+        cascade: bool,
+    ) -> Result<()> {
         // All go first, because they may depend on each other.
         dropped.iter().for_each(|(id, _)| self.catalog.remove_relation(*id));
-        for (id, change) in &dropped {
+        for (id, change) in dropped {
             self.drop_references(|foreign| foreign.parent == *id, change, cascade)?;
             self.drop_views(self.views_over(*id), change, cascade)?;
         }
@@ -69,15 +81,15 @@ impl Editor<'_, '_> {
     }
 
     fn drop_index(&mut self, name: &ast::ObjectName, if_exists: bool, cascade: bool) -> Result<()> {
-        let name = names::in_public(name)?;
+        let name = self.existing(name, if_exists)?;
         let Some(table) = self.table_with_index(&name) else {
-            if self.catalog.relation(&name).is_some() {
-                return Err(names::wrong_kind(&name, "an index"));
+            if self.catalog.relation_named(&name).is_some() {
+                return Err(names::wrong_kind(&name.name, "an index"));
             }
             let message = format!("index \"{name}\" does not exist");
             return self.skip_if(if_exists, SqlError::new(SqlState::UNDEFINED_OBJECT, message));
         };
-        self.require_owner(table.id, &name)?;
+        self.require_right_to_drop(table.id, &name.name)?;
         match table.indexes.iter().find(|index| index.name == name && index.constraint.is_none()) {
             Some(index) => self.remove_index(table.id, index, cascade),
             None => {

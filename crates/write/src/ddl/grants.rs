@@ -1,6 +1,8 @@
-//! `GRANT` and `REVOKE` on tables, views and the schema, and changes of owner.
+//! `GRANT` and `REVOKE` on tables, views, schemas and the database, and changes of owner.
 
-use daybook_catalog::{Privileges, Relation, RoleId, bearers, spaces};
+use daybook_catalog::{
+    Privileges, QualifiedName, Relation, RoleId, SYSTEM_SCHEMAS, Schema, bearers, spaces,
+};
 use daybook_format::Space;
 use daybook_query::Edition;
 use daybook_value::{Result, SqlError, SqlState};
@@ -54,16 +56,30 @@ impl Editor<'_, '_> {
                 return self.grant_on_sequences(privileges, written);
             }
             (Direction::Grant, Some(ast::GrantObjects::AllSequencesInSchema { schemas })) => {
-                schemas.iter().try_for_each(require_public)?;
+                schemas
+                    .iter()
+                    .try_for_each(|name| self.schemas_called(direction, name).map(drop))?;
                 return self.grant_on_sequences(privileges, &[]);
             }
             _ => {}
         }
         for (relation, name) in self.objects(direction, objects)? {
             let is_revoke = direction == Direction::Revoke;
-            let changed = privileges_on(relation, privileges, direction)?;
-            let dropped =
-                self.catalog.access(relation).filter(|access| access.dropped_as.is_some());
+            let mut changed = self.privileges_on(relation, privileges, direction)?;
+            let schema = self.catalog.schema_by_id(relation).cloned();
+            let is_dropped = self.catalog.is_dropped(relation)
+                || schema.as_ref().is_some_and(|it| it.is_dropped);
+            if let Some(schema) = schema.filter(|_| changed.contains(Privileges::USAGE)) {
+                // Before cluster version 6 every role has it, and none can lose it.
+                if self.has_schemas()?
+                    || is_revoke && matches!(privileges, ast::Privileges::Actions(_))
+                {
+                    self.put_schema(schema)?;
+                } else {
+                    changed -= Privileges::USAGE;
+                }
+            }
+            let dropped = self.catalog.access(relation).filter(|_| is_dropped);
             if !self.catalog.owns(self.run.role, relation) {
                 let Some(access) = dropped else {
                     return Err(denied(format!("must be owner of {name}")));
@@ -80,7 +96,7 @@ impl Editor<'_, '_> {
             for &grantee in &grantees {
                 if is_revoke && grantee == access.owner {
                     refuse_if(is_live, "revoking from the owner")?;
-                    if changed.contains(Privileges::SELECT) {
+                    if changed.intersects(Privileges::SELECT | Privileges::USAGE) {
                         (access.owner, access.reads_as) = (RoleId::NOBODY, Some(access.reader()));
                     }
                 }
@@ -104,19 +120,57 @@ impl Editor<'_, '_> {
                 }
             }
             Some(ast::GrantObjects::AllTablesInSchema { schemas }) => {
-                schemas.iter().try_for_each(require_public)?;
-                found.extend(self.catalog.relations().map(|r| (r.id(), r.name().to_owned())));
-                if direction == Direction::Revoke {
-                    found.extend(self.dropped(direction));
+                for name in schemas {
+                    for schema in self.schemas_called(direction, name)? {
+                        if !schema.is_dropped {
+                            self.catalog.check_schema(self.run.role, schema, Privileges::USAGE)?;
+                            let live =
+                                self.catalog.relations().filter(|it| it.schema() == schema.name);
+                            found.extend(live.map(|it| (it.id(), it.qualified_name().to_string())));
+                        }
+                        if direction == Direction::Revoke || schema.is_dropped {
+                            let dropped = self
+                                .dropped(direction)
+                                .filter(|it| self.catalog.schema_of(it.0) == Some(schema));
+                            found.extend(dropped.map(|(id, name)| (id, name.to_string())));
+                        }
+                    }
                 }
             }
             Some(ast::GrantObjects::Schemas(schemas)) => {
-                schemas.iter().try_for_each(require_public)?;
-                found.push((spaces::PUBLIC_SCHEMA, "schema public".to_owned()));
+                for name in schemas {
+                    let named = self.schemas_called(direction, name)?;
+                    found.extend(named.iter().map(|it| (it.id, format!("schema {}", it.name))));
+                }
+            }
+            Some(ast::GrantObjects::Databases(databases)) => {
+                self.require_schemas()?;
+                for name in databases {
+                    if names::bare(name)? != "daybook" {
+                        let message = format!("database \"{}\" does not exist", names::bare(name)?);
+                        return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, message));
+                    }
+                    found.push((spaces::DATABASE, "database daybook".to_owned()));
+                }
             }
             _ => return Err(SqlError::unsupported("a grant on this kind of object")),
         }
         Ok(found)
+    }
+
+    /// Dropped ones count as dropped relations do.
+    fn schemas_called(
+        &self,
+        direction: Direction,
+        written: &ast::ObjectName,
+    ) -> Result<Vec<&Schema>> {
+        let name = names::bare(written)?;
+        refuse_if(SYSTEM_SCHEMAS.contains(&&*name), "a grant on a whole system schema")?;
+        let mut found = Vec::from_iter(self.catalog.schema(&name));
+        if found.is_empty() || direction == Direction::Revoke {
+            found.extend(self.catalog.dropped_schemas().filter(|it| it.name == name));
+        }
+        if found.is_empty() { Err(names::no_schema(&name)) } else { Ok(found) }
     }
 
     /// A name means the dropped relations that last had it if no live one has it now. A revoke
@@ -139,27 +193,61 @@ impl Editor<'_, '_> {
             }
             return Ok(vec![(*id, format!("daybook.{name}"))]);
         }
-        let name = names::in_public(written)?;
+        let name = self.live_or_dropped(direction, written)?;
         let mut found =
-            Vec::from_iter(self.catalog.relation(&name).map(|r| (r.id(), name.clone())));
+            Vec::from_iter(self.catalog.relation_named(&name).map(|r| (r.id(), name.to_string())));
         if found.is_empty() || direction == Direction::Revoke {
             let earlier = match direction {
                 Direction::Grant => Vec::new(),
-                Direction::Revoke => bearers(self.run.txn.snapshot(), &name)?,
+                Direction::Revoke => {
+                    bearers(self.run.txn.snapshot(), Some(&name.schema), &name.name)?
+                }
             };
             let has_had_it = |id| earlier.iter().any(|(bearer, _)| *bearer == id);
             let dropped = self.dropped(direction);
-            found.extend(dropped.filter(|(id, last_name)| *last_name == name || has_had_it(*id)));
+            let dropped = dropped.filter(|(id, last_name)| *last_name == name || has_had_it(*id));
+            found.extend(dropped.map(|(id, name)| (id, name.to_string())));
         }
         if found.is_empty() { Err(names::no_relation(&name)) } else { Ok(found) }
     }
 
+    /// A bare name that nothing on the path has today is looked for among the dropped relations.
+    fn live_or_dropped(
+        &self,
+        direction: Direction,
+        written: &ast::ObjectName,
+    ) -> Result<QualifiedName> {
+        let (schema, bare) = names::split(written)?;
+        // A revoke may mean a name from before its schema was renamed.
+        let may_be_gone = direction == Direction::Revoke
+            || self.catalog.dropped_schemas().any(|it| Some(&it.name) == schema.as_ref());
+        let name = self.existing(written, may_be_gone)?;
+        if schema.is_some() || self.is_taken(&name) {
+            return Ok(name);
+        }
+        for schema in self.run.extensions.search_path().iter() {
+            let name = QualifiedName::new(schema, &bare);
+            if self.dropped(direction).any(|(_, last)| last == name)
+                || direction == Direction::Revoke
+                    && !bearers(self.run.txn.snapshot(), Some(schema), &bare)?.is_empty()
+            {
+                return Ok(name);
+            }
+        }
+        Err(names::no_relation(bare))
+    }
+
     /// A grant covers those that the current role owns. A revoke covers them all, or fails.
-    fn dropped(&self, direction: Direction) -> impl Iterator<Item = (Space, String)> {
+    fn dropped(&self, direction: Direction) -> impl Iterator<Item = (Space, QualifiedName)> {
         let covered = self.catalog.accesses().filter(move |(id, _)| {
             direction == Direction::Revoke || self.catalog.owns(self.run.role, *id)
         });
-        covered.filter_map(|(id, access)| Some((id, access.dropped_as.clone()?)))
+        covered.filter_map(|(id, access)| {
+            Some((
+                id,
+                QualifiedName::new(&self.catalog.schema_of(id)?.name, access.dropped_as.as_ref()?),
+            ))
+        })
     }
 
     pub(super) fn grantee(&self, grantee: &ast::Grantee) -> Result<RoleId> {
@@ -182,8 +270,14 @@ impl Editor<'_, '_> {
             ast::Owner::Ident(name) => self.role(name)?.id,
             _ => self.run.role,
         };
-        if !self.catalog.inherits(self.run.role, owner) {
-            self.require_superuser("give a relation to a role that one is not a member of")?;
+        self.require_membership(owner)?;
+        // Earlier releases let any role be given a relation in the first schema.
+        if let Some(schema) = self.catalog.schema_of(relation.id())
+            && schema.id != spaces::PUBLIC_SCHEMA
+            && owner != self.catalog.owner(relation.id())
+            && !self.catalog.is_superuser(self.run.role)
+        {
+            self.catalog.check_schema(owner, schema, Privileges::CREATE)?;
         }
         if relation.as_view().is_some() && self.catalog.is_superuser(owner) {
             self.require_superuser("give a view to a superuser")?;
@@ -208,48 +302,49 @@ impl Editor<'_, '_> {
         self.follow_up().everywhere = true;
         Ok(())
     }
-}
 
-fn require_public(schema: &ast::ObjectName) -> Result<()> {
-    match names::bare(schema)?.as_str() {
-        "public" => Ok(()),
-        "daybook" | "pg_catalog" => Err(SqlError::unsupported("a grant on a whole system schema")),
-        other => Err(names::no_schema(other)),
-    }
-}
-
-fn privileges_on(
-    relation: Space,
-    privileges: &ast::Privileges,
-    direction: Direction,
-) -> Result<Privileges> {
-    let possible = match relation {
-        spaces::PUBLIC_SCHEMA => Privileges::CREATE,
-        system if system < spaces::FIRST_USER => Privileges::SELECT,
-        _ => Privileges::ON_TABLE,
-    };
-    let ast::Privileges::Actions(actions) = privileges else { return Ok(possible) };
-    actions.iter().try_fold(Privileges::empty(), |named, action| {
-        let privilege = match action {
-            ast::Action::Select { columns: None } => Privileges::SELECT,
-            ast::Action::Insert { columns: None } => Privileges::INSERT,
-            ast::Action::Update { columns: None } => Privileges::UPDATE,
-            ast::Action::Delete => Privileges::DELETE,
-            ast::Action::Truncate => Privileges::TRUNCATE,
-            ast::Action::References { columns: None } => Privileges::REFERENCES,
-            ast::Action::Create { obj_type: None } => Privileges::CREATE,
-            // Every role has it, and none can lose it.
-            ast::Action::Usage
-                if (relation, direction) == (spaces::PUBLIC_SCHEMA, Direction::Grant) =>
-            {
-                Privileges::empty()
-            }
-            other => return Err(SqlError::unsupported(format_args!("the privilege {other}"))),
+    fn privileges_on(
+        &self,
+        relation: Space,
+        privileges: &ast::Privileges,
+        direction: Direction,
+    ) -> Result<Privileges> {
+        let possible = match relation {
+            spaces::DATABASE => Privileges::CREATE,
+            _ if self.catalog.schema_by_id(relation).is_some() => Privileges::ON_SCHEMA,
+            system if system < spaces::FIRST_USER => Privileges::SELECT,
+            _ => Privileges::ON_TABLE,
         };
-        if !possible.contains(privilege) {
-            let message = format!("invalid privilege type {action} for this object");
-            return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message));
-        }
-        Ok(named | privilege)
-    })
+        let ast::Privileges::Actions(actions) = privileges else {
+            if (relation, direction) == (spaces::DATABASE, Direction::Revoke) {
+                return Err(SqlError::unsupported("revoking CONNECT, as REVOKE ALL would,")
+                    .with_hint("Revoke CREATE, or use ALTER ROLE ... NOLOGIN."));
+            }
+            return Ok(possible);
+        };
+        actions.iter().try_fold(Privileges::empty(), |named, action| {
+            let privilege = match action {
+                ast::Action::Select { columns: None } => Privileges::SELECT,
+                ast::Action::Insert { columns: None } => Privileges::INSERT,
+                ast::Action::Update { columns: None } => Privileges::UPDATE,
+                ast::Action::Delete => Privileges::DELETE,
+                ast::Action::Truncate => Privileges::TRUNCATE,
+                ast::Action::References { columns: None } => Privileges::REFERENCES,
+                ast::Action::Create { obj_type: None } => Privileges::CREATE,
+                ast::Action::Usage => Privileges::USAGE,
+                // Every role has it, and none can lose it.
+                ast::Action::Connect
+                    if (relation, direction) == (spaces::DATABASE, Direction::Grant) =>
+                {
+                    Privileges::empty()
+                }
+                other => return Err(SqlError::unsupported(format_args!("the privilege {other}"))),
+            };
+            if !possible.contains(privilege) {
+                let message = format!("invalid privilege type {action} for this object");
+                return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message));
+            }
+            Ok(named | privilege)
+        })
+    }
 }

@@ -42,7 +42,7 @@ impl Editor<'_, '_> {
             SqlError::unsupported("this change of an identity")
                 .with_hint("Give RESTART, SET GENERATED or DROP IDENTITY a statement of its own.")
         })?;
-        let mut table = self.table(names::table(&self.catalog, &table)?.id);
+        let mut table = self.table(self.table_named(&table)?.id);
         self.require_owner(table.id, &table.name)?;
         let place = names::place(&table, &identifier(&column))?;
         let column = &mut table.columns[place];

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use daybook_catalog::{Constraint, Index, Table};
+use daybook_catalog::{Constraint, Index, QualifiedName, Table};
 use daybook_format::Space;
 use daybook_query::identifier;
 use daybook_store::Reader;
@@ -115,7 +115,7 @@ impl Editor<'_, '_> {
             let message = "CREATE INDEX CONCURRENTLY cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        let table = Table::clone(names::table(&self.catalog, table_name)?);
+        let table = Table::clone(self.table_named(table_name)?);
         self.require_owner(table.id, &table.name)?;
         let (unique, concurrently) = (*unique, *concurrently);
         let wanted = Wanted { unique, concurrently, ..Wanted::over(&table, columns)? };
@@ -128,9 +128,11 @@ impl Editor<'_, '_> {
             return self.resume_build(table, space, &wanted);
         }
         let name = name.unwrap_or_else(|| {
-            names::invent(&table, &wanted.columns, "idx", |name| self.is_taken(name))
+            names::invent(&table, &wanted.columns, "idx", |name| {
+                self.catalog.is_taken(&table.schema, name)
+            })
         });
-        if self.is_taken(&name) {
+        if self.catalog.is_taken(&table.schema, &name) {
             return self.skip_if(*if_not_exists, already_exists(&name));
         }
         names::check_new(&name)?;
@@ -200,12 +202,12 @@ impl Editor<'_, '_> {
         operation: &ast::AlterIndexOperation,
     ) -> Result<()> {
         let ast::AlterIndexOperation::RenameIndex { index_name } = operation;
-        let (old, new) = (names::in_public(name)?, names::bare(index_name)?);
+        let (old, new) = (self.existing(name, false)?, names::bare(index_name)?);
         let mut table = self.table_with_index(&old).ok_or_else(|| names::no_relation(&old))?;
-        self.require_owner(table.id, &old)?;
-        self.check_free(&new)?;
+        self.require_owner(table.id, &old.name)?;
+        self.check_free(&old.schema, &new)?;
         let indexes = table.indexes.iter_mut().map(|index| &mut index.name);
-        for name in indexes.chain([&mut table.key_name]).filter(|name| **name == old) {
+        for name in indexes.chain([&mut table.key_name]).filter(|name| **name == old.name) {
             name.clone_from(&new);
         }
         self.catalog.put_relation(table);
@@ -213,8 +215,13 @@ impl Editor<'_, '_> {
     }
 
     /// A copy of the table whose index or key has this name.
-    pub(super) fn table_with_index(&self, name: &str) -> Option<Table> {
-        let keyed = || self.catalog.tables().find(|t| !t.key.is_empty() && t.key_name == name);
-        self.catalog.index(name).map(|(table, _)| table).or_else(keyed).map(|t| Table::clone(t))
+    pub(super) fn table_with_index(
+        &self,
+        QualifiedName { schema, name }: &QualifiedName,
+    ) -> Option<Table> {
+        let table = self.catalog.table_with_part(schema, name)?;
+        let has_it =
+            table.key_name == *name || table.indexes.iter().any(|index| index.name == *name);
+        has_it.then(|| Table::clone(table))
     }
 }

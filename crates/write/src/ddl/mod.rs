@@ -17,10 +17,12 @@ mod drop;
 mod grants;
 mod identities;
 mod indexes;
+mod lookup;
 mod past_entries;
 mod retype;
 mod roles;
 mod room;
+mod schemas;
 mod sequences;
 mod truncate;
 mod validate;
@@ -28,9 +30,9 @@ mod views;
 
 use std::fmt::Display;
 
-use daybook_catalog::{Catalog, Privileges, Relation, Table, spaces};
+use daybook_catalog::{Catalog, QualifiedName, Relation, RoleId, Table};
 use daybook_format::Space;
-use daybook_query::{Binder, Carried, Purpose, is_catalog_name};
+use daybook_query::{Binder, Carried, Purpose};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast::{self, Statement};
 
@@ -58,6 +60,7 @@ pub(crate) fn command(statement: &Statement) -> Option<&'static str> {
         Statement::Drop { object_type: Kind::Role | Kind::User | Kind::Group, .. } => "DROP ROLE",
         Statement::CreateSequence { .. } => "CREATE SEQUENCE",
         Statement::Drop { object_type: Kind::Sequence, .. } => "DROP SEQUENCE",
+        Statement::Drop { object_type: Kind::Schema, .. } => "DROP SCHEMA",
         Statement::Comment { .. } => "COMMENT",
         Statement::Truncate(_) => "TRUNCATE TABLE",
         Statement::Grant(_) => "GRANT",
@@ -149,6 +152,9 @@ impl Editor<'_, '_> {
                 self.comment(*object_type, object_name, comment.as_deref())
             }
             Statement::Call(_) if let Some(carried) = Carried::of(statement) => match carried.tag {
+                _ if carried.sets_schema() => self.set_schema(&carried),
+                "CREATE SCHEMA" => self.create_schema(&carried),
+                "ALTER SCHEMA" => self.alter_schema(&carried),
                 "ALTER TABLE" => self.alter_identity(&carried),
                 "ALTER SEQUENCE" => self.alter_sequence(&carried),
                 _ => dml::set_constraints(self.run, self.before, &carried),
@@ -186,42 +192,29 @@ impl Editor<'_, '_> {
         Err(denied(format!("must be owner of relation {name}")))
     }
 
-    fn require_create(&self) -> Result<()> {
-        if self.catalog.allows(self.run.role, spaces::PUBLIC_SCHEMA, Privileges::CREATE) {
+    /// A schema's owner may drop whatever is in it.
+    fn require_right_to_drop(&self, id: Space, name: &str) -> Result<()> {
+        let owns_schema =
+            self.catalog.schema_of(id).is_some_and(|it| self.catalog.owns(self.run.role, it.id));
+        if owns_schema { Ok(()) } else { self.require_owner(id, name) }
+    }
+
+    fn require_membership(&self, owner: RoleId) -> Result<()> {
+        if self.catalog.inherits(self.run.role, owner) {
             return Ok(());
         }
-        Err(denied("permission denied for schema public"))
-    }
-
-    /// Tables, views, indexes and sequences share their names.
-    fn is_taken(&self, name: &str) -> bool {
-        let has_part = |table: &Table| {
-            table.key_name == name
-                || table.indexes.iter().any(|index| index.name == name)
-                || table
-                    .columns
-                    .iter()
-                    .any(|column| table.sequence_name(column).as_deref() == Some(name))
-        };
-        self.catalog.relation(name).is_some() || self.catalog.tables().any(|t| has_part(t))
-    }
-
-    fn check_free(&self, name: &str) -> Result<()> {
-        names::check_new(name)?;
-        if is_catalog_name(self.run.extensions, name) {
-            let message = format!("\"{name}\" is the name of a system catalog");
-            return Err(SqlError::new(SqlState::RESERVED_NAME, message));
-        }
-        if self.is_taken(name) { Err(already_exists(name)) } else { Ok(()) }
+        self.require_superuser("give a relation or a schema to a role that one is not a member of")
     }
 
     /// The id of a new table or view, which the current role owns.
-    fn new_relation(&mut self, name: &str) -> Result<Space> {
-        self.check_free(name)?;
+    fn new_relation(&mut self, name: &QualifiedName) -> Result<Space> {
+        self.check_free(&name.schema, &name.name)?;
         let count = self.catalog.relations().count() + 1;
         limits::check(count, MAX_RELATIONS, "a cluster", "tables and views")?;
         let id = self.new_space()?;
-        self.catalog.access_mut(id).owner = self.run.role;
+        let schema = names::schema(&self.catalog, &name.schema)?.id;
+        let access = self.catalog.access_mut(id);
+        (access.owner, access.schema) = (self.run.role, schema);
         Ok(id)
     }
 
@@ -232,7 +225,7 @@ impl Editor<'_, '_> {
 
     fn rename_relation(&mut self, relation: &Relation, new: &ast::ObjectName) -> Result<()> {
         let name = names::bare(new)?;
-        self.check_free(&name)?;
+        self.check_free(relation.schema(), &name)?;
         self.record_as_source(relation);
         let mut relation = relation.clone();
         relation.rename(name);

@@ -178,11 +178,14 @@ impl Editor<'_, '_> {
             let message = "the current user and the administrator cannot be dropped";
             return Err(SqlError::new(SqlState::OBJECT_IN_USE, message));
         }
-        if let Some(owned) = self.catalog.relations().find(|r| self.catalog.owner(r.id()) == id) {
+        let relation = self.catalog.relations().find(|it| self.catalog.owner(it.id()) == id);
+        let schema = self.catalog.schemas().find(|it| self.catalog.owner(it.id) == id);
+        let relation = relation.map(|it| it.qualified_name().to_string());
+        if let Some(owned) = relation.or(schema.map(|it| format!("schema {}", it.name))) {
             let message =
                 format!("role \"{name}\" cannot be dropped because some objects depend on it");
             return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                .with_detail(format!("owner of {}", owned.name())));
+                .with_detail(format!("owner of {owned}")));
         }
         forget(&mut self.catalog, id);
         keys::set(self.run.txn, id.password_key(), None)?;

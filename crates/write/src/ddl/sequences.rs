@@ -3,7 +3,9 @@
 //! One made by `CREATE SEQUENCE` gives no values until a column takes it as its default. It then
 //! becomes that column's identity, under the same name.
 
-use daybook_catalog::{Column, Identity, Relation, Sequence, Table};
+use daybook_catalog::{
+    Access, Column, Identity, QualifiedName, Relation, Sequence, Table, name_in_text,
+};
 use daybook_format::Space;
 use daybook_query::{Carried, identifier};
 use daybook_value::{Result, SqlError, SqlState, Type};
@@ -79,13 +81,16 @@ pub(super) fn named_by_default(default: &ast::Expr) -> Option<&str> {
 }
 
 /// Reads a name that was given as text.
-fn name_in(text: &str) -> Result<String> {
-    let parts = match daybook_query::parse_expr(text)? {
-        ast::Expr::Identifier(name) => vec![name],
-        ast::Expr::CompoundIdentifier(parts) => parts,
-        _ => return Err(names::no_relation(text)),
-    };
-    names::in_public(&parts.into())
+fn name_in(text: &str) -> Result<ast::ObjectName> {
+    let (schema, name) = name_in_text(text).ok_or_else(|| names::no_relation(text))?;
+    Ok(Vec::from_iter(schema.into_iter().chain([name]).map(|it| ast::Ident::with_quote('"', it)))
+        .into())
+}
+
+pub(super) fn apart_from_table() -> SqlError {
+    SqlError::unsupported("a sequence in another schema than its table").with_hint(
+        "Create it in the table's schema, or move it there with ALTER SEQUENCE ... SET SCHEMA.",
+    )
 }
 
 /// Reads what follows `RESTART`.
@@ -144,17 +149,17 @@ impl Editor<'_, '_> {
         if_not_exists: bool,
         options: &[SequenceOptions],
     ) -> Result<()> {
-        self.require_create()?;
-        let name = names::in_public(name)?;
-        if self.is_taken(&name) || self.sequence_in_use(&name).is_some() {
-            return self.skip_if(if_not_exists, already_exists(&name));
+        let name = self.to_create(name)?;
+        if self.is_taken(&name) {
+            return self.skip_if(if_not_exists, already_exists(&name.name));
         }
         let (start, increment, owner) = read_options(options)?;
-        let owned_by = owner.map(|column| self.cell_named(column)).transpose()?;
+        let owned_by = owner.map(|column| self.cell_named(&name.schema, column)).transpose()?;
         let id = self.new_relation(&name)?;
+        let QualifiedName { schema, name } = name;
         self.catalog.put_relation(Sequence {
             id,
-            schema: daybook_catalog::PUBLIC.into(),
+            schema,
             name,
             start,
             increment,
@@ -169,14 +174,14 @@ impl Editor<'_, '_> {
             let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
             Ok((if_exists, parser.parse_object_name(false)?, change(parser)?))
         })?;
-        let name = names::in_public(&name)?;
-        if self.catalog.relation(&name).is_none() && self.sequence_in_use(&name).is_none() {
+        let name = self.existing(&name, if_exists)?;
+        if self.catalog.relation_named(&name).is_none() && self.sequence_in_use(&name).is_none() {
             return self.skip_if(if_exists, names::no_relation(&name));
         }
         self.change_sequence(&name, change)
     }
 
-    pub(super) fn change_sequence(&mut self, name: &str, change: Change) -> Result<()> {
+    pub(super) fn change_sequence(&mut self, name: &QualifiedName, change: Change) -> Result<()> {
         match (change, self.own_sequence(name)?) {
             (Change::Type, _) => Ok(()),
             (Change::Restart(value), found) => {
@@ -190,13 +195,13 @@ impl Editor<'_, '_> {
                 self.rename_relation(&sequence.into(), &vec![new].into())
             }
             (Change::Rename(new), Found::InUse(mut table, place)) => {
-                self.check_free(&identifier(&new))?;
+                self.check_free(&table.schema, &identifier(&new))?;
                 table.columns[place].sequence = Some(identifier(&new));
                 self.catalog.put_relation(*table);
                 Ok(())
             }
             (Change::OwnedBy(column), Found::Unused(sequence)) => {
-                let owned_by = Some(self.cell_named(&column)?);
+                let owned_by = Some(self.cell_named(&name.schema, &column)?);
                 self.catalog.put_relation(Sequence { owned_by, ..sequence });
                 Ok(())
             }
@@ -225,7 +230,7 @@ impl Editor<'_, '_> {
         if_exists: bool,
         cascade: bool,
     ) -> Result<()> {
-        let name = names::in_public(name)?;
+        let name = self.existing(name, if_exists)?;
         match self.own_sequence(&name) {
             Ok(Found::Unused(sequence)) => self.catalog.remove_relation(sequence.id),
             Ok(Found::InUse(mut table, place)) => {
@@ -256,12 +261,20 @@ impl Editor<'_, '_> {
             return Err(SqlError::unsupported("this privilege on a sequence")
                 .with_hint("Only the owner of its table may call setval."));
         }
-        written.iter().try_for_each(|name| self.own_sequence(&names::in_public(name)?).map(drop))
+        written
+            .iter()
+            .try_for_each(|name| self.own_sequence(&self.existing(name, false)?).map(drop))
     }
 
     /// Makes the sequence that a default names this column's identity.
-    pub(super) fn take_sequence(&mut self, column: &mut Column, name: &str) -> Result<()> {
-        let Found::Unused(sequence) = self.own_sequence(&name_in(name)?)? else {
+    pub(super) fn take_sequence(
+        &mut self,
+        schema: &str,
+        column: &mut Column,
+        name: &str,
+    ) -> Result<()> {
+        let Found::Unused(sequence) = self.own_sequence(&self.existing(&name_in(name)?, false)?)?
+        else {
             return Err(SqlError::unsupported("a sequence that two columns share")
                 .with_hint("Give each column an identity, with its own START WITH."));
         };
@@ -269,6 +282,9 @@ impl Editor<'_, '_> {
             !column.ty.is_integer(),
             "nextval as the default of a column that is no integer",
         )?;
+        if sequence.schema != schema {
+            return Err(apart_from_table());
+        }
         let Sequence { id, schema: _, name, start, increment, restart, owned_by } = sequence;
         let is_unowned = owned_by.is_none();
         self.catalog.remove_relation(id);
@@ -297,10 +313,11 @@ impl Editor<'_, '_> {
             last_reserved(&*self.run.txn, identity)?.map(|it| it.saturating_add(increment));
         let owned_by = (!identity.is_unowned).then_some((table.id, column.cell));
         let id = self.new_space()?;
-        self.catalog.access_mut(id).owner = self.catalog.owner(table.id);
+        let Access { owner, schema, .. } = *self.catalog.access_mut(table.id);
+        *self.catalog.access_mut(id) = Access { schema, ..Access::owned_by(owner) };
         self.catalog.put_relation(Sequence {
             id,
-            schema: daybook_catalog::PUBLIC.into(),
+            schema: table.schema.clone(),
             name,
             start,
             increment,
@@ -329,7 +346,7 @@ impl Editor<'_, '_> {
     pub(super) fn restart_unused_sequences(&mut self, table: Space) -> Result<()> {
         let owned = self.catalog.relations().filter_map(|relation| match relation {
             Relation::Sequence(it) if it.owned_by.is_some_and(|(id, _)| id == table) => {
-                Some(it.name.clone())
+                Some(relation.qualified_name())
             }
             _ => None,
         });
@@ -339,15 +356,18 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    fn cell_named(&self, name: &ast::ObjectName) -> Result<(Space, u16)> {
+    fn cell_named(&self, schema: &str, name: &ast::ObjectName) -> Result<(Space, u16)> {
         let (table, place) = self.column_named(name)?;
         self.require_owner(table.id, &table.name)?;
+        if table.schema != schema {
+            return Err(apart_from_table());
+        }
         Ok((table.id, table.columns[place].cell))
     }
 
     /// As `setval`. Unless `is_called`, the next value is `value` itself.
     pub(super) fn set_sequence(&mut self, name: &str, value: i64, is_called: bool) -> Result<()> {
-        let found = self.own_sequence(&name_in(name)?)?;
+        let found = self.own_sequence(&self.existing(&name_in(name)?, false)?)?;
         let increment = match &found {
             Found::Unused(sequence) => sequence.increment,
             Found::InUse(table, place) => {
@@ -374,28 +394,27 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    fn own_sequence(&self, name: &str) -> Result<Found> {
-        let (id, found) = match (self.catalog.relation(name), self.sequence_in_use(name)) {
+    fn own_sequence(&self, name: &QualifiedName) -> Result<Found> {
+        let (id, found) = match (self.catalog.relation_named(name), self.sequence_in_use(name)) {
             (Some(Relation::Sequence(it)), _) => (it.id, Found::Unused(Sequence::clone(it))),
             (_, Some((table, place))) => (table.id, Found::InUse(Box::new(table.clone()), place)),
-            (Some(_), None) => return Err(names::wrong_kind(name, "a sequence")),
+            (Some(_), None) => return Err(names::wrong_kind(&name.name, "a sequence")),
             (None, None) => return Err(names::no_relation(name)),
         };
-        self.require_owner(id, name).map(|()| found)
+        self.require_owner(id, &name.name).map(|()| found)
     }
 
-    pub(super) fn sequence_in_use(&self, name: &str) -> Option<(&Table, usize)> {
-        self.catalog.tables().find_map(|table| {
-            let has_it = |column| table.sequence_name(column).is_some_and(|own| own == name);
-            Some((&**table, table.columns.iter().position(has_it)?))
-        })
+    pub(super) fn sequence_in_use(&self, name: &QualifiedName) -> Option<(&Table, usize)> {
+        let table = self.catalog.table_with_part(&name.schema, &name.name)?;
+        let has_it = |column| table.sequence_name(column).is_some_and(|own| own == name.name);
+        Some((&**table, table.columns.iter().position(has_it)?))
     }
 
     /// The table and place of `table.column`.
     pub(super) fn column_named(&self, name: &ast::ObjectName) -> Result<(Table, usize)> {
         let mut table = name.clone();
         let column = table.0.pop().and_then(|last| last.as_ident().map(identifier));
-        let table = names::table(&self.catalog, &table)?;
+        let table = self.table_named(&table)?;
         Ok((Table::clone(table), names::place(table, &column.unwrap_or_default())?))
     }
 }

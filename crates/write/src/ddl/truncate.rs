@@ -13,7 +13,6 @@ use sqlparser::ast;
 
 use super::Editor;
 use crate::errors::{refuse_if, write_error};
-use crate::names;
 
 /// A table with more rows, or more bytes of them, is moved.
 const SMALL_ROWS: usize = 1000;
@@ -33,8 +32,7 @@ impl Editor<'_, '_> {
         else {
             return Err(SqlError::unsupported("this form of TRUNCATE"));
         };
-        let named =
-            table_names.iter().map(|named| Ok(names::table(&self.catalog, &named.name)?.id));
+        let named = table_names.iter().map(|named| Ok(self.table_named(&named.name)?.id));
         let named = named.collect::<Result<_>>()?;
         for id in self.with_children(named, *cascade == Some(ast::CascadeOption::Cascade))? {
             self.outcome.emptied.push(id);

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use daybook_catalog::{Relation, Source, View, ViewColumn};
+use daybook_catalog::{
+    PUBLIC, Privileges, QualifiedName, Relation, SearchPath, Source, View, ViewColumn,
+};
 use daybook_format::Space;
 use daybook_query::{Binder, Edition, identifier, is_catalog_name, parse_query, shown_definition};
-use daybook_value::{Reading, Result, SqlError, SqlState, quote_identifier};
+use daybook_value::{Reading, Result, SqlError, SqlState};
 use sqlparser::ast;
 
 use super::{Editor, already_exists, stored_text};
@@ -40,11 +42,10 @@ impl Editor<'_, '_> {
         };
         let is_plain = renames.iter().all(|c| c.data_type.is_none() && c.options.is_none());
         refuse_if(!is_plain || !cluster_by.is_empty(), "a view option")?;
-        let name = names::in_public(name)?;
-        self.require_create()?;
-        let replaced = self.catalog.relation(&name).filter(|_| *or_replace).cloned();
+        let name = self.to_create(name)?;
+        let replaced = self.catalog.relation_named(&name).filter(|_| *or_replace).cloned();
         if replaced.is_none() && self.is_taken(&name) {
-            return self.skip_if(*if_not_exists, already_exists(&name));
+            return self.skip_if(*if_not_exists, already_exists(&name.name));
         }
         let sql = stored_text(query, parse_query)?;
         // A definition that is only given again keeps its meaning, and so its types.
@@ -66,6 +67,9 @@ impl Editor<'_, '_> {
             reading = old.reading;
         }
         let (mut columns, read) = self.bind_view(query, reading)?;
+        for schema in read.iter().filter_map(|&id| self.catalog.schema_of(id)) {
+            self.catalog.check_schema(self.run.role, schema, Privileges::USAGE)?;
+        }
         rename_columns(&mut columns, renames)?;
         let was_replaced = replaced.is_some();
         if was_replaced {
@@ -100,9 +104,9 @@ impl Editor<'_, '_> {
         self.catalog.access_mut(id).reads_as = None;
         let mut view = View {
             id,
-            schema: daybook_catalog::PUBLIC.into(),
-            path: Default::default(),
-            name,
+            schema: name.schema.clone(),
+            name: name.name.clone(),
+            path: self.path_to(&sources)?,
             sql,
             zone: self.zone(),
             reading,
@@ -115,13 +119,24 @@ impl Editor<'_, '_> {
             earlier_sources,
         };
         self.catalog.put_relation(view.clone());
-        view.lineage = self.lineage(&view.name)?;
+        self.fix_classes(&mut view)?;
+        view.lineage = self.lineage(&name)?;
         // Digests go through the views beneath, which may have been replaced since they were stored.
         if let Some(same) = same.filter(|_| view.lineage.starts_with(&until_now)) {
             view.lineage.iter_mut().zip(&same.lineage).for_each(|(new, stored)| *new = *stored);
         }
         self.catalog.put_relation(view);
         Ok(())
+    }
+
+    /// As much of the statement's path as a view needs, to find the same again.
+    fn path_to(&self, sources: &[Source]) -> Result<SearchPath> {
+        let is_needed = |schema: &&str| {
+            *schema == "information_schema" || sources.iter().any(|it| it.schema == *schema)
+        };
+        let needed = self.run.extensions.search_path().iter().filter(is_needed);
+        let is_plain = needed.clone().all(|schema| schema == PUBLIC) || !self.has_schemas()?;
+        Ok(if is_plain { SearchPath::default() } else { needed.collect() })
     }
 
     /// It keeps its stored text, so that its grants go on covering its past.
@@ -134,8 +149,8 @@ impl Editor<'_, '_> {
     }
 
     /// Of a stored view, as a reader would bind it.
-    fn lineage(&self, name: &str) -> Result<Vec<u64>> {
-        let query = parse_query(&format!("SELECT * FROM public.{}", quote_identifier(name)))?;
+    fn lineage(&self, name: &QualifiedName) -> Result<Vec<u64>> {
+        let query = parse_query(&format!("SELECT * FROM {}", name.quoted()))?;
         Ok(Binder::new(&self.catalog, self.run.extensions, Vec::new()).query(&query)?.lineage())
     }
 
@@ -188,12 +203,12 @@ impl Editor<'_, '_> {
     pub(super) fn alter_view(&mut self, alter: &ast::AlterView) -> Result<()> {
         let ast::AlterView { materialized, name, if_exists, operation } = alter;
         refuse_if(*materialized, "a materialized view")?;
-        let name = names::in_public(name)?;
-        let Some(view) = self.catalog.relation(&name).cloned() else {
+        let name = self.existing(name, *if_exists)?;
+        let Some(view) = self.catalog.relation_named(&name).cloned() else {
             return self.skip_if(*if_exists, names::no_relation(&name));
         };
-        view.as_view().ok_or_else(|| names::wrong_kind(&name, "a view"))?;
-        self.require_owner(view.id(), &name)?;
+        view.as_view().ok_or_else(|| names::wrong_kind(&name.name, "a view"))?;
+        self.require_owner(view.id(), &name.name)?;
         match operation {
             ast::AlterViewOperation::RenameTo { new_name } => self.rename_relation(&view, new_name),
             ast::AlterViewOperation::OwnerTo(owner) => self.change_owner(&view, owner),

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use daybook_catalog::{Catalog, ForeignKey, Table, Timing};
+use daybook_catalog::{Catalog, ForeignKey, Privileges, Table, Timing};
 use daybook_format::Space;
 use daybook_query::Carried;
 use daybook_value::{Result, SqlError, SqlState};
@@ -47,12 +47,13 @@ impl Link {
 #[derive(Clone, Debug, Default)]
 pub struct DeferredModes {
     all: Option<bool>,
-    named: BTreeMap<String, bool>,
+    /// By table and name.
+    named: BTreeMap<(Space, String), bool>,
 }
 
 impl DeferredModes {
-    fn defers(&self, foreign: &ForeignKey) -> bool {
-        let said = self.named.get(&foreign.name).copied().or(self.all);
+    fn defers(&self, child: &Table, foreign: &ForeignKey) -> bool {
+        let said = self.named.get(&(child.id, foreign.name.clone())).copied().or(self.all);
         !foreign.timing.is_fixed() && said.unwrap_or(foreign.timing == Timing::InitiallyDeferred)
     }
 }
@@ -79,7 +80,7 @@ impl Deferred {
     /// Takes a violation for later, if its constraint is deferred.
     pub(super) fn accepts(&self, child: &Table, foreign: &ForeignKey, parent_key: &[u8]) -> bool {
         let mut state = self.0.lock();
-        let defers = state.modes.defers(foreign);
+        let defers = state.modes.defers(child, foreign);
         if defers {
             let keys = state.missing.entry(Link::of(child, foreign)).or_default();
             keys.insert(parent_key[Space::PREFIX_BYTES..].to_vec());
@@ -90,20 +91,20 @@ impl Deferred {
 
 /// Tests all that was deferred. Call it before the commit.
 pub fn check_deferred(run: &Execution<'_>, catalog: &Catalog) -> Result<()> {
-    check(run, catalog, |_| true)
+    check(run, catalog, |_, _| true)
 }
 
 fn check(
     run: &Execution<'_>,
     catalog: &Catalog,
-    is_due: impl Fn(&ForeignKey) -> bool,
+    is_due: impl Fn(&Table, &ForeignKey) -> bool,
 ) -> Result<()> {
     let missing = run.drawn.deferred.0.lock().missing.clone();
     for (link, keys) in missing {
         run.env().check()?;
         let Some(child) = catalog.table_by_id(link.child) else { continue };
         for foreign in
-            child.foreign_keys.iter().filter(|it| is_due(it) && Link::of(child, it) == link)
+            child.foreign_keys.iter().filter(|it| is_due(child, it) && Link::of(child, it) == link)
         {
             let own = keys.iter().map(|key| [&foreign.parent_key.prefix()[..], key].concat());
             foreign::require_parents_of_children(run, catalog, child, foreign, own)?;
@@ -130,19 +131,40 @@ pub(crate) fn set_constraints(
         modes = DeferredModes { all: Some(defers), ..DeferredModes::default() };
     }
     for name in &written {
-        let name = names::in_public(name)?;
-        if !catalog.tables().any(|table| has_constraint(table, &name)) {
+        let (schema, name) = names::split(name)?;
+        let holders = |schema| {
+            let tables = catalog.relations_in(schema).filter_map(|it| it.as_table());
+            Vec::from_iter(tables.filter(|table| has_constraint(table, &name)))
+        };
+        let tables = match &schema {
+            Some(schema) => {
+                catalog.check_schema(
+                    run.role,
+                    names::schema(catalog, schema)?,
+                    Privileges::USAGE,
+                )?;
+                holders(schema.as_str())
+            }
+            None => run
+                .extensions
+                .search_path()
+                .iter()
+                .map(holders)
+                .find(|it| !it.is_empty())
+                .unwrap_or_default(),
+        };
+        if tables.is_empty() {
             let message = format!("constraint \"{name}\" does not exist");
             return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
         }
-        let mut keys = catalog.tables().flat_map(|table| &table.foreign_keys);
+        let mut keys = tables.iter().flat_map(|table| &table.foreign_keys);
         if defers && !keys.any(|key| key.name == name && !key.timing.is_fixed()) {
             let message = format!("constraint \"{name}\" is not deferrable");
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
         }
-        modes.named.insert(name, defers);
+        modes.named.extend(tables.iter().map(|table| ((table.id, name.clone()), defers)));
     }
-    check(run, catalog, |foreign| !modes.defers(foreign))?;
+    check(run, catalog, |child, foreign| !modes.defers(child, foreign))?;
     run.drawn.deferred.set_modes(modes);
     Ok(())
 }

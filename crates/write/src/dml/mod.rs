@@ -156,7 +156,7 @@ impl Dml {
 
 impl Scope<'_, '_> {
     fn rules(&self, name: &ast::ObjectName) -> Result<Rules> {
-        let table = names::relation(self.catalog, name)?.as_table();
+        let table = names::relation(self.catalog, self.extensions.search_path(), name)?.as_table();
         let table = table.ok_or_else(|| SqlError::unsupported("writing through a view"))?;
         Rules::new(self.catalog, self.extensions, table)
     }

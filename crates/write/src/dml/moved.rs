@@ -20,10 +20,13 @@ impl Pairing<'_> {
     pub fn check(&self, bound: &Bound, past: &Catalog, today: &Catalog) -> Result<()> {
         let target = Relation::from(self.target.clone());
         let read = bound.relations.iter().filter_map(|used| past.relation_by_id(used.id));
-        for old in read.chain(past.relation_by_id(target.id())).chain(past.relation(target.name()))
+        for old in read
+            .chain(past.relation_by_id(target.id()))
+            .chain(past.relation_in(target.schema(), target.name()))
         {
             // One that has gone lives on, if anywhere, in the target.
-            let heirs = [today.relation_by_id(old.id()), today.relation(old.name())];
+            let heirs =
+                [today.relation_by_id(old.id()), today.relation_in(old.schema(), old.name())];
             let is_gone = heirs.iter().all(Option::is_none);
             for new in heirs.into_iter().flatten().chain(is_gone.then_some(&target)) {
                 self.check_change(old, new, is_gone)?;

@@ -2,7 +2,7 @@
 //! first line has changed looks like one that was never sent.
 
 use daybook_client::ClientError;
-use daybook_value::{quote_identifier, quote_literal};
+use daybook_value::quote_literal;
 
 use super::reader::{Item, Kind};
 use crate::import::error::ImportError;
@@ -16,7 +16,7 @@ pub async fn check_rest_is_new(
     (position, series): (u64, &str),
 ) -> Result<(), ImportError> {
     let Some(table) = next.table() else { return Ok(()) };
-    let rows = format!("{} WHERE _position > {position}", quote_identifier(&table));
+    let rows = format!("{} WHERE _position > {position}", crate::table_in_sql(&table));
     let parts = format!(
         "daybook.log WHERE position > {position} AND request_id LIKE 'import/%' \
          AND request_id NOT LIKE '%/notes/%' AND request_id NOT LIKE 'import/1/{series}/%'"
@@ -38,11 +38,11 @@ async fn gives_key(server: &mut Server, row: &Item, table: &str) -> Result<bool,
         "SELECT attname FROM pg_catalog.pg_constraint, pg_catalog.pg_attribute \
          WHERE conrelid = {}::regclass AND contype = 'p' \
          AND attrelid = conrelid AND attnum = ANY (conkey)",
-        quote_literal(&quote_identifier(table))
+        quote_literal(&crate::table_in_sql(table))
     );
     let key = server.values(&sql).await?;
     let is_listed = |name: &String| {
-        listed.iter().any(|it| crate::table_name(it).is_ok_and(|listed| listed == *name))
+        listed.iter().any(|it| crate::plain_name(it).is_ok_and(|listed| listed == *name))
     };
     Ok(!key.is_empty() && key.iter().all(is_listed))
 }

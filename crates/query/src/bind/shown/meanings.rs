@@ -30,6 +30,8 @@ pub(super) struct Reference {
     pub name: String,
     /// The item of FROM that has it, if that has a name.
     pub item: Option<String>,
+    /// That item's, if it is a stored relation with no alias.
+    pub schema: Option<String>,
     /// The stored table that the item is.
     pub table: Option<Space>,
     /// Whether its item's name is, or has to be, written before it.
@@ -38,8 +40,9 @@ pub(super) struct Reference {
 
 impl Reference {
     fn new(name: &str, item: Option<&NamedTable>, is_qualified: bool) -> Self {
+        let schema = item.and_then(|it| it.schema.clone());
         let (table, item) = (item.and_then(|it| it.table), item.map(|it| it.name.clone()));
-        Self { name: name.to_owned(), item, table, is_qualified }
+        Self { name: name.to_owned(), item, schema, table, is_qualified }
     }
 }
 

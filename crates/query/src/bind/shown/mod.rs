@@ -26,6 +26,7 @@ struct Trial {
     meanings: Meanings,
 }
 
+/// The text is for the path of `extensions`.
 /// It has no `*`, `TABLE` or `NATURAL`, unless for columns that share a name and cannot be told
 /// apart. `None` if such a text would now mean something else.
 pub fn shown_definition(
@@ -33,9 +34,10 @@ pub fn shown_definition(
     catalog: &Catalog,
     extensions: &dyn Extensions,
 ) -> Result<Option<String>> {
-    let bind = |sql: &str, seen| {
+    let bind = |sql: &str, seen: Option<Catalog>| {
         let zone = Some(TimeZone::parse(view.zone_name())?);
-        let open = OpenView { id: Some(view.id), catalog: seen, zone };
+        let path = if seen.is_some() { &view.path } else { extensions.search_path() }.clone();
+        let open = OpenView { id: Some(view.id), catalog: seen, path, zone };
         Binder::new(catalog, extensions, Vec::new()).trial(open, sql)
     };
     let stored = spell_out_tables(&view.sql)?;
@@ -46,7 +48,8 @@ pub fn shown_definition(
     let (syntax, own) = (parse_query(&stored)?, view.columns.iter().map(|it| &it.name));
     for naming in [Naming::Todays, Naming::ByAlias] {
         let mut query = copy_syntax(&syntax);
-        Respelling::new(view, catalog, &then.meanings, naming).apply(&mut query);
+        Respelling::new(view, (catalog, extensions.search_path()), &then.meanings, naming)
+            .apply(&mut query);
         let plain = query.to_string();
         name_outputs(&mut query, then.names.iter().zip(own.clone()));
         for sql in [query.to_string(), plain].into_iter().dedup() {

@@ -10,7 +10,7 @@ use std::ops::{ControlFlow, Range};
 
 use daybook_catalog::{Catalog, Table, View};
 use daybook_format::Space;
-use daybook_value::{Result, TimeZone, Type, interrupt, quote_identifier};
+use daybook_value::{Result, TimeZone, Type, interrupt};
 use sqlparser::ast::{self, VisitMut, VisitorMut};
 
 use super::Trial;
@@ -39,7 +39,7 @@ impl Portable<'_> {
 
     /// For a check or a default, whose value has type `ty`.
     pub fn expression(self, table: &Table, text: &str, ty: Type, zone: &str) -> Result<String> {
-        let from = format!("public.{}", quote_identifier(&table.name));
+        let from = table.qualified_name().quoted();
         with_offsets(text, parse_expr, |text| {
             self.trial((None, None), zone, &format!("SELECT CAST(({text}) AS {ty}) FROM {from}"))
         })
@@ -52,7 +52,11 @@ impl Portable<'_> {
         sql: &str,
     ) -> Result<Option<Trial>> {
         interrupt::check()?;
-        let open = OpenView { id, catalog, zone: Some(TimeZone::parse(zone)?) };
+        let stored = id
+            .filter(|_| catalog.is_some())
+            .and_then(|id| self.catalog.relation_by_id(id)?.as_view());
+        let path = stored.map_or(self.extensions.search_path(), |view| &view.path).clone();
+        let open = OpenView { id, catalog, path, zone: Some(TimeZone::parse(zone)?) };
         Binder::new(self.catalog, self.extensions, Vec::new()).trial(open, sql)
     }
 }

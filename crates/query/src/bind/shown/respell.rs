@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use daybook_catalog::{Catalog, Relation, Source, View};
+use daybook_catalog::{Catalog, PUBLIC, Relation, SearchPath, Source, View};
+use daybook_format::Space;
 use daybook_value::{Result, SqlError, quote_identifier};
 use sqlparser::ast::{
     self, Expr, Ident, JoinConstraint, JoinOperator, SelectItem, SetExpr, Spanned, TableFactor,
@@ -14,7 +15,8 @@ use sqlparser::ast::{
 use super::meanings::{Meanings, Reference};
 use crate::bind::qualified_name;
 use crate::bind::select::implied_name;
-use crate::{identifier, parse_expr, parse_query};
+use crate::bind::table::name_with_history;
+use crate::parse_query;
 
 type Done = ControlFlow<Infallible>;
 const GO_ON: Done = ControlFlow::Continue(());
@@ -30,6 +32,10 @@ pub(super) enum Naming {
 pub(super) struct Respelling<'a> {
     view: &'a View,
     catalog: &'a Catalog,
+    /// That catalog as the view sees it.
+    seen: Catalog,
+    /// The one that the new text is for.
+    path: &'a SearchPath,
     meanings: &'a Meanings,
     naming: Naming,
     /// The names that the sources' columns have got since.
@@ -70,7 +76,7 @@ fn columns<'a>(source: &'a Source, catalog: &'a Catalog) -> Vec<(&'a str, Option
 impl<'a> Respelling<'a> {
     pub fn new(
         view: &'a View,
-        catalog: &'a Catalog,
+        (catalog, path): (&'a Catalog, &'a SearchPath),
         meanings: &'a Meanings,
         naming: Naming,
     ) -> Self {
@@ -78,7 +84,8 @@ impl<'a> Respelling<'a> {
         let changed =
             all.filter(|&(today, known)| naming == Naming::Todays && known != Some(today));
         let newly_taken = changed.map(|(today, _)| today).collect();
-        Self { view, catalog, meanings, naming, newly_taken, implied: Vec::new() }
+        let seen = catalog.seen_by(view);
+        Self { view, catalog, seen, path, meanings, naming, newly_taken, implied: Vec::new() }
     }
 
     pub fn apply(mut self, query: &mut ast::Query) {
@@ -96,29 +103,48 @@ impl<'a> Respelling<'a> {
         let name = self.column_name(reference);
         match &reference.item {
             Some(item) if reference.is_qualified || self.newly_taken.contains(name) => {
-                Expr::CompoundIdentifier(vec![ident(item), ident(name)])
+                Expr::CompoundIdentifier(vec![
+                    ident(&self.item_name(reference.schema.as_deref(), item)),
+                    ident(name),
+                ])
             }
             _ => Expr::Identifier(ident(name)),
         }
     }
 
-    /// The source that the view knows by this name, and today's name of it.
-    fn source(&self, name: &str) -> Option<(&'a Source, &'a str)> {
-        let source = self.view.sources.iter().find(|source| source.name == name)?;
-        Some((source, self.catalog.relation_by_id(source.id)?.name()))
+    /// What a source with no alias is to go by. Of several with one name, the later ones are numbered.
+    fn item_name(&self, schema: Option<&str>, name: &str) -> String {
+        let mut namesakes = self.view.sources.iter().filter(|source| source.name == name);
+        match namesakes.position(|source| Some(&*source.schema) == schema) {
+            Some(number @ 1..) => format!("{name}_{number}"),
+            _ => name.to_owned(),
+        }
+    }
+
+    /// A source, and the relation that it is today.
+    fn source(&self, id: Space) -> Option<(&'a Source, &'a Relation)> {
+        self.view.sources.iter().find(|source| source.id == id).zip(self.catalog.relation_by_id(id))
+    }
+
+    fn is_found(&self, schema: Option<&str>, name: &str, today: &Relation) -> bool {
+        self.catalog.resolve(self.path, schema, name).is_some_and(|it| it.id() == today.id())
     }
 
     fn table(&self, name: &mut ast::ObjectName, alias: &mut Option<ast::TableAlias>) -> Option<()> {
         self.meanings.relations.get(&name.span().start)?;
         let (schema, written) = qualified_name(name).ok()?;
         let (source, today) =
-            self.source(&written).filter(|_| schema.is_none_or(|it| it == "public"))?;
-        if today != written {
+            self.source(self.seen.resolve(&self.view.path, schema.as_deref(), &written)?.id())?;
+        // A database's name would not do in another database.
+        if name.0.len() > 2 || !self.is_found(schema.as_deref(), &written, today) {
             // The schema keeps it apart from any WITH query.
-            *name = vec![ident("public"), ident(today)].into();
-            alias_of(alias, &written);
+            *name = vec![ident(today.schema()), ident(today.name())].into();
         }
-        self.list_columns(source, alias, &written);
+        let item = self.item_name(Some(&source.schema), &written);
+        if today.name() != item {
+            alias_of(alias, &item);
+        }
+        self.list_columns(source, alias, &item);
         Some(())
     }
 
@@ -138,15 +164,24 @@ impl<'a> Respelling<'a> {
         };
         for text in tables.iter_mut().filter_map(text_of) {
             // These take SQL's spelling of a name, and the others the name itself.
-            let written = match parse_expr(text).ok().filter(|_| has_columns) {
-                Some(Expr::Identifier(name)) => identifier(&name),
-                Some(Expr::CompoundIdentifier(parts)) => identifier(parts.last()?),
-                _ if has_columns => text.to_ascii_lowercase(),
-                _ => text.clone(),
+            let meant = |catalog: &Catalog, path| match has_columns {
+                true => {
+                    let (schema, name) = name_with_history(text).ok()?;
+                    catalog.resolve(path, schema.as_deref(), &name).map(Relation::id)
+                }
+                false => catalog.table_called(path, text).ok()?.map(|table| table.id),
             };
-            let Some((source, today)) = self.source(&written) else { continue };
-            if today != written {
-                *text = if has_columns { quote_identifier(today) } else { today.to_owned() };
+            let Some((source, today)) =
+                meant(&self.seen, &self.view.path).and_then(|id| self.source(id))
+            else {
+                continue;
+            };
+            if meant(self.catalog, self.path) != Some(source.id) {
+                *text = match self.is_found(None, today.name(), today) {
+                    true if has_columns => quote_identifier(today.name()),
+                    true => today.name().to_owned(),
+                    false => today.qualified_name().quoted(),
+                };
             }
             if has_columns {
                 self.list_columns(source, alias, &function);
@@ -269,6 +304,15 @@ impl VisitorMut for Respelling<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> Done {
+        if let Expr::Cast { expr, data_type: ast::DataType::Regclass, .. } = expr
+            && let Expr::Value(literal) = &mut **expr
+            && let ast::Value::SingleQuotedString(text) = &mut literal.value
+            && let Some(today) = self.view.class(text).filter(|it| it.schema == PUBLIC)
+            && self.catalog.is_taken(PUBLIC, &today.name)
+            && self.catalog.locate(self.path, &today.name) != Some(PUBLIC)
+        {
+            *text = today.quoted();
+        }
         let last = match expr {
             Expr::Identifier(name) => Some(name),
             Expr::CompoundIdentifier(parts) => parts.last_mut(),
@@ -278,7 +322,8 @@ impl VisitorMut for Respelling<'_> {
             && let Some(reference) = self.meanings.columns.get(&last.span.start)
         {
             let name = self.column_name(reference);
-            if !reference.is_qualified && self.newly_taken.contains(name) {
+            let is_of_source = reference.is_qualified && reference.schema.is_some();
+            if is_of_source || !reference.is_qualified && self.newly_taken.contains(name) {
                 *expr = self.column(reference);
             } else if name != reference.name {
                 *last = ident(name);

@@ -1,0 +1,54 @@
+//! What the names in a recorded statement stood for.
+//!
+//! The same text reads other tables under another `search_path`. So from cluster version 6 a
+//! record's `types` go on with `;` and the ids of its relations, and then with `;` and the path.
+//! A batch keeps each text once, so that costs a record no byte.
+
+use daybook_catalog::{Catalog, Relation, SearchPath};
+use daybook_format::Space;
+
+use super::Record;
+
+/// `relations` must have all that the statement reads or writes, those behind its views too.
+pub fn meaning(relations: impl Iterator<Item = Space>, path: Option<&SearchPath>) -> String {
+    let ids = Vec::from_iter(relations.map(|id| id.0.to_string())).join(",");
+    path.map_or_else(|| format!(";{ids}"), |path| format!(";{ids};{path}"))
+}
+
+impl<'a> Record<'a> {
+    pub(super) fn type_names(&self) -> &'a str {
+        self.part_of_types(0).unwrap_or_default()
+    }
+
+    pub(super) fn relations(&self) -> Option<&'a str> {
+        self.part_of_types(1)
+    }
+
+    pub(super) fn search_path(&self) -> Option<&'a str> {
+        self.part_of_types(2)
+    }
+
+    fn part_of_types(&self, place: usize) -> Option<&'a str> {
+        self.types.splitn(3, ';').nth(place)
+    }
+}
+
+/// Reads [`Record::relations`].
+pub(super) fn ids_in(relations: &str) -> impl Iterator<Item = Space> {
+    relations.split(',').filter_map(|id| id.parse().ok().map(Space))
+}
+
+/// One statement's names, in the catalog that it read.
+pub struct Names<'a> {
+    pub catalog: &'a Catalog,
+    /// `None` if its record has none.
+    pub recorded: Option<Vec<Space>>,
+}
+
+impl Names<'_> {
+    /// All that the statement can have meant by a name that ends so.
+    pub fn called(&self, name: &str) -> impl Iterator<Item = &Relation> {
+        let is_used = |it: &&Relation| self.recorded.as_ref().is_none_or(|ids| ids.contains(&it.id()));
+        self.catalog.relations_called(name).filter(is_used)
+    }
+}
