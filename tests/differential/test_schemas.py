@@ -26,7 +26,9 @@ def pairs(tmp_path: Path) -> Iterator[Pairs]:
 
         def connect(**login: str) -> Pair:
             infos = [psycopg.conninfo.make_conninfo(url, **login) for url in urls]
-            return Pair(*(stack.enter_context(psycopg.connect(it, autocommit=True)) for it in infos))
+            return Pair(
+                *(stack.enter_context(psycopg.connect(it, autocommit=True)) for it in infos)
+            )
 
         admin = connect()
         for role in ROLES:

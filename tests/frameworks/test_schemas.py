@@ -115,7 +115,15 @@ def test_a_receipt_replays_under_the_path_that_it_was_made_with(tmp_path: Path) 
             db.execute("DROP SCHEMA south CASCADE")
     receipt = json.loads(file.read_text())
     assert (receipt["search_path"], receipt["answer"]["rows"]) == (["south", "public"], [["south"]])
-    verify: list[str | Path] = ["receipt", "verify", file, "--config", folder, "--log", folder / "log1"]
+    verify: list[str | Path] = [
+        "receipt",
+        "verify",
+        file,
+        "--keys",
+        folder / "cluster.toml",
+        "--log",
+        folder / "log1",
+    ]
     daybook(*verify)
     for path in (["north"], ["public"]):
         file.write_text(json.dumps(receipt | {"search_path": path}))

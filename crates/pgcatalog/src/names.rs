@@ -102,7 +102,7 @@ impl Schema<'_> {
     pub(crate) fn class_named(self, text: &str) -> Option<Oid> {
         let (schema, name) = split(text)?;
         let is_public = is_in_public(schema.as_deref(), &name);
-        if let Some(relation) = self.catalog.relation(&name).filter(|_| is_public) {
+        if let Some(relation) = self.catalog.relation_in("public", &name).filter(|_| is_public) {
             return self.sees(relation.id()).then(|| oid_of(relation.id()));
         }
         match TABLES.iter().find(|table| table.name == name) {

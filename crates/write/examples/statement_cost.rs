@@ -79,7 +79,10 @@ fn main() -> Result<()> {
     let snapshot = projection.view().latest();
     let catalog = catalogs.of(&snapshot)?;
     let mut row_key = Vec::new();
-    let table = catalog.table("prescriptions").expect("it was just made");
+    let table = catalog
+        .relation_in("public", "prescriptions")
+        .and_then(|it| it.as_table())
+        .expect("it was just made");
     table.encode_key(&[Value::text("88-4410")], &mut row_key);
     report("an empty transaction's read of the row", &snapshot, |txn| {
         black_box(txn.get(&row_key)?);

@@ -3,8 +3,8 @@
 use std::fmt::Display;
 
 use daybook_catalog::{Catalog, Relation, SYSTEM_SCHEMAS, Schema, SearchPath, Table};
+use daybook_query::is_value_word;
 pub(crate) use daybook_query::qualified_name as split;
-use daybook_query::{identifier, is_value_word};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 

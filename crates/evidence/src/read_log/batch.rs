@@ -3,6 +3,7 @@
 //! A batch's key starts with its first record's time, and its value with the range of positions
 //! that its records read, so a query can pass over most batches without unpacking them.
 
+use std::fmt::Write;
 use std::ops::RangeInclusive;
 
 use daybook_catalog::spaces;
@@ -80,20 +81,24 @@ pub struct Record<'a> {
     pub sqlstate: &'a str,
     /// The one that a read ran in.
     pub time_zone: &'a str,
-    /// Made by [`type_names`].
+    /// Made by [`type_names`], and perhaps followed by a [`super::meaning()`].
     pub types: &'a str,
 }
 
 /// The types of a read's parameters, with commas between them. One that was left to the statement
 /// is `unknown`.
 pub fn type_names(types: &[Type]) -> String {
-    let name = |ty: &Type| match ty.base() {
-        // `character` would mean a length of one.
-        Type::Bpchar(_) => "bpchar".into(),
-        ty if matches!(ty.element(), Some(Type::Bpchar(_))) => "bpchar[]".into(),
-        ty => ty.to_string(),
-    };
-    Vec::from_iter(types.iter().map(name)).join(",")
+    let mut names = String::with_capacity(64);
+    for ty in types {
+        names.extend((!names.is_empty()).then_some(','));
+        match ty.base() {
+            // `character` would mean a length of one.
+            Type::Bpchar(_) => names += "bpchar",
+            ty if matches!(ty.element(), Some(Type::Bpchar(_))) => names += "bpchar[]",
+            ty => write!(names, "{ty}").expect("a string takes any text"),
+        }
+    }
+    names
 }
 
 pub fn put_parameter(out: &mut Vec<u8>, text: Option<&[u8]>) {

@@ -30,7 +30,7 @@ pub fn corrected_at(snapshot: &Snapshot, edition: Edition) -> Result<Position> {
 pub fn was_corrected(sql: &str, catalog: &Catalog) -> bool {
     let names = |sql: &str| BTreeSet::from_iter(tokens(sql).iter().flatten().filter_map(name_in));
     let own = names(sql);
-    let relations = own.iter().filter_map(|name| catalog.relation(name));
+    let relations = own.iter().flat_map(|name| catalog.relations_called(name));
     let mut views = relations.flat_map(|relation| views_in(relation, catalog));
     let has_either = |names: &BTreeSet<String>| names.contains("diff") || names.contains("changes");
     has_either(&own) || views.any(|view| has_either(&names(&view.sql)))

@@ -22,7 +22,10 @@ impl Kin {
         let (mut by_id, mut by_name) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for (relation, span) in all.iter().filter(|(it, _)| it.as_table().is_some()) {
             by_id.entry(relation.id()).or_default().push((relation, span));
-            by_name.entry(relation.name()).or_default().push((relation.id(), span));
+            by_name
+                .entry((relation.schema(), relation.name()))
+                .or_default()
+                .push((relation.id(), span));
         }
         let definitions = |id| by_id.get(&id).into_iter().flatten();
 
@@ -34,9 +37,10 @@ impl Kin {
             tables.insert(id, until);
             // Each name, with the last time that the table took it.
             let own = definitions(id).filter(|(_, span)| span.start < until);
-            let taken: BTreeMap<_, _> = own.map(|(it, span)| (it.name(), span.start)).collect();
+            let taken: BTreeMap<_, _> =
+                own.map(|(it, span)| ((it.schema(), it.name()), span.start)).collect();
             for (name, since) in taken {
-                let earlier = by_name[name].iter().filter(|(_, span)| span.start < since);
+                let earlier = by_name[&name].iter().filter(|(_, span)| span.start < since);
                 pending.extend(earlier.map(|(other, span)| (*other, span.end)));
             }
         }

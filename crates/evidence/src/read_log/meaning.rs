@@ -48,7 +48,8 @@ pub struct Names<'a> {
 impl Names<'_> {
     /// All that the statement can have meant by a name that ends so.
     pub fn called(&self, name: &str) -> impl Iterator<Item = &Relation> {
-        let is_used = |it: &&Relation| self.recorded.as_ref().is_none_or(|ids| ids.contains(&it.id()));
+        let is_used =
+            |it: &&Relation| self.recorded.as_ref().is_none_or(|ids| ids.contains(&it.id()));
         self.catalog.relations_called(name).filter(is_used)
     }
 }

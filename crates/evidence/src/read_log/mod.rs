@@ -6,6 +6,7 @@ mod batch;
 mod corrected;
 mod excerpt;
 mod kin;
+mod meaning;
 mod passwords;
 mod reach;
 mod readers;
@@ -14,7 +15,7 @@ mod settling;
 
 use std::ops::RangeInclusive;
 
-use daybook_catalog::CatalogCache;
+use daybook_catalog::{CatalogCache, SearchPath};
 use daybook_format::{Actor, Position, Timestamp};
 use daybook_query::{Bounds, Edition, Extensions, HostFunction, VirtualTable};
 use daybook_store::{Reader, Snapshot};
@@ -25,6 +26,7 @@ pub use batch::{
     COMPRESSED_FROM_BYTES, KEY_BYTES, Kind, Name, Packer, Record, Scratch, Stored, VOID,
     keys_before, put_parameter, type_names,
 };
+pub use meaning::meaning;
 pub use passwords::{BLANK, CUT, sets_password};
 use readers::{Certainty, Sieve};
 pub use refusals::{MAX_REFUSED_BYTES, may_quote_rows};
@@ -54,6 +56,8 @@ const READS_COLUMNS: &[(&str, Type)] = &[
     ("person", Type::Text),
     ("_types", Type::TEXT_ARRAY),
     ("_time_zone", Type::Text),
+    ("_search_path", Type::Text),
+    ("_relations", Type::TEXT_ARRAY),
 ];
 
 const READERS_COLUMNS: &[(&str, Type)] = &[
@@ -70,6 +74,8 @@ const READERS_COLUMNS: &[(&str, Type)] = &[
     ("entry", Type::Int8),
     ("_types", Type::TEXT_ARRAY),
     ("_time_zone", Type::Text),
+    ("_search_path", Type::Text),
+    ("_relations", Type::TEXT_ARRAY),
 ];
 
 /// The declarations, for binding.
@@ -104,6 +110,8 @@ impl Extensions for ReadLogNames {
 pub struct ReadLogRows<'a> {
     pub snapshot: &'a Snapshot,
     pub catalogs: &'a CatalogCache,
+    /// The one in effect, for the table that `readers()` is given.
+    pub path: &'a SearchPath,
     /// Fails once the statement should stop.
     pub check: &'a (dyn Fn() -> Result<()> + Sync),
 }
@@ -130,7 +138,7 @@ impl ReadLogRows<'_> {
         if id == READS {
             return self.for_each(bounds, |found| emit(&found.row(READS_COLUMNS, "")?));
         }
-        let mut sieve = Sieve::new(self.snapshot, self.catalogs, edition, args)?;
+        let mut sieve = Sieve::new(self.snapshot, self.catalogs, edition, (self.path, args))?;
         self.for_each(bounds, |mut found| {
             let Some(certainty) = sieve.judge(&found.record, found.entry)? else { return Ok(true) };
             if certainty == Certainty::Possible && sieve.would_mislead(&found.record)? {
@@ -196,6 +204,10 @@ impl Found<'_> {
                 "parameters" => Value::Array(record.parameters()?.into_iter().map(shown).collect()),
                 "_types" => types(record)?,
                 "_time_zone" => text(record.time_zone),
+                "_search_path" => shown(record.search_path()),
+                "_relations" => record.relations().map_or(Value::Null, |ids| {
+                    Value::Array(ids.split_terminator(',').map(Value::from).collect())
+                }),
                 "position" => record.position.map_or(Value::Null, position),
                 "sqlstate" => text(record.sqlstate),
                 "address" => text(record.address),
@@ -211,7 +223,7 @@ impl Found<'_> {
 
 /// NULL unless the record has one for each of its parameters.
 fn types(record: &Record<'_>) -> Result<Value> {
-    let names = Vec::from_iter(record.types.split_terminator(',').map(Value::from));
+    let names = Vec::from_iter(record.type_names().split_terminator(',').map(Value::from));
     let is_whole = !record.time_zone.is_empty() && names.len() == record.parameters()?.len();
     Ok(if is_whole { Value::Array(names.into_iter().collect()) } else { Value::Null })
 }

@@ -5,13 +5,14 @@
 
 use std::ops::ControlFlow;
 
-use daybook_catalog::{Catalog, Column, Relation};
+use daybook_catalog::{Column, Relation, SYSTEM_SCHEMAS};
 use daybook_format::Space;
 use daybook_query::ast::{self, BinaryOperator, Expr, Visit, Visitor};
 use daybook_query::sqlparser::tokenizer::Token;
 use daybook_query::{Parsed, identifier, parse, type_from};
 use daybook_value::Type;
 
+use super::meaning::Names;
 use crate::words::{name_in, tokens, views_in};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -33,7 +34,7 @@ pub enum Operand {
 
 /// A table as one catalog has it.
 pub struct Subject<'a> {
-    pub catalog: &'a Catalog,
+    pub names: Names<'a>,
     /// Its own, and that of any other table that stood for it then.
     pub ids: Vec<Space>,
     /// Empty if it had no such key then.
@@ -45,11 +46,12 @@ impl Subject<'_> {
         let Ok(Ok([Parsed { statement, .. }])) = parse(sql).map(<[Parsed; 1]>::try_from) else {
             return Reach::Any;
         };
-        if statement.visit(&mut Strangers { catalog: self.catalog, own: Vec::new() }).is_break() {
+        if statement.visit(&mut Strangers { names: &self.names, own: Vec::new() }).is_break() {
             return Reach::Any;
         }
+        let is_recorded = self.names.recorded.iter().flatten().any(|id| self.ids.contains(id));
         match self.mentions(sql) {
-            Some(0) => Reach::None,
+            Some(0) if !is_recorded => Reach::None,
             Some(1) if !self.key.is_empty() => {
                 self.keys_asked(&statement).map_or(Reach::Any, Reach::Keys)
             }
@@ -62,11 +64,14 @@ impl Subject<'_> {
         let (mut count, mut names_used) = (0, names(sql)?);
         names_used.sort_unstable();
         for uses in names_used.chunk_by(String::eq) {
-            let Some(relation) = self.catalog.relation(&uses[0]) else { continue };
-            let views = views_in(relation, self.catalog);
-            views.iter().try_for_each(|view| names(&view.sql).map(drop))?;
-            let mut sources = views.iter().flat_map(|view| &view.sources).map(|source| source.id);
-            let leads_to_it = self.is_it(relation) || sources.any(|id| self.ids.contains(&id));
+            let mut leads_to_it = false;
+            for relation in self.names.called(&uses[0]) {
+                let views = views_in(relation, self.names.catalog);
+                views.iter().try_for_each(|view| names(&view.sql).map(drop))?;
+                let mut sources =
+                    views.iter().flat_map(|view| &view.sources).map(|source| source.id);
+                leads_to_it |= self.is_it(relation) || sources.any(|id| self.ids.contains(&id));
+            }
             count += if leads_to_it { uses.len() } else { 0 };
         }
         Some(count)
@@ -119,7 +124,8 @@ impl Subject<'_> {
         let mut named = names(&factor.to_string())?.into_iter();
         let own = identifier(name.0.last()?.as_ident()?);
         let table = if is_versions(&own) { named.nth(1)? } else { own.clone() };
-        self.catalog.table(&table).filter(|table| self.ids.contains(&table.id))?;
+        let mut meant = self.names.called(&table);
+        meant.next().filter(|only| self.is_it(only) && meant.next().is_none())?;
         match alias {
             Some(alias) => alias.columns.is_empty().then(|| identifier(&alias.name)),
             None => Some(own),
@@ -136,7 +142,7 @@ fn is_stored_as_given(column: &Column) -> bool {
 /// Stops at a relation that the words of a statement do not account for: one whose name is written
 /// as a string, or is not in the catalog because the statement's transaction had made it.
 struct Strangers<'a> {
-    catalog: &'a Catalog,
+    names: &'a Names<'a>,
     /// The names that a `WITH` has defined.
     own: Vec<String>,
 }
@@ -155,7 +161,7 @@ impl Visitor for Strangers<'_> {
             return ControlFlow::Continue(());
         };
         let parts: Vec<_> = name.0.iter().filter_map(|part| part.as_ident()).collect();
-        let is_in_catalog = |name: &str| self.catalog.relation(name).is_some();
+        let is_in_catalog = |name: &str| self.names.called(name).next().is_some();
         let is_known = match (&Vec::from_iter(parts.iter().map(|it| identifier(it)))[..], args) {
             _ if parts.iter().any(|part| part.quote_style == Some('\'')) => false,
             ([.., function], Some(_)) if is_versions(function) => {
@@ -165,7 +171,9 @@ impl Visitor for Strangers<'_> {
             ([name], None) => {
                 is_in_catalog(name) || self.own.contains(name) || name.starts_with("pg_")
             }
-            ([.., schema, name], None) => schema != "public" || is_in_catalog(name),
+            ([.., schema, name], None) => {
+                SYSTEM_SCHEMAS.contains(&schema.as_str()) || is_in_catalog(name)
+            }
             _ => true,
         };
         if is_known { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }

@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, CatalogCache, Column, Table};
+use daybook_catalog::{Catalog, CatalogCache, Column, SearchPath, Table};
 use daybook_format::Position;
 use daybook_query::Edition;
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, key, mentions_clock, text};
+use daybook_value::{Context, Result, SqlError, Type, Value, key, mentions_clock, text};
 use foldhash::HashMap;
 
 use super::corrected::{corrected_at, was_corrected};
 use super::kin::Kin;
+use super::meaning::{Names, ids_in};
 use super::reach::{Operand, Reach, Subject, is_like};
 use super::refusals::may_have_shown;
 use super::settling::can_be_settled;
@@ -57,7 +58,8 @@ pub struct Sieve<'a> {
 struct Era {
     /// The latest that is known to be one of them.
     through: Position,
-    judged: HashMap<Box<str>, Judged>,
+    /// By statement, and then by the ids in its record.
+    judged: HashMap<Box<str>, HashMap<Box<str>, Judged>>,
 }
 
 struct Judged {
@@ -79,24 +81,23 @@ impl<'a> Sieve<'a> {
         snapshot: &'a Snapshot,
         catalogs: &'a CatalogCache,
         edition: Edition,
-        args: &[Value],
+        (path, args): (&SearchPath, &[Value]),
     ) -> Result<Self> {
-        let given = args.iter().map(Value::as_str).collect::<Option<Vec<_>>>();
-        let given = given.ok_or_else(|| SqlError::invalid_parameter("a key cannot be NULL"))?;
-        let (name, catalog) = (given[0], catalogs.of(snapshot)?);
-        let table = catalog.table(name).cloned().ok_or_else(|| {
-            SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
-        })?;
+        let given = args[1..].iter().map(Value::as_str).collect::<Option<Vec<_>>>();
+        let given = given
+            .filter(|_| !args[0].is_null())
+            .ok_or_else(|| SqlError::invalid_parameter("a key cannot be NULL"))?;
+        let table = Arc::clone(catalogs.of(snapshot)?.table_given(path, &args[0])?);
         let places = table.primary_key().map_or(&[][..], |(_, _, places)| places);
-        if places.len() != given.len() - 1 {
-            let count = places.len();
+        if places.len() != given.len() {
+            let (name, count) = (table.qualified_name(), places.len());
             let message = format!(
                 "give a value for each of the {count} columns in the primary key of \"{name}\""
             );
             return Err(SqlError::invalid_parameter(message));
         }
         let part = |(&place, text): (&usize, &&str)| KeyPart::new(&table.columns[place], text);
-        let key = places.iter().zip(&given[1..]).map(part).collect::<Result<_>>()?;
+        let key = places.iter().zip(&given).map(part).collect::<Result<_>>()?;
         let first_known = catalogs.of(&snapshot.snapshot_at(snapshot.horizon())?)?.version();
         Ok(Self {
             snapshot,
@@ -126,8 +127,8 @@ impl<'a> Sieve<'a> {
         };
         // Without the catalog that it was read under, its names could mean anything.
         let Some(version) = version else { return Ok(Some(Certainty::Possible)) };
-        self.judge_statement(version, record.statement)?;
-        Ok(match &self.eras[&version].judged[record.statement].reach {
+        self.judge_statement(version, record)?;
+        Ok(match &self.eras[&version].judged[record.statement][ids_of(record)].reach {
             Reach::None => None,
             Reach::Any => Some(Certainty::Possible),
             Reach::Keys(_) if record.is_cut() => Some(Certainty::Possible),
@@ -158,8 +159,8 @@ impl<'a> Sieve<'a> {
         }
         // An expired position is refused.
         let Some(version) = self.version_at(position)? else { return Ok(false) };
-        self.judge_statement(version, record.statement)?;
-        let judged = &self.eras[&version].judged[record.statement];
+        self.judge_statement(version, record)?;
+        let judged = &self.eras[&version].judged[record.statement][ids_of(record)];
         Ok(!judged.can_be_settled || judged.was_corrected && position < self.corrected_at)
     }
 
@@ -185,8 +186,9 @@ impl<'a> Sieve<'a> {
         Ok(Some(version))
     }
 
-    fn judge_statement(&mut self, version: Position, sql: &str) -> Result<()> {
-        if self.eras[&version].judged.contains_key(sql) {
+    fn judge_statement(&mut self, version: Position, record: &Record<'_>) -> Result<()> {
+        let (sql, recorded) = (record.statement, ids_of(record));
+        if self.eras[&version].judged.get(sql).is_some_and(|it| it.contains_key(recorded)) {
             return Ok(());
         }
         let catalog = &*self.catalog_at(version)?;
@@ -203,7 +205,8 @@ impl<'a> Sieve<'a> {
             Some(&table.columns[place?]).filter(|found| is_like(found.ty, column.ty))
         };
         let key = self.key.iter().map(column_then).collect::<Option<_>>().unwrap_or_default();
-        let reach = Subject { catalog, ids, key }.reach(sql);
+        let names = Names { catalog, recorded: record.relations().map(|it| ids_in(it).collect()) };
+        let reach = Subject { names, ids, key }.reach(sql);
         let has_horizon = self.snapshot.horizon() > Position::ORIGIN;
         let judged = Judged {
             reach,
@@ -211,14 +214,19 @@ impl<'a> Sieve<'a> {
             was_corrected: was_corrected(sql, catalog),
         };
 
-        self.judged_bytes += sql.len();
+        self.judged_bytes += sql.len() + recorded.len();
         if self.judged_bytes > MAX_JUDGED_BYTES {
             self.eras.values_mut().for_each(|era| era.judged.clear());
             self.judged_bytes = 0;
         }
-        self.eras.get_mut(&version).expect("it was looked up").judged.insert(sql.into(), judged);
+        let era = self.eras.get_mut(&version).expect("it was looked up");
+        era.judged.entry(sql.into()).or_default().insert(recorded.into(), judged);
         Ok(())
     }
+}
+
+fn ids_of<'a>(record: &Record<'a>) -> &'a str {
+    record.relations().unwrap_or("unknown")
 }
 
 fn encoded(value: &Value) -> Vec<u8> {

@@ -20,7 +20,7 @@ const PLAIN: &str = "true false null default current_catalog current_database cu
 /// That goes for every view beneath it too. Once there is a horizon, `history()` may have lost rows.
 pub fn can_be_settled(sql: &str, catalog: &Catalog, has_horizon: bool) -> bool {
     let names: BTreeSet<_> = tokens(sql).iter().flatten().filter_map(name_in).collect();
-    let relations = names.iter().filter_map(|name| catalog.relation(name));
+    let relations = names.iter().flat_map(|name| catalog.relations_called(name));
     let mut views = relations.flat_map(|relation| views_in(relation, catalog));
     is_plain(sql, catalog, has_horizon)
         && views.all(|view| is_plain(&view.sql, catalog, has_horizon))
@@ -59,10 +59,10 @@ struct Doubts<'a> {
 impl Doubts<'_> {
     fn is_relation(&self, name: &[&str]) -> bool {
         match *name {
-            ["public", name] => self.catalog.relation(name).is_some(),
+            [.., schema, name] => self.catalog.relation_in(schema, name).is_some(),
             // Outside its `WITH`, such a name is a system table's.
             [name] if self.own.iter().any(|it| it == name) && !name.starts_with("pg_") => true,
-            [name] => self.catalog.relation(name).is_some(),
+            [name] => self.catalog.relations_called(name).next().is_some(),
             _ => false,
         }
     }

@@ -1,13 +1,30 @@
 //! All that a receipt's statement can reach outside its snapshot.
 
+use daybook_catalog::SearchPath;
 use daybook_format::Position;
-use daybook_query::{Bounds, Edition, Host, NoExtensions};
+use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
 use daybook_value::{Result, Value};
 
-use crate::read_log::ReadLogRows;
+use crate::read_log::{ReadLogNames, ReadLogRows};
 
 /// Gives the bytes of a committed entry.
 pub type EntryAt<'a> = dyn Fn(Position) -> Result<Vec<u8>> + Sync + 'a;
+
+pub(super) struct ReceiptNames<'a>(pub &'a SearchPath);
+
+impl Extensions for ReceiptNames<'_> {
+    fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
+        ReadLogNames.table(schema, name, args)
+    }
+
+    fn function(&self, _: Option<&str>, _: &str, _: usize) -> Option<HostFunction> {
+        None
+    }
+
+    fn search_path(&self) -> &SearchPath {
+        self.0
+    }
+}
 
 pub(super) struct ReceiptHost<'a> {
     pub reads: ReadLogRows<'a>,

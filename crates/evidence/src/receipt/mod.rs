@@ -9,6 +9,7 @@ mod reproduce;
 
 use std::collections::BTreeSet;
 
+use daybook_catalog::SearchPath;
 use daybook_format::{Hash, Position, Tip};
 use daybook_proof::{Checkpoint, Name, NoteError, NoteKey, PublicKeys};
 use daybook_store::Reader;
@@ -72,7 +73,7 @@ pub enum ReceiptError {
 impl ReceiptError {
     /// Whether two projections differ only in how far they had got, so that asking again may help.
     pub fn is_of_timing(&self) -> bool {
-        matches!(self, Self::Disagree { field: "horizon" | "version", .. })
+        matches!(self, Self::Disagree { field: "horizon" | "version" | "search_path", .. })
     }
 }
 
@@ -85,6 +86,9 @@ pub struct Receipt {
     pub role: String,
     pub statement: String,
     pub parameters: Vec<Option<String>>,
+    /// The schemas in which its bare names were looked for.
+    #[serde(default, skip_serializing_if = "SearchPath::is_public")]
+    pub search_path: SearchPath,
     pub position: Position,
     /// Of the entry at `position`.
     pub time: String,
@@ -157,6 +161,7 @@ impl Receipt {
             role: role.into(),
             statement: question.statement.clone(),
             parameters: question.parameters.clone(),
+            search_path: prepared.path.clone(),
             position: tip.position,
             time: prepared.time(),
             now: prepared.now(),
@@ -201,6 +206,12 @@ impl Receipt {
             ("answer", self.answer.digest().to_string()),
         ];
         lines.extend(self.now.clone().map(|now| ("now", now)));
+        if !self.search_path.is_public() {
+            lines.push((
+                "search_path",
+                digest([Vec::from_iter(self.search_path.iter().map(Some))]).to_string(),
+            ));
+        }
         lines
     }
 
@@ -220,8 +231,11 @@ impl Receipt {
 
     /// Adds another projection's signature, if it signed the very same.
     pub fn join(&mut self, other: &Self) -> Result<(), ReceiptError> {
-        let [ours, theirs] = [&*self, other]
-            .map(|it| [("version", it.version.to_string())].into_iter().chain(it.lines()));
+        let [ours, theirs] = [&*self, other].map(|it| {
+            [("version", it.version.to_string()), ("search_path", it.search_path.to_string())]
+                .into_iter()
+                .chain(it.lines())
+        });
         let mut pairs = ours.zip(theirs);
         if let Some(((field, _), _)) = pairs.find(|(ours, theirs)| ours != theirs) {
             let [first, other] = [self, other].map(|receipt| {
@@ -251,8 +265,10 @@ impl Receipt {
         }
         let heading = |text: &str| text.lines().next().map(str::to_owned);
         require(heading(&signed.text) == heading(&self.text()), ReceiptError::Edited("version"))?;
-        // Only the last line can be missing, or be one too many.
-        require(signed.text == self.text(), ReceiptError::Edited("now"))?;
+        // Only the last lines can be missing, or be too many.
+        let has_now = |text: &str| text.contains("\nnow ");
+        let last = if has_now(&signed.text) == self.now.is_some() { "search_path" } else { "now" };
+        require(signed.text == self.text(), ReceiptError::Edited(last))?;
         require(
             self.answer_digest == self.answer.digest().to_string(),
             ReceiptError::Edited("answer_digest"),

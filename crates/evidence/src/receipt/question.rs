@@ -1,19 +1,19 @@
 //! A receipt's question, and the one way in which it is answered.
 //!
 //! A projection and the offline replay both come through here. An answer depends on the entries,
-//! the position, the horizon and the [`Edition`], and on nothing about a session: the time zone is
+//! the position, the horizon, the path and the [`Edition`], and on nothing else: the time zone is
 //! UTC, `now()` is the time asked for or else the position's, and there is no `current_user`, and no
 //! system table but the read log's.
 
-use daybook_catalog::{Catalog, CatalogCache};
+use daybook_catalog::{Catalog, CatalogCache, SearchPath};
 use daybook_format::Timestamp;
 use daybook_query::{Binder, Bound, Context, Edition, Env, Parsed, Plan, ReadPoint, ast, parse};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{self as value, Result, SqlError, Type, Value, text};
 use serde::{Deserialize, Serialize};
 
-use super::host::{EntryAt, ReceiptHost};
-use crate::read_log::{ReadLogNames, ReadLogRows};
+use super::host::{EntryAt, ReceiptHost, ReceiptNames};
+use crate::read_log::ReadLogRows;
 
 /// The most text in an answer.
 pub const MAX_ANSWER_BYTES: usize = 16 << 20;
@@ -48,6 +48,7 @@ pub struct Answer {
 pub struct Prepared<'a> {
     pub(super) snapshot: &'a Snapshot,
     pub(super) edition: Edition,
+    pub path: SearchPath,
     /// Of the entry at the position.
     time: Timestamp,
     plan: Plan,
@@ -102,11 +103,11 @@ impl Question {
         self.parsed()?.at.map_or(Ok(()), |clause| clause.check_mentions(bound, None))
     }
 
-    /// `catalog` is the snapshot's.
+    /// `catalog` is the snapshot's, and `path` is the one in effect.
     pub fn prepare<'a>(
         &self,
         snapshot: &'a Snapshot,
-        catalog: &Catalog,
+        (catalog, path): (&Catalog, &SearchPath),
         edition: Edition,
     ) -> Result<Prepared<'a>> {
         let Parsed { statement: ast::Statement::Query(query), at } = self.parsed()? else {
@@ -115,7 +116,8 @@ impl Question {
         let mut declared = Vec::new();
         let is_past = at.as_ref().is_some_and(|clause| clause.is_past());
         at.inspect(|clause| clause.declare(&mut declared));
-        let mut binder = Binder::new(catalog, &ReadLogNames, declared);
+        let names = ReceiptNames(path);
+        let mut binder = Binder::new(catalog, &names, declared);
         let (plan, bound) = (binder.query(&query)?, binder.finish()?);
         bound.check_storable(edition, "a receipt")?;
         let time = snapshot.stamp(snapshot.position())?.time;
@@ -125,7 +127,17 @@ impl Question {
         };
         let settings = value::Context { now: now.into(), ..Default::default() };
         let arguments = self.arguments(&bound.parameters, &settings)?;
-        Ok(Prepared { snapshot, edition, time, plan, is_past, bound, arguments, settings })
+        Ok(Prepared {
+            snapshot,
+            edition,
+            path: path.clone(),
+            time,
+            plan,
+            is_past,
+            bound,
+            arguments,
+            settings,
+        })
     }
 }
 
@@ -138,7 +150,7 @@ impl Prepared<'_> {
     pub(super) fn answer_from(&self, entry: &EntryAt<'_>, within: &Context<'_>) -> Result<Answer> {
         let (catalogs, watch) = (&CatalogCache::default(), Env::new(self.snapshot, &[], within));
         let check = &|| watch.check();
-        let reads = ReadLogRows { snapshot: self.snapshot, catalogs, check };
+        let reads = ReadLogRows { snapshot: self.snapshot, catalogs, path: &self.path, check };
         let host = &ReceiptHost { reads, entry, edition: self.edition };
         let context = Context { settings: &self.settings, host, ..*within };
         let (columns, mut rows, mut bytes) = (self.plan.columns(), Vec::new(), 0);

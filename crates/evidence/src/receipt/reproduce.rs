@@ -89,10 +89,12 @@ impl Receipt {
 
     fn today(&self, log: &dyn LogCopy, snapshot: &Snapshot, catalog: &Catalog) -> Today {
         let question = self.question();
-        let is_same = question.prepare(snapshot, catalog, Edition::Current).and_then(|prepared| {
-            question.check_new(&prepared.bound)?;
-            self.is_answer_of(&prepared, log)
-        });
+        let is_same = question
+            .prepare(snapshot, (catalog, &self.search_path), Edition::Current)
+            .and_then(|prepared| {
+                question.check_new(&prepared.bound)?;
+                self.is_answer_of(&prepared, log)
+            });
         is_same.map_or_else(
             Today::Refused,
             |is_same| if is_same { Today::Same } else { Today::Differs },
@@ -106,7 +108,7 @@ impl Receipt {
         catalog: &Catalog,
         edition: Edition,
     ) -> Result<(), ReceiptError> {
-        let prepared = self.question().prepare(snapshot, catalog, edition)?;
+        let prepared = self.question().prepare(snapshot, (catalog, &self.search_path), edition)?;
         require(prepared.time() == self.time, Refuted("time"))?;
         require(prepared.now() == self.now, Refuted("now"))?;
         require(self.is_answer_of(&prepared, log)?, Refuted("answer"))

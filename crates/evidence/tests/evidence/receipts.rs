@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use daybook_catalog::CatalogCache;
+use daybook_catalog::{CatalogCache, SearchPath};
 use daybook_disk::{RealDisk, SimDisk};
 use daybook_evidence::receipt::{Question, Receipt, ReceiptError, Testimony};
 use daybook_evidence::verify::{Against, check_log};
@@ -112,7 +112,8 @@ fn testimony(true_one: &Receipt, signer: u16, lie: fn(&mut Testimony<'_>)) -> Re
         Replay::run(&log(), true_one.position, Arc::new(SimDisk::new(1))).unwrap();
     let (snapshot, question) = (view.latest(), &true_one.question());
     let catalog = CatalogCache::default().of(&snapshot).unwrap();
-    let prepared = &question.prepare(&snapshot, &catalog, Edition::Interim).unwrap();
+    let prepared =
+        &question.prepare(&snapshot, (&catalog, SearchPath::PUBLIC), Edition::Interim).unwrap();
     let answer = prepared.answer(&Context::new(&prepared.settings)).unwrap();
     let (tip, checkpoint) = (view.tip(), true_one.checkpoint.clone());
     let mut testimony =

@@ -122,7 +122,13 @@ impl Database {
 
     /// The table must still be empty.
     fn create_index(&mut self, create: &ast::CreateIndex) {
-        let mut table = Table::clone(self.catalog.table(&create.table_name.to_string()).unwrap());
+        let mut table = Table::clone(
+            self.catalog
+                .relation_in(daybook_catalog::PUBLIC, &create.table_name.to_string())
+                .unwrap()
+                .as_table()
+                .unwrap(),
+        );
         table.indexes.push(Index {
             space: self.catalog.new_space(),
             name: create.name.as_ref().unwrap().to_string(),
@@ -144,7 +150,9 @@ impl Database {
     }
 
     fn change(&mut self, table: &str, names: &[String], rows: &ast::Query, delete: bool) {
-        let table = Arc::clone(self.catalog.table(table).unwrap());
+        let table = Arc::clone(
+            self.catalog.relation_in(daybook_catalog::PUBLIC, table).unwrap().as_table().unwrap(),
+        );
         let mut places = names.iter().map(|name| table.place(name).unwrap()).collect_vec();
         if places.is_empty() {
             places.extend(0..table.columns.len());

@@ -222,7 +222,12 @@ async fn the_same_text_is_listed_for_the_table_that_its_path_found() {
         ("north", "DELETE FROM patients WHERE id = '17' AND name = ''", "certain", ""),
         ("north", "COPY patients TO STDOUT", "possible", ""),
         ("north, public", "SELECT * FROM everyone", "", "possible"),
-        ("north", "SELECT * FROM patients a, public.patients WHERE a.id = '18'", "possible", "possible"),
+        (
+            "north",
+            "SELECT * FROM patients a, public.patients WHERE a.id = '18'",
+            "possible",
+            "possible",
+        ),
     ] {
         for (table, expected) in [("north.patients", in_north), ("patients", in_public)] {
             ann.query(&format!("SET search_path = {path}")).await.unwrap();

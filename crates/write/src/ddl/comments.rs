@@ -6,7 +6,6 @@ use sqlparser::ast::{self, CommentObject};
 
 use super::Editor;
 use crate::limits::{self, MAX_DEFINITION_BYTES};
-use crate::names;
 
 impl Editor<'_, '_> {
     pub(super) fn comment(

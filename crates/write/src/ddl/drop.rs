@@ -90,7 +90,11 @@ impl Editor<'_, '_> {
             return self.skip_if(if_exists, SqlError::new(SqlState::UNDEFINED_OBJECT, message));
         };
         self.require_right_to_drop(table.id, &name.name)?;
-        match table.indexes.iter().find(|index| index.name == name && index.constraint.is_none()) {
+        match table
+            .indexes
+            .iter()
+            .find(|index| index.name == name.name && index.constraint.is_none())
+        {
             Some(index) => self.remove_index(table.id, index, cascade),
             None => {
                 let message = format!("cannot drop index {name} because a constraint requires it");

@@ -106,7 +106,7 @@ impl Cluster {
     pub fn checked_indexes(&self, table: &str) -> Vec<bool> {
         let snapshot = self.latest();
         let catalog = self.nodes[0].catalogs.of(&snapshot).unwrap();
-        let table = catalog.table(table).unwrap();
+        let table = catalog.relation_in("public", table).unwrap().as_table().unwrap();
         let contents = |space: daybook_format::Space| {
             let (mut cursor, mut all) = (snapshot.scan(&space.range()).unwrap(), BTreeSet::new());
             while let Some(found) = cursor.next().unwrap() {
