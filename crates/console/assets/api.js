@@ -1,6 +1,6 @@
 // Requests to the projection, and the login that they are made under.
 
-/** @typedef {{sql: string, parameters: (string | null)[], position: string | null, types?: string[], zone?: string}} Question */
+/** @typedef {{sql: string, parameters: (string | null)[], position: string | null, types?: string[], zone?: string, path?: string}} Question */
 /** @typedef {{table: string, key: string[], before: string | null}} RecordPage */
 /** @typedef {{name: string, isNumber: boolean}} Column */
 /** @typedef {(string | null)[]} Row */
@@ -120,7 +120,7 @@ export async function timeline(record, signal) {
 }
 
 /**
- * @param {"now" | {position: string} | {time: string}} when
+ * @param {"now" | {for: Question} | {position: string} | {time: string}} when
  * @returns {Promise<Moment>}
  */
 export async function moment(when) {

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, SearchPath};
 use daybook_format::Position;
 use daybook_pgcatalog::Names;
 use daybook_projection::Transaction;
@@ -13,6 +13,7 @@ use daybook_value::{Context, Result, Timestamp, Value};
 use daybook_write::{Drawn, Execution};
 
 use crate::arguments::read_briefly;
+use crate::barrier::Barrier;
 use crate::budget::Budget;
 use crate::caller::Caller;
 use crate::description::stale;
@@ -37,6 +38,8 @@ pub struct Job {
     pub number: u64,
     /// What `pg_stat_activity` had when the statement first read it. It may run again.
     pub activity: std::sync::OnceLock<Arc<[Vec<Value>]>>,
+    /// `None` if its snapshot has all the records of reads that it should see.
+    pub barrier: Option<Arc<Barrier>>,
 }
 
 /// Where a job is running.
@@ -80,21 +83,40 @@ impl Job {
                 Position::UNCOMMITTED => Arc::clone(catalog),
                 _ => shared.catalogs.of(&shared.projection.view().latest()).ok()?,
             };
-            Some(Arc::new(Names { catalog: Arc::clone(catalog), today, role }) as _)
+            Some(Arc::new(Names {
+                path: self.path(catalog, &today),
+                catalog: Arc::clone(catalog),
+                today,
+                role,
+            }) as _)
         });
         Context { names, ..self.context() }
     }
 
-    /// `None` if planning is too long for this pace.
+    /// The path in effect for a statement that reads `catalog`.
+    pub fn path(&self, catalog: &Catalog, today: &Catalog) -> SearchPath {
+        self.settings.search_path.in_effect(self.caller.role, catalog, today)
+    }
+
+    /// With the catalog of the present. `None` if planning is too long for this pace.
     pub fn plan(
         &self,
         source: &Source,
         catalog: &Arc<Catalog>,
         pace: Pace,
     ) -> Result<Option<Arc<Planned>>> {
+        self.plan_under(source, (catalog, &self.path(catalog, catalog)), pace)
+    }
+
+    fn plan_under(
+        &self,
+        source: &Source,
+        (catalog, path): (&Arc<Catalog>, &SearchPath),
+        pace: Pace,
+    ) -> Result<Option<Arc<Planned>>> {
         self.plan_by(source, |source| match pace {
-            Pace::Brief => source.plan_briefly(catalog),
-            Pace::Patient => Budget::new(self, pace).watch(|| source.plan(catalog)).map(Some),
+            Pace::Brief => source.plan_briefly(catalog, path),
+            Pace::Patient => Budget::new(self, pace).watch(|| source.plan(catalog, path)).map(Some),
         })
     }
 
@@ -104,11 +126,21 @@ impl Job {
         source: &Arc<Source>,
         catalog: &Arc<Catalog>,
     ) -> Result<Arc<Planned>> {
-        if let Some(planned) = self.plan(source, catalog, Pace::Brief)? {
+        self.plan_anywhere_under(source, catalog, self.path(catalog, catalog)).await
+    }
+
+    /// The same, with the catalog of any position.
+    pub async fn plan_anywhere_under(
+        &self,
+        source: &Arc<Source>,
+        catalog: &Arc<Catalog>,
+        path: SearchPath,
+    ) -> Result<Arc<Planned>> {
+        if let Some(planned) = self.plan_under(source, (catalog, &path), Pace::Brief)? {
             return Ok(planned);
         }
         let (job, source, catalog) = (self.clone(), source.clone(), catalog.clone());
-        let plan = move || job.plan(&source, &catalog, Pace::Patient);
+        let plan = move || job.plan_under(&source, (&catalog, &path), Pace::Patient);
         Ok(Box::pin(self.caller.on_thread(plan)).await??.expect("a patient job always plans"))
     }
 
@@ -119,7 +151,8 @@ impl Job {
         catalog: &Arc<Catalog>,
         past: &Catalog,
     ) -> Result<Option<Arc<Planned>>> {
-        self.plan_by(source, |source| source.plan_from_past(catalog, past).map(Some))
+        let path = &self.path(past, catalog);
+        self.plan_by(source, |source| source.plan_from_past(catalog, path, past).map(Some))
     }
 
     /// A plan that takes the call's arguments as they are, and gives what its client expects.
@@ -202,7 +235,14 @@ impl Job {
                 settings: &self.context_with(kept),
                 limits: budget.limits,
                 scratch: self.shared().scratch.as_ref(),
-                host: &SessionHost { job: self, view: view.into(), today, catalog, budget },
+                host: &SessionHost {
+                    job: self,
+                    view: view.into(),
+                    today,
+                    catalog,
+                    budget,
+                    names: Default::default(),
+                },
             })
         })
     }
@@ -226,7 +266,7 @@ impl Job {
             plan.bound.check_explain(sight.today, self.caller.role)?;
         }
         let (budget, kept) = (&Budget::new(self, pace), planned.catalog.as_ref());
-        let view = HostView::new(sight.snapshot, sight.host_reads);
+        let view = HostView::new(sight.snapshot, sight.host_reads, self.barrier.as_deref());
         self.within_budget(budget, (view, sight.today), kept, |context| {
             let Some(arguments) = &self.arguments(planned, context.settings, pace)? else {
                 return Ok(false);
@@ -239,7 +279,7 @@ impl Job {
             let record = |may_block| match sight.is_recorded_apart {
                 true => Ok(()),
                 false => {
-                    let asked = self.call.asking(source).with_sight(sight);
+                    let asked = self.call.asking(source).with_sight(sight).bound_by(&plan.needs);
                     self.witness_read(asked, (sight.reader.position(), sight.today), may_block)
                 }
             };
@@ -309,7 +349,7 @@ impl Job {
         let snapshot = txn.snapshot().clone();
         self.within_budget(
             budget,
-            (HostView::new(&snapshot, Some(host_reads)), catalog),
+            (HostView::new(&snapshot, Some(host_reads), self.barrier.as_deref()), catalog),
             None,
             |context| {
                 let mut run = Execution {
@@ -318,7 +358,7 @@ impl Job {
                     role: self.caller.role,
                     params,
                     context,
-                    extensions: &HostNames,
+                    extensions: &HostNames(self.path(catalog, catalog)),
                     drawn,
                     alone: is_alone,
                     waits: &self.caller.waits,

@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, SearchPath};
+use daybook_evidence::read_log::meaning;
 use daybook_format::Position;
 use daybook_memory::Account;
 use daybook_query::{Binder, Bound, Limits, OutputColumn, Parsed, ReadClause, ReadPoint, ast};
@@ -16,6 +17,7 @@ use crate::permit::Needs;
 use crate::pool::CommonShare;
 use crate::request::Fingerprint;
 use crate::transaction::Binding;
+use crate::witness::meaning_of_write;
 use crate::{Column, Layout, Outcome, Rows, Tag, syntax};
 
 /// For the statements' texts. Their trees and plans are the [`Keeper`]'s.
@@ -34,8 +36,6 @@ pub struct Source {
     pub shape: OnceLock<Fingerprint>,
     pub is_write: bool,
     is_insert: bool,
-    /// False for a write that is sure to read no relation but its own table.
-    pub may_query: bool,
     /// It is a query with `FOR UPDATE`.
     pub locks_rows: bool,
     pub is_shared: bool,
@@ -53,9 +53,10 @@ pub struct Source {
     pub(crate) columns_share: CommonShare,
 }
 
-/// A statement bound against one catalog. It depends on no role or setting.
+/// A statement bound against one catalog, under one path. It depends on no role or other setting.
 pub struct Planned {
     definitions_id: u64,
+    path: SearchPath,
     /// The version of the catalog that it was first made with.
     pub made_at: Position,
     /// The catalog's version, if the plan depends on its roles and grants too.
@@ -151,12 +152,6 @@ impl Sources {
     }
 }
 
-/// Strings and comments count too.
-fn has_any(sql: &str, words: &[&str]) -> bool {
-    let mut all = sql.split(|letter: char| !letter.is_ascii_alphabetic() && letter != '_');
-    all.any(|word| words.iter().any(|wanted| word.eq_ignore_ascii_case(wanted)))
-}
-
 impl Source {
     /// Whether its text has an `AS OF`.
     pub fn names_past(&self) -> bool {
@@ -164,11 +159,6 @@ impl Source {
         let arguments = vec![Value::Int(0); self.declared_types().len()];
         let point = self.at.as_ref().map(|it| it.resolve(&arguments, &<_>::default()));
         point.is_some_and(|it| !matches!(it, Ok(ReadPoint::AtLeast(_))))
-    }
-
-    /// Whether its text may name the records of reads.
-    pub fn names_records(&self) -> bool {
-        has_any(&self.sql, &["reads", "readers", "receipt"])
     }
 
     fn parse(sql: &str, declared: &[Type], is_shared: bool, sources: &Sources) -> Result<Self> {
@@ -188,8 +178,6 @@ impl Source {
             shape: OnceLock::new(),
             is_write: daybook_write::is_write(&statement),
             is_insert: daybook_write::is_insert(&statement),
-            may_query: !daybook_write::is_write(&statement)
-                || has_any(sql, &["select", "from", "using", "table", "receipt"]),
             is_shared,
             declared,
             has_given_types,
@@ -231,34 +219,45 @@ impl Source {
         self.declared.get(place).copied().flatten().unwrap_or(Type::Unknown)
     }
 
-    fn cached_plan(&self, catalog: &Catalog) -> Option<Arc<Planned>> {
+    fn cached_plan(&self, catalog: &Catalog, path: &SearchPath) -> Option<Arc<Planned>> {
         self.derived.plan(|plan| {
             plan.definitions_id == catalog.definitions_id()
+                && plan.path == *path
                 && plan.whole_version.is_none_or(|version| version == catalog.version())
         })
     }
 
-    /// It may take long.
-    pub fn plan(&self, catalog: &Arc<Catalog>) -> Result<Arc<Planned>> {
-        self.cached_plan(catalog).map_or_else(|| self.new_plan(catalog, &self.limits.account()), Ok)
+    /// `path` is the one in effect. It may take long.
+    pub fn plan(&self, catalog: &Arc<Catalog>, path: &SearchPath) -> Result<Arc<Planned>> {
+        self.cached_plan(catalog, path)
+            .map_or_else(|| self.new_plan(catalog, path, &self.limits.account()), Ok)
     }
 
     /// `None` if that would hold up the other sessions of this thread.
-    pub fn plan_briefly(&self, catalog: &Arc<Catalog>) -> Result<Option<Arc<Planned>>> {
-        let cached = self.cached_plan(catalog);
+    pub fn plan_briefly(
+        &self,
+        catalog: &Arc<Catalog>,
+        path: &SearchPath,
+    ) -> Result<Option<Arc<Planned>>> {
+        let cached = self.cached_plan(catalog, path);
         if cached.is_some() || self.sql.len() > LONG_SQL_BYTES {
             return Ok(cached);
         }
         let account = self.limits.brief_account();
-        match self.new_plan(catalog, &account) {
+        match self.new_plan(catalog, path, &account) {
             Err(_) if account.is_past_turnover() => Ok(None),
             planned => planned.map(Some),
         }
     }
 
-    fn new_plan(&self, catalog: &Arc<Catalog>, account: &Account) -> Result<Arc<Planned>> {
+    fn new_plan(
+        &self,
+        catalog: &Arc<Catalog>,
+        path: &SearchPath,
+        account: &Account,
+    ) -> Result<Arc<Planned>> {
         let tree = self.tree()?;
-        let planned = account.charge(|| self.bind(&tree, catalog, None))?;
+        let planned = account.charge(|| self.bind(&tree, catalog, path, None))?;
         // The binder may have passed over an interruption, so such a plan is not kept.
         daybook_value::interrupt::check()?;
         let memory_bytes = account.bytes().max(self.sql.len());
@@ -275,26 +274,33 @@ impl Source {
     }
 
     /// The plan of such an insert. It is not kept, and may take long.
-    pub fn plan_from_past(&self, catalog: &Arc<Catalog>, past: &Catalog) -> Result<Arc<Planned>> {
+    pub fn plan_from_past(
+        &self,
+        catalog: &Arc<Catalog>,
+        path: &SearchPath,
+        past: &Catalog,
+    ) -> Result<Arc<Planned>> {
         let tree = self.tree()?;
-        self.limits.account().charge(|| self.bind(&tree, catalog, Some(past))).map(Arc::new)
+        self.limits.account().charge(|| self.bind(&tree, catalog, path, Some(past))).map(Arc::new)
     }
 
     fn bind(
         &self,
         statement: &ast::Statement,
         catalog: &Arc<Catalog>,
+        path: &SearchPath,
         past: Option<&Catalog>,
     ) -> Result<Planned> {
         let declared = self.declared.clone();
         let (plan, parameters, columns): (_, Vec<Type>, Option<Arc<[Column]>>);
-        let names = WatchedNames::default();
+        let names = WatchedNames::under(path);
         let needs;
         if self.is_write {
             let write = daybook_write::Plan::bind(statement, (catalog, past), &names, declared)?;
             parameters = write.parameters().to_vec();
             columns = (!write.columns().is_empty()).then(|| to_columns(write.columns()));
-            needs = Needs::new(write.reads(), catalog, names.calls_receipt.get());
+            let meant = meaning_of_write(&write, Some(path));
+            needs = Needs::new((write.reads(), meant), catalog, names.calls_receipt.get());
             plan = Plan::Write(Box::new(write));
         } else {
             let (query, explain) = query_of(statement, &self.sql)?;
@@ -306,7 +312,8 @@ impl Source {
                 Some(_) => [Column { name: "QUERY PLAN".into(), ty: Type::Text }].into(),
                 None => to_columns(&query.columns()[..query.columns().len() - bound.locked.len()]),
             });
-            needs = Needs::new(bound.clone(), catalog, names.calls_receipt.get());
+            let meant = meaning(bound.relations.iter().map(|used| used.id), Some(path));
+            needs = Needs::new((bound.clone(), meant), catalog, names.calls_receipt.get());
             let (uses_system, needs) = (names.is_used.get(), Arc::clone(&needs));
             plan = Plan::Read(Box::new(ReadPlan { query, bound, needs, explain, uses_system }));
         }
@@ -334,6 +341,7 @@ impl Source {
         };
         Ok(Planned {
             definitions_id,
+            path: path.clone(),
             made_at,
             whole_version,
             catalog: kept,

@@ -243,6 +243,7 @@ impl Call {
             is_of_own_schema: false,
             follows_write: false,
             is_in_utc: false,
+            meaning: "",
         }
     }
 
@@ -255,6 +256,14 @@ impl Call {
     pub fn may_write(&self) -> bool {
         use Command::{CopyFrom, Execute};
         self.is_write() || matches!(self.action(), Action::Command(CopyFrom(_) | Execute { .. }))
+    }
+
+    /// The cursor's name and the count, if it is a `MOVE`.
+    pub fn as_move(&self) -> Option<(&str, u64)> {
+        match self.action() {
+            Action::Command(Command::Fetch { name, count, is_move: true }) => Some((name, *count)),
+            _ => None,
+        }
     }
 
     pub(crate) fn locks_rows(&self) -> bool {

@@ -57,7 +57,7 @@ impl Binder<'_> {
         self.views.iter().rev().find_map(|view| view.catalog.as_ref()).unwrap_or(self.catalog)
     }
 
-    fn path(&self) -> &SearchPath {
+    pub(super) fn path(&self) -> &SearchPath {
         self.views.last().map_or(self.extensions.search_path(), |view| &view.path)
     }
 
@@ -149,7 +149,7 @@ impl Binder<'_> {
                 }
                 query
             }
-            Some(Relation::Sequence(_)) => self.sequence(&name)?,
+            Some(found @ Relation::Sequence(_)) => self.sequence(&found.qualified_name())?,
             None => match (
                 self.extensions.view(schema, &name),
                 self.extensions.table(schema, &name, None),
@@ -174,7 +174,9 @@ impl Binder<'_> {
                     }
                     query
                 }
-                (None, None) if self.is_counter(schema, &name) => self.sequence(&name)?,
+                (None, None) if let Some(name) = self.counter(schema, &name) => {
+                    self.sequence(&name)?
+                }
                 (None, None) => return Err(no_relation(schema, &name)),
             },
         };

@@ -1,6 +1,7 @@
 //! What a statement may name outside the catalog. The tables and functions that ask about sessions
 //! are here, in `TABLES` and `FUNCTIONS`. The rest are passed on to the crates that have them.
 
+mod dump;
 mod functions;
 mod loads;
 mod reads;
@@ -9,14 +10,15 @@ mod requests;
 mod sessions;
 
 use std::cell::Cell;
+use std::sync::{Arc, OnceLock};
 
-use daybook_catalog::{Catalog, Privileges, View, spaces};
+use daybook_catalog::{Catalog, Privileges, SearchPath, Table, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
 use daybook_format::Position;
-use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema, ViewTexts};
-use daybook_query::{
-    Bounds, Edition, Extensions, Host, HostFunction, VirtualTable, shown_definition,
-};
+use daybook_pgcatalog::{Dump, FIRST_ID, Listing, PgCatalog, Server};
+use daybook_projection::ReadAt;
+use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, VirtualTable};
+use daybook_store::{Reader, Snapshot};
 use daybook_system::{System, SystemNames};
 use daybook_value::{Result, Type, Value, interrupt};
 
@@ -39,7 +41,8 @@ struct SessionTable {
     rows: fn(&SessionHost<'_>, &[Value], &Bounds, &mut Emit<'_>) -> Result<()>,
 }
 
-static TABLES: &[SessionTable] = &[functions::SETTINGS, functions::KEYWORDS, sessions::ACTIVITY];
+static TABLES: &[SessionTable] =
+    &[functions::SETTINGS, functions::KEYWORDS, sessions::ACTIVITY, dump::OPTIONS, dump::SEQUENCE];
 
 struct SessionFunction {
     schema: &'static str,
@@ -50,14 +53,18 @@ struct SessionFunction {
     call: fn(&SessionHost<'_>, &[Value]) -> Result<Value>,
 }
 
-/// The declarations, for binding.
-pub struct HostNames;
+/// The declarations, for binding under the path in effect.
+pub struct HostNames(pub SearchPath);
 
 fn is_named(schema: &str, asked: Option<&str>) -> bool {
     schema == asked.unwrap_or("pg_catalog")
 }
 
 impl Extensions for HostNames {
+    fn search_path(&self) -> &SearchPath {
+        &self.0
+    }
+
     fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
         OwnNames
             .table(schema, name, args)
@@ -73,20 +80,29 @@ impl Extensions for HostNames {
             .or_else(|| PgCatalog.function(schema, name, args))
     }
 
+    fn hides_column(&self, table: u32, place: usize) -> bool {
+        PgCatalog.hides_column(table, place)
+    }
+
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
         PgCatalog.view(schema, name)
     }
 }
 
 /// [`HostNames`], noting whether a statement uses any, and whether it reads `pg_catalog`.
-#[derive(Default)]
 pub struct WatchedNames {
+    names: HostNames,
     pub is_used: Cell<bool>,
     pub reads_catalog: Cell<bool>,
     pub calls_receipt: Cell<bool>,
 }
 
 impl WatchedNames {
+    pub fn under(path: &SearchPath) -> Self {
+        let (is_used, reads_catalog, calls_receipt) = Default::default();
+        Self { names: HostNames(path.clone()), is_used, reads_catalog, calls_receipt }
+    }
+
     fn note(&self, id: u32) {
         self.is_used.set(true);
         self.reads_catalog.update(|reads| reads || id >= FIRST_ID);
@@ -94,19 +110,27 @@ impl WatchedNames {
 }
 
 impl Extensions for WatchedNames {
+    fn search_path(&self) -> &SearchPath {
+        &self.names.0
+    }
+
     fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
-        HostNames.table(schema, name, args).inspect(|table| self.note(table.id))
+        self.names.table(schema, name, args).inspect(|table| self.note(table.id))
     }
 
     fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction> {
-        let function = HostNames.function(schema, name, args)?;
+        let function = self.names.function(schema, name, args)?;
         self.note(function.id);
         self.calls_receipt.update(|calls| calls || name == receipt::RECEIPT.name);
         Some(function)
     }
 
+    fn hides_column(&self, table: u32, place: usize) -> bool {
+        self.names.hides_column(table, place)
+    }
+
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
-        HostNames.view(schema, name)
+        self.names.view(schema, name)
     }
 }
 
@@ -165,15 +189,30 @@ pub struct SessionHost<'a> {
     /// The catalog at the position read, if the statement reads `pg_catalog`.
     pub catalog: &'a Catalog,
     pub budget: &'a Budget<'a>,
+    /// With the path in effect in `catalog`, once that is asked for.
+    pub names: OnceLock<HostNames>,
 }
 
 impl SessionHost<'_> {
-    fn schema(&self) -> Schema<'_> {
-        Schema {
+    fn path(&self) -> &SearchPath {
+        self.names().search_path()
+    }
+
+    /// The table that a function is given by name, in the catalog of the position read.
+    fn table_called<'c>(&self, catalog: &'c Catalog, name: &str) -> Result<Option<&'c Arc<Table>>> {
+        catalog.table_called(&self.job.path(catalog, self.today), name)
+    }
+
+    fn listing(&self) -> Listing<'_> {
+        let settings = &self.job.settings;
+        let dump = if settings.allows_partial_dump { Dump::Partial } else { Dump::Whole };
+        Listing {
             catalog: self.catalog,
             today: self.today,
             role: self.job.caller.role,
-            views: Some(self),
+            path: self.path(),
+            server: Some(self),
+            dump: settings.is_dumping.then_some(dump),
         }
     }
 
@@ -187,10 +226,24 @@ impl SessionHost<'_> {
             depend_on: &|rows| self.view.depend_on(rows.range()),
             today: self.today,
             role: job.caller.role,
+            search_path: &job.settings.search_path,
             context: job.context(),
             waits: &self.budget.log_waits,
             check: &interrupt::check,
         })
+    }
+
+    /// Where the records of reads are read: in the statement's snapshot, unless the barrier is later.
+    fn snapshot_of_records(&self) -> Result<Snapshot> {
+        let (own, shared, waits) =
+            (self.view.snapshot(), self.job.shared(), &self.budget.log_waits);
+        let Some(barrier) = self.view.barrier else { return Ok(own.clone()) };
+        self.budget.may_block()?;
+        let whole = waits.ask(|left| async move { Ok(barrier.pass(shared, left).await) })??;
+        match whole > own.position() {
+            true => waits.ask(|left| shared.projection.read(ReadAt::AsOf(whole), left)),
+            false => Ok(own.clone()),
+        }
     }
 
     fn check_may_read_reads(&self, today: &Catalog) -> Result<()> {
@@ -198,19 +251,20 @@ impl SessionHost<'_> {
     }
 }
 
-impl ViewTexts for SessionHost<'_> {
-    fn text_of(&self, view: &View) -> Result<Option<String>> {
-        if !self.edition()?.is_corrected() {
-            return Ok(Some(view.sql.clone()));
-        }
-        shown_definition(view, self.catalog, &HostNames)
+impl Server for SessionHost<'_> {
+    fn names(&self) -> &dyn Extensions {
+        self.names.get_or_init(|| HostNames(self.job.path(self.catalog, self.today)))
+    }
+
+    fn edition(&self) -> Result<Edition> {
+        self.view.edition()
     }
 }
 
 impl Host for SessionHost<'_> {
     fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
         if id >= FIRST_ID {
-            return self.schema().call(id, args);
+            return self.listing().call(id, args);
         }
         if SystemNames::has(id) {
             return self.with_log(|log| log.call(id, args));
@@ -224,15 +278,17 @@ impl Host for SessionHost<'_> {
 
     fn rows(&self, id: u32, args: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
         if id >= FIRST_ID {
-            return self.schema().rows(id, args, bounds, emit);
+            return self.listing().rows(id, args, bounds, emit);
         }
         if ReadLogNames::has(id) {
             self.check_may_read_reads(self.today)?;
             let (catalogs, check) = (&self.job.shared().catalogs, &interrupt::check);
             // Later reads, its own among them, come after the transaction. So do their batches.
             self.view.depend_on(keys_before(self.job.now.into()));
-            let rows = ReadLogRows { snapshot: self.view.snapshot(), catalogs, check };
-            return rows.rows(self.edition()?, id, args, bounds, emit);
+            let snapshot = &self.snapshot_of_records()?;
+            let path = &self.job.path(&*catalogs.definitions(snapshot)?, self.today);
+            let rows = ReadLogRows { snapshot, catalogs, path, check };
+            return rows.rows(self.view.edition()?, id, args, bounds, emit);
         }
         if SystemNames::has(id) {
             return self.with_log(|log| log.rows(id, args, bounds, emit));

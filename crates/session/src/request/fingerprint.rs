@@ -62,7 +62,10 @@ impl Fingerprint {
     pub(super) fn read_whole_as(job: &Job, types: &[Type]) -> Option<Self> {
         let Action::Planned(source) = job.call.action() else { return None };
         let (types, arguments) = read_as(job, types)?;
-        let today = job.shared().local_catalog().and_then(|catalog| source.plan_briefly(&catalog));
+        let today = job
+            .shared()
+            .local_catalog()
+            .and_then(|catalog| source.plan_briefly(&catalog, &job.path(&catalog, &catalog)));
         let today = today.ok().flatten().filter(|today| today.parameters.len() == types.len());
         let wanted = today.as_ref().map_or(job.call.statement.parameters(), |it| &it.parameters);
         let is_whole = job.call.arguments.survive(&types, wanted, &job.context());
@@ -91,7 +94,7 @@ impl Fingerprint {
         hash.finish()
     }
 
-    /// Of the job's role and person, and of the values of these settings.
+    /// Of the job's role, person and path, and of the values of these settings.
     pub(super) fn of_circumstances(job: &Job, settings: &[String]) -> Self {
         let mut hash = Hasher::new(job.shared());
         hash.part(&job.caller.role.0.to_le_bytes());
@@ -100,6 +103,9 @@ impl Fingerprint {
             let value = job.settings.get(name).ok().map(|(_, value)| value);
             hash.part(&[value.is_some().into()]);
             hash.part(value.unwrap_or_default().as_bytes());
+        }
+        if !job.settings.search_path.is_initial() {
+            hash.names(&Vec::from(job.settings.search_path.clone()));
         }
         hash.finish()
     }

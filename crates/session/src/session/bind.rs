@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use daybook_catalog::SearchPath;
 use daybook_query::{Binder, Env, ast};
 use daybook_value::{Context, Dependence, Result, SqlError, Type, Value, binary, text};
 
@@ -35,21 +36,24 @@ impl Session {
         Ok(call)
     }
 
-    /// The statement that says how to read these arguments. Bytes need a type at once, and for
-    /// `DECLARE` only its query has one.
+    /// The statement that says how to read these arguments. Bytes need a type at once.
     async fn typed_for(
         &mut self,
         statement: &Statement,
         arguments: &[Argument<'_>],
     ) -> Result<Statement> {
-        let (types, is_binary) = (statement.parameters(), |it| matches!(it, &Argument::Binary(_)));
+        let mut pairs = arguments.iter().zip(statement.parameters());
+        match pairs.any(|pair| matches!(pair, (Argument::Binary(_), Type::Unknown))) {
+            true => self.with_parameters_typed(statement).await,
+            false => Ok(statement.clone()),
+        }
+    }
+
+    /// For `DECLARE` that is its query, which alone gives them types.
+    pub async fn with_parameters_typed(&mut self, statement: &Statement) -> Result<Statement> {
+        let types = statement.parameters();
         match &statement.0.action {
-            Action::Command(Command::Declare { sql, .. })
-                if arguments
-                    .iter()
-                    .zip(types)
-                    .any(|(it, &ty)| ty == Type::Unknown && is_binary(it)) =>
-            {
+            Action::Command(Command::Declare { sql, .. }) if types.contains(&Type::Unknown) => {
                 Box::pin(self.prepare(sql, types, Freshness::Current)).await
             }
             _ => Ok(statement.clone()),
@@ -173,7 +177,8 @@ fn evaluate(job: &Job, texts: &[String], pace: Pace) -> Option<Result<Arguments>
     // With an empty catalog, an argument cannot read a table.
     let (snapshot, nothing) = (job.shared().projection.view().latest(), Default::default());
     let bind = |(place, text): (usize, &String)| {
-        let mut binder = Binder::new(&nothing, &HostNames, Vec::new());
+        let names = HostNames(SearchPath::default());
+        let mut binder = Binder::new(&nothing, &names, Vec::new());
         let tree = daybook_query::parse_expr(text)?;
         let (ty, expr) = match job.call.statement.declared_type(place) {
             Type::Unknown if is_untyped(&tree) => (Type::Unknown, binder.expr(&tree)?.expr),

@@ -82,6 +82,7 @@ impl Session {
                 self.forget_named_statements();
                 Outcome::of("DEALLOCATE ALL")
             }
+            Command::SetSnapshot(position) => self.set_snapshot(position)?,
             Command::DiscardAll => self.discard_all()?,
             Command::Declare { name, sql, with_hold } => {
                 self.declare(name, sql, *with_hold, call, then).await?
@@ -123,8 +124,9 @@ impl Session {
             past => self.shared().catalogs.definitions(&self.snapshot(past).await?)?,
         };
         let (role, lock) = (self.caller().role, lock.clone());
-        let checked = lock.check(&catalog, &today, role);
-        let check = move |own: &Arc<Catalog>, _: &Catalog| lock.check(own, &today, role);
+        let path = self.settings().search_path.clone();
+        let checked = lock.check(&catalog, &today, (role, &path));
+        let check = move |own: &Arc<Catalog>, _: &Catalog| lock.check(own, &today, (role, &path));
         match as_of {
             None => self.or_in_transaction(checked, check, (call.memory_bytes(), false)).await?,
             Some(_) => checked?,

@@ -116,9 +116,14 @@ impl Session {
             },
         };
         let mut query = self.query_at(job, snapshot).await?;
-        if point.is_none() && query.plan().needs.shows_records {
-            let whole = Box::pin(self.with_all_records(query.snapshot)).await?;
-            query = Box::pin(self.query_at(query.job, whole)).await?;
+        if point.is_none() && query.plan().uses_system && self.barrier.is_some() {
+            let shows_records = query.plan().needs.shows_records;
+            let barrier = query.job.barrier.insert(Arc::default());
+            if shows_records {
+                let whole = ReadPoint::AtLeast(Box::pin(self.pass(barrier)).await?);
+                let snapshot = Box::pin(self.snapshot(Some(whole))).await?;
+                query = Box::pin(self.query_at(query.job, snapshot)).await?;
+            }
         }
         if query.plan().bound.uses_clock && matches!(point, None | Some(ReadPoint::AtLeast(_))) {
             let present = self.shared().projection.last_agreed_time().unwrap_or_else(wall_clock);
@@ -160,12 +165,15 @@ impl Session {
         let (source, catalogs, view) =
             (Arc::clone(source), &self.shared().catalogs, snapshot.view());
         let catalog = catalogs.definitions(&snapshot)?;
-        let mut planned = job.plan_anywhere(&source, &catalog).await?;
-        if planned.catalog.as_ref().is_some_and(|kept| !kept.is_whole()) {
-            planned = Box::pin(job.plan_anywhere(&source, &catalogs.of(&snapshot)?)).await?;
-        }
         let is_current = snapshot.position() >= view.schema_changed();
-        let today = if is_current { catalog } else { catalogs.of(&view.latest())? };
+        let later = if is_current { None } else { Some(catalogs.of(&view.latest())?) };
+        let path = job.path(&catalog, later.as_ref().unwrap_or(&catalog));
+        let mut planned = job.plan_anywhere_under(&source, &catalog, path.clone()).await?;
+        if planned.catalog.as_ref().is_some_and(|kept| !kept.is_whole()) {
+            planned =
+                Box::pin(job.plan_anywhere_under(&source, &catalogs.of(&snapshot)?, path)).await?;
+        }
+        let today = later.unwrap_or(catalog);
         // A lookup that never asks the time is spared the search for it.
         if matches!(&planned.plan, Plan::Read(plan) if plan.bound.uses_clock || !plan.query.is_direct())
         {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use daybook_catalog::ReadLogMode;
+use daybook_catalog::{ReadLogMode, SearchPath};
 use daybook_format::Position;
 use daybook_value::setting::{boolean, invalid, is_utf8, letters};
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
@@ -83,6 +83,7 @@ pub static KNOWN: &[Known] = &[
     setting("daybook.min_position", "", Rule::Parsed(|s, value| position(&mut s.floor, value))),
     setting("daybook.as_of_position", "", Rule::Parsed(|s, value| position(&mut s.as_of, value))),
     setting("daybook.wait_limit", "5s", Rule::Parsed(wait_limit)),
+    setting("daybook.partial_dump", "off", Rule::Parsed(partial_dump)),
     setting(ReadLogMode::SETTING, "strict", Rule::Fixed),
     // The session answers for this one itself.
     setting(POSITION, "", Rule::Fixed),
@@ -124,6 +125,7 @@ pub static KNOWN: &[Known] = &[
     reported("session_authorization", "", Rule::Fixed),
     reported("standard_conforming_strings", "on", TRUE),
     setting("statement_timeout", "0", Rule::Parsed(|s, v| duration(&mut s.statement_timeout, v))),
+    setting("synchronize_seqscans", "on", Rule::Parsed(synchronize_seqscans)),
     setting("synchronous_commit", "on", Rule::Met(&["off", "local", "remote_write", "true"])),
     reported("TimeZone", "UTC", Rule::Parsed(time_zone)),
     setting("transaction_isolation", "serializable", ISOLATION),
@@ -213,6 +215,17 @@ fn client_min_messages(settings: &mut Settings, value: &str) -> Result<Text> {
     Ok(level.into())
 }
 
+fn partial_dump(settings: &mut Settings, value: &str) -> Result<Text> {
+    settings.allows_partial_dump = boolean(value)?;
+    Ok(on_or_off(settings.allows_partial_dump))
+}
+
+/// A scan always starts at its beginning.
+fn synchronize_seqscans(settings: &mut Settings, value: &str) -> Result<Text> {
+    settings.is_dumping = !boolean(value)?;
+    Ok(on_or_off(!settings.is_dumping))
+}
+
 fn read_only_default(settings: &mut Settings, value: &str) -> Result<Text> {
     settings.is_read_only_by_default = boolean(value)?;
     Ok(on_or_off(settings.is_read_only_by_default))
@@ -223,16 +236,9 @@ fn read_only(settings: &mut Settings, value: &str) -> Result<Text> {
     Ok(on_or_off(settings.is_read_only()))
 }
 
-/// Every table is in `public`, so any path with that in it finds the same ones. An empty
-/// one is for scripts that name the schema every time.
-fn search_path(_: &mut Settings, value: &str) -> Result<Text> {
-    // Tools set the first two before they qualify every name.
-    match ["", "pg_catalog"].contains(&value.trim_matches('"'))
-        || value.split(',').any(|schema| schema.trim().trim_matches('"') == "public")
-    {
-        true => Ok(value.into()),
-        false => Err(SqlError::unsupported("a search_path without public")),
-    }
+fn search_path(settings: &mut Settings, value: &str) -> Result<Text> {
+    settings.search_path = SearchPath::parse(value)?;
+    Ok(value.into())
 }
 
 fn time_zone(settings: &mut Settings, value: &str) -> Result<Text> {

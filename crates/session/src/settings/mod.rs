@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_catalog::ReadLogMode;
+use daybook_catalog::{ReadLogMode, SearchPath};
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
@@ -31,6 +31,7 @@ pub struct Settings {
     /// Invariant: the sum of the sizes of those.
     custom_bytes: usize,
     pub zone: TimeZone,
+    pub search_path: SearchPath,
     pub request_id: Text,
     pub reason: Text,
     /// Invariant: each is `No` unless its setting is empty.
@@ -51,6 +52,9 @@ pub struct Settings {
     pub is_read_only_by_default: bool,
     pub shows_notes: bool,
     pub shows_warnings: bool,
+    /// pg_dump is known by its `SET synchronize_seqscans TO off`.
+    pub is_dumping: bool,
+    pub allows_partial_dump: bool,
 }
 
 impl Default for Settings {
@@ -60,6 +64,7 @@ impl Default for Settings {
             custom: Arc::default(),
             custom_bytes: 0,
             zone: TimeZone::default(),
+            search_path: SearchPath::default(),
             request_id: Text::default(),
             reason: Text::default(),
             spent_id: Spent::No,
@@ -75,6 +80,8 @@ impl Default for Settings {
             is_read_only_by_default: false,
             shows_notes: true,
             shows_warnings: true,
+            is_dumping: false,
+            allows_partial_dump: false,
         };
         for known in KNOWN.iter().filter(|known| matches!(known.rule, Rule::Parsed(_))) {
             settings.set(known.name, known.default).expect("every default is valid");
@@ -195,11 +202,6 @@ fn find(name: &str) -> Option<(usize, &'static Known)> {
 }
 
 fn unrecognized(name: &str) -> SqlError {
-    // It is the first thing that pg_dump asks for and cannot have.
-    if name == "synchronize_seqscans" {
-        return SqlError::unsupported("pg_dump, which sets synchronize_seqscans,")
-            .with_hint("Use `daybook export` or `daybook backup`, or postgres_fdw.");
-    }
     let message = format!("unrecognized configuration parameter \"{name}\"");
     SqlError::new(SqlState::UNDEFINED_OBJECT, message)
 }

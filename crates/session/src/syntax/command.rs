@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use daybook_copy::CopyOptions;
-use daybook_value::{Result, SqlError, Type};
+use daybook_value::{Result, SqlError, Type, quote_identifier};
 
 use super::copy;
 use super::lexer::Kind;
@@ -39,6 +39,8 @@ pub enum Command {
         is_read_only: Option<bool>,
         is_local: bool,
     },
+    /// `SET TRANSACTION SNAPSHOT`. A snapshot's name is its position.
+    SetSnapshot(String),
     ResetAll,
     Show(String),
     ShowAll,
@@ -199,9 +201,6 @@ fn transaction_modes(words: &mut Words<'_>) -> Result<Option<bool>> {
             is_read_only = Some(true);
         } else if words.eat("read write") {
             is_read_only = Some(false);
-        } else if words.eat("snapshot") {
-            return Err(SqlError::unsupported("SET TRANSACTION SNAPSHOT")
-                .with_hint("Give every connection the same daybook.as_of_position."));
         } else if !words.eat_any(&[
             "isolation level serializable",
             "isolation level repeatable read",
@@ -283,6 +282,9 @@ fn set(words: &mut Words<'_>) -> Result<Command> {
     if !is_local && !words.clone().eat("session authorization") {
         words.eat("session");
     }
+    if words.eat("transaction snapshot") {
+        return words.scalar().map(Command::SetSnapshot);
+    }
     if words.eat("transaction") {
         return Ok(Command::SetMode { is_read_only: transaction_modes(words)?, is_local: true });
     }
@@ -303,6 +305,9 @@ fn set(words: &mut Words<'_>) -> Result<Command> {
     let value = match words.eat("default") || (is_zone && words.eat("local")) {
         true => None,
         false if is_zone && words.eat("interval") => Some(hours_east(words)?),
+        false if name == "search_path" => {
+            Some(words.separated(",", |it| Ok(quote_identifier(&it.scalar()?)))?.join(", "))
+        }
         false => Some(words.separated(",", Words::scalar)?.join(", ")),
     };
     Ok(Command::Set { name, value, is_local, tag: "SET" })

@@ -98,8 +98,11 @@ impl Editor<'_, '_> {
         if let Some(source) =
             sources.iter().find(|it| is_catalog_name(self.run.extensions, &it.name))
         {
-            return Err(SqlError::unsupported(format_args!("a view of public.{}", source.name))
-                .with_hint("A system catalog has that name. Rename the relation."));
+            return Err(SqlError::unsupported(format_args!(
+                "a view of {}.{}",
+                source.schema, source.name
+            ))
+            .with_hint("A system catalog has that name. Rename the relation."));
         }
         self.catalog.access_mut(id).reads_as = None;
         let mut view = View {
