@@ -1,6 +1,7 @@
 """Schemas, paths and their privileges: the stories of schemas.sql, and random ones."""
 
 import os
+import re
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -99,6 +100,10 @@ def test_random_statements(pairs: Pairs, seed: int) -> None:
     random, answered = Random(seed), 0
     for number in range(1000):
         role, sql = statement(random, number).split("> ")
+        # A grant can reach a dropped schema, which PostgreSQL has forgotten.
+        granted = re.search("(?:GRANT|REVOKE) .* SCHEMA (.*) (?:TO|FROM)", sql)
+        if granted and not compare(pairs[role], f"SELECT '{granted[1]}'::regnamespace"):
+            continue
         # Where two things are wrong with a statement, each server may tell of another.
         answered += compare(pairs[role], sql, same_state=False)
     assert answered > 250

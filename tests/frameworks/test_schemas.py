@@ -71,7 +71,11 @@ def test_alembic_migrates_several_schemas(url: str) -> None:
         tables = sa.MetaData()
         sa.Table("patient", tables, sa.Column("id", sa.Integer, primary_key=True))
         for shop in SHOPS[:2]:
-            later = [sa.Column("note", sa.Text, index=True)] if is_second else []
+            note: list[sa.schema.SchemaItem] = [
+                sa.Column("note", sa.Text),
+                sa.Index("notes", "note"),
+            ]
+            later = note if is_second else []
             key = sa.Column("id", sa.Integer, primary_key=True)
             patient = sa.Column("patient", sa.Integer, sa.ForeignKey("patient.id"))
             sa.Table("rx", tables, key, patient, *later, schema=shop)

@@ -174,7 +174,7 @@ impl Loader<'_> {
         }
         self.begin().await?;
         let names: Vec<_> = self.shape.columns.iter().map(|c| quote_identifier(&c.name)).collect();
-        let (quoted, names) = (quote_identifier(table), names.join(", "));
+        let (quoted, names) = (crate::table_in_sql(table), names.join(", "));
         let sql = format!("COPY {quoted} ({names}) FROM STDIN (FORMAT binary)");
         let pieces = vec![Piece { sql, data: Some(part.data.clone()), line: None }];
         let rule = match &self.first {

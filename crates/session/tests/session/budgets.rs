@@ -312,7 +312,7 @@ async fn a_name_is_judged_once_however_often_it_is_used() {
     let terms = vec!["k"; 50_000].join(", ");
     admin.query(&format!("CREATE VIEW w AS SELECT greatest({terms}) FROM t")).await.unwrap();
     let uses = vec!["w"; 25_000].join(",");
-    admin.query(&format!("SELECT greatest({uses}) FROM (SELECT 1 AS w) x")).await.unwrap();
+    admin.query(&format!("SELECT greatest({uses}) FROM w AS x (w) LIMIT 0")).await.unwrap();
     cluster.flush().await;
     let ask = "SELECT count(*) FROM daybook.readers('t', '0') WHERE statement LIKE '%(w,w,%'";
     assert_eq!(soon(&mut admin, ask).await, ["| 1"]);

@@ -220,7 +220,7 @@ async fn the_same_text_is_listed_for_the_table_that_its_path_found() {
         ("public", "SELECT * FROM history('north.patients')", "possible", ""),
         ("north", "UPDATE patients SET name = name WHERE id = '17' RETURNING name", "certain", ""),
         ("north", "DELETE FROM patients WHERE id = '17' AND name = ''", "certain", ""),
-        ("north", "COPY patients TO STDOUT", "possible", ""),
+        ("north", "DECLARE h CURSOR WITH HOLD FOR SELECT * FROM patients; CLOSE h", "possible", ""),
         ("north, public", "SELECT * FROM everyone", "", "possible"),
         (
             "north",

@@ -303,6 +303,26 @@ impl VisitorMut for Respelling<'_> {
         GO_ON
     }
 
+    /// The parser takes the name in `t.column[1]` apart.
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> Done {
+        if let Expr::CompoundFieldAccess { root, access_chain } = expr
+            && let Expr::Identifier(first) = &**root
+        {
+            let later = access_chain.iter().map_while(|step| match step {
+                ast::AccessExpr::Dot(Expr::Identifier(part)) => Some(part),
+                _ => None,
+            });
+            let parts = Vec::from_iter([first].into_iter().chain(later).cloned());
+            if let [_, .., last] = &parts[..]
+                && self.meanings.columns.contains_key(&last.span.start)
+            {
+                access_chain.drain(..parts.len() - 1);
+                **root = Expr::CompoundIdentifier(parts);
+            }
+        }
+        GO_ON
+    }
+
     fn post_visit_expr(&mut self, expr: &mut Expr) -> Done {
         if let Expr::Cast { expr, data_type: ast::DataType::Regclass, .. } = expr
             && let Expr::Value(literal) = &mut **expr
@@ -313,6 +333,7 @@ impl VisitorMut for Respelling<'_> {
         {
             *text = today.quoted();
         }
+        let is_whole = matches!(expr, Expr::CompoundIdentifier(_));
         let last = match expr {
             Expr::Identifier(name) => Some(name),
             Expr::CompoundIdentifier(parts) => parts.last_mut(),
@@ -322,7 +343,7 @@ impl VisitorMut for Respelling<'_> {
             && let Some(reference) = self.meanings.columns.get(&last.span.start)
         {
             let name = self.column_name(reference);
-            let is_of_source = reference.is_qualified && reference.schema.is_some();
+            let is_of_source = is_whole && reference.schema.is_some();
             if is_of_source || !reference.is_qualified && self.newly_taken.contains(name) {
                 *expr = self.column(reference);
             } else if name != reference.name {
