@@ -366,12 +366,26 @@ class Nemesis:
         self._split(self._projections())
         self.cluster.wait(1.4 * max(self.durations))
 
-    def wipe_six(self) -> None:
+    def _wipe_most(self, kind: str, stopped_too: list[str]) -> None:
         """As many log replicas as may forget at once, and a third of the projections."""
         logs, projections = self.cluster.logs, self.cluster.projections
         names = self.random.sample(logs, len(logs) // 2)
         names += self.random.sample(projections, max(1, len(projections) // 3))
-        self.cluster.mark("wipe-six", names)
-        self.cluster.stop(names)
+        self.cluster.mark(kind, names)
+        self.cluster.stop(names + stopped_too)
         for name in names:
             self.cluster.wipe(name)
+
+    def wipe_six(self) -> None:
+        self._wipe_most("wipe-six", [])
+
+    def lose_readers(self) -> None:
+        """They stay away, so their last records must be recovered from a bare majority."""
+        self._wipe_most("lose-readers", [])
+        self.cluster.wait(2)
+
+    def reboot_all_and_lose_readers(self) -> None:
+        """Their last records are then only in the files of a bare majority's witnesses."""
+        self._wipe_most("reboot-all-and-lose-readers", self.cluster.names)
+        for name in self.cluster.logs:
+            self.cluster.forget_marker(name)

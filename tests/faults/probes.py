@@ -39,6 +39,11 @@ class Probe(Client):
         self._move()
         self._perform(Operation([Step(name, params)]))
 
+    def ask_for_readers(self) -> None:
+        """Only its position is judged. It commits what witnesses hold, so it must be rare."""
+        self._move()
+        self._perform(Operation([Step("readers")]))
+
     def _busy_query(self) -> Step:
         """One whose answer is likely to have changed since the projection last applied anything."""
         pick, newest = self.random.randrange, self.shared.newest
@@ -64,4 +69,5 @@ def probes(shared: Shared, name: str, seed: int) -> None:
         for role, mode, limit, pause in PROBES:
             probe = Probe(shared, f"{name}.{len(jobs)}", seed, role, (limit,))
             jobs.append(partial(probe.run, partial(probe.read, address, mode), pause))
-    run_all(jobs)
+    officer = Probe(shared, f"{name}.officer", seed, LOOKOUT)
+    run_all([*jobs, partial(officer.run, officer.ask_for_readers, 2.0)])

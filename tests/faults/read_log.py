@@ -4,13 +4,15 @@ import math
 from collections import defaultdict
 
 from findings import Findings, Rule
-from history import History
+from history import History, Peak
 from record import OK, Operation, ReadRow
 from statements import GAP, SYNCED_ROLES
 
 #: A record has committed this long after its read, if the log is keeping up.
 BATCH_SECONDS = 0.3
-WIPES = {"wipe", "wipe-six"}
+WIPES = {"wipe", "wipe-six", "lose-readers", "reboot-all-and-lose-readers"}
+#: Is in the cause of a gap for lost witnesses. No fault loses more than a minority.
+LOST_WITNESSES = "log replicas"
 #: How far a projection's clock may be from the recorder's, unless it has been made to jump.
 CLOCK_SECONDS = 0.1
 
@@ -28,6 +30,7 @@ def recorded(history: History, findings: Findings, slack: float) -> None:
         rows[row.trace].append(row)
     names = {s.address: s.name for samples in history.samples.values() for s in samples if s.name}
     gaps, excused = rows.pop(GAP, []), 0
+    answered: list[tuple[float, int]] = []
     for read in (o for o in history.operations if o.steps[0].name == "traced"):
         trace, name = str(read.steps[0].params[1]), names.get(read.address, "")
         found = rows.pop(trace, [])
@@ -43,7 +46,16 @@ def recorded(history: History, findings: Findings, slack: float) -> None:
                 is_shown = any(covers(gap, read, history) for gap in gaps if gap.projection == name)
                 findings.expect(Rule.READ_LOG, is_shown, "lost, and in no gap:", read, gaps)
             continue
-        true = found == [ReadRow(trace, read.role, name, read.position)]
+        said = [(row.role, row.projection, row.position) for row in found]
+        true = said == [(read.role, name, read.position)]
         findings.expect(Rule.READ_LOG, true, "the read log has", found, "for", read)
+        if read.role not in SYNCED_ROLES:
+            answered += [(read.ended, row.entry) for row in found]
+    owed = Peak(answered)
+    for query in history.acknowledged("readers"):
+        entry = owed.before(query.began)
+        findings.expect(Rule.READ_LOG, entry <= query.position, "misses entry", entry, query)
+    for gap in gaps:
+        findings.expect(Rule.READ_LOG, LOST_WITNESSES not in gap.cause, "a false gap:", gap)
     findings.expect(Rule.READ_LOG, not rows, "nobody sent", list(rows)[:3])
     findings.notes.append(f"read log: {excused} traced reads went with a disk")

@@ -150,6 +150,10 @@ class ReadRow:
     #: The ends of a gap: its projection's times, moved to the recorder's monotonic clock.
     began: float = 0
     ended: float = 0
+    #: The position of the entry that holds it.
+    entry: int = 0
+    #: What a gap says of itself.
+    cause: str = ""
 
 
 @dataclass

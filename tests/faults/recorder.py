@@ -143,7 +143,7 @@ def trace_last_read(connection: Connection, out: Writer) -> str:
 def copy_read_log(connection: Connection, last: set[str], out: Writer) -> None:
     """Copies the records of traced reads, once each projection's last one has committed."""
     sql = (
-        "SELECT parameters[2], role, projection, position FROM daybook.reads"
+        "SELECT parameters[2], role, projection, position, entry FROM daybook.reads"
         " WHERE kind = 'read' AND statement LIKE $1"
     )
     deadline = time.monotonic() + READ_LOG_SECONDS
@@ -152,15 +152,14 @@ def copy_read_log(connection: Connection, last: set[str], out: Writer) -> None:
         rows = [[cell or "" for cell in row] for row in cells(connection.ask(sql, f"%{TRACE}%"))]
         if last <= {row[0] for row in rows} or time.monotonic() > deadline:
             break
-    for trace, role, projection, position in rows:
-        out.write(ReadRow(trace, role, projection, int(position or 0)))
+    for trace, role, projection, position, entry in rows:
+        out.write(ReadRow(trace, role, projection, int(position or 0), entry=int(entry)))
     ends = ", ".join(f"extract(epoch FROM parameters[{n}]::timestamptz)" for n in (1, 2))
-    gaps = f"SELECT DISTINCT projection, {ends} FROM daybook.readers('accounts', '0')"
+    gaps = f"SELECT DISTINCT projection, statement, {ends} FROM daybook.readers('accounts', '0')"
     shift = time.monotonic() - time.time()
-    for name, began, ended in cells(connection.ask(f"{gaps} WHERE certainty = $1", GAP)):
-        out.write(
-            ReadRow(GAP, "", name or "", 0, float(began or 0) + shift, float(ended or 0) + shift)
-        )
+    for name, cause, began, ended in cells(connection.ask(f"{gaps} WHERE certainty = $1", GAP)):
+        span = float(began or 0) + shift, float(ended or 0) + shift
+        out.write(ReadRow(GAP, "", name or "", 0, *span, cause=cause or ""))
 
 
 def copy_log(connections: list[Connection], out: Writer) -> None:

@@ -349,6 +349,10 @@ STATEMENTS = {
         " FROM daybook.checkpoint() AS note",
         modelled=False,
     ),
+    "readers": Statement(
+        "SELECT count(*) FROM daybook.readers('accounts', '0') WHERE time > '2999-01-01'",
+        modelled=False,
+    ),
     "inclusion": Statement("SELECT * FROM daybook.inclusion_proof($1, $2)", modelled=False),
     "consistency": Statement("SELECT * FROM daybook.consistency_proof($1, $2)", modelled=False),
     "receipt": Statement(

@@ -647,6 +647,18 @@ def read_recorded_at_another_position(record: Record) -> None:
 
 
 @caught_by(Rule.READ_LOG)
+def readers_miss_an_answered_read(record: Record) -> None:
+    query = add_at_end(record, find(record, "readers"))
+    query.position = max(row.entry for row in record.reads if row.role == "admin") - 1
+
+
+@caught_by(Rule.READ_LOG)
+def gap_for_a_minority_of_witnesses(record: Record) -> None:
+    cause = "records of reads may be missing: most of the log replicas lost their disks"
+    record.reads.append(ReadRow(GAP, "", last_read(record).projection, 0, cause=cause))
+
+
+@caught_by(Rule.READ_LOG)
 def read_that_nobody_sent(record: Record) -> None:
     record.reads.append(replace(last_read(record), trace="never"))
 
