@@ -10,7 +10,8 @@ use daybook_format::protocol::{Answer, Claim, Query, Stretch};
 use daybook_format::{ClusterId, ClusterVersion, Hash, Position};
 use daybook_node::{Control, ControlError, Survey};
 use daybook_proof::{EntriesError, Evidence, Heard, Inquiry, Name, PublicKeys};
-use futures_util::future::select_ok;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
@@ -31,6 +32,7 @@ pub struct LiveLog {
     /// The first is asked until it fails, and then goes last.
     replicas: Mutex<VecDeque<Replica>>,
     is_current: Mutex<bool>,
+    has_reads: Mutex<bool>,
     runtime: Runtime,
 }
 
@@ -105,6 +107,7 @@ impl LiveLog {
             keys: checkpoint_keys(operator.first_config()),
             replicas: Mutex::new(operator.roster().logs().map(replica).collect()),
             is_current: Mutex::new(false),
+            has_reads: Mutex::new(false),
             runtime: runtime()?,
             operator,
         })
@@ -116,6 +119,11 @@ impl LiveLog {
         *self.is_current.lock()
     }
 
+    /// Whether that point is known to have the record of every strict read that had been answered.
+    pub fn has_reads(&self) -> bool {
+        *self.has_reads.lock()
+    }
+
     /// When the operator's certificate, without which no backup runs, expires.
     pub fn expires(&self) -> SystemTime {
         self.operator.credentials().expires
@@ -123,10 +131,7 @@ impl LiveLog {
 
     /// Whether 0.4.0 can still run the cluster, and so must be able to restore its backup.
     pub fn may_go_back(&self) -> Result<bool, BackupError> {
-        let version = || {
-            let replicas = self.replicas.lock();
-            replicas.iter().filter_map(|it| Some(it.control.as_ref()?.cluster_version())).max()
-        };
+        let version = || known_version(&self.replicas.lock());
         if version().is_none() {
             self.commit_point()?;
         }
@@ -177,21 +182,26 @@ impl LiveLog {
         }
     }
 
-    /// Has the log take the records of reads that only witnesses hold. If no projection can see to
-    /// that, the backup must still be made, and a restore's gap covers them.
-    async fn commit_witnessed(&self) {
-        let ask = |id| {
-            Box::pin(async move {
-                Control::connect(&self.operator, Peer::Projection(id))
-                    .await?
-                    .commit_witnessed()
-                    .await
-            })
+    /// Has the log take the records of reads that only witnesses hold. Returns whether a projection
+    /// has done so, or a majority of the replicas holds none: a majority has held each answered one.
+    async fn commit_witnessed(&self) -> bool {
+        let roster = self.operator.roster();
+        let ask = async |name| {
+            Control::connect(&self.operator, name).await?.commit_witnessed().await.map(|()| name)
         };
-        let asks = Vec::from_iter(self.operator.roster().projections().map(ask));
-        if !asks.is_empty() {
-            _ = tokio::time::timeout(RECORDS_PATIENCE, select_ok(asks)).await;
-        }
+        let mut asks = FuturesUnordered::from_iter(roster.node.iter().map(|it| ask(it.name)));
+        let enough = async {
+            let mut replicas = 0;
+            while let Some(answer) = asks.next().await {
+                let Ok(name) = answer else { continue };
+                replicas += 1;
+                if !name.is_log() || replicas > roster.logs().count() / 2 {
+                    return true;
+                }
+            }
+            false
+        };
+        tokio::time::timeout(RECORDS_PATIENCE, enough).await.unwrap_or(false)
     }
 
     /// The highest commit point among the replicas that answer, and whether it is current.
@@ -226,6 +236,10 @@ impl LiveLog {
         replicas.make_contiguous().sort_by_key(rank);
         (survey, highest, leader.is_some())
     }
+}
+
+fn known_version(replicas: &VecDeque<Replica>) -> Option<ClusterVersion> {
+    replicas.iter().filter_map(|it| Some(it.control.as_ref()?.cluster_version())).max()
 }
 
 fn unreadable(error: BackupError) -> EntriesError {
@@ -277,14 +291,21 @@ impl Log for LiveLog {
 
 impl Source for LiveLog {
     fn commit_point(&self) -> Result<Position, BackupError> {
-        self.runtime.block_on(self.commit_witnessed());
+        let mut has_passed_barrier = false;
         let (mut replicas, deadline) = (self.replicas.lock(), Instant::now() + LEADER_PATIENCE);
         loop {
             let is_last_try = Instant::now() >= deadline;
             let (survey, commit, is_current) =
                 self.runtime.block_on(self.find_commit_point(&mut replicas));
             *self.is_current.lock() = is_current;
-            if commit > Position::ORIGIN && (is_current || is_last_try) {
+            let has_reads =
+                has_passed_barrier || known_version(&replicas) < Some(ClusterVersion::SIXTH);
+            *self.has_reads.lock() = has_reads;
+            if is_current && !has_reads && self.runtime.block_on(self.commit_witnessed()) {
+                has_passed_barrier = true;
+                continue;
+            }
+            if commit > Position::ORIGIN && ((is_current && has_reads) || is_last_try) {
                 return Ok(commit);
             }
             if is_last_try {

@@ -84,5 +84,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "the backup is good, but may lack the latest writes: no leader with a majority of log \
          replicas answered; see `daybook status`"
     );
+    anyhow::ensure!(
+        log.has_reads(),
+        "the backup is good, but may lack the latest records of reads: no projection could commit \
+         them; start one, or see `daybook status`, and back up again"
+    );
     Ok(())
 }

@@ -141,10 +141,8 @@ impl Control {
     }
 
     /// Has a projection commit the records of reads that only witnesses hold, whoever made them.
+    /// A log replica cannot, and refuses unless it holds none. It needs cluster version 6.
     pub async fn commit_witnessed(&mut self) -> Result<(), ControlError> {
-        if self.1 < ClusterVersion::SIXTH {
-            return Ok(());
-        }
         self.ask(Request::CommitWitnessed).await.map(drop)
     }
 
@@ -235,6 +233,7 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
             },
             Request::CommitWitnessed => match &node.role {
                 Role::Projection(handle) if handle.commit_witnessed().await => Ok(Outcome::Nothing),
+                Role::Log(log) if log.owes_no_records() => Ok(Outcome::Nothing),
                 _ => Err("it could not commit the latest records of reads".into()),
             },
             Request::HandOver(heir) => match &node.role {

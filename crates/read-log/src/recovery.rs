@@ -60,9 +60,17 @@ impl ReadLog {
     /// Seals this process's streams, which would otherwise be left to a recovery.
     pub async fn close_streams(&self) {
         let Some(witnessed) = &self.witnessed else { return };
-        witnessed.state.lock().agent.close();
-        witnessed.has_work.notify_one();
-        while witnessed.state.lock().agent.has_open_stream() {
+        let close = || {
+            let agent = &mut witnessed.state.lock().agent;
+            agent.close();
+            witnessed.has_work.notify_one();
+            agent.has_open_stream()
+        };
+        if close() {
+            while close() {
+                sleep(RETRY_PAUSE).await;
+            }
+            // Each call sends a census. By the last, witnesses learn that they owe nothing.
             sleep(RETRY_PAUSE).await;
         }
     }

@@ -115,3 +115,12 @@ impl Shared {
         }
     }
 }
+
+impl super::LogHandle {
+    /// Whether the log is known to have every record of a read that this replica has witnessed.
+    pub fn owes_no_records(&self) -> bool {
+        let handle = &self.inbox.witness;
+        let is_empty = |it: &Witness| it.keeper().held_bytes() == 0;
+        handle.is_sound() && handle.shared.witness.lock().as_ref().is_some_and(is_empty)
+    }
+}

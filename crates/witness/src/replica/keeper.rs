@@ -81,6 +81,10 @@ impl Keeper {
         self.life
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// They must outlast this process before any reply leaves.
     pub fn promises(&self) -> &Promises {
         &self.promises
