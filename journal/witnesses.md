@@ -70,7 +70,5 @@ A provisional record is made void when its bytes are sent, as it is when its bat
 
 - Every named replica is sent every chunk, the leader too. Leaving the leader out until it is needed, and riding on the log's own sync on a shared disk, are untried.
 - A history's record does not travel with its poll yet.
-- The console asks `readers()` as of a position, and so has no barrier. It says which position, but can lack the last 200 ms.
-- In a transaction, the barrier is decided from the applied schema. A view of the records that the same transaction made, or that this projection has not applied, gets none.
 - Pieces are found by their keys. Once old records leave the stores, a stream or a file that is older than that window must not be taken for uncommitted.
-- There are no metrics of witnesses, and the fault runner has no check of its own for them.
+- There are no metrics of witnesses.
