@@ -190,7 +190,7 @@ def test_schemas_wait_for_the_version(cluster: Cluster, new: Path) -> None:
             cluster.sql(sql)
     cluster.sql("CREATE SCHEMA IF NOT EXISTS public; GRANT ALL ON SCHEMA public TO PUBLIC")
     assert cluster.sql("SELECT id FROM rx WHERE id = 1") == [(1,)]
-    types = "SELECT DISTINCT _types FROM daybook.readers('rx', '1')"
+    types = "SELECT DISTINCT _types FROM daybook.readers('rx', '1') WHERE certainty = 'certain'"
     assert cluster.sql(types, NODES[-1]) == [(["integer"],)]
 
     rise(cluster, new)
