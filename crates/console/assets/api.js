@@ -9,6 +9,7 @@
 /**
  * @typedef {object} Shape
  * @property {string} name
+ * @property {string} sql Its name for a statement, with its schema.
  * @property {Field[]} columns
  * @property {string[]} key The columns of today's primary key.
  * @property {boolean} [isKeyed] They were its primary key then too.
