@@ -516,6 +516,24 @@ inBrowser("a record's page says who saw it, with a receipt", async (page) => {
   await sees(page, "td", "Ada");
 });
 
+inBrowser("a table in another schema has its own timeline and readers", async (page) => {
+  write(`CREATE SCHEMA north; CREATE SCHEMA south;
+         CREATE TABLE beds (id INTEGER PRIMARY KEY, who TEXT); INSERT INTO beds VALUES (1, 'Pat');
+         CREATE TABLE north.beds (id INTEGER PRIMARY KEY, who TEXT);
+         INSERT INTO north.beds VALUES (1, 'Nora'); CREATE ROLE porter LOGIN PASSWORD 'porter!';
+         GRANT USAGE ON SCHEMA north TO porter; GRANT SELECT ON north.beds TO porter`);
+  cluster.runAs("porter", "SET search_path = north; SELECT * FROM beds WHERE id = 1");
+  write("ALTER TABLE north.beds SET SCHEMA south");
+  write("UPDATE south.beds SET who = 'Sue'");
+  await openTable(page, "south.beds");
+  await lookUp(page, "id", "1");
+  await sees(page, ".timeline", /Sue.*schema changed from north to south.*Nora/s);
+  await page.getByRole("button", { name: "Who saw this record?" }).click();
+  await page.getByRole("link", { name: "porter" }).click();
+  await page.getByRole("link", { name: "Ask the same again" }).click();
+  await sees(page, "td", "Nora");
+});
+
 /**
  * Looks a record up, and gives what each of its versions says, newest first.
  * @param {Page} page
@@ -993,7 +1011,7 @@ inBrowser("a timeline is found and signed although the horizon moves meanwhile",
   const receipt = await signed();
   assert.equal(receipt.answer.rows.length, 4);
   // With a start, it could not be signed while a cluster is being upgraded.
-  assert.match(receipt.statement, /history\('"kept"'\)/);
+  assert.match(receipt.statement, /history\('public\.kept'\)/);
 
   await page.locator("#table").selectOption("loose");
   await sees(page, "h2", "loose");
