@@ -243,6 +243,7 @@ impl Call {
             is_of_own_schema: false,
             follows_write: false,
             is_in_utc: false,
+            meaning: "",
         }
     }
 

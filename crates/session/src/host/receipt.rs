@@ -1,5 +1,7 @@
 //! `daybook.receipt`: a query's answer, signed.
 
+use daybook_catalog::SearchPath;
+use daybook_evidence::read_log::meaning;
 use daybook_evidence::receipt::{Question, Receipt, Testimony};
 use daybook_format::Position;
 use daybook_projection::ReadAt;
@@ -35,7 +37,14 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let prepare = |snapshot| -> Result<_> {
         let today = shared.catalogs.of(&Snapshot::view(snapshot).latest())?;
         let edition = Edition::in_force(snapshot)?;
-        let prepared = question.prepare(snapshot, &*shared.catalogs.of(snapshot)?, edition)?;
+        let catalog = shared.catalogs.of(snapshot)?;
+        // A receipt of version 1 has no path.
+        let path = if edition.is_corrected() {
+            host.job.path(&catalog, &today)
+        } else {
+            SearchPath::default()
+        };
+        let prepared = question.prepare(snapshot, (&catalog, &path), edition)?;
         prepared.bound.check(&today, caller.role)?;
         question.check_new(&prepared.bound)?;
         let shows_records = !prepared.bound.virtual_tables.is_empty();
@@ -63,6 +72,10 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         is_of_own_schema: false,
         follows_write: false,
         is_in_utc: true,
+        meaning: &meaning(
+            prepared.bound.relations.iter().map(|used| used.id),
+            Some(&prepared.path),
+        ),
     };
     host.job.witness_inner_read(asked, (at, &today))?;
     let answer = host.job.within(snapshot, &today, |context| prepared.answer(context))?;

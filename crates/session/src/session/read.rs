@@ -165,12 +165,15 @@ impl Session {
         let (source, catalogs, view) =
             (Arc::clone(source), &self.shared().catalogs, snapshot.view());
         let catalog = catalogs.definitions(&snapshot)?;
-        let mut planned = job.plan_anywhere(&source, &catalog).await?;
-        if planned.catalog.as_ref().is_some_and(|kept| !kept.is_whole()) {
-            planned = Box::pin(job.plan_anywhere(&source, &catalogs.of(&snapshot)?)).await?;
-        }
         let is_current = snapshot.position() >= view.schema_changed();
-        let today = if is_current { catalog } else { catalogs.of(&view.latest())? };
+        let later = if is_current { None } else { Some(catalogs.of(&view.latest())?) };
+        let path = job.path(&catalog, later.as_ref().unwrap_or(&catalog));
+        let mut planned = job.plan_anywhere_under(&source, &catalog, path.clone()).await?;
+        if planned.catalog.as_ref().is_some_and(|kept| !kept.is_whole()) {
+            planned =
+                Box::pin(job.plan_anywhere_under(&source, &catalogs.of(&snapshot)?, path)).await?;
+        }
+        let today = later.unwrap_or(catalog);
         // A lookup that never asks the time is spared the search for it.
         if matches!(&planned.plan, Plan::Read(plan) if plan.bound.uses_clock || !plan.query.is_direct())
         {

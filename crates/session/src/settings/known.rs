@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use daybook_catalog::ReadLogMode;
+use daybook_catalog::{ReadLogMode, SearchPath};
 use daybook_format::Position;
 use daybook_value::setting::{boolean, invalid, is_utf8, letters};
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
@@ -236,16 +236,9 @@ fn read_only(settings: &mut Settings, value: &str) -> Result<Text> {
     Ok(on_or_off(settings.is_read_only()))
 }
 
-/// Every table is in `public`, so any path with that in it finds the same ones. An empty
-/// one is for scripts that name the schema every time.
-fn search_path(_: &mut Settings, value: &str) -> Result<Text> {
-    // Tools set the first two before they qualify every name.
-    match ["", "pg_catalog"].contains(&value.trim_matches('"'))
-        || value.split(',').any(|schema| schema.trim().trim_matches('"') == "public")
-    {
-        true => Ok(value.into()),
-        false => Err(SqlError::unsupported("a search_path without public")),
-    }
+fn search_path(settings: &mut Settings, value: &str) -> Result<Text> {
+    settings.search_path = SearchPath::parse(value)?;
+    Ok(value.into())
 }
 
 fn time_zone(settings: &mut Settings, value: &str) -> Result<Text> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, RecordOf, RoleId, spaces};
+use daybook_catalog::{Catalog, Privileges, RecordOf, RoleId, Route, SearchPath, spaces};
 use daybook_format::{Position, Space};
 use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, SqlState};
@@ -33,8 +33,9 @@ impl Expired<'_> {
                     return Ok(false);
                 }
             }
-            let reader = through.map_or(self.role, |view| today.reader(view));
-            if !today.allows(reader, id, Privileges::SELECT) {
+            let (reader, route) = through
+                .map_or((self.role, Route::Direct), |view| (today.reader(view), Route::View));
+            if today.decide(reader, id, Privileges::SELECT, route).is_err() {
                 return Ok(false);
             }
         }
@@ -42,10 +43,15 @@ impl Expired<'_> {
     }
 
     /// Why the role may not be given the statement's result, if it may not.
-    pub fn denial(&self, source: &Source, is_of_own_schema: bool) -> Result<Option<SqlError>> {
+    pub fn denial(
+        &self,
+        source: &Source,
+        path: &SearchPath,
+        is_of_own_schema: bool,
+    ) -> Result<Option<SqlError>> {
         let today = self.today;
         let needs =
-            source.plan(today).map_or_else(|_| Needs::unknown(), |it| Arc::clone(&it.needs));
+            source.plan(today, path).map_or_else(|_| Needs::unknown(), |it| Arc::clone(&it.needs));
         let shows_log = needs.beyond != Beyond::Nothing;
         let reads_all = self.all().all(|id| self.allows(id))
             && (!shows_log || self.allows(spaces::LOG) && self.allows(spaces::READ_LOG));
@@ -56,12 +62,27 @@ impl Expired<'_> {
         if !shows_log
             && !needs.shows_sessions
             && !is_of_own_schema
+            && self.has_same_schemas()?
             && (self.names_the_same(&needs)? || self.has_lost_nothing_redefined()?)
         {
             return Ok(needs.check((today, today), self.role).err());
         }
         let message = "permission denied: the schema that the first try read has expired";
         Ok(Some(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)))
+    }
+
+    /// Whether the role may use the schemas that it could, and no name can have been in another.
+    fn has_same_schemas(&self) -> Result<bool> {
+        let all = || self.today.schemas().chain(self.today.dropped_schemas());
+        if self.today.unrecorded_schema().is_some() && all().count() == 1 {
+            return Ok(true);
+        }
+        for schema in all().filter(|&it| Some(it) != self.today.unrecorded_schema()) {
+            if !self.is_unchanged(RecordOf::Access(schema.id))? {
+                return Ok(false);
+            }
+        }
+        Ok(self.has_same_roles()? && self.has_lost_nothing_redefined()?)
     }
 
     fn names_the_same(&self, needs: &Needs) -> Result<bool> {
@@ -107,7 +128,7 @@ impl Expired<'_> {
     }
 
     fn all(&self) -> impl Iterator<Item = Space> {
-        self.today.accesses().map(|(id, _)| id).filter(|&id| id >= spaces::FIRST_USER)
+        self.today.accesses().map(|(id, _)| id).filter(|&id| self.today.schema_of(id).is_some())
     }
 
     fn allows(&self, id: Space) -> bool {

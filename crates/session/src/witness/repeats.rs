@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
-use daybook_evidence::read_log::may_quote_rows;
-use daybook_format::Position;
+use daybook_evidence::read_log::{may_quote_rows, meaning};
+use daybook_format::{Position, Space};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState};
 
@@ -58,7 +58,13 @@ impl Job {
                 && (tag.count == Some(0) || repeat.record.steps.len() > 1)
         });
         if shows_rows || matches_rows || quotes_value {
-            self.witness_late(Some(at), false);
+            // A write's record may lack its own table.
+            let is_whole = !source.is_write && !changes_schema(repeat);
+            let read = repeat
+                .relations()
+                .filter(|_| is_whole)
+                .map(|all| meaning(all.iter().map(|it| Space(it.id)), None));
+            self.witness_late_as(Some(at), false, &read.unwrap_or_default());
         }
         answer
     }
@@ -88,7 +94,9 @@ impl Job {
             Some(catalog) => catalog,
             None => self.shared().catalogs.of(&self.shared().projection.view().latest())?,
         };
-        Ok(source.plan(&catalog).is_err_and(|it| it.message == error.message))
+        Ok(source
+            .plan(&catalog, &self.path(&catalog, &catalog))
+            .is_err_and(|it| it.message == error.message))
     }
 
     /// Why the role may not read today what this statement read `at` a position, if it may not.
@@ -104,12 +112,18 @@ impl Job {
             if expired.allows_all(repeat.relations())? {
                 return Ok(None);
             }
-            return expired.denial(source, changes_schema(repeat));
+            return expired.denial(source, &self.path(&today, &today), changes_schema(repeat));
         };
-        let first = self.catalog_at(at)?.and_then(|catalog| source.plan(&catalog).ok());
-        let is_clear = first.is_some() && !changes_schema(repeat);
+        // The path is as the first try had it, with any schema that the role has lost since.
+        let before = self.catalog_at(entry.previous())?.filter(|_| repeat.record.read_at.is_none());
+        let rights = before.as_ref().unwrap_or(&then);
+        let first =
+            self.catalog_at(at)?.and_then(|it| source.plan(&it, &self.path(&it, rights)).ok());
+        // On a longer path, even a new table or a grant may give a name another meaning.
+        let may_shadow = then.version() == entry && then.schemas().nth(1).is_some();
+        let is_clear = first.is_some() && !changes_schema(repeat) && !may_shadow;
         // Its own transaction may have made the table.
-        let planned = first.or_else(|| source.plan(&then).ok());
+        let planned = first.or_else(|| source.plan(&then, &self.path(&then, &then)).ok());
         let needs = planned.as_ref().map(|planned| &planned.needs);
         let beyond = match needs {
             Some(needs) if is_clear || needs.is_nothing() => needs.beyond,
