@@ -24,7 +24,7 @@ use daybook_value::{Result, Value};
 
 pub use crate::dump::Dump;
 use crate::functions::FUNCTIONS;
-pub use crate::names::{Names, classes_of, public_class};
+pub use crate::names::{Names, classes_of};
 pub use crate::sequences::Sequence;
 use crate::tables::TABLES;
 

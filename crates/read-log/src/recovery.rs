@@ -60,9 +60,17 @@ impl ReadLog {
     /// Seals this process's streams, which would otherwise be left to a recovery.
     pub async fn close_streams(&self) {
         let Some(witnessed) = &self.witnessed else { return };
-        witnessed.state.lock().agent.close();
-        witnessed.has_work.notify_one();
-        while witnessed.state.lock().agent.has_open_stream() {
+        let close = || {
+            let agent = &mut witnessed.state.lock().agent;
+            agent.close();
+            witnessed.has_work.notify_one();
+            agent.has_open_stream()
+        };
+        if close() {
+            while close() {
+                sleep(RETRY_PAUSE).await;
+            }
+            // Each call sends a census. By the last, witnesses learn that they owe nothing.
             sleep(RETRY_PAUSE).await;
         }
     }
@@ -80,6 +88,8 @@ impl ReadLog {
                 let now = wall_clock();
                 transact(projection, Start::Fresh, |txn| seal(txn, &stream, &findings, now)).await;
                 witnessed.observe(projection);
+                let is_anothers = stream.opening.process != self.process;
+                witnessed.state.lock().figures.recoveries += u64::from(is_anothers);
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, SearchPath};
 use daybook_format::Position;
 use daybook_pgcatalog::Names;
 use daybook_projection::Transaction;
@@ -84,25 +84,39 @@ impl Job {
                 _ => shared.catalogs.of(&shared.projection.view().latest()).ok()?,
             };
             Some(Arc::new(Names {
+                path: self.path(catalog, &today),
                 catalog: Arc::clone(catalog),
                 today,
                 role,
-                path: Default::default(),
             }) as _)
         });
         Context { names, ..self.context() }
     }
 
-    /// `None` if planning is too long for this pace.
+    /// The path in effect for a statement that reads `catalog`.
+    pub fn path(&self, catalog: &Catalog, today: &Catalog) -> SearchPath {
+        self.settings.search_path.in_effect(self.caller.role, catalog, today)
+    }
+
+    /// With the catalog of the present. `None` if planning is too long for this pace.
     pub fn plan(
         &self,
         source: &Source,
         catalog: &Arc<Catalog>,
         pace: Pace,
     ) -> Result<Option<Arc<Planned>>> {
+        self.plan_under(source, (catalog, &self.path(catalog, catalog)), pace)
+    }
+
+    fn plan_under(
+        &self,
+        source: &Source,
+        (catalog, path): (&Arc<Catalog>, &SearchPath),
+        pace: Pace,
+    ) -> Result<Option<Arc<Planned>>> {
         self.plan_by(source, |source| match pace {
-            Pace::Brief => source.plan_briefly(catalog),
-            Pace::Patient => Budget::new(self, pace).watch(|| source.plan(catalog)).map(Some),
+            Pace::Brief => source.plan_briefly(catalog, path),
+            Pace::Patient => Budget::new(self, pace).watch(|| source.plan(catalog, path)).map(Some),
         })
     }
 
@@ -112,11 +126,21 @@ impl Job {
         source: &Arc<Source>,
         catalog: &Arc<Catalog>,
     ) -> Result<Arc<Planned>> {
-        if let Some(planned) = self.plan(source, catalog, Pace::Brief)? {
+        self.plan_anywhere_under(source, catalog, self.path(catalog, catalog)).await
+    }
+
+    /// The same, with the catalog of any position.
+    pub async fn plan_anywhere_under(
+        &self,
+        source: &Arc<Source>,
+        catalog: &Arc<Catalog>,
+        path: SearchPath,
+    ) -> Result<Arc<Planned>> {
+        if let Some(planned) = self.plan_under(source, (catalog, &path), Pace::Brief)? {
             return Ok(planned);
         }
         let (job, source, catalog) = (self.clone(), source.clone(), catalog.clone());
-        let plan = move || job.plan(&source, &catalog, Pace::Patient);
+        let plan = move || job.plan_under(&source, (&catalog, &path), Pace::Patient);
         Ok(Box::pin(self.caller.on_thread(plan)).await??.expect("a patient job always plans"))
     }
 
@@ -127,7 +151,8 @@ impl Job {
         catalog: &Arc<Catalog>,
         past: &Catalog,
     ) -> Result<Option<Arc<Planned>>> {
-        self.plan_by(source, |source| source.plan_from_past(catalog, past).map(Some))
+        let path = &self.path(past, catalog);
+        self.plan_by(source, |source| source.plan_from_past(catalog, path, past).map(Some))
     }
 
     /// A plan that takes the call's arguments as they are, and gives what its client expects.
@@ -210,7 +235,14 @@ impl Job {
                 settings: &self.context_with(kept),
                 limits: budget.limits,
                 scratch: self.shared().scratch.as_ref(),
-                host: &SessionHost { job: self, view: view.into(), today, catalog, budget },
+                host: &SessionHost {
+                    job: self,
+                    view: view.into(),
+                    today,
+                    catalog,
+                    budget,
+                    names: Default::default(),
+                },
             })
         })
     }
@@ -247,7 +279,7 @@ impl Job {
             let record = |may_block| match sight.is_recorded_apart {
                 true => Ok(()),
                 false => {
-                    let asked = self.call.asking(source).with_sight(sight);
+                    let asked = self.call.asking(source).with_sight(sight).bound_by(&plan.needs);
                     self.witness_read(asked, (sight.reader.position(), sight.today), may_block)
                 }
             };
@@ -326,7 +358,7 @@ impl Job {
                     role: self.caller.role,
                     params,
                     context,
-                    extensions: &HostNames,
+                    extensions: &HostNames(self.path(catalog, catalog)),
                     drawn,
                     alone: is_alone,
                     waits: &self.caller.waits,

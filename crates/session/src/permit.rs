@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, Relation, RoleId, View, spaces};
+use daybook_catalog::{Catalog, Privileges, Relation, RoleId, Route, View, spaces};
 use daybook_evidence::read_log::ReadLogNames;
 use daybook_format::{Position, Space};
 use daybook_projection::ReadAt;
@@ -22,6 +22,8 @@ use crate::widening::only_adds_columns;
 #[derive(Debug)]
 pub struct Needs {
     bound: Bound,
+    /// What its names stood for, as the record of a read has it.
+    pub(crate) meaning: String,
     /// Whether it may name relations that only its own transaction has.
     is_of_own_schema: bool,
     pub(crate) beyond: Beyond,
@@ -56,7 +58,11 @@ pub(crate) struct Standing {
 
 impl Needs {
     /// `catalog` is the one that the statement was bound to.
-    pub(crate) fn new(bound: Bound, catalog: &Catalog, calls_receipt: bool) -> Arc<Self> {
+    pub(crate) fn new(
+        (bound, meaning): (Bound, String),
+        catalog: &Catalog,
+        calls_receipt: bool,
+    ) -> Arc<Self> {
         let is_of_log = |&(id, _): &(u32, _)| SystemNames::has(id) || ReadLogNames::has(id);
         let beyond = match bound.virtual_tables.iter().any(is_of_log) {
             _ if calls_receipt => Beyond::Anything,
@@ -66,7 +72,7 @@ impl Needs {
         let is_of_own_schema = catalog.version() == Position::UNCOMMITTED;
         let shows_sessions = bound.virtual_tables.iter().any(|&(id, _)| is_activity(id));
         let shows_records = bound.virtual_tables.iter().any(|&(id, _)| ReadLogNames::has(id));
-        Arc::new(Self { bound, is_of_own_schema, beyond, shows_sessions, shows_records })
+        Arc::new(Self { bound, meaning, is_of_own_schema, beyond, shows_sessions, shows_records })
     }
 
     /// For rows that no plan accounts for.
@@ -74,6 +80,7 @@ impl Needs {
         let bound = Bound::default();
         Arc::new(Self {
             bound,
+            meaning: String::new(),
             is_of_own_schema: false,
             beyond: Beyond::Anything,
             shows_records: false,
@@ -145,7 +152,8 @@ impl Needs {
     }
 
     fn known_to(&self, today: &Catalog) -> Cow<'_, Bound> {
-        let (mut bound, is_known) = (Cow::Borrowed(&self.bound), |id| today.access(id).is_some());
+        let is_known = |id| today.access(id).is_some() && today.schema_by_id(id).is_none();
+        let mut bound = Cow::Borrowed(&self.bound);
         if self.is_of_own_schema {
             let bound = bound.to_mut();
             bound.relations.retain(|used| is_known(used.id));
@@ -199,12 +207,13 @@ pub(crate) fn check_nothing_lost(
         return Ok(());
     }
     let known = then.accesses().map(|(id, _)| id).filter(|&id| today.access(id).is_some());
+    let known = known.filter(|&id| then.schema_by_id(id).is_none() && id != spaces::DATABASE);
     let all = known.chain([spaces::LOG, spaces::READ_LOG]);
-    let mut waiting: Vec<_> = all.map(|id| (id, role, role)).collect();
+    let mut waiting: Vec<_> = all.map(|id| (id, role, role, Route::Direct)).collect();
     let mut seen = BTreeSet::new();
     // Each relation comes with the roles that it was read as then, and would be today.
-    while let Some(reading @ (id, was, is)) = waiting.pop() {
-        if !then.allows(was, id, Privileges::SELECT) || !seen.insert(reading) {
+    while let Some(reading @ (id, was, is, route)) = waiting.pop() {
+        if then.decide(was, id, Privileges::SELECT, route).is_err() || !seen.insert(reading) {
             continue;
         }
         let view = view_in(then, id).filter(|_| beyond == Beyond::Anything);
@@ -216,12 +225,15 @@ pub(crate) fn check_nothing_lost(
             today.has_replaced(&bound.views[0], true)
                 && !view.sources.iter().all(|it| is_own(it.id))
         });
-        let is_kept = [is, role].iter().any(|&it| today.allows(it, id, Privileges::SELECT));
+        let is_kept = today.decide(is, id, Privileges::SELECT, route).is_ok()
+            || today.allows(role, id, Privileges::SELECT);
         if is_narrowed || !is_kept {
             return Err(lost_privilege());
         }
         let sources = view.into_iter().flat_map(|view| &view.sources);
-        waiting.extend(sources.map(|source| (source.id, then.reader(id), today.reader(id))));
+        waiting.extend(
+            sources.map(|source| (source.id, then.reader(id), today.reader(id), Route::View)),
+        );
     }
     Ok(())
 }

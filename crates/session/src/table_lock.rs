@@ -1,6 +1,6 @@
 //! `LOCK TABLE`. Readers never wait, so a mode decides only which writers and locks do.
 
-use daybook_catalog::{Catalog, Privileges, RoleId};
+use daybook_catalog::{Catalog, Privileges, RoleId, SearchPath, split_name};
 use daybook_format::Space;
 use daybook_projection::Lock;
 use daybook_value::{Result, SqlError, SqlState};
@@ -23,15 +23,16 @@ pub enum LockMode {
 
 impl TableLock {
     /// Checks the names and the role's rights, and gives the ids of the tables to lock.
-    pub fn check(&self, catalog: &Catalog, today: &Catalog, role: RoleId) -> Result<Vec<Space>> {
-        let mut tables = Vec::new();
+    pub fn check(
+        &self,
+        catalog: &Catalog,
+        today: &Catalog,
+        (role, path): (RoleId, &SearchPath),
+    ) -> Result<Vec<Space>> {
+        let (path, mut tables) = (path.in_effect(role, catalog, today), Vec::new());
         for name in &self.tables {
-            let relation = match &name[..] {
-                [name] => catalog.relation(name),
-                [schema, name] if schema == "public" => catalog.relation(name),
-                _ => None,
-            };
-            let relation = relation.ok_or_else(|| {
+            let (schema, last) = split_name(name)?;
+            let relation = catalog.resolve(&path, schema, last).ok_or_else(|| {
                 let message = format!("relation \"{}\" does not exist", name.join("."));
                 SqlError::new(SqlState::UNDEFINED_TABLE, message)
             })?;
@@ -44,6 +45,7 @@ impl TableLock {
                 let message = format!("must be owner of relation {name}");
                 return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
             }
+            today.check(role, id, name, Privileges::UPDATE)?;
             relation.as_table().ok_or_else(|| SqlError::unsupported("LOCK of a view"))?;
             tables.push(id);
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use daybook_catalog::SearchPath;
 use daybook_lock::Mutex;
 use daybook_value::Text;
 use serde::{Deserialize, Serialize};
@@ -33,9 +34,9 @@ impl SettingsRead {
     }
 }
 
-/// A session's latest digest of a statement that read no setting, with the person that it was for.
+/// A session's latest digest of a statement that read no setting, with its person and path.
 #[derive(Default)]
-pub struct UsualDigest(Mutex<Option<(Text, Fingerprint)>>);
+pub struct UsualDigest(Mutex<Option<(Text, SearchPath, Fingerprint)>>);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Circumstances {
@@ -63,6 +64,7 @@ fn digest(job: &Job, settings: &[String]) -> Fingerprint {
         return hash();
     }
     let (mut usual, person) = (job.caller.usual_digest.0.lock(), &job.settings.person);
-    usual.take_if(|(known, _)| known != person);
-    usual.get_or_insert_with(|| (person.clone(), hash())).1
+    let path = &job.settings.search_path;
+    usual.take_if(|known| (&known.0, &known.1) != (person, path));
+    usual.get_or_insert_with(|| (person.clone(), path.clone(), hash())).2
 }

@@ -124,8 +124,9 @@ impl Session {
             past => self.shared().catalogs.definitions(&self.snapshot(past).await?)?,
         };
         let (role, lock) = (self.caller().role, lock.clone());
-        let checked = lock.check(&catalog, &today, role);
-        let check = move |own: &Arc<Catalog>, _: &Catalog| lock.check(own, &today, role);
+        let path = self.settings().search_path.clone();
+        let checked = lock.check(&catalog, &today, (role, &path));
+        let check = move |own: &Arc<Catalog>, _: &Catalog| lock.check(own, &today, (role, &path));
         match as_of {
             None => self.or_in_transaction(checked, check, (call.memory_bytes(), false)).await?,
             Some(_) => checked?,

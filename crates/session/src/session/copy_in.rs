@@ -20,13 +20,14 @@ impl Session {
         let catalog = self.catalog(false).await?;
         let job = self.job(call.clone());
         let committed = self.work.as_ref().and_then(Work::committed_catalog).unwrap_or(&catalog);
-        let invited = match copy.invite(&catalog, committed) {
+        let invited = match copy.invite(&catalog, committed, &job) {
             // Its record will answer it, whatever has become of the table.
             Err(_) if self.repeated_request()?.is_some() => copy.invite_repeat(),
             invited => {
-                let copy = Arc::clone(copy);
-                let invite =
-                    move |own: &Arc<Catalog>, committed: &Catalog| copy.invite(own, committed);
+                let (copy, job) = (Arc::clone(copy), job.clone());
+                let invite = move |own: &Arc<Catalog>, committed: &Catalog| {
+                    copy.invite(own, committed, &job)
+                };
                 self.or_in_transaction(invited, invite, (call.memory_bytes(), true)).await?
             }
         };
