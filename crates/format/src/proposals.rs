@@ -15,7 +15,8 @@ use crate::{Body, KeyHash, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Rebase
 #[derive(Debug, Default)]
 pub struct ProposalsBuilder {
     bytes: Vec<u8>,
-    count: usize,
+    /// Where each one ends.
+    ends: Vec<usize>,
     scratch: Vec<u8>,
 }
 
@@ -40,7 +41,24 @@ impl ProposalsBuilder {
             put_varint(&mut self.bytes, (*write).into());
             self.put_value(steps);
         }
-        self.count += 1;
+        self.ends.push(self.bytes.len());
+    }
+
+    /// Asks once for each, in order, whether it is to stay.
+    pub fn retain(&mut self, mut is_kept: impl FnMut() -> bool) {
+        let (mut start, mut kept_bytes) = (0, 0);
+        self.ends.retain_mut(|end| {
+            let (old, is_kept) = (std::mem::replace(&mut start, *end)..*end, is_kept());
+            if is_kept {
+                *end = kept_bytes + old.len();
+                if old.start > kept_bytes {
+                    self.bytes.copy_within(old, kept_bytes);
+                }
+                kept_bytes = *end;
+            }
+            is_kept
+        });
+        self.bytes.truncate(kept_bytes);
     }
 
     fn put_value(&mut self, value: &impl Serialize) {
@@ -56,7 +74,7 @@ impl ProposalsBuilder {
     /// Returns the proposals added so far, and starts again.
     pub fn finish(&mut self) -> Proposals {
         let bytes = Packable::new(std::mem::take(&mut self.bytes).into());
-        Proposals { count: std::mem::take(&mut self.count), bytes, index: OnceLock::new() }
+        Proposals { count: std::mem::take(&mut self.ends).len(), bytes, index: OnceLock::new() }
     }
 }
 

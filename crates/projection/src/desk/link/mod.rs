@@ -7,27 +7,25 @@
 
 mod batching;
 mod places;
+mod queue;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::ToLog;
 use daybook_format::queue::News;
-use daybook_format::{
-    Header, Kind, LinkName, Position, Proposal, ProposalsBuilder, Refusal, Term, Time, Timestamp,
-};
+use daybook_format::{Header, Kind, LinkName, Position, Proposal, Refusal, Term, Time, Timestamp};
 
 use super::round_trip::RoundTrip;
 use super::waiter::{Reply, Waiter};
 use crate::Ack;
 use batching::Batching;
 pub(crate) use places::Places;
+use queue::Queue;
 
 /// The least rate at which a large proposal can reach the leader without costing the link its places.
 const SLOW_BYTES_PER_SECOND: usize = 6 << 20;
-/// One message of proposals grows no further once it has this many bytes.
-const MESSAGE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -56,7 +54,7 @@ pub(crate) struct Link {
     /// The latest [`RoundTrip::patience`].
     pub patience: Duration,
     next_number: u64,
-    queued: VecDeque<(Proposal, Waiter<Verdict>)>,
+    queued: Queue,
     sent: BTreeMap<u64, (Time, Waiter<Verdict>)>,
     /// The sequences of those, queued or sent, that wait to be applied whatever the leader says.
     on_apply: BTreeSet<u64>,
@@ -73,7 +71,7 @@ impl Link {
             open_sent: None,
             patience: RoundTrip::default().patience(),
             next_number: 1,
-            queued: VecDeque::new(),
+            queued: Queue::default(),
             sent: BTreeMap::new(),
             on_apply: BTreeSet::new(),
             places: Places::default(),
@@ -102,7 +100,7 @@ impl Link {
         if ack == Ack::Urgently {
             self.batching.hurry();
         }
-        self.queued.push_back((proposal, waiter));
+        self.queued.push(&proposal, waiter);
         reply
     }
 
@@ -134,17 +132,9 @@ impl Link {
         if !self.is_due(now) {
             return;
         }
-        if !self.queued.is_empty() {
+        for (proposals, proposers) in self.queued.take_messages() {
             self.batching.sent(now);
-        }
-        let mut proposals = ProposalsBuilder::default();
-        while !self.queued.is_empty() {
-            while let Some((proposal, waiter)) =
-                self.queued.pop_front_if(|_| proposals.len_bytes() < MESSAGE_BYTES)
-            {
-                self.sent.insert(proposal.sequence, (now, waiter));
-                proposals.push(&proposal);
-            }
+            self.sent.extend(proposers.into_iter().map(|(sequence, it)| (sequence, (now, it))));
             let seconds = (proposals.len_bytes() / SLOW_BYTES_PER_SECOND) as u64;
             if seconds > 0 {
                 send(ToLog::AllowSilence {
@@ -152,7 +142,7 @@ impl Link {
                     silence: Duration::from_secs(seconds),
                 });
             }
-            send(ToLog::Propose { link: open.position, proposals: proposals.finish() });
+            send(ToLog::Propose { link: open.position, proposals });
         }
         // A place is left behind the proposals that name it.
         if self.places.has_notes() {
@@ -268,15 +258,9 @@ impl Link {
                 Verdict::Unknown
             });
         }
-        for (proposal, waiter) in std::mem::take(&mut self.queued) {
-            if waiter.is_waiting(now) {
-                self.queued.push_back((proposal, waiter));
-            } else {
-                waiter.answer(Verdict::Lost);
-            }
-        }
+        self.queued.lose(|waiter| !waiter.is_waiting(now));
         self.places.expire(now);
-        let first_queued = self.queued.front().map_or(u64::MAX, |(first, _)| first.sequence);
+        let first_queued = self.queued.first_sequence().unwrap_or(u64::MAX);
         self.on_apply
             .retain(|sequence| *sequence >= first_queued || self.sent.contains_key(sequence));
         let oldest = self.sent.first_key_value().map(|(_, (sent, _))| *sent);
