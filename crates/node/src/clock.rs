@@ -1,6 +1,6 @@
 //! The machine's clocks, in the cores' terms.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use daybook_format::{Now, Time, Timestamp};
 use rustix::time::{ClockId, clock_gettime};
@@ -23,4 +23,9 @@ pub fn now() -> Now {
 pub fn time() -> Time {
     let reading = clock_gettime(MONOTONIC);
     Time(reading.tv_sec as u64 * 1_000_000 + reading.tv_nsec as u64 / 1000)
+}
+
+/// Unlike the clocks, it leaves out the time that this thread slept or waited for a core.
+pub fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("processor time is not negative")
 }

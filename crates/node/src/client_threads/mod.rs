@@ -13,6 +13,7 @@ use std::io;
 use std::iter::repeat_with;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use daybook_wire::{Client, Habit, Server};
@@ -20,6 +21,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::need::{Need, Shares};
+use crate::clock::thread_cpu;
 use crate::descriptors::Slot;
 
 const REVIEW_GAP: Duration = Duration::from_millis(100);
@@ -108,7 +110,7 @@ impl ClientThreads {
         };
         let mut before = worked();
         loop {
-            let started = Instant::now();
+            let (started, thread, ran) = (Instant::now(), thread::current().id(), thread_cpu());
             tokio::time::sleep(REVIEW_GAP).await;
             let (after, elapsed) = (worked(), started.elapsed());
             let share = |(after, before): (&Duration, Duration)| {
@@ -116,7 +118,11 @@ impl ClientThreads {
             };
             let shares: Vec<_> = after.iter().zip(before).map(share).collect();
             let (writers, readers) = shares[1..].split_at(self.writers.threads.len());
-            let (writers, readers) = need.review(Shares { links: shares[0], writers, readers });
+            let links = shares[0];
+            // This task is on the links' thread. If a spare has taken over, its clock says nothing.
+            let is_same = thread::current().id() == thread;
+            let links_running = if is_same { share((&thread_cpu(), ran)) } else { links };
+            let (writers, readers) = need.review(Shares { links, links_running, writers, readers });
             self.writers.used.store(writers, Relaxed);
             self.readers.used.store(readers, Relaxed);
             before = after;

@@ -15,6 +15,8 @@ const EASY_REVIEWS: u32 = 10;
 /// The share of the time for which each thread has worked since the last review.
 pub struct Shares<'a> {
     pub links: f64,
+    /// The same without its waits for a core, which another thread for readers would only add to.
+    pub links_running: f64,
     pub writers: &'a [f64],
     pub readers: &'a [f64],
 }
@@ -33,9 +35,10 @@ impl Need {
 
     /// Returns the writers' threads and the readers'. Those with none share the links' thread.
     /// Writers are the first to leave it, and the last to come back.
-    pub fn review(&mut self, Shares { links, writers, readers }: Shares<'_>) -> (usize, usize) {
+    pub fn review(&mut self, shares: Shares<'_>) -> (usize, usize) {
+        let Shares { links, links_running, writers, readers } = shares;
         if self.writers.threads > 0 {
-            self.readers.review(links, readers, 0);
+            self.readers.review(links_running, readers, 0);
         }
         self.writers.review(links, writers, self.readers.threads.min(1));
         (self.writers.threads, self.readers.threads)
@@ -79,7 +82,8 @@ mod tests {
             };
             let writers = &spread(writes, need.writers.threads);
             let readers = &spread(reads, need.readers.threads);
-            need.review(Shares { links: f64::min(links, 1.0), writers, readers })
+            let links = f64::min(links, 1.0);
+            need.review(Shares { links, links_running: links, writers, readers })
         };
         (0..reviews).map(review).collect()
     }
@@ -100,6 +104,13 @@ mod tests {
     #[test]
     fn readers_stay_with_the_links_however_many_write() {
         assert_eq!(follow(&mut Need::new(2, 2), (20.0, 0.2), 4), [(1, 0), (2, 0), (2, 0), (2, 0)]);
+    }
+
+    #[test]
+    fn readers_stay_with_links_that_only_wait_for_a_core() {
+        let mut need = Need::new(1, 2);
+        let shares = || Shares { links: 0.9, links_running: 0.3, writers: &[1.0], readers: &[] };
+        assert_eq!([(); 3].map(|()| need.review(shares())), [(1, 0); 3]);
     }
 
     #[test]
@@ -129,7 +140,12 @@ mod tests {
     fn one_busy_connection_keeps_the_others_spread_out() {
         let mut need = Need::new(4, 4);
         follow(&mut need, (1.0, 0.0), 1);
-        let shares = || Shares { links: 0.0, writers: &[1.0, 0.0, 0.0, 0.0], readers: &[] };
+        let shares = || Shares {
+            links: 0.0,
+            links_running: 0.0,
+            writers: &[1.0, 0.0, 0.0, 0.0],
+            readers: &[],
+        };
         let counts: Vec<_> = (0..30).map(|_| need.review(shares()).0).collect();
         assert_eq!(counts[2..], [4; 28]);
     }

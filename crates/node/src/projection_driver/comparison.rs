@@ -96,7 +96,7 @@ impl Worker {
     fn run(&self, queue: &Receiver<(ProjectionId, Message)>) {
         let (mut comparer, mut step_at) = (Comparer::new(rand::random()), Instant::now());
         // When the processor time used so far, for peers too, will have been earned.
-        let (mut paid_at, mut used) = (Instant::now(), thread_time());
+        let (mut paid_at, mut used) = (Instant::now(), clock::thread_cpu());
         loop {
             let wait = step_at.checked_duration_since(Instant::now());
             match wait.map_or(Err(RecvTimeoutError::Timeout), |wait| queue.recv_timeout(wait)) {
@@ -104,7 +104,7 @@ impl Worker {
                 Err(RecvTimeoutError::Timeout) => {
                     self.around(|around| comparer.step(around));
                     let (now, before) =
-                        (Instant::now(), std::mem::replace(&mut used, thread_time()));
+                        (Instant::now(), std::mem::replace(&mut used, clock::thread_cpu()));
                     let shares = if comparer.has_news() { SHARES_FOR_NEWS } else { 1 };
                     let cost = (used - before) * 100 / (shares * u32::from(self.percent));
                     let earliest = now.checked_sub(MAX_CREDIT).unwrap_or(now);
@@ -172,10 +172,4 @@ async fn audit_trees(projection: Projection) {
             _ = projection.prove(applied.position, Claim::Checkpoint, AUDIT_GAP).await;
         }
     }
-}
-
-/// Unlike the clock, it leaves out the time that this thread waited for a core.
-fn thread_time() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    time.try_into().expect("processor time is not negative")
 }

@@ -156,16 +156,12 @@ pub(super) fn start(
     peers
 }
 
-fn thread_cpu() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
-}
-
 impl Chore {
     fn repeat(&self, store: &Store, health: &StoreHealth, peers: &SyncSender<PeerInput>) {
         loop {
-            let (started, cpu_before) = (Instant::now(), thread_cpu());
+            let (started, cpu_before) = (Instant::now(), clock::thread_cpu());
             let outcome = (self.step)(store);
-            let working = thread_cpu().saturating_sub(cpu_before);
+            let working = clock::thread_cpu().saturating_sub(cpu_before);
             let spent = Spent { working, waiting: started.elapsed().saturating_sub(working) };
             health.note(self.name, outcome.as_ref().err());
             sleep(match outcome {
