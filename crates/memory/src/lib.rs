@@ -17,6 +17,6 @@ mod recycling;
 mod thread;
 
 pub use account::{Account, Allowance, Exceeded, Held};
-pub use prefetch::prefetch;
+pub use prefetch::{Footprint, prefetch, prefetch_whole};
 pub use recycling::{Recycling, recycle_here};
 pub use thread::{Booking, Counting, Growth, book, check, is_short_of, uncharged, with_account};

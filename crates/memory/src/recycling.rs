@@ -14,8 +14,8 @@ const ALIGN: usize = align_of::<usize>();
 const LARGEST_BYTES: usize = 1536;
 const SIZES: usize = LARGEST_BYTES / STEP_BYTES;
 /// What one thread keeps: so many blocks of one size, and so many bytes of all.
-const DEPTH: usize = 500;
-const KEPT_BYTES: usize = 1 << 20;
+const DEPTH: usize = 2000;
+const KEPT_BYTES: usize = 4 << 20;
 
 /// An allocator that reuses blocks on the threads that have called [`recycle_here`].
 pub struct Recycling<A>(A);
@@ -110,7 +110,7 @@ impl Drop for Owner {
     }
 }
 
-/// From now on, this thread keeps up to a megabyte of the small blocks that it frees.
+/// From now on, this thread keeps up to 4 MiB of the small blocks that it frees.
 pub fn recycle_here() {
     OWNER.with(|_| {});
 }

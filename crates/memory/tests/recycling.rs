@@ -63,7 +63,7 @@ fn a_thread_gets_back_the_block_that_it_freed_last() {
 }
 
 #[test]
-fn a_thread_keeps_about_a_megabyte_and_gives_it_back_at_its_end() {
+fn a_thread_keeps_four_megabytes_and_gives_them_back_at_its_end() {
     static BYTES: AtomicIsize = AtomicIsize::new(0);
     let churn = || {
         recycle_here();
@@ -72,7 +72,7 @@ fn a_thread_keeps_about_a_megabyte_and_gives_it_back_at_its_end() {
         BYTES.load(Relaxed)
     };
     let kept = thread::spawn(churn).join().unwrap();
-    assert!((1_000_000..1_100_000).contains(&kept), "{kept}");
+    assert!((4_100_000..4_200_000).contains(&kept), "{kept}");
     assert!(BYTES.load(Relaxed) <= 0);
 }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use daybook_memory::Footprint;
 use daybook_session::{CancelKey, Column, Layout, Notice, Tag, TransactionStatus};
 use daybook_value::{SqlError, SqlState, Type, Value, binary, text};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
@@ -11,6 +12,7 @@ use crate::frontend::{Format, Formats};
 use crate::login::Stream;
 use crate::socket::{Stall, unless_stalled};
 
+const USUAL_REPLY_BYTES: usize = 128;
 /// A buffer that grew past this is given back once a reply is complete.
 const KEPT_CAPACITY_BYTES: usize = 16 << 10;
 
@@ -52,6 +54,10 @@ pub enum CopyDirection {
 pub struct Messages(Vec<u8>);
 
 impl Messages {
+    pub fn add_to(&self, footprint: &mut Footprint) {
+        footprint.add_room(&self.0, USUAL_REPLY_BYTES);
+    }
+
     pub fn len_bytes(&self) -> usize {
         self.0.len()
     }

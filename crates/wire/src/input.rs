@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 
+use daybook_memory::Footprint;
 use daybook_value::SqlError;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -14,6 +15,7 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 /// A tag, then a length that counts itself.
 const HEADER_BYTES: usize = 5;
+const USUAL_REQUEST_BYTES: usize = 256;
 const IDLE_CAPACITY_BYTES: usize = 4096;
 /// A buffer that grew past this is given back once it is mostly empty.
 const KEPT_CAPACITY_BYTES: usize = 256 << 10;
@@ -39,6 +41,10 @@ pub struct Input {
 impl Input {
     pub fn new() -> Self {
         Self { buffer: Vec::with_capacity(IDLE_CAPACITY_BYTES), next: 0, dropped: 0 }
+    }
+
+    pub fn add_to(&self, footprint: &mut Footprint) {
+        footprint.add_room(&self.buffer, USUAL_REQUEST_BYTES);
     }
 
     /// Takes the next message, if all of it is here. One that is too long is refused unread.

@@ -2,9 +2,7 @@
 
 use std::collections::HashMap;
 use std::future::poll_fn;
-use std::ops::Range;
 use std::pin::pin;
-use std::ptr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -12,7 +10,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use daybook_lock::Mutex;
-use daybook_memory::prefetch;
+use daybook_memory::{Footprint, prefetch_whole};
 use daybook_session::Engine;
 use tokio::net::TcpStream;
 
@@ -24,6 +22,9 @@ use crate::{Tls, Waits};
 
 /// The pause between looks at a drain's progress.
 const PAUSE: Duration = Duration::from_millis(20);
+/// After how many requests a connection's footprint is taken again, at first and in the end.
+const FIRST_SURVEY: u32 = 4;
+const SURVEY_GAP: u32 = 256;
 
 /// Cloning shares it. It may serve while the projection is still recovering: connections are then
 /// refused with `57P03`.
@@ -122,34 +123,36 @@ impl Client {
         self.connection.settle_in(waker.clone());
         let Registered(server, number) = &self.registered;
         server.sessions.lock().insert(*number, (waker, self.attendee.clone()));
-        let own = Extent::of(&*self);
-        let is_open = {
-            let mut run = pin!(self.connection.run(&mut self.input, may_stay));
-            // Hundreds of others have been served since its last turn. Asked for together, its cache
-            // lines come sooner than when each await's state leads to the next.
-            let turn = poll_fn(move |task| {
-                own.prefetch();
-                Extent::of(&*run).prefetch();
-                run.as_mut().poll(task)
-            });
-            turn.await
+        let mut requests = FIRST_SURVEY;
+        while may_stay(self.habit()) {
+            if !self.serve_some(requests, &may_stay).await {
+                return None;
+            }
+            requests = SURVEY_GAP.min(2 * requests);
+        }
+        Some(self)
+    }
+
+    /// Returns false at the connection's end.
+    ///
+    /// Hundreds of others may be served between two of its turns. Its cache lines come sooner when
+    /// they are asked for together than when each pointer, or each await's state, leads to the next.
+    async fn serve_some(&mut self, mut requests: u32, may_stay: &impl Fn(Habit) -> bool) -> bool {
+        let mut footprint = Footprint::default();
+        footprint.add(&*self);
+        self.input.add_to(&mut footprint);
+        self.connection.add_to(&mut footprint);
+        let may_go_on = |habit| {
+            requests -= 1;
+            requests > 0 && may_stay(habit)
         };
-        is_open.then_some(self)
-    }
-}
-
-/// A value's addresses.
-struct Extent(Range<usize>);
-
-impl Extent {
-    fn of<T>(value: &T) -> Self {
-        let start = ptr::from_ref(value).addr();
-        Self(start..start + size_of::<T>())
-    }
-
-    fn prefetch(&self) {
-        const LINE_BYTES: usize = 64;
-        self.0.clone().step_by(LINE_BYTES).map(ptr::without_provenance::<u8>).for_each(prefetch);
+        let mut run = pin!(self.connection.run(&mut self.input, may_go_on));
+        let turn = poll_fn(move |task| {
+            prefetch_whole(&*run);
+            footprint.prefetch();
+            run.as_mut().poll(task)
+        });
+        turn.await
     }
 }
 

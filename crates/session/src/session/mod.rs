@@ -12,6 +12,7 @@ mod commands;
 mod copy_in;
 mod cursors;
 mod early;
+mod footprint;
 mod named;
 mod odbc;
 mod pooled;

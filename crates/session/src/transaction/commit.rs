@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use daybook_catalog::spaces;
 use daybook_format::{Label, Position};
+use daybook_memory::prefetch_whole;
 use daybook_projection::{Ack, CommitError, Finish, Script};
 use daybook_runtime::{JobFailed, block_on, spawn_blocking};
 use daybook_store::Reader;
@@ -67,6 +68,9 @@ impl Work {
             let label = Label { actor, request_id: &self.request.id, reason };
             self.attempts.finish(&run.txn, label).await.map_err(commit_error)
         };
+        // They have left the cache during the wait, and all of both is about to be read or dropped.
+        prefetch_whole(&*self.steps);
+        self.run.own().into_iter().for_each(prefetch_whole);
         self.caller.waits.set_left(*self.attempts.wait_left());
         if finish.as_ref().is_err_and(|error| error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN)
         {

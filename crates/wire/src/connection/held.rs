@@ -5,6 +5,7 @@
 //! only on running again, everything after its gap is forgotten, and the client's later messages
 //! are read a second time, now in a failed transaction.
 
+use daybook_memory::Footprint;
 use daybook_session::{Outcome, POSITION, Reported, Session, Statement, TrueAt};
 
 use super::Flow;
@@ -35,6 +36,11 @@ pub struct Held {
 }
 
 impl Held {
+    pub fn add_to(&self, footprint: &mut Footprint) {
+        footprint.add_room(&self.gaps, 1);
+        footprint.add_room(&self.scratch, 1);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.gaps.is_empty()
     }

@@ -14,6 +14,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
+use daybook_memory::Footprint;
 use daybook_session::{
     Call, Interrupter, Replaces, Reply, Session, Share, Then, TransactionStatus,
 };
@@ -116,12 +117,25 @@ impl Connection {
         self.stream.get_mut().0.join_runtime();
     }
 
+    /// Adds what nearly each request touches, outside the connection's own value.
+    pub fn add_to(&self, footprint: &mut Footprint) {
+        footprint.add(&*self.attendee);
+        self.session.add_to(footprint);
+        self.portals.add_to(footprint);
+        self.held.add_to(footprint);
+        self.out.add_to(footprint);
+    }
+
     pub fn habit(&self) -> Habit {
         if self.reads_in_a_row >= HABITUAL_READS { Habit::Reads } else { Habit::Writes }
     }
 
     /// Returns true if it has only stopped for `may_stay`, and false at the connection's end.
-    pub async fn run(&mut self, input: &mut Input, may_stay: impl Fn(Habit) -> bool) -> bool {
+    pub async fn run(
+        &mut self,
+        input: &mut Input,
+        mut may_stay: impl FnMut(Habit) -> bool,
+    ) -> bool {
         loop {
             if self.is_ready && !self.is_flush_due && !may_stay(self.habit()) {
                 return true;

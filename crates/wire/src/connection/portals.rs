@@ -1,5 +1,6 @@
 //! Portals: calls that have been bound, and results that their client takes in parts.
 
+use daybook_memory::Footprint;
 use daybook_session::{Call, Claim, Expected, RowStream, Session, Statement};
 use daybook_value::{Result, SqlError, SqlState, Text};
 
@@ -49,6 +50,10 @@ impl Portal {
 pub struct Portals(Vec<Portal>);
 
 impl Portals {
+    pub fn add_to(&self, footprint: &mut Footprint) {
+        footprint.add_room(&self.0, 1);
+    }
+
     pub fn close_from(&mut self, first: u64) {
         self.0.retain(|portal| portal.number < first);
     }
