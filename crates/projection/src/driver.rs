@@ -127,6 +127,11 @@ impl Projection {
     pub fn handle(&self, input: Input, effects: &mut Vec<Effect>) {
         let shared = &*self.0;
         let now = shared.host.now();
+        if let Input::FromLog(log, _) | Input::FeedArriving(log, _) | Input::AnswerArriving(log) =
+            input
+        {
+            shared.desk.lock().heard_from(log);
+        }
         match input {
             Input::Tick => self.tick(now, effects),
             Input::FromLog(..) | Input::Fetched { .. } | Input::LogDisconnected(_)
@@ -137,7 +142,10 @@ impl Projection {
                     shared.feed.lock().fetched(shared, (from, attempt), &stretch, effects);
                 applied.unwrap_or_else(|failure| self.fail(failure));
             }
-            Input::LogBusy(log, limit) => shared.feed.lock().source.allow_silence(log, now + limit),
+            Input::LogBusy(log, limit) => {
+                shared.feed.lock().source.allow_silence(log, now + limit);
+                shared.desk.lock().heard_of_long_work(log);
+            }
             Input::LogConnected(log) => shared.desk.lock().contacts().set_connected(log, true),
             Input::FeedArriving(log, bytes) => {
                 shared.feed.lock().source.hear_bytes(now, log, bytes)

@@ -219,7 +219,11 @@ impl Latencies {
 
     /// A peer that `follows` and could commit as leader, when this one cannot, or serves fewer
     /// projections than reach only that peer. The next leader serves more, so the lead does not come back.
-    pub fn better_leader(core: &Core, follows: impl Fn(LogId) -> bool) -> Option<LogId> {
+    /// Also returns how long that must be so.
+    pub fn better_leader(
+        core: &Core,
+        follows: impl Fn(LogId) -> bool,
+    ) -> Option<(LogId, Duration)> {
         let now = core.now.time;
         let is_fit = |it: &&Heard| follows(it.member.id) && Self::could_commit(core, it.member.id);
         let best = Self::ready(core)
@@ -235,7 +239,12 @@ impl Latencies {
             true => is_cut_off && !is_committing(),
             false => is_cut_off || is_short,
         };
-        is_better.then_some(best.member.id)
+        let this = &core.latencies;
+        let patience = match is_cut_off {
+            true => this.timeout(now, this.summary.quorum_distance),
+            false => this.timing.election,
+        };
+        is_better.then_some((best.member.id, patience))
     }
 
     /// Whether that replica, which may be this one, would help to commit an entry.

@@ -9,6 +9,7 @@ use daybook_format::{LogId, Position, Time};
 
 use super::progress::Report;
 use super::streak::Streak;
+use crate::TICK;
 use crate::core::{Core, Latencies};
 use crate::message::Says;
 use crate::serve::Sequencer;
@@ -65,10 +66,11 @@ impl Handover {
         if core.now.time < self.review_at {
             return;
         }
-        self.review_at = core.now.time + core.config.timing.heartbeat;
+        self.review_at = core.now.time + TICK / 2;
         let follows = |id| live.clone().any(|it| it.member.id == id);
         let (now, better) = (core.now.time, Latencies::better_leader(core, follows));
-        let has_lasted = self.outdone.reaches(core.config.timing.election, now, better.is_some());
+        let (better, patience) = better.unzip();
+        let has_lasted = self.outdone.reaches(patience.unwrap_or_default(), now, better.is_some());
         if has_lasted {
             reached("log-leader-outdone");
             core.latencies.stand_back(now);

@@ -151,7 +151,11 @@ impl CommitPoints {
         })
     }
 
-    fn send(&mut self, now: Time, applied: Position) -> (u64, Vec<Footprint>) {
+    pub fn next_number(&self) -> u64 {
+        self.next
+    }
+
+    pub fn send(&mut self, now: Time, applied: Position) -> (u64, Vec<Footprint>) {
         if self.unanswered.len() == MAX_REMEMBERED {
             self.unanswered.pop_front();
         }

@@ -8,6 +8,7 @@ mod link;
 mod roll_call;
 mod round_trip;
 mod tally;
+mod vigil;
 mod waiter;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ use link::Link;
 pub(crate) use link::{Places, Verdict};
 use roll_call::RollCall;
 use round_trip::RoundTrip;
+use vigil::{LONG_MESSAGE_BYTES, Vigil};
 pub(crate) use waiter::{Reply, Waiter};
 
 /// A projection further behind than this makes its clients wait until it has applied their
@@ -49,6 +51,7 @@ pub(crate) struct Desk {
     leadership: Leadership,
     commit_points: CommitPoints,
     contacts: Contacts,
+    vigil: Vigil,
     /// The last time that the log's clocks were heard to agree on, and when that was.
     clock: Option<(Timestamp, Time)>,
     round_trip: RoundTrip,
@@ -86,6 +89,7 @@ impl Desk {
             leadership: Leadership::default(),
             commit_points: CommitPoints::new(config.process),
             contacts: Contacts::default(),
+            vigil: Vigil::new(),
             clock: None,
             round_trip: RoundTrip::default(),
             link: Link::new(config.process),
@@ -238,7 +242,14 @@ impl Desk {
         effects.append(&mut self.outbox);
         self.roll_call.flush(now, effects);
         if let (Some(leader), State::Serving) = (self.leader(), &self.state) {
-            self.link.flush(now, |message| effects.push(Effect::ToLog(leader, message)));
+            self.link.flush(now, |message| {
+                if let ToLog::Propose { proposals, .. } = &message
+                    && proposals.len_bytes() >= LONG_MESSAGE_BYTES
+                {
+                    self.vigil.sent_long_message(self.commit_points.next_number());
+                }
+                effects.push(Effect::ToLog(leader, message));
+            });
             if self.link.pending() > 0 {
                 self.backpressure.proposed = Some(now);
             }
@@ -249,7 +260,11 @@ impl Desk {
             }
         }
         let applied = self.view.tip().position;
-        if let Some((ask, footprints)) = self.commit_points.poll(now, applied) {
+        let poll = match self.vigil.take_poll(|| self.round_trip.usual()) {
+            true => Some(self.commit_points.send(now, applied)),
+            false => self.commit_points.poll(now, applied),
+        };
+        if let Some((ask, footprints)) = poll {
             // The leader's goes first, since no answer can stand in for its own.
             let leader = self.leader();
             effects.extend(leader.map(|log| Effect::ToLog(log, ToLog::Poll { ask, footprints })));
@@ -269,6 +284,7 @@ impl Desk {
     }
 
     pub fn expire(&mut self, now: Time) {
+        self.vigil.tick(now, self.link.pending() > 0 || !self.commit_points.silence(now).is_zero());
         self.commit_points.expire(now);
         self.roll_call.expire(now);
         self.groups.expire(now);
@@ -288,6 +304,20 @@ impl Desk {
             self.leadership = leadership;
             self.link.leader_changed(leadership.term);
             self.commit_points.hurry();
+            self.vigil.rest_until(self.commit_points.next_number());
+        }
+    }
+
+    /// A message, or part of one, has come from that replica.
+    pub fn heard_from(&mut self, log: LogId) {
+        if self.leader() == Some(log) {
+            self.vigil.hear();
+        }
+    }
+
+    pub fn heard_of_long_work(&mut self, log: LogId) {
+        if self.leader() == Some(log) {
+            self.vigil.rest_until(self.commit_points.next_number());
         }
     }
 
@@ -297,13 +327,18 @@ impl Desk {
         self.heard_of(leadership);
         self.contacts.hear_redirect(now, follower);
         if let Some(leader) = leadership.leader.filter(|_| leadership == self.leadership)
-            && self.commit_points.silence(now) >= OUT_OF_REACH
-            && self.contacts.has_lost(now, leader)
+            && self.has_lost(now, leader)
         {
             reached("leader-out-of-reach");
             let complaint = |to| Effect::ToLog(to, ToLog::Stranded { term: leadership.term });
             self.outbox.extend([leader, follower].map(complaint));
         }
+    }
+
+    fn has_lost(&self, now: Time, leader: LogId) -> bool {
+        self.vigil.has_lost_leader(self.patience())
+            || (self.commit_points.silence(now) >= OUT_OF_REACH
+                && self.contacts.has_lost(now, leader))
     }
 
     pub fn contacts(&mut self) -> &mut Contacts {
@@ -396,6 +431,7 @@ impl Desk {
             });
         }
         self.has_met_log = true;
+        self.vigil.answered(ask.number);
         self.heard_commit(position);
         self.clock = clock.map(|clock| (clock, now)).or(self.clock);
         self.commit_points.answered(now, ask, (position, clock), unchanged);

@@ -36,11 +36,14 @@ impl RoundTrip {
     /// How long to allow for an entry that the leader has appended to be applied here, and for
     /// an answer to that to reach the leader.
     pub fn patience(&self) -> Duration {
+        self.usual().saturating_mul(COMMIT_POINTS_PER_LEASE).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+    }
+
+    pub fn usual(&self) -> Duration {
         let mut sorted = [Duration::ZERO; SAMPLES];
         sorted.iter_mut().zip(&self.latest).for_each(|(place, sample)| *place = *sample);
         sorted[..self.latest.len()].sort_unstable();
-        let median = sorted[self.latest.len() / 2];
-        median.saturating_mul(COMMIT_POINTS_PER_LEASE).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+        sorted[self.latest.len() / 2]
     }
 }
 
