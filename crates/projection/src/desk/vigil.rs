@@ -18,8 +18,6 @@ const MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
-    /// Silence means nothing until an ask with this number, or a later one, is answered.
-    Off(u64),
     Heard,
     /// An answer has been awaited for this long.
     Silent(Duration),
@@ -29,6 +27,8 @@ enum State {
 
 pub(super) struct Vigil {
     state: State,
+    /// No silence begins until an ask with this number, or a later one, is answered.
+    rests_until: Option<u64>,
     timed_at: Time,
     /// The longest that a poll has lately been out, and when.
     longest: (Duration, Time),
@@ -36,14 +36,21 @@ pub(super) struct Vigil {
 
 impl Vigil {
     pub fn new() -> Self {
-        Self { state: State::Off(0), timed_at: Time::default(), longest: Default::default() }
+        Self {
+            state: State::Heard,
+            rests_until: Some(0),
+            timed_at: Time::default(),
+            longest: Default::default(),
+        }
     }
 
     /// Counts the time since the last call, less any pause of this process.
     pub fn tick(&mut self, now: Time, is_waiting: bool) {
         let passed = now.since(std::mem::replace(&mut self.timed_at, now)).min(TICK * 2);
         self.state = match self.state {
-            State::Heard if is_waiting => State::Silent(Duration::ZERO),
+            State::Heard if is_waiting && self.rests_until.is_none() => {
+                State::Silent(Duration::ZERO)
+            }
             State::Silent(time) => State::Silent(time + passed),
             State::Polled(time) => State::Polled(time + passed),
             state => state,
@@ -62,35 +69,28 @@ impl Vigil {
         is_due
     }
 
-    /// Anything at all has come from the leader.
+    /// Ends a silence. One that cost a leader its place counts too, so the next is allowed twice as long.
     pub fn hear(&mut self) {
-        if !matches!(self.state, State::Off(_)) {
-            self.end_silence(State::Heard);
+        if let State::Polled(time) = std::mem::replace(&mut self.state, State::Heard) {
+            self.longest = self.longest.max((time, self.timed_at));
         }
     }
 
     pub fn answered(&mut self, ask: u64) {
-        if matches!(self.state, State::Off(awaited) if ask >= awaited) {
-            self.state = State::Heard;
-        }
+        self.rests_until.take_if(|awaited| ask >= *awaited);
     }
 
     /// The leader is new, or has announced long work.
     pub fn rest_until(&mut self, ask: u64) {
-        self.end_silence(State::Off(ask));
+        self.hear();
+        self.rests_until = Some(ask);
     }
 
     /// A long message leaves ahead of that ask. It cannot hold up a poll that is out already.
     pub fn sent_long_message(&mut self, ask: u64) {
-        if !matches!(self.state, State::Polled(_)) {
-            self.state = State::Off(ask);
-        }
-    }
-
-    /// A silence that cost a leader its place counts too, so each next one is allowed twice as long.
-    fn end_silence(&mut self, next: State) {
-        if let State::Polled(time) = std::mem::replace(&mut self.state, next) {
-            self.longest = self.longest.max((time, self.timed_at));
+        self.rests_until = Some(ask);
+        if let State::Silent(_) = self.state {
+            self.state = State::Heard;
         }
     }
 
@@ -131,7 +131,7 @@ mod tests {
 
     #[test]
     fn silence_behind_a_long_message_counts_only_once_a_later_ask_is_answered() {
-        let mut vigil = answered();
+        let mut vigil = Vigil { state: State::Polled(Duration::ZERO), ..answered() };
         vigil.sent_long_message(7);
         vigil.hear();
         vigil.answered(6);
