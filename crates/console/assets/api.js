@@ -1,6 +1,6 @@
 // Requests to the projection, and the login that they are made under.
 
-/** @typedef {{sql: string, parameters: (string | null)[], position: string | null, types?: string[], zone?: string}} Question */
+/** @typedef {{sql: string, parameters: (string | null)[], position: string | null, types?: string[], zone?: string, path?: string}} Question */
 /** @typedef {{table: string, key: string[], before: string | null}} RecordPage */
 /** @typedef {{name: string, isNumber: boolean}} Column */
 /** @typedef {(string | null)[]} Row */
@@ -9,6 +9,7 @@
 /**
  * @typedef {object} Shape
  * @property {string} name
+ * @property {string} sql Its name for a statement, with its schema.
  * @property {Field[]} columns
  * @property {string[]} key The columns of today's primary key.
  * @property {boolean} [isKeyed] They were its primary key then too.

@@ -30,6 +30,8 @@ const NOWHERE = {
   askedBy: "",
   /** That role's time zone, if it was recorded. */
   zone: "",
+  /** Likewise its `search_path`. */
+  path: "",
   /** @type {string[]} The types that it gave its parameters. */
   type: [],
   /** @type {string[]} As JSON, since one may be null. */

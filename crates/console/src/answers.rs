@@ -37,6 +37,8 @@ pub struct Question {
     #[serde(default)]
     pub types: Vec<String>,
     pub zone: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub path: Option<String>,
 }
 
 impl Question {
@@ -50,7 +52,9 @@ impl Question {
         let as_of = self.position.clone().map(|at| ("daybook.as_of_position".to_owned(), at));
         // A receipt is worked out in UTC, and a link must give every role the same answer.
         let zone = self.zone.clone().unwrap_or_else(|| "UTC".into());
-        let settings: Vec<_> = as_of.into_iter().chain([("TimeZone".into(), zone)]).collect();
+        let path = self.path.clone().map(|path| ("search_path".to_owned(), path));
+        let settings: Vec<_> =
+            as_of.into_iter().chain(path).chain([("TimeZone".into(), zone)]).collect();
         let mut session = match engine.resume(pass, &settings).await {
             Ok(session) => session,
             Err(error) => {

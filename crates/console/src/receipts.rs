@@ -31,7 +31,7 @@ pub async fn receipt<S: Surroundings>(
     Visitor(pass): Visitor,
     Json(question): Json<Question>,
 ) -> Answer<String> {
-    if question.zone.is_some() || !question.types.is_empty() {
+    if question.zone.is_some() || question.path.is_some() || !question.types.is_empty() {
         Err(SqlError::unsupported("a receipt in a reader's time zone, or with a reader's types"))?;
     }
     let mut request = Request { pass, question };

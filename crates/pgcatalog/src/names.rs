@@ -65,13 +65,6 @@ pub fn classes_of(relation: &Relation) -> impl Iterator<Item = (Oid, String)> {
     [(oid_of(relation.id()), relation.name().to_owned())].into_iter().chain(parts)
 }
 
-/// The name that a `regclass` constant has in the schema `public`, if that is where it points.
-pub fn public_class(text: &str) -> Option<String> {
-    let (schema, name) = name_in_text(text)?;
-    let is_public = schema.map_or_else(|| !is_catalog_name(&PgCatalog, &name), |it| it == "public");
-    is_public.then_some(name)
-}
-
 impl<'a> Listing<'a> {
     /// The schema in which a bare name is found.
     fn locate(self, name: &str) -> Option<&'a str> {

@@ -88,7 +88,7 @@ impl Session {
 fn definitions_of(reader: &dyn Reader, names: &BTreeSet<String>) -> Result<BTreeSet<Position>> {
     let mut positions = BTreeSet::new();
     for name in names {
-        let spans = bearers(reader, name)?;
+        let spans = bearers(reader, None, name)?;
         positions.extend(spans.iter().map(|(_, span)| span.start.max(reader.horizon())));
     }
     Ok(positions)

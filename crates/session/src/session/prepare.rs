@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, RoleId, SearchPath};
 use daybook_query::ReadPoint;
 use daybook_value::{Result, SqlError, SqlState, Type};
 
@@ -112,7 +112,10 @@ impl Session {
         };
         if repeated.is_none() && !self.may_read_past(&source) {
             let (asked, bytes) = (Arc::clone(&source), source.memory_bytes());
-            let plan = move |catalog: &Arc<Catalog>, _: &Catalog| asked.plan(catalog);
+            let (role, path) = (self.caller().role, self.settings().search_path.clone());
+            let plan = move |own: &Arc<Catalog>, _: &Catalog| {
+                asked.plan(own, &path.in_effect(role, own, own))
+            };
             planned = self.or_in_transaction(planned, plan, (bytes, source.is_write)).await;
         }
         // The first try's record will answer for this one, with the columns of its day.
@@ -228,7 +231,8 @@ impl Session {
     ) -> Result<Arc<Planned>> {
         let past = self.shared().catalogs.of(&self.snapshot(point).await?)?;
         let (source, today) = (Arc::clone(source), self.catalog(false).await?);
-        self.caller().on_thread(move || source.plan_from_past(&today, &past)).await?
+        let path = self.path(&past, &today);
+        self.caller().on_thread(move || source.plan_from_past(&today, &path, &past)).await?
     }
 
     async fn plan_today(&self, source: &Arc<Source>, is_local: bool) -> Result<Arc<Planned>> {
@@ -242,7 +246,8 @@ impl Session {
     ) -> Result<Arc<Planned>> {
         match point {
             Some(_) => {
-                self.plan(source, self.shared().catalogs.definitions(&self.snapshot(point).await?)?)
+                let past = self.shared().catalogs.definitions(&self.snapshot(point).await?)?;
+                self.plan_under(source, self.path(&past, &*self.shared().local_catalog()?), past)
                     .await
             }
             None => self.plan_today(source, false).await,
@@ -254,11 +259,24 @@ impl Session {
         source: &Arc<Source>,
         catalog: Arc<Catalog>,
     ) -> Result<Arc<Planned>> {
-        if let Some(planned) = source.plan_briefly(&catalog)? {
+        self.plan_under(source, self.path(&catalog, &catalog), catalog).await
+    }
+
+    fn path(&self, catalog: &Catalog, today: &Catalog) -> SearchPath {
+        self.settings().search_path.in_effect(self.caller().role, catalog, today)
+    }
+
+    async fn plan_under(
+        &self,
+        source: &Arc<Source>,
+        path: SearchPath,
+        catalog: Arc<Catalog>,
+    ) -> Result<Arc<Planned>> {
+        if let Some(planned) = source.plan_briefly(&catalog, &path)? {
             return Ok(planned);
         }
         let source = Arc::clone(source);
-        self.caller().on_thread(move || source.plan(&catalog)).await?
+        self.caller().on_thread(move || source.plan(&catalog, &path)).await?
     }
 
     /// Today's catalog, with the transaction's own changes.
@@ -313,7 +331,7 @@ impl Session {
 
     /// Reads a whole script before any of it runs. Names in it are looked up only as it runs.
     pub async fn parse_script(&mut self, script: &str) -> Result<Vec<Call>> {
-        let role = self.caller().role;
+        let (role, path) = (self.caller().role, self.settings().search_path.clone());
         let parsed = self.with_text(script, move |shared, script| {
             if syntax::split(script).nth(MAX_STATEMENTS).is_some() {
                 let message = format!("a script may have at most {MAX_STATEMENTS} statements");
@@ -321,7 +339,7 @@ impl Session {
             }
             let (mut calls, mut share, mut bytes) = (Vec::new(), Share::default(), 0);
             for sql in syntax::split(script) {
-                let call = calls.push_mut(unprepared(shared, sql)?);
+                let call = calls.push_mut(unprepared(shared, sql, (role, &path))?);
                 bytes += size_of::<Call>() + call.statement.own_bytes() + call.memory_bytes();
                 let counted = bytes.saturating_sub(ASSURED_BYTES).next_multiple_of(ASSURED_BYTES);
                 shared.holdings.statements.cover(&mut share, role, counted)?;
@@ -355,7 +373,12 @@ impl Session {
             let today = self.catalog(false).await?;
             self.caller().on_thread(move || job.plan_from_past(&source, &today, &catalog)).await??
         } else {
-            let planned = job.plan_anywhere(&source, &catalog).await.map(Some);
+            let today =
+                if point.is_some() { self.shared().local_catalog()? } else { Arc::clone(&catalog) };
+            let planned = job
+                .plan_anywhere_under(&source, &catalog, job.path(&catalog, &today))
+                .await
+                .map(Some);
             let plan = move |catalog: &Arc<Catalog>, _: &Catalog| {
                 job.plan(&source, catalog, Pace::Patient)
             };
@@ -372,16 +395,17 @@ impl Session {
 }
 
 /// A call of one statement that has no parameters of its own.
-pub(super) fn unprepared(shared: &Shared, sql: &str) -> Result<Call> {
+pub(super) fn unprepared(shared: &Shared, sql: &str, asker: (RoleId, &SearchPath)) -> Result<Call> {
     if let Some(command) = command_in(shared, sql)? {
         let command = Statement::of_command(command, Vec::new(), None);
         return Ok(Call::new(command, Vec::new()));
     }
-    let (source, types, arguments) =
-        match syntax::lift(sql).and_then(|lifted| Some((shareable(shared, &lifted)?, lifted))) {
-            Some((source, lifted)) => (source, lifted.types, lifted.arguments),
-            None => (shared.sources.get(sql, &[])?, Vec::new(), Vec::new()),
-        };
+    let (source, types, arguments) = match syntax::lift(sql)
+        .and_then(|lifted| Some((shareable(shared, &lifted, asker)?, lifted)))
+    {
+        Some((source, lifted)) => (source, lifted.types, lifted.arguments),
+        None => (shared.sources.get(sql, &[])?, Vec::new(), Vec::new()),
+    };
     Ok(Call::new(Statement::new(Action::Planned(source), types, Ok(None)), arguments))
 }
 
@@ -397,10 +421,15 @@ fn command_in(shared: &Shared, sql: &str) -> Result<Option<(Command, usize)>> {
 }
 
 /// A long query gains little from a shared plan, so it keeps its literals.
-fn shareable(shared: &Shared, lifted: &syntax::Lifted) -> Option<Arc<Source>> {
+fn shareable(
+    shared: &Shared,
+    lifted: &syntax::Lifted,
+    (role, path): (RoleId, &SearchPath),
+) -> Option<Arc<Source>> {
     let source = shared.sources.get(&lifted.sql, &lifted.types).ok();
     let source = source.filter(|source| !source.has_parameter_as_key)?;
-    match &source.plan_briefly(&shared.local_catalog().ok()?).ok()??.plan {
+    let today = shared.local_catalog().ok()?;
+    match &source.plan_briefly(&today, &path.in_effect(role, &today, &today)).ok()??.plan {
         Plan::Read(plan) if !plan.query.is_direct() => None,
         _ => Some(source),
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_catalog::ReadLogMode;
+use daybook_catalog::{ReadLogMode, SearchPath};
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
@@ -31,6 +31,7 @@ pub struct Settings {
     /// Invariant: the sum of the sizes of those.
     custom_bytes: usize,
     pub zone: TimeZone,
+    pub search_path: SearchPath,
     pub request_id: Text,
     pub reason: Text,
     /// Invariant: each is `No` unless its setting is empty.
@@ -63,6 +64,7 @@ impl Default for Settings {
             custom: Arc::default(),
             custom_bytes: 0,
             zone: TimeZone::default(),
+            search_path: SearchPath::default(),
             request_id: Text::default(),
             reason: Text::default(),
             spent_id: Spent::No,

@@ -223,7 +223,11 @@ impl Attempt {
                             let past = order.past().map(|past| past.snapshot.position());
                             let present = (shows_rows || past.is_none()).then(|| self.position());
                             for position in past.into_iter().chain(present) {
-                                let asked = job.call.asking(source).with_sight(&self.sight());
+                                let asked = job
+                                    .call
+                                    .asking(source)
+                                    .bound_by(&planned.needs)
+                                    .with_sight(&self.sight());
                                 job.witness_read(asked, (position, today), pace == Pace::Patient)?;
                             }
                         }
@@ -259,7 +263,11 @@ impl Attempt {
                 ))
             }
             Action::Command(Command::Lock(lock)) => {
-                let tables = lock.check(&self.catalog, self.sight().today, job.caller.role)?;
+                let tables = lock.check(
+                    &self.catalog,
+                    self.sight().today,
+                    (job.caller.role, &job.settings.search_path),
+                )?;
                 let locks = tables.into_iter().filter_map(|id| lock.lock(id, &self.committed));
                 locks.for_each(|lock| self.txn.lock(lock));
                 Ok(Some(Outcome::of("LOCK TABLE").into()))
