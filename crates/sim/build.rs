@@ -4,13 +4,17 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-const UNDER_TEST: [&str; 6] = [
+const UNDER_TEST: &[&str] = &[
     "../fetch/src",
     "../log/src",
     "../store/src",
     "../projection/src",
     "../proof/src",
     "../witness/src",
+    "../session/src",
+    "../query/src",
+    "../write/src",
+    "../system/src",
 ];
 
 fn main() -> io::Result<()> {

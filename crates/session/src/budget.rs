@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use daybook_format::probe::planted;
 use daybook_memory::Account;
 use daybook_query::Limits;
 use daybook_system::LogWaits;
@@ -54,7 +55,7 @@ impl<'a> Budget<'a> {
 
     /// Call before anything that may wait. A shared thread may be the very one that is waited for.
     pub fn may_block(&self) -> Result<()> {
-        if self.pace == Pace::Patient {
+        if self.pace == Pace::Patient || planted("sql-wait-on-the-shared-thread") {
             return Ok(());
         }
         self.has_declined.store(true, Relaxed);

@@ -4,6 +4,7 @@
 //! of the commits whose answer it replaces.
 
 use daybook_format::Position;
+use daybook_format::probe::planted;
 use daybook_lock::Mutex;
 use daybook_value::{SqlError, SqlState};
 
@@ -22,6 +23,7 @@ impl Fate {
         let code = SqlState::STATEMENT_COMPLETION_UNKNOWN;
         let message = match self {
             _ if error.code == code => return error,
+            _ if planted("sql-error-hides-commit") => return error,
             Self::Unwritten => return error,
             Self::Committed(at) => format!("the transaction committed at position {at}"),
             Self::InDoubt => "the transaction may or may not have committed".into(),

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use daybook_format::Position;
+use daybook_format::probe::planted;
 
 /// Where a result is true, or where a write landed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +84,7 @@ impl Positions {
     }
 
     pub fn present(&self) -> Position {
-        self.present
+        if planted("sql-token-hides-own-write") { Position::ORIGIN } else { self.present }
     }
 
     pub fn note(&mut self, at: TrueAt, statement: u64) {
@@ -91,7 +92,8 @@ impl Positions {
         if basis == Basis::Present {
             self.present = self.present.max(position);
         }
-        if statement >= self.statement && (basis != Basis::Catalog || self.last.is_none()) {
+        let is_drivers = basis == Basis::Catalog && !planted("sql-drivers-query-moves-position");
+        if statement >= self.statement && (!is_drivers || self.last.is_none()) {
             (self.last, self.statement, self.is_unreported) = (Some(at.value()), statement, true);
         }
     }

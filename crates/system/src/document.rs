@@ -1,6 +1,7 @@
 //! A row as the change feed shows it.
 
 use daybook_catalog::Table;
+use daybook_format::probe::planted;
 use daybook_store::VersionRef;
 use daybook_value::{Context, Json, Result, Text, Type, Value, text};
 
@@ -55,7 +56,8 @@ pub(crate) fn may_change(old: &Table, new: &Table) -> bool {
         // One entry may change a type, and change it back.
         is.is_some_and(|is| {
             let since = is.earlier.iter().skip(was.earlier.len()).map(|it| it.ty);
-            was.name == is.name && since.chain([is.ty]).all(|ty| looks_alike(was.ty, ty))
+            (was.name == is.name || planted("sql-feed-misses-altered-columns"))
+                && since.chain([is.ty]).all(|ty| looks_alike(was.ty, ty))
         })
     });
     let mut added = new.columns.iter().filter(|is| old.place_of_cell(is.cell).is_none());

@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, CatalogCache, ClusterKey, Replay};
+use daybook_format::probe::planted;
 use daybook_format::{Label, Position, Space, Timestamp};
 use daybook_projection::{Projection, ReadAt, Transaction};
 use daybook_runtime::random;
@@ -51,7 +52,7 @@ impl FollowUp {
             builds: listed
                 .map(|&(table, index)| Build::repeated(Space(table), Space(index)))
                 .collect(),
-            everywhere: true,
+            everywhere: !planted("sql-repeat-does-not-wait"),
             has_unlisted_builds: builds.is_none(),
         }
     }

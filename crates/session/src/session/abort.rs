@@ -1,5 +1,6 @@
 //! What an error does to the session.
 
+use daybook_format::probe::planted;
 use daybook_value::{SqlError, SqlState};
 
 use super::{Session, TransactionStatus};
@@ -21,7 +22,7 @@ impl Session {
         let (mut has_lost_end, mut is_outcome) = (false, false);
         if let Some(work) = &mut self.work {
             let aborted = Box::pin(work.abort(error, &mut self.released)).await;
-            is_outcome = aborted.is_outcome;
+            is_outcome = aborted.is_outcome && !planted("sql-canceled-request-keeps-error");
             error = if is_outcome { as_outcome(aborted.error) } else { aborted.error };
             if work.fate() != Fate::Unwritten {
                 self.untold.note(work.fate());
@@ -54,6 +55,7 @@ impl Session {
         }
         if is_in_block {
             self.status = TransactionStatus::Failed;
+            self.has_lost_savepoint &= !planted("sql-error-displaces-savepoint");
             if self.has_lost_savepoint && self.work.as_ref().is_some_and(Work::has_answered) {
                 // Its own code would say that the earlier statements stand.
                 error = doom(&error);

@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use daybook_format::Position;
+use daybook_format::probe::planted;
 use daybook_value::interrupt::Interrupt;
 use daybook_value::{Result, SqlError, Value};
 use parking_lot::Mutex;
@@ -83,7 +84,10 @@ pub(crate) async fn start(
     let permit = job.caller.thread_in_time(Lane::Queries).await?;
     let ((channel, receiver), is_packed) = (mpsc::channel(1), source.is_packed);
     // It has a flag of its own, since it may outlast its statement.
-    let (caller, interrupt) = (&job.caller, Interrupt::new(Some(job.number), Arc::default()));
+    let (caller, mut interrupt) = (&job.caller, Interrupt::new(Some(job.number), Arc::default()));
+    if planted("sql-cancel-breaks-other-cursor") {
+        interrupt = caller.interrupt(Some(job.number), Duration::ZERO);
+    }
     interrupt.start_clock(job.settings.statement_timeout, job.shared().options.limits.time);
     let mut rest = Rest {
         receiver,
@@ -175,7 +179,9 @@ impl Rest {
 
 impl Drop for Rest {
     fn drop(&mut self) {
-        self.interrupt.cancel();
+        if !planted("sql-cancel-breaks-other-cursor") {
+            self.interrupt.cancel();
+        }
     }
 }
 
@@ -271,7 +277,10 @@ impl RowStream {
     }
 
     async fn check_permit(&mut self) -> Result<()> {
-        let Some(permit) = &self.permit else { return Ok(()) };
+        let Some(permit) = self.permit.as_ref().filter(|_| !planted("sql-cursor-outlives-revoke"))
+        else {
+            return Ok(());
+        };
         Box::pin(permit.check()).await
     }
 

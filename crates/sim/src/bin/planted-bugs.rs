@@ -19,15 +19,15 @@ fn main() -> ExitCode {
     };
     // Violations are panics, and are reported below.
     std::panic::set_hook(Box::new(|_| {}));
-    println!("from seed {first}\n{:<28} {:>6}  caught by", "bug", "seeds");
+    println!("from seed {first}\n{:<34} {:>6}  caught by", "bug", "seeds");
     let mut missed = 0;
     for bug in bugs {
         let first = first + first_seed_for(bug);
         if let Some(catch) = hunt(bug, first..first + MOST_SEEDS) {
             let violation = catch.violation.lines().next().unwrap_or_default();
-            println!("{bug:<28} {:>6}  {violation:.100}", catch.seed - first + 1);
+            println!("{bug:<34} {:>6}  {violation:.100}", catch.seed - first + 1);
         } else {
-            println!("{bug:<28} MISSED by {MOST_SEEDS} seeds");
+            println!("{bug:<34} MISSED by {MOST_SEEDS} seeds");
             missed += 1;
         }
     }

@@ -61,7 +61,10 @@ impl Checker {
             transactions: transactions::Transactions::default(),
             projections: projections::Projections::default(),
             records: records::Records::default(),
-            sql: profile.sql.as_ref().map(|_| sql::Ledger::new(!profile.faults.is_empty())),
+            sql: profile
+                .sql
+                .as_ref()
+                .map(|it| sql::Ledger::new(!profile.faults.is_empty(), it.is_clerk_synced)),
             horizon_everywhere: Position::ORIGIN,
             outcomes: BTreeMap::new(),
             committed_at: Vec::new(),

@@ -97,7 +97,10 @@ impl World {
                 self.logs[index].forgetful = true;
                 self.logs[index].witness.remembered.clear();
             }
-            Node::Projection(index) => self.checker.borrow_mut().projections.disk_replaced(index),
+            Node::Projection(index) => {
+                self.checker.borrow_mut().projections.disk_replaced(index);
+                self.lose_records(index, disk.used_bytes() > 0);
+            }
         }
     }
 

@@ -29,6 +29,8 @@ impl World {
         (self.projections[index].removed, self.machine(node).kept_down) = (true, true);
         self.stop(node, false);
         self.announce_members();
+        self.lose_records(index, false);
+        self.members().into_iter().for_each(|member| self.account_for(member, index));
     }
 
     fn announce_members(&mut self) {

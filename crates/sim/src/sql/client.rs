@@ -61,10 +61,13 @@ impl Client {
     }
 
     pub async fn create_schema(&mut self) {
-        let script = format!("BEGIN; SET LOCAL daybook.request_id = 'schema'; {SCHEMA}; COMMIT");
+        let mode = if self.habits.is_clerk_synced { "synced" } else { "strict" };
+        let mode = format!("ALTER ROLE clerk SET daybook.read_log = '{mode}'");
+        let script =
+            format!("BEGIN; SET LOCAL daybook.request_id = 'schema'; {SCHEMA}; {mode}; COMMIT");
         loop {
             self.connect().await;
-            if self.command(script.clone()).await {
+            if self.command(&script).await {
                 return self.ledger().open();
             }
         }
@@ -96,7 +99,7 @@ impl Client {
                 "CLOSE ALL; RESET daybook.request_id; RESET daybook.reason; \
                  SET daybook.person = '{request}'"
             );
-            while !self.command(greeting.clone()).await {
+            while !self.command(&greeting).await {
                 self.connect().await;
             }
             let attempt = self.ledger().begin_try(request);
@@ -134,7 +137,10 @@ impl Client {
                 let end = rest.iter().position(ends_savepoint).filter(|&end| end > 0);
                 let Some(end) = end.filter(|_| is_guarded && may_go_on && is_failed) else {
                     self.ledger().give_up(attempt, is_guarded);
-                    self.command("ROLLBACK".into()).await;
+                    if is_failed {
+                        self.try_to_go_on(attempt, &code, rest.front()).await;
+                    }
+                    self.command("ROLLBACK").await;
                     return match &*code {
                         "YD004" => Ending::Closed(error.detail.as_deref().expect("an id").into()),
                         code if is_transient(code) => Ending::TryAgain,
@@ -151,6 +157,16 @@ impl Client {
         Ending::Done
     }
 
+    /// Some drivers hide an error, and then go on as if the transaction were sound.
+    async fn try_to_go_on(&mut self, attempt: TryId, code: &str, failed: Option<&Step>) {
+        let text = match failed {
+            Some(Step::Savepoint) => "ROLLBACK TO s",
+            _ if code == "40001" => "COMMIT",
+            _ => return,
+        };
+        assert!(!self.command(text).await, "{attempt}: `{text}` succeeded after {code}");
+    }
+
     /// Sends statements, and has what comes back checked.
     async fn exchange(&mut self, attempt: TryId, steps: &[Step]) -> Option<Response> {
         let soon = millis(&mut self.rng, &[0, 2, 20]);
@@ -159,16 +175,15 @@ impl Client {
         self.ledger().send(attempt, steps);
         let response = self.send(steps.iter().map(Step::text).collect(), cancel_after).await?;
         let mut line = self.line.take().expect("it has just answered");
-        let exchange =
-            Exchange { attempt, response: &response, was_canceled: cancel_after.is_some() };
+        let exchange = Exchange { attempt, response: &response, cancel_after };
         self.ledger().hear(&exchange, &mut line.seen);
         self.line = Some(line);
         Some(response)
     }
 
     /// Sends what the model need not know of. If that fails, it hangs up.
-    async fn command(&mut self, text: String) -> bool {
-        let response = self.send(vec![text], None).await;
+    async fn command(&mut self, script: &str) -> bool {
+        let response = self.send(script.split(';').map(Into::into).collect(), None).await;
         self.line.take_if(|_| response.is_none_or(|response| response.error.is_some()));
         self.line.is_some()
     }
@@ -195,7 +210,13 @@ impl Client {
         let (doors, (sender, messages)) = (self.doors.borrow(), mpsc::unbounded_channel());
         let usable = doors.iter().filter(|(index, _)| self.home.is_none_or(|home| home == **index));
         let (&projection, door) = usable.choose(&mut self.rng).expect("a projection has started");
-        _ = door.send(Opening { role: self.role, wait_limit: self.habits.wait_limit, messages });
+        let prepares = self.rng.random_bool(self.habits.prepares);
+        _ = door.send(Opening {
+            role: self.role,
+            wait_limit: self.habits.wait_limit,
+            prepares,
+            messages,
+        });
         let seen = Seen { projection, position: None, present: Position::ORIGIN };
         self.line = Some(Line { messages: sender, seen });
     }

@@ -1,10 +1,14 @@
 //! A projection's end of one client's connection. It calls its session as the wire protocol does.
 
+use std::collections::BTreeMap;
 use std::future::pending;
 use std::time::Duration;
 
 use daybook_runtime::{first, sleep};
-use daybook_session::{CopyIn, Engine, Outcome, POSITION, Reply, Session, Then, TransactionStatus};
+use daybook_session::{
+    Argument, Call, CopyIn, Engine, Freshness, Outcome, POSITION, Reply, Session, Statement, Then,
+    TransactionStatus,
+};
 use daybook_value::{Result, SqlError};
 use tokio::sync::{mpsc, oneshot};
 
@@ -23,6 +27,8 @@ pub type Lines = Vec<String>;
 pub struct Opening {
     pub role: Role,
     pub wait_limit: Duration,
+    /// Whether statements are prepared once and then bound, as by most drivers.
+    pub prepares: bool,
     pub messages: mpsc::UnboundedReceiver<Message>,
 }
 
@@ -46,19 +52,29 @@ pub struct Response {
 
 struct Connection {
     session: Session,
+    /// By text. `None` if it is sent scripts.
+    prepared: Option<BTreeMap<String, Statement>>,
     copy: Option<CopyIn>,
     /// `None` for a result that is held.
     answers: Vec<Option<Lines>>,
 }
 
 /// A failed login only closes the connection.
-pub async fn serve(engine: Engine, Opening { role, wait_limit, mut messages }: Opening) {
+pub async fn serve(engine: Engine, Opening { role, wait_limit, prepares, mut messages }: Opening) {
     let settings = [("daybook.wait_limit".into(), format!("{}ms", wait_limit.as_millis()))];
     let Ok(login) = engine.begin_login(role.name(), None).await else { return };
     let Ok(session) = login.admit(&settings).await else { return };
     let key = session.cancel_key();
-    let mut connection = Connection { session, copy: None, answers: Vec::new() };
+    let mut connection = Connection {
+        session,
+        prepared: prepares.then(BTreeMap::new),
+        copy: None,
+        answers: Vec::new(),
+    };
     while let Some(Message { texts, cancel_after, respond }) = messages.recv().await {
+        if cancel_after == Some(Duration::ZERO) {
+            engine.cancel(key);
+        }
         let cancel = async {
             if let Some(delay) = cancel_after {
                 sleep(delay).await;
@@ -105,9 +121,16 @@ impl Connection {
             self.deliver(reply).await?;
         } else {
             self.session.forget_cancel();
-            let mut calls = self.session.parse_script(&texts.join("; ")).await?.into_iter();
-            while let Some(call) = calls.next() {
-                let then = if calls.len() == 0 { Then::Sync } else { Then::More };
+            let mut script = match self.prepared {
+                Some(_) => Default::default(),
+                None => self.session.parse_script(&texts.join("; ")).await?.into_iter(),
+            };
+            for (place, text) in texts.iter().enumerate() {
+                let call = match script.next() {
+                    Some(call) => call,
+                    None => self.bind(text).await?,
+                };
+                let then = if place + 1 == texts.len() { Then::Sync } else { Then::More };
                 let reply = self.session.execute(call, then).await?;
                 self.deliver(reply).await?;
             }
@@ -116,6 +139,26 @@ impl Connection {
             self.session.sync().await?;
         }
         self.session.release().await
+    }
+
+    /// Each number that follows `= ` becomes a parameter.
+    async fn bind(&mut self, text: &str) -> Result<Call> {
+        let (mut sql, mut arguments) = (String::new(), Vec::new());
+        for word in text.split(' ') {
+            if sql.ends_with("= ") && word.parse::<u32>().is_ok() {
+                arguments.push(Argument::Text(word.as_bytes()));
+                sql += &format!("${} ", arguments.len());
+            } else {
+                sql.extend([word, " "]);
+            }
+        }
+        let prepared = self.prepared.as_mut().expect("a script has a call for each statement");
+        let statement = match prepared.get(&sql) {
+            Some(statement) => statement.clone(),
+            None => self.session.prepare(&sql, &[], Freshness::Local).await?,
+        };
+        prepared.insert(sql, statement.clone());
+        self.session.bind(statement, &arguments).await
     }
 
     async fn deliver(&mut self, reply: Reply) -> Result<()> {

@@ -20,6 +20,7 @@ pub use server::{GENESIS, Server, name_of};
 use step::{Query, Role, Step, TABLES, When};
 
 use crate::profile::{Plot, Profile, micros, millis, pick, some_of};
+use crate::witnesses::RECOVERY;
 use crate::world::{Event, Tasks, Weather, World};
 
 /// This seed and later ones have SQL.
@@ -37,6 +38,10 @@ pub struct Sql {
     ids: f64,
     /// The share of messages that a cancel follows.
     cancels: f64,
+    /// The share of connections that prepare their statements.
+    prepares: f64,
+    /// Its reads are then answered by a projection that is cut off, and a lost disk leaves a gap.
+    pub is_clerk_synced: bool,
     /// The usual pause between two messages, at most.
     thought: Duration,
     /// How long a client waits for an answer before it hangs up.
@@ -67,6 +72,8 @@ impl Profile {
             themes,
             ids: pick(rng, &[0.0, 0.3, 0.9]),
             cancels: pick(rng, &[0.0, 0.02, 0.2]),
+            prepares: pick(rng, &[0.0, 0.5]),
+            is_clerk_synced: rng.random_ratio(1, 3),
             thought: millis(rng, &[10, 30, 100]),
             patience: millis(rng, &[300, 3000, 30_000]),
             wait_limit: profile.wait_limit,
@@ -112,7 +119,9 @@ impl World {
         is_loaded.set(false);
         self.finish_clients("a request never ended after healing");
         self.audit(&careful);
-        self.check_records_commit();
+        let owed = |world: &Self| world.checker.borrow().sql.as_ref()?.reads.first_owed();
+        self.run_until(RECOVERY, |world| owed(world).is_none());
+        assert_eq!(owed(self), None, "an answer's record never committed");
     }
 
     /// Every projection shows both tables, and all their retained history.

@@ -55,8 +55,10 @@ pub fn name_of(index: usize) -> String {
 
 impl World {
     /// For a process that has just started, in a run with SQL.
-    pub fn new_server(&mut self, index: usize) -> Option<Server> {
-        self.profile.sql.as_ref()?;
+    pub fn start_server(&mut self, index: usize) {
+        if self.profile.sql.is_none() {
+            return;
+        }
         let (node, bug) = (&self.projections[index], planted_here());
         let ((link, to_witnesses), (door, mut openings)) = (mpsc::channel(), unbounded_channel());
         let options = Options {
@@ -67,7 +69,7 @@ impl World {
             witnesses: Some(Arc::new(Link(self.profile.logs, link))),
             ..Options::default()
         };
-        let projection = node.projection()?.clone();
+        let projection = node.projection().expect("it runs").clone();
         let runtime = Driven::new(self.rng.random(), move || probe::plant(bug));
         self.set_clocks(index, &runtime);
         let engine = runtime.enter(|| {
@@ -82,7 +84,13 @@ impl World {
             engine
         });
         self.clients.doors.borrow_mut().insert(index, door);
-        Some(Server { runtime, engine, to_witnesses, alarm: None })
+        self.projections[index].server =
+            Some(Server { runtime, engine, to_witnesses, alarm: None });
+        for other in 0..self.projections.len() {
+            if self.projections[other].removed {
+                self.account_for(index, other);
+            }
+        }
     }
 
     /// Call before the disk restarts: a killed process runs no destructor, so none may change a file.
@@ -91,8 +99,33 @@ impl World {
         if let Some(server) = node.server.take() {
             node.machine.disk.crash_after(0);
             drop(server);
+            if node.machine.damaged {
+                self.lose_records(index, true);
+            }
             self.poll_clients();
         }
+    }
+
+    /// A lost write, like a recent copy of the folder, may leave no sign.
+    pub fn lose_records(&mut self, index: usize, may_pass_unnoticed: bool) {
+        if let Some(ledger) = &mut self.checker.borrow_mut().sql {
+            ledger.reads.lose_disk(index, may_pass_unnoticed);
+        }
+    }
+
+    /// Has a projection commit the gap that a removed one leaves.
+    pub fn account_for(&mut self, index: usize, removed: usize) {
+        let node = &self.projections[index];
+        let Some((server, projection)) = node.server.as_ref().zip(node.projection()) else {
+            return;
+        };
+        let (engine, projection) = (server.engine.clone(), projection.clone());
+        server.runtime.enter(|| {
+            spawn(async move {
+                engine.read_log().wait_for_custody().await;
+                engine.read_log().account_for(&projection, &name_of(removed)).await;
+            });
+        });
     }
 
     fn set_clocks(&self, index: usize, runtime: &Driven) {

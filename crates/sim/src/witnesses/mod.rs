@@ -20,7 +20,7 @@ use crate::world::World;
 /// This seed and later ones have witnesses. Earlier ones draw nothing for them.
 pub const FIRST_WITNESSED_SEED: u64 = 1_000_000_000_000;
 /// How long a healed cluster may take to commit what dead projections left, with no barrier.
-const RECOVERY: Duration = Duration::from_secs(10);
+pub const RECOVERY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Witnessing {
@@ -62,11 +62,7 @@ impl Profile {
 impl World {
     /// Call once the load has ended.
     pub fn check_records_commit(&mut self) {
-        let is_done = |world: &Self| {
-            let checker = world.checker.borrow();
-            checker.records.owed().is_empty()
-                && checker.sql.iter().all(|it| it.reads.are_all_logged())
-        };
+        let is_done = |world: &Self| world.checker.borrow().records.owed().is_empty();
         assert!(self.run_until(RECOVERY, is_done), "answered reads are not logged after healing");
     }
 }

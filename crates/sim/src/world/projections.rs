@@ -145,7 +145,7 @@ impl World {
             check_whole_state(&recovered, &self.checker.borrow()).expect("a recovered store reads");
         }
         self.projections[index].recorder = self.new_recorder();
-        self.projections[index].server = self.new_server(index);
+        self.start_server(index);
         for work in [Work::Flush, Work::Merge, Work::Scrub] {
             self.schedule_own(Node::Projection(index), TICK, work);
         }

@@ -193,7 +193,9 @@ impl Transaction {
 
     /// Notes that its commit does away with these rows, so that it waits for whoever has locked any.
     pub fn leave_behind(&mut self, rows: KeyRange) {
-        self.left_behind.push(rows);
+        if !planted("sql-truncate-passes-lock") {
+            self.left_behind.push(rows);
+        }
     }
 
     pub(super) fn leaves_rows_behind(&self) -> bool {

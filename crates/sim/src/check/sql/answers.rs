@@ -1,8 +1,11 @@
 //! Checking each response as it reaches its client.
 
+use std::time::Duration;
+
+use daybook_evidence::read_log::Kind;
 use daybook_format::Position;
 
-use super::refusals::oldest_named;
+use super::refusals::{is_transient, oldest_named};
 use super::transcript::{Sent, Transcript};
 use super::{Ledger, TryId};
 use crate::sql::step::{Change, Step, When, Write};
@@ -11,7 +14,7 @@ use crate::sql::{Lines, Response};
 pub struct Exchange<'a> {
     pub attempt: TryId,
     pub response: &'a Response,
-    pub was_canceled: bool,
+    pub cancel_after: Option<Duration>,
 }
 
 /// What one connection has been told.
@@ -37,7 +40,7 @@ impl Ledger {
         let had_ended = self.has_ended(attempt);
         let checked = self.note_answers(exchange, seen).and_then(|()| match error {
             Some(error) => self
-                .check_error(&error.code.to_string(), exchange)
+                .check_error(&error.code.to_string(), exchange, seen)
                 .map_err(|it| format!("{it}: {error}")),
             None => self.check_position(attempt, earlier, seen),
         });
@@ -55,7 +58,7 @@ impl Ledger {
     fn note_answers(&mut self, exchange: &Exchange<'_>, seen: &Seen) -> Result<(), String> {
         let TryId { request, number } = exchange.attempt;
         let transcript = &mut self.requests[request].tries[number];
-        let is_alone = transcript.sent.len() == 1;
+        let (role, is_alone) = (transcript.role, transcript.sent.len() == 1);
         let waiting = transcript.sent.iter_mut().filter(|sent| sent.told.is_none());
         for (sent, lines) in waiting.zip(&exchange.response.answers) {
             sent.told = Some((Ok(lines.clone()), self.known.commit));
@@ -63,19 +66,29 @@ impl Ledger {
             if number == 0 && oldest_named(&sent.step).is_some_and(|it| it < sent.known.horizon) {
                 return Err(format!("`{}` was answered below the horizon", sent.step.text()));
             }
+            if matches!(sent.step, Step::CopyData(..))
+                && exchange.cancel_after == Some(Duration::ZERO)
+            {
+                return Err("a COPY went on after its cancel".into());
+            }
             if is_read(&sent.step, lines, number == 0) {
                 let at = match sent.step {
                     Step::Select(_, _, When::AsOf(position)) if number == 0 => Some(position),
                     Step::Select(..) | Step::CopyOut(_) if is_alone => seen.position,
                     _ => None,
                 };
-                self.reads.answered(request, seen.projection, at);
+                self.reads.answered((request, role), seen.projection, Kind::Read, at);
             }
         }
         Ok(())
     }
 
-    fn check_error(&mut self, code: &str, exchange: &Exchange<'_>) -> Result<(), String> {
+    fn check_error(
+        &mut self,
+        code: &str,
+        exchange: &Exchange<'_>,
+        seen: &Seen,
+    ) -> Result<(), String> {
         let (attempt, now) = (exchange.attempt, self.known.commit);
         let (known, sent) = (self.known, &mut self.transcript_mut(attempt).sent);
         let place = sent.iter().take_while(|sent| sent.told.is_some()).count();
@@ -85,6 +98,10 @@ impl Ledger {
         let sent = &self.transcript(attempt).sent;
         if !self.has_cause(code, &sent[place].step, exchange) {
             return Err(format!("`{}` got {code} without a cause", sent[place].step.text()));
+        }
+        if !is_transient(code) && code != "YD002" {
+            let reader = (attempt.request, self.transcript(attempt).role);
+            self.reads.answered(reader, seen.projection, Kind::Refusal, None);
         }
         self.count(match code {
             "40001" => "sql-conflict",
@@ -150,7 +167,7 @@ impl Ledger {
                 seen.present = reported;
                 transcript.replay(&self.timeline, reported).map(drop)
             }
-            Step::Fetch(_) if has_true_cursor(transcript) => {
+            Step::Fetch(_) if has_true_cursor(transcript, seen.position) => {
                 let is_of_cursor =
                     |step: &Step| matches!(step, Step::Declare { .. } | Step::Fetch(_));
                 transcript.replay_only(is_of_cursor, &self.timeline, reported?).map(drop)
@@ -219,12 +236,13 @@ fn oldest_snapshot(transcript: &Transcript) -> Position {
     transcript.sent.iter().map(floor).max().expect("something was sent")
 }
 
-/// Whether some position has the rows of its cursor: they show none of its writes, or all.
-fn has_true_cursor(transcript: &Transcript) -> bool {
+/// Whether the rows of its cursor must be those of the position that came with them. Between two
+/// writes, no position may have them, and then none is reported.
+fn has_true_cursor(transcript: &Transcript, reported: Option<Position>) -> bool {
     let mut parts = transcript.sent.split(|sent| matches!(sent.step, Step::Declare { .. }));
     let mut writes = || parts.next().is_some_and(|part| part.iter().any(|sent| sent.step.writes()));
     let (before, after) = (writes(), writes());
-    !before || !after && transcript.ending().is_some()
+    !before || transcript.ending().is_some() && (!after || reported.is_some())
 }
 
 /// Whether the manual promises a record of this answer. A repeat needs one only for rows.

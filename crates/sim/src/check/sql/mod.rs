@@ -44,6 +44,8 @@ struct Request {
     written: Option<(Position, usize)>,
     /// Its client has been told of an error that every later try must get too.
     has_failed: bool,
+    /// Its first try has given the id an outcome, and written nothing else.
+    is_settled_by_first: bool,
 }
 
 pub struct Ledger {
@@ -62,7 +64,7 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(has_faults: bool) -> Self {
+    pub fn new(has_faults: bool, is_clerk_synced: bool) -> Self {
         Self {
             has_faults,
             timeline: Timeline::new(),
@@ -70,7 +72,7 @@ impl Ledger {
             known: Known::default(),
             first: Position::ORIGIN,
             horizon: Position::ORIGIN,
-            reads: reads::Reads::default(),
+            reads: reads::Reads::new(is_clerk_synced),
             counts: BTreeMap::new(),
             dialogue: Vec::new(),
         }
@@ -119,7 +121,14 @@ impl Ledger {
 
     pub fn begin_request(&mut self, role: Role) -> usize {
         let (began, tries) = (self.known, Vec::new());
-        self.requests.push(Request { role, began, tries, written: None, has_failed: false });
+        self.requests.push(Request {
+            role,
+            began,
+            tries,
+            written: None,
+            has_failed: false,
+            is_settled_by_first: false,
+        });
         self.requests.len() - 1
     }
 
@@ -152,6 +161,16 @@ impl Ledger {
             let is_true = by != attempt.number && is_transient(&code) && code != "YD004";
             assert!(is_true, "{attempt} got {code}, but try {by} had committed at {position}");
         }
+        self.check_id_is_free(attempt.request);
+    }
+
+    /// An error that calls for a retry says that its try has left the id without an outcome.
+    fn check_id_is_free(&self, request: usize) {
+        let Request { tries, is_settled_by_first, .. } = &self.requests[request];
+        if let Some(Sent { told: Some((Err(code), _)), .. }) = tries[0].sent.last() {
+            let is_false = *is_settled_by_first && tries[0].is_refused && is_transient(code);
+            assert!(!is_false, "request {request} got {code}, but that try gave its id an outcome");
+        }
     }
 
     pub(super) fn committed(&mut self, entry: &Entry<'_>) {
@@ -161,11 +180,13 @@ impl Ledger {
             self.horizon = key::horizon_from(write.value).expect("a horizon decodes");
         }
         let Ok(request) = Actor::decode(label.actor).person.parse() else { return };
+        let attempt = TryId { request, number: label.reason.parse().unwrap_or(0) };
         // It proves that locks held, or says what became of an id.
         if entry.body.writes().all(|write| spaces::REQUESTS.range().contains(write.key)) {
-            return;
+            self.requests[request].is_settled_by_first |=
+                attempt.number == 0 && !label.request_id.is_empty();
+            return self.check_id_is_free(request);
         }
-        let attempt = TryId { request, number: label.reason.parse().unwrap_or(0) };
         self.apply(attempt, position)
             .unwrap_or_else(|wrong| panic!("{attempt} committed at {position}, but {wrong}"));
     }

@@ -1,4 +1,5 @@
-//! Every answered read has its record in the log, or in a stream that is still to be recovered.
+//! Every answered read or refusal has its record in the log, or in a stream that is still to be
+//! recovered. A `synced` role's is in the log in the end, unless a disk was lost and a gap says so.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,47 +9,67 @@ use daybook_format::{Actor, Entry, Position, Timestamp};
 use daybook_witness::Stream;
 
 use crate::sql::name_of;
-
-/// A request, and a projection that it asked.
-type Reader = (usize, String);
+use crate::sql::step::Role;
 
 #[derive(Default)]
 pub struct Reads {
-    /// The positions in each one's records.
-    logged: BTreeMap<Reader, Vec<Option<Position>>>,
-    /// How many reads each has had answered.
-    answered: BTreeMap<Reader, usize>,
+    is_clerk_synced: bool,
+    /// The position in each record.
+    logged: BTreeMap<Series, Vec<Option<Position>>>,
+    answered: BTreeMap<Series, usize>,
     owed: Vec<Owed>,
     /// With their projections.
     open_streams: BTreeMap<Epoch, String>,
+    /// The last request whose read a barrier must show.
     pub last_reader: Option<usize>,
+}
+
+/// The answers of one kind that one projection has given to one request.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Series {
+    request: usize,
+    projection: String,
+    kind: &'static str,
 }
 
 #[derive(Debug)]
 struct Owed {
-    reader: Reader,
-    /// How many records it needs, with this one.
+    series: Series,
+    /// How many records the series needs, with this one.
     count: usize,
     /// The position that the record must name, if that is known.
     at: Option<Position>,
-    /// Those that may have it.
-    streams: BTreeSet<Epoch>,
+    keeper: Keeper,
+}
+
+/// Where a record may be until it commits.
+#[derive(Debug, PartialEq, Eq)]
+enum Keeper {
+    Streams(BTreeSet<Epoch>),
+    Disk,
+    /// A later gap may take its place.
+    LostDisk,
 }
 
 impl Reads {
+    pub fn new(is_clerk_synced: bool) -> Self {
+        Self { is_clerk_synced, ..Self::default() }
+    }
+
     pub fn committed<'a>(&mut self, entry: &Entry<'_>, open: impl Iterator<Item = &'a Stream>) {
         let (batches, mut scratch) = (keys_before(Timestamp(i64::MAX)), Scratch::default());
         for write in entry.body.writes().filter(|write| batches.contains(write.key)) {
             let batch = Stored::new(write.key, write.value).expect("a batch decodes");
             let mut records = batch.unpack(&mut scratch).expect("a batch unpacks");
             while let Some((_, record)) = records.next().expect("a record decodes") {
-                if record.kind.name() == Kind::Read.name()
-                    && let Ok(request) = Actor::decode(record.actor).person.parse()
-                {
-                    self.logged
-                        .entry((request, batch.projection.into()))
-                        .or_default()
-                        .push(record.position);
+                let (projection, kind) = (batch.projection.to_owned(), record.kind.name());
+                if record.kind == Kind::Gap {
+                    self.owed.retain(|it| {
+                        it.keeper != Keeper::LostDisk || it.series.projection != projection
+                    });
+                } else if let Ok(request) = Actor::decode(record.actor).person.parse() {
+                    let series = Series { request, projection, kind };
+                    self.logged.entry(series).or_default().push(record.position);
                 }
             }
         }
@@ -56,29 +77,54 @@ impl Reads {
         self.check();
     }
 
-    pub fn answered(&mut self, request: usize, projection: usize, at: Option<Position>) {
-        let reader = (request, name_of(projection));
-        let count = self.answered.entry(reader.clone()).or_default();
+    pub fn answered(
+        &mut self,
+        (request, role): (usize, Role),
+        projection: usize,
+        kind: Kind,
+        at: Option<Position>,
+    ) {
+        let series = Series { request, projection: name_of(projection), kind: kind.name() };
+        let count = self.answered.entry(series.clone()).or_default();
         *count += 1;
-        let streams =
-            self.open_streams.iter().filter(|it| *it.1 == reader.1).map(|it| *it.0).collect();
-        self.owed.push(Owed { reader, count: *count, at, streams });
-        self.last_reader = Some(request);
+        let streams = self.open_streams.iter().filter(|it| *it.1 == series.projection);
+        let keeper = match role {
+            Role::Clerk if self.is_clerk_synced => Keeper::Disk,
+            _ => Keeper::Streams(streams.map(|it| *it.0).collect()),
+        };
+        if kind == Kind::Read && keeper != Keeper::Disk {
+            self.last_reader = Some(request);
+        }
+        self.owed.push(Owed { series, count: *count, at, keeper });
         self.check();
     }
 
-    pub fn are_all_logged(&self) -> bool {
-        self.owed.is_empty()
+    /// What this projection has kept so far may never be read again. A copy of its own folder that
+    /// is only seconds old passes for that, and so leaves no gap.
+    pub fn lose_disk(&mut self, projection: usize, may_pass_unnoticed: bool) {
+        let name = name_of(projection);
+        self.owed.retain_mut(|owed| {
+            let is_lost =
+                !matches!(owed.keeper, Keeper::Streams(_)) && owed.series.projection == name;
+            if is_lost {
+                owed.keeper = Keeper::LostDisk;
+            }
+            !(is_lost && may_pass_unnoticed)
+        });
+    }
+
+    pub fn first_owed(&self) -> Option<String> {
+        self.owed.first().map(|owed| format!("{owed:?}"))
     }
 
     fn check(&mut self) {
-        self.owed.retain(|Owed { reader, count, at, streams }| {
-            let logged = self.logged.get(reader).map_or(&[][..], Vec::as_slice);
+        self.owed.retain(|owed @ Owed { series, count, at, keeper }| {
+            let logged = self.logged.get(series).map_or(&[][..], Vec::as_slice);
             let is_logged = logged.len() >= *count && (at.is_none() || logged.contains(at));
-            assert!(
-                is_logged || streams.iter().any(|epoch| self.open_streams.contains_key(epoch)),
-                "read {count} of request {reader:?}, at {at:?}, was answered and has no record among {logged:?}"
-            );
+            if let (Keeper::Streams(streams), false) = (keeper, is_logged) {
+                let is_kept = streams.iter().any(|epoch| self.open_streams.contains_key(epoch));
+                assert!(is_kept, "an answer has no record: {owed:?} is not among {logged:?}");
+            }
             !is_logged
         });
     }

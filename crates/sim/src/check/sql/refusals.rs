@@ -32,12 +32,12 @@ impl Ledger {
         let may_be_withheld =
             !transcript.is_first && self.has_revoked_since(transcript.began.access);
         let has_expired = transcript.began.commit < self.horizon;
-        let was_cut_short = self.has_faults || exchange.was_canceled;
+        let was_cut_short = self.has_faults || exchange.cancel_after.is_some();
         match code {
             _ if *step == Step::End && transcript.has(|it| *it == Step::Commit) => code == "40003",
             // The replay judges these.
             "23505" | "23514" | "42501" => true,
-            "57014" => exchange.was_canceled,
+            "57014" => exchange.cancel_after.is_some(),
             // It also stands for any error that takes a command about a savepoint with it.
             "40001" => {
                 was_cut_short

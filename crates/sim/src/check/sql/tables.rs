@@ -23,6 +23,8 @@ pub struct Table {
     pub columns: [Column; 2],
     pub rows: BTreeMap<i64, Row>,
     pub clerk_may_read: bool,
+    /// How often a large `TRUNCATE` has moved it. The feed then pairs no old row with a new one.
+    pub moves: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,7 +87,7 @@ impl Tables {
     pub fn new() -> Self {
         let columns = [Column { name: "x", default: 2 }, Column { name: "y", default: 3 }];
         let table =
-            |id| Rc::new(Table { id, columns, rows: BTreeMap::new(), clerk_may_read: true });
+            |id| Rc::new(Table { id, columns, rows: BTreeMap::new(), clerk_may_read: true, moves: 0 });
         Self(TABLES.into_iter().zip((0..).map(table)).collect())
     }
 
@@ -145,6 +147,7 @@ impl Tables {
             }
             Write::Delete(id) => ("DELETE", usize::from(table.rows.remove(&id).is_some())),
             Write::Truncate => {
+                table.moves += u32::from(table.rows.len() > 1000);
                 table.rows.clear();
                 return Ok(vec!["TRUNCATE TABLE".into()]);
             }

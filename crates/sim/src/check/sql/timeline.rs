@@ -114,7 +114,7 @@ impl Timeline {
                         ));
                     }
                 };
-                if before.id == after.id {
+                if (before.id, before.moves) == (after.id, after.moves) {
                     give(old, new);
                 } else {
                     give(old, None);
