@@ -48,6 +48,7 @@ impl Peers {
             PeerInput::FromPeer(from, message) => self.hear(shared, from, message, effects),
             PeerInput::Members(members) => {
                 shared.desk.lock().roll_call().set_members(shared.config.id, &members);
+                self.rebuild.keep_to_members(shared, &members, effects);
                 Ok(())
             }
             PeerInput::StoreFailed(error @ StoreError::BadTransfer { .. }) => {

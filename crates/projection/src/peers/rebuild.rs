@@ -277,6 +277,19 @@ impl Rebuild {
         }
     }
 
+    /// A removed donor sends no more, though its last pieces may hide that for a while.
+    pub fn keep_to_members(
+        &mut self,
+        shared: &Shared,
+        members: &[ProjectionId],
+        effects: &mut Vec<Effect>,
+    ) {
+        self.statuses.retain(|peer, _| members.contains(peer));
+        if self.transfer.as_ref().is_some_and(|(transfer, _)| !members.contains(&transfer.donor)) {
+            self.end_transfer(shared, false, effects);
+        }
+    }
+
     /// Takes a donor's message.
     pub fn hear(
         &mut self,

@@ -172,7 +172,7 @@ impl Client {
         let soon = millis(&mut self.rng, &[0, 2, 20]);
         let cancel_after =
             self.rng.random_bool(self.habits.cancels).then(|| up_to(&mut self.rng, soon));
-        self.ledger().send(attempt, steps);
+        self.ledger().send(attempt, steps, cancel_after.is_some());
         let response = self.send(steps.iter().map(Step::text).collect(), cancel_after).await?;
         let mut line = self.line.take().expect("it has just answered");
         let exchange = Exchange { attempt, response: &response, cancel_after };

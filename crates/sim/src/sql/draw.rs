@@ -5,7 +5,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::step::{Change, Name, Query, Role, Step, TABLES, Values, When, Write, other};
+use super::step::{Change, Name, Query, Role, Rule, Step, TABLES, Values, When, Write, other};
 use crate::check::before;
 use crate::profile::pick;
 
@@ -20,6 +20,7 @@ pub enum Theme {
     Cursor,
     Copy,
     Schema,
+    Rules,
     Bulk,
     Access,
     Horizon,
@@ -39,6 +40,7 @@ impl Theme {
             Cursor,
             Copy,
             Schema,
+            Rules,
             Bulk,
             Access,
             Horizon,
@@ -48,7 +50,7 @@ impl Theme {
 
     fn suits(self, role: Role) -> bool {
         use Theme::*;
-        role == Role::Admin || !matches!(self, Schema | Bulk | Access | Horizon | WhoLooked)
+        role == Role::Admin || !matches!(self, Schema | Rules | Bulk | Access | Horizon | WhoLooked)
     }
 }
 
@@ -89,6 +91,14 @@ impl Draw<'_> {
             Theme::Schema => {
                 let change = self.schema_change(table);
                 self.among_others(change)
+            }
+            Theme::Rules => {
+                let rule = pick(self.rng, &[Rule::Cap, Rule::Unique, Rule::Parent]);
+                let changes =
+                    &[Change::Lift(rule), Change::Impose(rule)][..pick(self.rng, &[1, 2, 2])];
+                self.among_others(
+                    changes.iter().map(|&change| Step::Alter(table, change)).collect(),
+                )
             }
             Theme::Bulk => {
                 let write = pick(self.rng, &[Write::AddBallast, Write::Truncate]);
@@ -151,7 +161,8 @@ impl Draw<'_> {
 
     fn write(&mut self) -> Step {
         let (id, n) = (self.key(), self.amount());
-        let write = match self.rng.random_range(0..14) {
+        let write = match self.rng.random_range(0..15) {
+            14 => return Step::Restore(self.table(), self.position(self.commit)),
             0..2 => Write::Insert(self.values()),
             2..4 => Write::Upsert { id, n },
             4 => Write::InsertMissing(id),

@@ -21,6 +21,8 @@ use crate::profile::up_to;
 use crate::world::{Node, Work, World};
 
 const KEY: [u8; 32] = [7; 32];
+/// Ids expire by the log's clock, which may jump by 400 days.
+const ID_LIFETIME: Duration = Duration::from_secs(1000 * 86_400);
 
 pub static GENESIS: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let key = ClusterKey::new(KEY);
@@ -67,6 +69,7 @@ impl World {
             disk: Some(Arc::new(node.machine.disk.clone())),
             boot: node.machine.boot,
             witnesses: Some(Arc::new(Link(self.profile.logs, link))),
+            request_id_lifetime: ID_LIFETIME,
             ..Options::default()
         };
         let projection = node.projection().expect("it runs").clone();

@@ -10,6 +10,7 @@ pub type Name = &'static str;
 pub type Values = [i64; 4];
 
 pub const TABLES: [Name; 2] = ["a", "b"];
+pub const CAP: i64 = 6;
 /// With these rows, an index is built in steps and `TRUNCATE` moves the table.
 pub const BALLAST: std::ops::RangeInclusive<i64> = 100..=1200;
 /// Each of the first defaults is its column's place. Later ones are higher, and none is used twice.
@@ -61,6 +62,8 @@ pub enum Step {
     CopyIn(Name),
     CopyData(Name, Vec<Values>),
     Write(Name, Write),
+    /// Inserts the keys that the other table had then, and this one lacks.
+    Restore(Name, Position),
     Alter(Name, Change),
     AdvanceHorizon(Position),
 }
@@ -132,6 +135,18 @@ pub enum Change {
     GrantWrites,
     Revoke,
     GiveTo(Role),
+    Impose(Rule),
+    Lift(Rule),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rule {
+    /// `n` is below [`CAP`].
+    Cap,
+    /// Of `n`. Only one table has this at a time.
+    Unique,
+    /// The other table has each key.
+    Parent,
 }
 
 pub fn other(table: Name) -> Name {
@@ -141,7 +156,10 @@ pub fn other(table: Name) -> Name {
 impl Step {
     pub fn writes(&self) -> bool {
         use Step::*;
-        matches!(self, CopyIn(_) | CopyData(..) | Write(..) | Alter(..) | AdvanceHorizon(_))
+        matches!(
+            self,
+            CopyIn(_) | CopyData(..) | Write(..) | Restore(..) | Alter(..) | AdvanceHorizon(_)
+        )
     }
 
     pub fn locks(&self) -> bool {
@@ -187,6 +205,12 @@ impl Step {
                 rows.iter().map(|row| row.map(|it| it.to_string()).join("\t") + "\n").collect()
             }
             Self::Write(table, write) => write.text(table),
+            Self::Restore(table, position) => format!(
+                "INSERT INTO {table} (id, n) SELECT id, n FROM {} AS OF POSITION {position} \
+                 WHERE id < {} ON CONFLICT (id) DO NOTHING",
+                other(table),
+                BALLAST.start()
+            ),
             Self::Alter(table, change) => change.text(table),
             Self::AdvanceHorizon(to) => format!("CALL daybook.advance_horizon({to})"),
         }
@@ -290,6 +314,16 @@ impl Change {
             Self::Rename(to) => format!("ALTER TABLE {table} RENAME TO {to}"),
             Self::CreateIndex => format!("CREATE INDEX IF NOT EXISTS by_{table} ON {table} (n)"),
             Self::DropIndex => format!("DROP INDEX IF EXISTS by_{table}"),
+            Self::Impose(Rule::Cap) => {
+                format!("ALTER TABLE {table} ADD CONSTRAINT cap CHECK (n < {CAP})")
+            }
+            Self::Impose(Rule::Unique) => format!("CREATE UNIQUE INDEX one_of_each ON {table} (n)"),
+            Self::Impose(Rule::Parent) => format!(
+                "ALTER TABLE {table} ADD CONSTRAINT parent FOREIGN KEY (id) REFERENCES {}",
+                other(table)
+            ),
+            Self::Lift(Rule::Unique) => "DROP INDEX IF EXISTS one_of_each".into(),
+            Self::Lift(rule) => format!("ALTER TABLE {table} DROP CONSTRAINT IF EXISTS {rule:?}"),
             Self::Grant => format!("GRANT SELECT ON {table} TO clerk"),
             Self::GrantWrites => format!("GRANT INSERT, UPDATE, DELETE ON {table} TO clerk"),
             Self::Revoke => format!("REVOKE SELECT ON {table} FROM clerk"),

@@ -96,7 +96,7 @@ impl Ledger {
             sent.push(Sent { step: Step::End, known, told: None });
         }
         let sent = &self.transcript(attempt).sent;
-        if !self.has_cause(code, &sent[place].step, exchange) {
+        if !self.has_cause(code, &sent[place].step, attempt) {
             return Err(format!("`{}` got {code} without a cause", sent[place].step.text()));
         }
         if !is_transient(code) && code != "YD002" {
@@ -250,7 +250,7 @@ fn is_read(step: &Step, lines: &Lines, is_first_try: bool) -> bool {
     match step {
         Step::Fetch(_) => false,
         _ if !is_first_try => step.shows_rows() && !lines.is_empty(),
-        Step::Declare { .. } | Step::Write(_, Write::Summarize(_)) => true,
+        Step::Declare { .. } | Step::Restore(..) | Step::Write(_, Write::Summarize(_)) => true,
         _ if step.shows_rows() => true,
         Step::Write(_, Write::InsertMissing(_)) => lines[0] != "INSERT 0 2",
         Step::Write(..) => lines[0].ends_with(" 0"),

@@ -135,16 +135,26 @@ impl Ledger {
     pub fn begin_try(&mut self, request: usize) -> TryId {
         let Request { role, began, ref mut tries, .. } = self.requests[request];
         let (is_first, sent) = (tries.is_empty(), Vec::new());
-        tries.push(Transcript { role, began, is_first, sent, messages: 0, is_refused: false });
+        tries.push(Transcript {
+            role,
+            began,
+            is_first,
+            sent,
+            messages: 0,
+            is_canceled: false,
+            is_refused: false,
+        });
         TryId { request, number: tries.len() - 1 }
     }
 
-    pub fn send(&mut self, attempt: TryId, steps: &[Step]) {
+    pub fn send(&mut self, attempt: TryId, steps: &[Step], is_canceled: bool) {
         let text = steps.iter().map(Step::text).collect::<Vec<_>>().join("; ");
         self.dialogue.push(format!("{attempt} as {:?}: {text}", self.transcript(attempt).role));
         let (known, transcript) = (self.known, self.transcript_mut(attempt));
         transcript.sent.extend(steps.iter().cloned().map(|step| Sent { step, known, told: None }));
         transcript.messages += 1;
+        transcript.is_canceled &= matches!(steps[0], Step::CopyData(..));
+        transcript.is_canceled |= is_canceled;
     }
 
     /// The client will not go on from the error that it has just heard.

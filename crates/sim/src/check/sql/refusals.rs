@@ -3,8 +3,8 @@
 use daybook_format::Position;
 
 use super::transcript::Transcript;
-use super::{Exchange, Ledger};
-use crate::sql::step::{Name, Query, Step, When};
+use super::{Ledger, TryId};
+use crate::sql::step::{Name, Query, Step, When, Write};
 
 /// Whether the tables alone decide that a statement gets it.
 pub fn is_modelled(code: &str) -> bool {
@@ -21,23 +21,24 @@ pub fn oldest_named(step: &Step) -> Option<Position> {
     match *step {
         Step::Select(_, query, When::AsOf(position)) => query.start().or(Some(position)),
         Step::Select(_, query, _) => query.start(),
+        Step::Restore(_, position) => Some(position),
         _ => None,
     }
 }
 
 impl Ledger {
     /// `step` is the statement that got the error.
-    pub(super) fn has_cause(&self, code: &str, step: &Step, exchange: &Exchange<'_>) -> bool {
-        let transcript = self.transcript(exchange.attempt);
+    pub(super) fn has_cause(&self, code: &str, step: &Step, attempt: TryId) -> bool {
+        let transcript = self.transcript(attempt);
         let may_be_withheld =
             !transcript.is_first && self.has_revoked_since(transcript.began.access);
         let has_expired = transcript.began.commit < self.horizon;
-        let was_cut_short = self.has_faults || exchange.cancel_after.is_some();
+        let was_cut_short = self.has_faults || transcript.is_canceled;
         match code {
             _ if *step == Step::End && transcript.has(|it| *it == Step::Commit) => code == "40003",
             // The replay judges these.
-            "23505" | "23514" | "42501" => true,
-            "57014" => exchange.cancel_after.is_some(),
+            "23503" | "23505" | "23514" | "42501" => true,
+            "57014" => transcript.is_canceled,
             // It also stands for any error that takes a command about a savepoint with it.
             "40001" => {
                 was_cut_short
@@ -46,11 +47,13 @@ impl Ledger {
             }
             "40003" => was_cut_short || may_be_withheld || !transcript.is_first && has_expired,
             // It has gone on from a denial that took the place of a failed request's rows.
-            "22023" => may_be_withheld && self.requests[exchange.attempt.request].written.is_none(),
+            "22023" => may_be_withheld && self.requests[attempt.request].written.is_none(),
             "YD002" => {
                 let mut named = transcript.sent.iter().filter_map(|sent| oldest_named(&sent.step));
                 has_expired || named.any(|position| position < self.horizon)
             }
+            // Beside a foreign key, or an index that is being built.
+            "0A000" => matches!(step, Step::Write(_, Write::Truncate)),
             "YD004" => !transcript.is_first,
             "55000" => {
                 matches!(*step, Step::Select(name, Query::Diff(from, _), _) if self.is_redefined_since(name, from))

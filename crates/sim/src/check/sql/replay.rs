@@ -7,7 +7,7 @@ use daybook_format::Position;
 use super::tables::{Answer, TableId, Tables};
 use super::timeline::Timeline;
 use crate::sql::INVITED;
-use crate::sql::step::{Name, Query, Step, When, Write, other};
+use crate::sql::step::{BALLAST, Name, Query, Step, When, Write, other};
 
 pub struct Replay<'a> {
     timeline: &'a Timeline,
@@ -25,6 +25,14 @@ impl<'a> Replay<'a> {
     }
 
     pub fn run(&mut self, step: &Step) -> Answer {
+        let lines = self.perform(step)?;
+        if step.writes() {
+            self.tables.check_rules()?;
+        }
+        Ok(lines)
+    }
+
+    fn perform(&mut self, step: &Step) -> Answer {
         let tag = match *step {
             Step::Begin => "BEGIN",
             Step::Commit => "COMMIT",
@@ -66,6 +74,14 @@ impl<'a> Replay<'a> {
                     .try_for_each(|&row| self.tables.named_mut(table).insert(row).map(drop))?;
                 &format!("COPY {}", rows.len())
             }
+            Step::Restore(table, position) => {
+                let past =
+                    self.timeline.at(position).named(other(table)).rows.range(..BALLAST.start());
+                let table = self.tables.named_mut(table);
+past.clone().try_for_each(|(_, row)| table.check_proposed(row.n))?;
+                let count: usize = past.map(|(&id, row)| table.insert_if_missing(id, row.n)).sum();
+                &format!("INSERT 0 {count}")
+            }
             Step::Write(table, write) => return self.tables.write(table, write),
         };
         Ok(vec![tag.into()])
@@ -90,6 +106,10 @@ impl<'a> Replay<'a> {
             Step::Select(table, query, when) => (table, query, when),
             Step::Declare { table, query, .. } => (table, query, When::Now),
             Step::Write(_, Write::Insert(_) | Write::Truncate) => return Vec::new(),
+            Step::Restore(table, position) => {
+                let source = self.timeline.at(position).named(other(table));
+                return vec![self.tables.named(table).id, source.id];
+            }
             Step::Write(table, Write::Summarize(_)) => (table, Query::Join, When::Now),
             Step::Write(table, _) | Step::LockRow(table, _) | Step::CopyOut(table) => {
                 (table, Query::All, When::Now)

@@ -1,12 +1,12 @@
 //! The tables at one position, and what each statement does to them. It shares no code with SQL.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use daybook_format::Position;
 
 use crate::sql::Lines;
-use crate::sql::step::{BALLAST, Change, Name, Role, TABLES, Values, Write, other};
+use crate::sql::step::{BALLAST, CAP, Change, Name, Role, Rule, TABLES, Values, Write, other};
 
 /// What a statement gives, or its SQLSTATE.
 pub type Answer = Result<Lines, String>;
@@ -22,6 +22,7 @@ pub struct Table {
     /// Those after `id` and `n`.
     pub columns: [Column; 2],
     pub rows: BTreeMap<i64, Row>,
+    rules: BTreeSet<Rule>,
     pub clerk_may_read: bool,
     /// How often a large `TRUNCATE` has moved it. The feed then pairs no old row with a new one.
     pub moves: u32,
@@ -67,7 +68,12 @@ impl Table {
         }
     }
 
-    fn insert_if_missing(&mut self, id: i64, n: i64) -> usize {
+    /// A row must pass the checks even if it then conflicts.
+    pub fn check_proposed(&self, n: i64) -> Result<(), String> {
+        if n >= CAP && self.rules.contains(&Rule::Cap) { Err("23514".into()) } else { Ok(()) }
+    }
+
+    pub fn insert_if_missing(&mut self, id: i64, n: i64) -> usize {
         let [third, fourth] = self.defaults();
         usize::from(!self.rows.contains_key(&id) && self.insert([id, n, third, fourth]).is_ok())
     }
@@ -86,8 +92,16 @@ impl Tables {
     /// As [`crate::sql::step::SCHEMA`] leaves them.
     pub fn new() -> Self {
         let columns = [Column { name: "x", default: 2 }, Column { name: "y", default: 3 }];
-        let table =
-            |id| Rc::new(Table { id, columns, rows: BTreeMap::new(), clerk_may_read: true, moves: 0 });
+        let table = |id| {
+            Rc::new(Table {
+                id,
+                columns,
+                rows: BTreeMap::new(),
+                rules: BTreeSet::new(),
+                clerk_may_read: true,
+                moves: 0,
+            })
+        };
         Self(TABLES.into_iter().zip((0..).map(table)).collect())
     }
 
@@ -155,6 +169,28 @@ impl Tables {
         Ok(vec![format!("{verb} {count}")])
     }
 
+    /// Call at the end of each statement that writes.
+    pub fn check_rules(&self) -> Result<(), String> {
+        let tables = self.0.values();
+        let rules = tables.flat_map(|table| table.rules.iter().map(move |&rule| (rule, table)));
+        let broken = rules.filter(|(rule, table)| {
+            let mut amounts = table.rows.values().map(|row| row.n);
+            match rule {
+                Rule::Cap => amounts.any(|n| n >= CAP),
+                Rule::Unique => BTreeSet::from_iter(amounts).len() < table.rows.len(),
+                Rule::Parent => {
+                    table.rows.keys().any(|id| !self.with_id(1 - table.id).rows.contains_key(id))
+                }
+            }
+        });
+        match broken.map(|(rule, _)| rule).min() {
+            None => Ok(()),
+            Some(Rule::Cap) => Err("23514".into()),
+            Some(Rule::Unique) => Err("23505".into()),
+            Some(Rule::Parent) => Err("23503".into()),
+        }
+    }
+
     /// Returns its tag.
     pub fn alter(&mut self, name: Name, change: Change) -> &'static str {
         let table = self.named_mut(name);
@@ -171,11 +207,16 @@ impl Tables {
             }
             Change::Grant | Change::GiveTo(Role::Clerk) => table.clerk_may_read = true,
             Change::Revoke | Change::GiveTo(Role::Admin) => table.clerk_may_read = false,
+            Change::Impose(rule) => _ = table.rules.insert(rule),
+            Change::Lift(Rule::Unique) => {
+                self.0.values_mut().for_each(|it| _ = Rc::make_mut(it).rules.remove(&Rule::Unique));
+            }
+            Change::Lift(rule) => _ = table.rules.remove(&rule),
             Change::CreateIndex | Change::DropIndex | Change::GrantWrites => {}
         }
         match change {
-            Change::CreateIndex => "CREATE INDEX",
-            Change::DropIndex => "DROP INDEX",
+            Change::CreateIndex | Change::Impose(Rule::Unique) => "CREATE INDEX",
+            Change::DropIndex | Change::Lift(Rule::Unique) => "DROP INDEX",
             Change::Grant | Change::GrantWrites => "GRANT",
             Change::Revoke => "REVOKE",
             _ => "ALTER TABLE",

@@ -33,6 +33,8 @@ pub struct Transcript {
     pub is_first: bool,
     pub sent: Vec<Sent>,
     pub messages: usize,
+    /// A cancel has followed its last message, or the start of the `COPY` that this ends.
+    pub is_canceled: bool,
     /// Its client has been told that it wrote nothing.
     pub is_refused: bool,
 }
