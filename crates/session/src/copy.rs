@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use daybook_catalog::Catalog;
 use daybook_copy::{CopyEncoder, CopyOptions, Decoder, Format, unpack};
+use daybook_format::probe::planted;
 use daybook_memory::Held;
 use daybook_query::ast::{Ident, ObjectName};
 use daybook_runtime::timeout;
@@ -82,13 +83,15 @@ impl Invited {
             Err(error) if crate::errors::is_transient(&error) => return Err(error),
             loader => loader.ok(),
         };
-        loader.filter(is_kept).ok_or_else(|| {
-            let table = self.statement.table.join(".");
-            let message =
-                format!("could not serialize access: \"{table}\" was altered during COPY");
-            SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
-                .with_hint("Nothing was written. Run the transaction again.")
-        })
+        loader.filter(|it| is_kept(it) || planted("sql-copy-across-schema-change")).ok_or_else(
+            || {
+                let table = self.statement.table.join(".");
+                let message =
+                    format!("could not serialize access: \"{table}\" was altered during COPY");
+                SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+                    .with_hint("Nothing was written. Run the transaction again.")
+            },
+        )
     }
 }
 

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use daybook_catalog::{Column, Lineage, Table, namesakes};
+use daybook_format::probe::planted;
 use daybook_format::{KeyRange, Position};
 use daybook_store::{Cursor, Snapshot, StoreError, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
@@ -55,9 +56,9 @@ impl Past {
     /// Those that have begun by `through`, each with a definition that has committed: the reading
     /// transaction's own indexes lead to no committed version. A table with none has no past to miss.
     pub(super) fn eras(&self, through: Position) -> Vec<Era> {
-        match self.lineage.definitions() {
-            [] => vec![Era { table: Arc::clone(&self.table), ended: None }],
-            _ => Era::all(&self.lineage, through),
+        match self.lineage.definitions().is_empty() || planted("sql-new-index-hides-history") {
+            true => vec![Era { table: Arc::clone(&self.table), ended: None }],
+            false => Era::all(&self.lineage, through),
         }
     }
 

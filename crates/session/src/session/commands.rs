@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
+use daybook_format::probe::planted;
 use daybook_query::ReadPoint;
 use daybook_value::{Result, SqlError, SqlState, Type};
 
@@ -189,7 +190,9 @@ impl Session {
         let has_failed = self.status == TransactionStatus::Failed;
         self.ending = Some(std::mem::replace(&mut self.status, TransactionStatus::Idle));
         // Drivers take the tag ROLLBACK for success, and may not have passed the first error on.
-        if let Some(doom) = self.doom.take().filter(|_| wanted_commit) {
+        if let Some(doom) = self.doom.take().filter(|_| wanted_commit)
+            && !planted("sql-commit-hides-lost-transaction")
+        {
             return Err(doom);
         }
         if !has_failed {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use daybook_copy::CopyOptions;
 use daybook_format::Position;
+use daybook_format::probe::planted;
 use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::odbc::is_drivers_cursor;
@@ -132,8 +133,10 @@ impl Session {
             if let Some(job) = cursor.awaits_position.take()
                 && let Some((work, needs)) = self.work.as_ref().zip(cursor.rows.needs())
                 && let Some(position) = landed
+                && !planted("sql-held-cursor-false-position")
             {
-                let is_between = cursor.lacks_stamps || work.may_have_changed(needs, job);
+                let is_between = cursor.lacks_stamps
+                    || work.may_have_changed(needs, job) && !planted("sql-held-cursor-other-row");
                 let basis = if is_between { Basis::Between } else { Basis::Present };
                 cursor.rows.at = Some(TrueAt { position, basis });
             }
@@ -221,6 +224,7 @@ impl Session {
     pub async fn confirm_rows<T>(&mut self, taken: Result<T>) -> Result<T> {
         if let Some(work) = &mut self.work
             && !taken.as_ref().is_err_and(is_transient)
+            && !planted("sql-cursor-outlives-snapshot")
         {
             work.confirm_rows().await?;
         }
@@ -237,7 +241,9 @@ impl Session {
         }
         let outcome = rows.collect(count).await?;
         rows.pause();
-        self.note_position(outcome.at);
+        if !planted("sql-fetch-reports-other-position") {
+            self.note_position(outcome.at);
+        }
         let fetched = outcome.table.as_ref().map_or(0, |table| table.rows.len() as u64);
         Ok(Outcome { tag: Some(Tag::counted("FETCH", fetched)), ..outcome })
     }

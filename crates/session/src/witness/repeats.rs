@@ -5,6 +5,7 @@ use std::sync::Arc;
 use daybook_catalog::Catalog;
 use daybook_evidence::read_log::may_quote_rows;
 use daybook_format::Position;
+use daybook_format::probe::planted;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState};
 
@@ -21,6 +22,9 @@ impl Job {
     /// Records a stored answer, or withholds one that the role may no longer read.
     pub fn witness_repeat(&self, repeat: &Repeat, mut answer: Result<Effect>) -> Result<Effect> {
         let Action::Planned(source) = self.call.action() else { return answer };
+        if planted("sql-repeat-shows-rows-unrecorded") {
+            return answer;
+        }
         let past = answer.as_ref().ok().and_then(|effect| effect.outcome.at);
         let read_at = repeat.record.read_at.unwrap_or(repeat.position.previous());
         let at = past.map_or(read_at, |past| past.position);

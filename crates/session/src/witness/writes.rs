@@ -3,6 +3,7 @@
 use daybook_catalog::ReadLogMode;
 use daybook_evidence::read_log::{Kind, may_quote_rows};
 use daybook_format::Position;
+use daybook_format::probe::planted;
 use daybook_value::{SqlError, SqlState};
 use daybook_write::{Moved, Outcome, Plan};
 
@@ -33,7 +34,7 @@ pub(super) fn may_be_of_value(error: &SqlError) -> bool {
 
 /// One that skips all its rows has a count of none, and is recorded for that.
 fn skips_some(done: &Outcome) -> bool {
-    done.has_skipped && done.count != Some(0)
+    done.has_skipped && done.count != Some(0) && !planted("sql-skipped-rows-unrecorded")
 }
 
 impl Job {

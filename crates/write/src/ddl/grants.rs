@@ -2,6 +2,7 @@
 
 use daybook_catalog::{Privileges, Relation, RoleId, bearers, spaces};
 use daybook_format::Space;
+use daybook_format::probe::planted;
 use daybook_query::Edition;
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
@@ -200,7 +201,7 @@ impl Editor<'_, '_> {
             .with_hint("Drop the view, and create it again as the new owner."));
         }
         let access = self.catalog.access_mut(relation.id());
-        if old != owner {
+        if old != owner && !planted("sql-old-owner-keeps-access") {
             // What was granted to the owner could be neither seen nor revoked.
             access.grants.remove(&old);
         }

@@ -78,7 +78,7 @@ impl<'a> Replay<'a> {
                 let past =
                     self.timeline.at(position).named(other(table)).rows.range(..BALLAST.start());
                 let table = self.tables.named_mut(table);
-past.clone().try_for_each(|(_, row)| table.check_proposed(row.n))?;
+                past.clone().try_for_each(|(_, row)| table.check_proposed(row.n))?;
                 let count: usize = past.map(|(&id, row)| table.insert_if_missing(id, row.n)).sum();
                 &format!("INSERT 0 {count}")
             }
