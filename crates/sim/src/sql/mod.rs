@@ -60,7 +60,7 @@ pub struct Clients {
 impl Profile {
     pub fn with_sql(rng: &mut impl Rng) -> Self {
         let mut profile = Self::witnessed(rng);
-        let share = pick(rng, &[0.3, 0.6, 1.0]);
+        let share = pick(rng, &[0.2, 0.3, 0.5, 1.0]);
         let mut themes = some_of(rng, Theme::ALL, share);
         themes.push((Theme::Write, 3));
         // A thousand rows in tiny files would take most of a campaign's time.

@@ -48,6 +48,8 @@ pub enum Step {
     Select(Name, Query, When),
     /// What drivers ask of `pg_catalog` unbidden.
     LookUpType,
+    /// It waits for the log replicas, inside the statement.
+    Checkpoint,
     /// Whether `daybook.reads` has a read by this request.
     WhoLooked(usize),
     LockRow(Name, i64),
@@ -189,6 +191,7 @@ impl Step {
             Self::SetLocal(name, value) => format!("SET LOCAL {name} = '{value}'"),
             Self::Select(table, query, when) => query.text(table, *when),
             Self::LookUpType => "SELECT typname FROM pg_catalog.pg_type WHERE oid = 23".into(),
+            Self::Checkpoint => "SELECT length(daybook.checkpoint()) > 0".into(),
             Self::WhoLooked(request) => format!(
                 "SELECT count(*) > 0 FROM daybook.reads WHERE person = '{request}' AND kind = 'read'"
             ),

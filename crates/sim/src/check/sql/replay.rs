@@ -39,7 +39,7 @@ impl<'a> Replay<'a> {
             Step::End => "",
             Step::SetLocal(..) => "SET",
             Step::LookUpType => "int4",
-            Step::WhoLooked(_) => "t",
+            Step::Checkpoint | Step::WhoLooked(_) => "t",
             Step::LockTable(_) => "LOCK TABLE",
             Step::CopyIn(_) => INVITED,
             Step::AdvanceHorizon(_) => "CALL",

@@ -126,12 +126,13 @@ impl Timeline {
     }
 }
 
-/// Each key that either has, with its row in both.
+/// Each key that either has, with its row in both. None if they are one table.
 fn pairs<'a>(
     old: &'a Table,
     new: &'a Table,
 ) -> impl Iterator<Item = (i64, Option<&'a Row>, Option<&'a Row>)> {
-    let keys: BTreeSet<i64> = old.rows.keys().chain(new.rows.keys()).copied().collect();
+    let all = old.rows.keys().chain(new.rows.keys()).copied();
+    let keys = if std::ptr::eq(old, new) { BTreeSet::new() } else { all.collect() };
     keys.into_iter().map(|id| (id, old.rows.get(&id), new.rows.get(&id)))
 }
 
