@@ -21,9 +21,9 @@ const EXAMPLES = new Map([
  * @param {string | null} position
  * @returns {api.Question}
  */
-export function questionOf({ sql, parameter, zone, type }, position) {
+export function questionOf({ sql, parameter, zone, path, type }, position) {
   const parameters = parameter.map((json) => JSON.parse(json));
-  return { sql, parameters, position, ...(zone && { zone, types: type }) };
+  return { sql, parameters, position, ...(zone && { zone, path: path || "public", types: type }) };
 }
 
 /**
@@ -39,7 +39,7 @@ export async function queryPage(place, { position }, signal) {
   /** @param {string} text */
   const asking = (text) => ({
     sql: text,
-    ...(text !== sql && { askedBy: "", zone: "", type: [] }),
+    ...(text !== sql && { askedBy: "", zone: "", path: "", type: [] }),
     parameter: /\$\d/.test(text) ? parameter : [],
   });
   /** @param {string} text */

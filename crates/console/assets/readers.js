@@ -110,7 +110,7 @@ async function reads(view, source) {
   const rest = `${source.sql} AND role = $${parameters.length} AND entry <= ${through} ORDER BY time DESC`;
   const columns =
     "time, person, certainty, position, statement, to_jsonb(parameters) AS parameters, " +
-    "to_jsonb(_types) AS types, _time_zone AS time_zone";
+    "to_jsonb(_types) AS types, _time_zone AS time_zone, _search_path AS search_path";
   const question = { ...source, sql: `SELECT ${columns} ${rest}`, parameters };
   const skip = Math.max(0, Number.parseInt(place.skip, 10) || 0);
   const sql = `SELECT ${columns}, count(*) OVER () ${rest} LIMIT ${PAGE_READS} OFFSET ${skip}`;
@@ -119,7 +119,7 @@ async function reads(view, source) {
     return reads({ ...view, place: { ...place, skip: "" } }, source);
   }
   const total = Number(rows[0]?.at(-1) ?? 0);
-  const items = rows.map(([time, person, certainty, at, statement, given, types, zone]) => {
+  const items = rows.map(([time, person, certainty, at, statement, given, types, zone, path]) => {
     /** @type {api.Row} */
     const values = JSON.parse(given ?? "[]");
     const parameter = values.map((text) => JSON.stringify(text));
@@ -130,6 +130,7 @@ async function reads(view, source) {
       at: at ?? "",
       askedBy: place.reader,
       zone: (types && zone) ?? "",
+      path: path ?? "public",
       type: JSON.parse(types ?? "[]"),
     };
     const isRetained = at && BigInt(at) >= BigInt(moment.horizon);

@@ -20,11 +20,12 @@ use daybook_runtime::{block_on, timeout};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 
 pub(crate) use self::unsent::Unsent;
-pub(crate) use self::writes::{Matched, is_read};
+pub(crate) use self::writes::{Matched, is_read, meaning_of_write};
 use crate::caller::Caller;
 use crate::engine::Shared;
 use crate::errors::is_transient;
 use crate::job::{Job, Sight};
+use crate::permit::Needs;
 use crate::statement::Action;
 use crate::{Call, Session, syntax};
 
@@ -50,6 +51,8 @@ pub(crate) struct Asked<'a> {
     pub follows_write: bool,
     /// It ran in UTC, and not in the session's zone.
     pub is_in_utc: bool,
+    /// See [`daybook_evidence::read_log::meaning`]. Empty if that is not known.
+    pub meaning: &'a str,
 }
 
 /// What an error is about.
@@ -61,7 +64,11 @@ pub(crate) enum Refused {
     Request(String, String),
 }
 
-impl Asked<'_> {
+impl<'a> Asked<'a> {
+    pub fn bound_by(self, needs: &'a Needs) -> Self {
+        Self { meaning: &needs.meaning, ..self }
+    }
+
     pub fn with_sight(self, sight: &Sight<'_>) -> Self {
         Self { is_of_own_schema: sight.has_own_schema, follows_write: sight.has_own_writes, ..self }
     }
@@ -367,13 +374,15 @@ impl Job {
         (kind, position): (Kind, Option<Position>),
         add: impl FnOnce(&Record<'_>) -> T,
     ) -> T {
+        let meaning =
+            if self.shared().has_version(ClusterVersion::SIXTH) { asked.meaning } else { "" };
         add(&Record {
             actor: &self.caller.actor(&self.settings.person),
             statement: asked.sql,
             parameters: &asked.parameters(&self.context()),
             position,
             time_zone: if asked.is_in_utc { "UTC" } else { self.settings.zone.name() },
-            types: &type_names(asked.types),
+            types: &(type_names(asked.types) + meaning),
             ..self.caller.record(kind)
         })
     }

@@ -29,7 +29,7 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
     function("user", &[], Type::Name, role),
     function("current_database", &[], Type::Name, |_, _| Ok("daybook".into())),
     function("current_catalog", &[], Type::Name, |_, _| Ok("daybook".into())),
-    function("current_schema", &[], Type::Name, |_, _| Ok("public".into())),
+    function("current_schema", &[], Type::Name, |host, _| Ok(host.path().iter().next().into())),
     function("current_setting", &[Type::Text], Type::Text, current_setting),
     function("current_setting", &[Type::Text, Type::Bool], Type::Text, current_setting),
     function("set_config", &[Type::Text, Type::Text, Type::Bool], Type::Text, set_config),
@@ -63,6 +63,7 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
     requests::SUCCEEDED,
     requests::ROWS,
     loads::IS_EMPTY,
+    loads::TABLE_NAME,
     loads::RECEIPT,
     loads::NAME_IS_TAKEN,
     loads::IS_KNOWN,
@@ -107,7 +108,7 @@ fn table_id(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let committed = host.job.shared().catalogs.definitions(host.view.snapshot())?;
     let is_own = host.catalog.version() == daybook_format::Position::UNCOMMITTED;
     let catalog = if is_own { host.catalog } else { &committed };
-    let table = args[0].as_str().and_then(|name| catalog.table(name));
+    let table = host.table_called(catalog, args[0].as_str().unwrap_or_default())?;
     Ok(table.map_or(Value::Null, |table| Value::Int(table.id.0.into())))
 }
 

@@ -30,6 +30,8 @@ pub(super) async fn read(job: &Job, early: EarlyRead) -> Result<Early> {
     }
     let (caller, projection) = (&*job.caller, &job.shared().projection);
     let (asked, seen) = (job.call.asking(source), early.snapshot().position());
+    let needs = answer.as_ref().and_then(|(outcome, _)| outcome.needs.as_deref());
+    let asked = needs.map_or(asked, |needs| asked.bound_by(needs));
     let is_log_still = &job.shared().is_log_still;
     let was_still = is_log_still.load(Relaxed);
     let guess = answer.as_ref().filter(|_| was_still);
@@ -43,10 +45,10 @@ pub(super) async fn read(job: &Job, early: EarlyRead) -> Result<Early> {
     let is_recorded = guess.filter(|_| is_still).is_some_and(|guess| job.keep_guess(guess));
     match freshness {
         Freshness::Confirmed(position) => {
-            let (outcome, today) = answer.expect("an abandoned read is not confirmed");
-            if !is_recorded {
-                job.witness_read(asked, (position, &today), false)?;
+            if let (Some((_, today)), false) = (&answer, is_recorded) {
+                job.witness_read(asked, (position, today), false)?;
             }
+            let (outcome, _) = answer.expect("an abandoned read is not confirmed");
             Ok(Early::Answered(outcome, position))
         }
         Freshness::Outdated(snapshot) => Ok(Early::Left(snapshot)),
