@@ -22,6 +22,7 @@ pub struct Handover {
     resting_until: Time,
     review_at: Time,
     outdone: Streak,
+    lacks_time: Streak,
     /// The last entry that an order with locks has named. An heir may obey that order, however
     /// late, until a later entry has committed.
     pub bequeathed_at: Option<Position>,
@@ -52,6 +53,7 @@ impl Handover {
             resting_until,
             review_at: core.now.time,
             outdone: Streak::default(),
+            lacks_time: Streak::default(),
             bequeathed_at: None,
         }
     }
@@ -75,10 +77,13 @@ impl Handover {
             reached("log-leader-outdone");
             core.latencies.stand_back(now);
         }
+        // A replica that has just started reads the leader's clock before the leader has read its own.
+        let timekeeper = Latencies::better_timekeeper(core);
+        let lacks_time =
+            self.lacks_time.reaches(core.latencies.exchange(), now, timekeeper.is_some());
         if self.request.is_none()
             && now >= self.resting_until
-            && let Some(heir) =
-                better.filter(|_| has_lasted).or_else(|| Latencies::better_timekeeper(core))
+            && let Some(heir) = better.filter(|_| has_lasted).or(timekeeper.filter(|_| lacks_time))
         {
             self.request(core, heir);
         }
