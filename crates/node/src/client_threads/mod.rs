@@ -6,6 +6,9 @@
 //!
 //! Writers leave that thread first. They are answered in bursts, which cross between threads
 //! cheaply, and a lookup would wait behind one at each of its steps.
+//!
+//! Logins have threads of their own, since a handshake costs as much as dozens of requests, and
+//! thousands may come at once.
 
 mod need;
 
@@ -42,6 +45,7 @@ pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
 
 pub(crate) struct ClientThreads {
     links: Handle,
+    logins: Pool,
     writers: Pool,
     readers: Pool,
 }
@@ -52,16 +56,17 @@ impl ClientThreads {
     pub fn start(most: usize) -> io::Result<Arc<Self>> {
         let writers = Pool::start("sql", most - 1)?;
         let readers = Pool::start("sql-read", if most > 1 { most } else { 0 })?;
-        let this = Arc::new(Self { links: Handle::current(), writers, readers });
+        let logins = Pool::start("sql-login", most)?;
+        let this = Arc::new(Self { links: Handle::current(), logins, writers, readers });
         tokio::spawn(Arc::clone(&this).follow_load());
         Ok(this)
     }
 
     pub fn serve(self: &Arc<Self>, server: Server, socket: TcpStream, slot: Slot) {
-        let (this, seat) = (Arc::clone(self), self.seat(Habit::Writes));
-        self.next_thread(seat).spawn(async move {
+        let this = Arc::clone(self);
+        self.logins.next_of(self.logins.threads.len()).spawn(async move {
             if let Some(client) = server.admit(socket).await {
-                this.attend(client, seat, slot).await;
+                this.pass_on(client, slot);
             }
         });
     }
@@ -83,8 +88,7 @@ impl ClientThreads {
     /// An idle connection moves only with its next request, so the active ones are dealt evenly.
     fn next_thread(&self, seat: Seat) -> &Handle {
         let Seat::InPool { habit, used } = seat else { return &self.links };
-        let pool = self.pool(habit);
-        &pool.threads[pool.turn.fetch_add(1, Relaxed) % used]
+        self.pool(habit).next_of(used)
     }
 
     /// Serves a client here for as long as it would be given the same seat, and then passes it on.
@@ -143,5 +147,10 @@ impl Pool {
         let threads = repeat_with(|| Ok(Box::leak(Box::new(runtime(name)?)).handle().clone()));
         let threads = threads.take(most).collect::<io::Result<_>>()?;
         Ok(Self { threads, used: 0.into(), turn: 0.into() })
+    }
+
+    /// The first `used` threads take turns.
+    fn next_of(&self, used: usize) -> &Handle {
+        &self.threads[self.turn.fetch_add(1, Relaxed) % used]
     }
 }
