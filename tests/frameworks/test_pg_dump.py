@@ -1,6 +1,5 @@
 """A plain dump of an ordinary schema loads through psql or `daybook import`, with its ids and sequences."""
 
-import os
 import re
 import subprocess
 from collections.abc import Iterator
@@ -8,7 +7,7 @@ from collections.abc import Iterator
 import psycopg
 import pytest
 import servers
-from psycopg.rows import TupleRow
+from dumps import ask, assert_same_facts, daybook_import, new_database, pg_dump, psql, restored
 
 SCHEMA = """
 CREATE ROLE clerk;
@@ -44,26 +43,6 @@ def source() -> Iterator[str]:
     with servers.postgres() as source:
         psql(source, SCHEMA)
         yield source
-
-
-def psql(url: str, script: str) -> None:
-    command = ["psql", "-Xq", "-v", "ON_ERROR_STOP=1", url]
-    subprocess.run(command, input=script, check=True, text=True, stdout=subprocess.DEVNULL)
-
-
-def pg_dump(url: str, *options: str) -> str:
-    return subprocess.check_output(["pg_dump", *options, url], text=True)
-
-
-def daybook_import(url: str, dump: str, *options: str) -> str:
-    command = [os.environ["DAYBOOK"], "import", "--url", url, *options, "-"]
-    done = subprocess.run(command, input=dump, capture_output=True, text=True, check=False)
-    return done.stdout if done.returncode == 0 else done.stderr
-
-
-def ask(url: str, sql: str) -> list[TupleRow]:
-    with psycopg.connect(url, autocommit=True) as db:
-        return db.execute(sql.encode()).fetchall()
 
 
 def assert_same(ours: str, theirs: str) -> None:
@@ -111,3 +90,57 @@ def test_what_one_entry_cannot_hold_goes_in_parts(url: str, source: str) -> None
     psql(url, "DROP TABLE wide")
     assert "loaded 35000 rows" in daybook_import(url, dump)
     assert ask(url, "SELECT count(*), max(id) FROM wide") == [(35000, 35000)]
+
+
+TUNED = """
+CREATE EXTENSION pgcrypto; CREATE EXTENSION "uuid-ossp";
+CREATE SCHEMA cdm; COMMENT ON SCHEMA cdm IS 'the model';
+CREATE TABLE cdm.visit (id UUID DEFAULT public.gen_random_uuid() PRIMARY KEY WITH (fillfactor = 70),
+  token UUID DEFAULT uuid_generate_v4(), note TEXT, n INT GENERATED ALWAYS AS IDENTITY (MINVALUE 0),
+  UNIQUE (token) INCLUDE (n)) WITH (fillfactor = 80, autovacuum_enabled = off, toast.vacuum_truncate = off);
+CREATE INDEX by_note ON cdm.visit (note) INCLUDE (token, n) WITH (deduplicate_items = off);
+CLUSTER cdm.visit USING by_note; CLUSTER patient USING patient_pkey;
+ALTER TABLE cdm.visit REPLICA IDENTITY FULL, ALTER note SET STATISTICS 500, ALTER note SET STORAGE MAIN,
+  ALTER note SET COMPRESSION pglz, ALTER note SET (n_distinct = -0.5);
+ALTER VIEW totals SET (security_barrier);
+COMMENT ON VIEW totals IS E'two\\nlines'; COMMENT ON COLUMN totals.sum IS 'a';
+COMMENT ON INDEX cdm.by_note IS 'b'; COMMENT ON CONSTRAINT visit_pkey ON cdm.visit IS 'c';
+COMMENT ON SEQUENCE patient_id_seq IS 'd';
+INSERT INTO cdm.visit (note) VALUES (E'one\\ntwo'), (E'one\\r\\ntwo\\r');
+"""
+
+
+@pytest.mark.parametrize(("start", "line_end"), [("", "\n"), ("", "\r\n"), ("\ufeff", "\r\n")])
+def test_harmless_lines_load(url: str, source: str, start: str, line_end: str) -> None:
+    source = new_database(source)
+    psql(source, SCHEMA.replace("CREATE ROLE clerk;", "") + TUNED)
+    psql(url, "CREATE ROLE clerk")
+    if line_end != "\n":
+        doubtful = pg_dump(source, "--inserts").replace("\n", line_end)
+        assert "without --inserts" in daybook_import(url, doubtful)
+    assert "loaded 5982 rows" in daybook_import(url, start + pg_dump(source).replace("\n", line_end))
+    psql(
+        source,
+        """ALTER TABLE cdm.visit ALTER id SET DEFAULT pg_catalog.gen_random_uuid(),
+        ALTER token SET DEFAULT pg_catalog.gen_random_uuid(); DROP EXTENSION pgcrypto, "uuid-ossp" """,
+    )
+    assert_same_facts(restored(source, pg_dump(url)), source)
+    assert ask(url, "INSERT INTO cdm.visit DEFAULT VALUES RETURNING id <> token, n") == [(True, 2)]
+
+
+def test_what_could_change_an_answer_or_a_right_is_refused(url: str) -> None:
+    psql(url, "CREATE TABLE t (a INT, b TEXT); CREATE EXTENSION pgcrypto; CREATE EXTENSION citext")
+    for code, sql in [
+        ("0A000", "CREATE EXTENSION pgaudit"),
+        ("42883", "ALTER TABLE t ADD CHECK (digest(b, 'sha1') <> '')"),
+        ("42704", "ALTER TABLE t ADD c citext"),
+        ("0A000", "CREATE VIEW v WITH (security_invoker = true) AS SELECT a FROM t"),
+        ("0A000", "CREATE TABLE u (a INT) WITH (fillfactor = 80, oids = true)"),
+        ("0A000", "ALTER TABLE t REPLICA IDENTITY NOTHING"),
+        ("0A000", "CREATE UNIQUE INDEX ON t (a) NULLS NOT DISTINCT WITH (fillfactor = 80)"),
+        ("0A000", "CREATE SEQUENCE s MINVALUE 5"),
+        ("42704", "ALTER TABLE t CLUSTER ON missing"),
+        ("42703", "ALTER TABLE t ALTER missing SET STATISTICS 1"),
+    ]:
+        with pytest.raises(psycopg.errors.lookup(code)):
+            ask(url, sql)

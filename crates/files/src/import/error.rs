@@ -128,6 +128,12 @@ pub enum DumpProblem {
     Control(u64),
     #[error("line {0} is not UTF-8; make the dump with --encoding UTF8")]
     Encoding(u64),
+    #[error(
+        "line {0} ends inside a quoted value, and the file has Windows line ends, so the value may \
+         or may not have a carriage return. Make the dump without --inserts, or convert it with \
+         dos2unix if no value has one"
+    )]
+    LineEnd(u64),
     #[error("line {0}: a row or a statement is over the limit of {1} MiB")]
     TooLong(u64, u64),
 }

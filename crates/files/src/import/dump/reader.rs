@@ -7,7 +7,9 @@ use std::sync::Arc;
 use crate::END_MARK;
 use crate::import::error::{DumpProblem, ImportError};
 
-const OPENING: &[u8] = b"-- PostgreSQL database dump\n";
+const OPENING: &[u8] = b"--\n-- PostgreSQL database dump\n";
+const WINDOWS_OPENING: &[u8] = b"--\r\n-- PostgreSQL database dump\r\n";
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const CLOSING: &[u8] = b"-- PostgreSQL database dump complete\n";
 /// Twice the most that a row can store, since a `bytea` is written in hex.
 const MAX_ITEM_BYTES: u64 = 33 << 20;
@@ -51,18 +53,22 @@ pub struct Reader {
     pub offset: u64,
     copy: Option<Arc<str>>,
     has_closed: bool,
+    /// Each line has gained a carriage return, as when pg_dump writes on Windows.
+    has_returns: bool,
 }
 
 impl Reader {
     pub fn new(file: &File) -> Result<Self, ImportError> {
         let mut file = BufReader::with_capacity(1 << 20, file.try_clone()?);
         file.rewind()?;
-        let start = file.fill_buf()?;
-        let has_opened = start.strip_prefix(b"--\n").is_some_and(|rest| rest.starts_with(OPENING));
-        if !has_opened {
+        let mark =
+            if file.fill_buf()?.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 };
+        file.consume(mark);
+        let has_returns = file.fill_buf()?.starts_with(WINDOWS_OPENING);
+        if !has_returns && !file.fill_buf()?.starts_with(OPENING) {
             return Err(DumpProblem::NotPlain.into());
         }
-        Ok(Self { file, line: 0, offset: 0, copy: None, has_closed: false })
+        Ok(Self { file, line: 0, offset: mark as u64, copy: None, has_closed: false, has_returns })
     }
 
     pub fn next(&mut self) -> Result<Option<Item>, ImportError> {
@@ -119,6 +125,13 @@ impl Reader {
             if closer.is_none() && text.ends_with(";\n") {
                 return Ok(());
             }
+            // Some converters leave a value's own CR LF as it is. A row of a `COPY` escapes both.
+            if self.has_returns
+                && closer.as_deref().is_some_and(|mark| !mark.starts_with('$'))
+                && !text.starts_with("COMMENT ON ")
+            {
+                return Err(DumpProblem::LineEnd(self.line).into());
+            }
             scanned = text.len();
             if !self.read_line(text)? {
                 return Err(DumpProblem::CutShort.into());
@@ -132,6 +145,9 @@ impl Reader {
         (self.line, self.offset) = (self.line + 1, self.offset + count as u64);
         if count as u64 == room {
             return Err(DumpProblem::TooLong(self.line, MAX_ITEM_BYTES >> 20).into());
+        }
+        if self.has_returns && bytes.ends_with(b"\r\n") {
+            bytes.remove(count - 2);
         }
         text.push_str(str::from_utf8(&bytes).map_err(|_| DumpProblem::Encoding(self.line))?);
         Ok(count > 0)

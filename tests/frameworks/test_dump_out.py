@@ -1,0 +1,217 @@
+"""pg_dump reads Daybook, and PostgreSQL restores what it would have had from the same statements."""
+
+import os
+import subprocess
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import servers
+from dumps import (
+    ask,
+    assert_same_facts,
+    connected,
+    daybook_import,
+    new_database,
+    next_values,
+    pg_dump,
+    psql,
+    refusal,
+    restored,
+)
+from psycopg.conninfo import make_conninfo
+from random_schema import ROLES, History
+
+CREATE_ROLES = "".join(f"CREATE ROLE {role} LOGIN PASSWORD 'a long password';" for role in ROLES)
+SCHEMA = """
+SET TimeZone = 'Europe/Paris';
+CREATE SCHEMA shop;
+CREATE TABLE patient (id SERIAL PRIMARY KEY, gone INT, name TEXT NOT NULL UNIQUE,
+  seen TIMESTAMPTZ DEFAULT '2024-06-01' CHECK (seen >= '2024-06-01'));
+ALTER TABLE patient DROP gone;
+CREATE TABLE shop.rx (id BIGINT GENERATED ALWAYS AS IDENTITY (START 100 INCREMENT 5) PRIMARY KEY,
+  patient INT REFERENCES patient ON DELETE CASCADE, quantity NUMERIC(8,2) DEFAULT 1);
+CREATE INDEX ON shop.rx (patient, quantity DESC);
+CREATE VIEW a_total AS SELECT p.*, sum(quantity) FROM patient p JOIN shop.rx ON patient = p.id GROUP BY p.id;
+CREATE VIEW a_class AS SELECT 'patient'::regclass::text AS name;
+ALTER TABLE patient ADD later TEXT DEFAULT 'x';
+COMMENT ON VIEW a_total IS 'for each patient';
+GRANT SELECT, INSERT ON patient TO clerk;
+INSERT INTO patient (name) SELECT E'a\\tb' || n FROM generate_series(1, 3000) n;
+INSERT INTO shop.rx (patient, quantity) SELECT id, id / 7.0 FROM patient ORDER BY id;
+"""
+
+
+@pytest.fixture(scope="module")
+def postgres() -> Iterator[str]:
+    with servers.postgres() as postgres:
+        psql(postgres, CREATE_ROLES)
+        yield postgres
+
+
+@pytest.fixture
+def twin(url: str, postgres: str) -> str:
+    """A database of PostgreSQL that has had the same statements as `url`."""
+    twin = new_database(postgres)
+    psql(twin, SCHEMA)
+    psql(url, CREATE_ROLES + SCHEMA)
+    return twin
+
+
+def position(url: str) -> int:
+    return int(ask(url, "SELECT position FROM daybook.applied")[0][0])
+
+
+def unpacked(postgres: str, archive: Path) -> str:
+    copy = new_database(postgres)
+    subprocess.run(["pg_restore", "--exit-on-error", "--jobs=4", "-d", copy, archive], check=True)
+    return copy
+
+
+@pytest.mark.parametrize(
+    "options",
+    ["", "--rows-per-insert=70", "--clean --if-exists", "--quote-all-identifiers"],
+)
+def test_a_plain_dump(url: str, postgres: str, twin: str, options: str) -> None:
+    copy = restored(postgres, pg_dump(url, *options.split()))
+    assert_same_facts(copy, twin)
+    insert = "INSERT INTO patient (name) VALUES ('new') RETURNING id > 3000"
+    assert ask(f"{copy} user=clerk", insert) == [(True,)]
+    assert ask(copy, "INSERT INTO shop.rx DEFAULT VALUES RETURNING id > 15095") == [(True,)]
+
+
+@pytest.mark.parametrize("options", ["-Fc", "-Fd --jobs=3"])
+def test_an_archive(url: str, postgres: str, twin: str, tmp_path: Path, options: str) -> None:
+    pg_dump(url, *options.split(), f"--file={tmp_path}/archive")
+    assert_same_facts(unpacked(postgres, tmp_path / "archive"), twin)
+
+
+def test_a_dump_of_a_position(url: str, postgres: str, twin: str, tmp_path: Path) -> None:
+    then, dump = position(url), pg_dump(url)
+    psql(
+        url,
+        """DROP SCHEMA shop CASCADE; ALTER TABLE patient RENAME TO person; ALTER TABLE person DROP later;
+        REVOKE ALL ON person FROM clerk; TRUNCATE person RESTART IDENTITY; CREATE TABLE patient (a INT)""",
+    )
+    assert pg_dump(url, f"--snapshot={then}") == dump
+    assert pg_dump(url, settings=f"-c daybook.as_of_position={then}") == dump
+    pg_dump(url, f"--snapshot={then}", "-Fd", "--jobs=2", f"--file={tmp_path}/archive")
+    assert_same_facts(unpacked(postgres, tmp_path / "archive"), twin)
+
+    assert "commit point" in refusal("pg_dump", "--snapshot=99999999", url)
+    assert "a position" in refusal("pg_dump", "--snapshot=00000003-0000005B-1", url)
+    psql(url, f"CALL daybook.advance_horizon({position(url)})")
+    assert "horizon" in refusal("pg_dump", f"--snapshot={then}", url)
+
+
+@pytest.mark.usefixtures("twin")
+def test_a_dump_is_recorded(url: str) -> None:
+    copies = "SELECT role, statement FROM daybook.reads WHERE person = 'the mover' AND rows = 3000"
+    pg_dump(url, "--schema=shop", settings=r"-c daybook.person=the\ mover")
+    [(role, statement)] = ask(url, copies)
+    assert role == "admin" and "rx" in statement
+
+
+@pytest.mark.usefixtures("twin")
+def test_a_role_gets_no_dump_that_silently_lacks_something(url: str) -> None:
+    clerk = make_conninfo(url, user="clerk", password="a long password")
+    assert "daybook.partial_dump=on" in refusal("pg_dump", clerk)
+    dump = pg_dump(clerk, settings="-c daybook.partial_dump=on")
+    assert "COPY public.patient" in dump and "shop" not in dump and "a_total" not in dump
+    assert "superuser" in refusal("pg_dumpall", "-r", "--no-role-passwords", "-d", clerk)
+
+    psql(url, "DROP SCHEMA shop CASCADE; DROP VIEW a_class")
+    assert pg_dump(clerk) == pg_dump(url)
+    psql(url, f"GRANT SELECT ON patient TO {ROLES[1]}")
+    assert "daybook.partial_dump=on" in refusal("pg_dump", "--table=pat*", clerk)
+    psql(url, "ALTER TABLE patient OWNER TO clerk")
+    assert pg_dump(clerk, "--table=pat*") == pg_dump(url, "--table=patient")
+
+
+@pytest.mark.usefixtures("twin")
+def test_roles_and_the_database(url: str) -> None:
+    psql(url, f"GRANT clerk TO {ROLES[1]}; ALTER ROLE clerk SET statement_timeout = '5s'")
+    assert "--no-role-passwords" in refusal("pg_dumpall", "-r", "-d", url)
+    command = ["pg_dumpall", "--roles-only", "--no-role-passwords", "-d", url]
+    dump = subprocess.check_output(command, text=True).replace("CREATE ROLE admin;", "")
+    roles = """SELECT rolname, rolsuper, rolcanlogin, rolconfig,
+        (SELECT pg_get_userbyid(roleid) FROM pg_auth_members WHERE member = r.oid)
+        FROM pg_roles r WHERE rolname !~ '^pg_' ORDER BY 1"""
+    with servers.postgres() as new:
+        psql(new, dump + pg_dump(url, "--create"))
+        assert ask(new, roles) == ask(url, roles)
+        assert ask(f"{new} dbname=daybook", "SELECT count(*) FROM a_total") == [(3000,)]
+
+
+def test_a_dump_is_of_one_position_under_changes(postgres: str, tmp_path: Path) -> None:
+    """Each transaction keeps the two tables' sums equal, and the comment equal to the default."""
+    done = threading.Event()
+
+    def write(url: str) -> None:
+        with connected(url) as db:
+            while not done.is_set():
+                db.execute("INSERT INTO a (n) VALUES (1); UPDATE z SET n = n + 1 WHERE id = 1")
+
+    def migrate(url: str) -> None:
+        with connected(url) as db:
+            step = 0
+            while not done.wait(0.02):
+                step += 1
+                db.execute(
+                    f"""ALTER TABLE a DROP c{step - 1}, ADD c{step} INT DEFAULT {step};
+                    COMMENT ON TABLE z IS '{step}'; DROP TABLE t{step - 1};
+                    CREATE TABLE t{step} (id SERIAL, n INT); INSERT INTO t{step} (n) VALUES ({step})
+                    """.encode()
+                )
+
+    with servers.daybook(tmp_path / "db", 3, 2) as url, ThreadPoolExecutor() as pool:
+        psql(
+            url,
+            """CREATE TABLE a (id SERIAL PRIMARY KEY, n INT, c0 INT DEFAULT 0); INSERT INTO a (n) VALUES (0);
+            CREATE TABLE z (id INT PRIMARY KEY, n INT); COMMENT ON TABLE z IS '0';
+            INSERT INTO z SELECT n, 0 FROM generate_series(1, 50000) n;
+            CREATE TABLE t0 (n INT); INSERT INTO t0 VALUES (0)""",
+        )
+        workers, seen = [pool.submit(work, url) for work in (write, write, migrate)], set()
+        try:
+            for number, options in enumerate(
+                ["-Fc", "-Fd --jobs=3", "-Fc --rows-per-insert=999"] * 2
+            ):
+                pg_dump(url, *options.split(), f"--file={tmp_path}/{number}")
+                copy = unpacked(postgres, tmp_path / str(number))
+                [(step, total)] = ask(
+                    copy, "SELECT obj_description('z'::regclass)::int, sum(n) FROM z"
+                )
+                rest = f"""SELECT max(c{step}), (SELECT n FROM t{step}), sum(n),
+                    max(id) < nextval('a_id_seq') FROM a"""
+                assert ask(copy, rest) == [(step, step, total, True)]
+                seen.add((step, total))
+        finally:
+            done.set()
+        for worker in workers:
+            worker.result()
+        assert all(len(set(values)) > 1 for values in zip(*seen, strict=True))
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("DUMP_SEEDS", "6"))))
+def test_a_generated_schema_goes_out_and_back(
+    url: str, postgres: str, tmp_path: Path, seed: int
+) -> None:
+    psql(url, CREATE_ROLES)
+    twin = new_database(postgres)
+    with connected(url) as ours, connected(twin) as theirs:
+        taken = History(seed, ours, theirs).run(300)
+    print(*taken, sep=";\n")
+    assert len(taken) > 150
+    dump = pg_dump(url)
+    copy = restored(postgres, dump)
+    assert_same_facts(copy, twin)
+    assert next_values(copy) == next_values(url)
+    for number, incoming in enumerate([dump, pg_dump(copy)]):
+        with servers.daybook(tmp_path / str(number)) as second:
+            psql(second, CREATE_ROLES)
+            assert daybook_import(second, incoming).startswith("loaded")
+            assert_same_facts(restored(postgres, pg_dump(second)), copy)
+            assert next_values(second) == next_values(url)
