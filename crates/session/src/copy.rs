@@ -7,7 +7,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, SearchPath};
 use daybook_copy::{CopyEncoder, CopyOptions, Decoder, Format, unpack};
 use daybook_memory::Held;
 use daybook_query::ast::{Ident, ObjectName};
@@ -51,6 +51,8 @@ pub(crate) struct Invited {
     /// The columns that the data is for.
     binding: Binding,
     width: usize,
+    /// The one in effect when it was invited.
+    path: SearchPath,
     /// Its client may encode it by types that the table no longer has.
     has_stale_types: bool,
 }
@@ -78,7 +80,7 @@ impl Invited {
         }
         let is_kept =
             |it: &Loader| self.binding.is_kept_by(&Binding::of_rows(it.target(), committed));
-        let loader = match self.statement.loader(catalog) {
+        let loader = match self.statement.loader(catalog, &self.path) {
             Err(error) if crate::errors::is_transient(&error) => return Err(error),
             loader => loader.ok(),
         };
@@ -98,13 +100,16 @@ impl CopyFrom {
         self: &Arc<Self>,
         catalog: &Arc<Catalog>,
         committed: &Catalog,
+        job: &Job,
     ) -> Result<Invited> {
-        let loader = self.loader(catalog)?;
+        let path = job.path(catalog, catalog);
+        let loader = self.loader(catalog, &path)?;
         let binding = Binding::of_rows(loader.target(), committed);
         Ok(Invited {
             statement: Arc::clone(self),
             binding,
             width: loader.columns().len(),
+            path,
             has_stale_types: false,
         })
     }
@@ -115,16 +120,17 @@ impl CopyFrom {
             statement: Arc::clone(self),
             binding: Binding::default(),
             width: self.columns.len(),
+            path: SearchPath::from_iter([]),
             has_stale_types: false,
         }
     }
 
-    fn loader(&self, catalog: &Arc<Catalog>) -> Result<Loader> {
+    fn loader(&self, catalog: &Arc<Catalog>, path: &SearchPath) -> Result<Loader> {
         let quoted = |names: &[String]| -> Vec<_> {
             names.iter().map(|name| Ident::with_quote('"', name)).collect()
         };
         let table = ObjectName::from(quoted(&self.table));
-        Loader::new(&table, &quoted(&self.columns), catalog, &HostNames)
+        Loader::new(&table, &quoted(&self.columns), catalog, &HostNames(path.clone()))
     }
 
     /// Inserts every row of `data`, and counts them. An error names the line that caused it.

@@ -34,6 +34,13 @@ pub(super) const IS_EMPTY: SessionFunction =
         Ok(is_empty(host, &*target(host, name)?)?.into())
     });
 
+/// The one spelling of a table's name, which its notes go by.
+pub(super) const TABLE_NAME: SessionFunction =
+    function("table_name", &[Type::Text], Type::Text, |host, args| {
+        let Some(name) = args[0].as_str() else { return Ok(Value::Null) };
+        Ok(target(host, name)?.qualified_name().to_string().into())
+    });
+
 /// The position and the text of one of the role's own parts, with a space between them.
 pub(super) const RECEIPT: SessionFunction = SessionFunction {
     may_block: false,
@@ -89,7 +96,7 @@ pub(super) const IS_UNFINISHED: SessionFunction =
 /// A table that the role may insert into. One that its own transaction made is not found.
 fn target(host: &SessionHost<'_>, name: &str) -> Result<Arc<Table>> {
     let catalog = host.job.shared().catalogs.definitions(host.view.snapshot())?;
-    let table = catalog.table(name).ok_or_else(|| {
+    let table = host.table_called(&catalog, name)?.ok_or_else(|| {
         SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
     })?;
     host.today.check(host.job.caller.role, table.id, &table.name, Privileges::INSERT)?;
@@ -195,7 +202,8 @@ impl Note {
 /// name a migration by copying. A note's id goes on with its state and a mark, and a new one
 /// conflicts with the transaction if that starts as one of `rivals`.
 fn notes(host: &SessionHost<'_>, table: &Table, rivals: &[String]) -> Result<Vec<Note>> {
-    let scopes = [table.id.0.to_string(), format!("{}:{}", table.name.len(), table.name)];
+    let name = table.qualified_name().to_string();
+    let scopes = [table.id.0.to_string(), format!("{}:{name}", name.len())];
     let mut notes = Vec::new();
     for role in roles(host)? {
         for scope in &scopes {

@@ -10,8 +10,9 @@ mod requests;
 mod sessions;
 
 use std::cell::Cell;
+use std::sync::{Arc, OnceLock};
 
-use daybook_catalog::{Catalog, Privileges, SearchPath, spaces};
+use daybook_catalog::{Catalog, Privileges, SearchPath, Table, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
 use daybook_format::Position;
 use daybook_pgcatalog::{Dump, FIRST_ID, Listing, PgCatalog, Server};
@@ -52,14 +53,18 @@ struct SessionFunction {
     call: fn(&SessionHost<'_>, &[Value]) -> Result<Value>,
 }
 
-/// The declarations, for binding.
-pub struct HostNames;
+/// The declarations, for binding under the path in effect.
+pub struct HostNames(pub SearchPath);
 
 fn is_named(schema: &str, asked: Option<&str>) -> bool {
     schema == asked.unwrap_or("pg_catalog")
 }
 
 impl Extensions for HostNames {
+    fn search_path(&self) -> &SearchPath {
+        &self.0
+    }
+
     fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
         OwnNames
             .table(schema, name, args)
@@ -85,14 +90,19 @@ impl Extensions for HostNames {
 }
 
 /// [`HostNames`], noting whether a statement uses any, and whether it reads `pg_catalog`.
-#[derive(Default)]
 pub struct WatchedNames {
+    names: HostNames,
     pub is_used: Cell<bool>,
     pub reads_catalog: Cell<bool>,
     pub calls_receipt: Cell<bool>,
 }
 
 impl WatchedNames {
+    pub fn under(path: &SearchPath) -> Self {
+        let (is_used, reads_catalog, calls_receipt) = Default::default();
+        Self { names: HostNames(path.clone()), is_used, reads_catalog, calls_receipt }
+    }
+
     fn note(&self, id: u32) {
         self.is_used.set(true);
         self.reads_catalog.update(|reads| reads || id >= FIRST_ID);
@@ -100,23 +110,27 @@ impl WatchedNames {
 }
 
 impl Extensions for WatchedNames {
+    fn search_path(&self) -> &SearchPath {
+        &self.names.0
+    }
+
     fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
-        HostNames.table(schema, name, args).inspect(|table| self.note(table.id))
+        self.names.table(schema, name, args).inspect(|table| self.note(table.id))
     }
 
     fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction> {
-        let function = HostNames.function(schema, name, args)?;
+        let function = self.names.function(schema, name, args)?;
         self.note(function.id);
         self.calls_receipt.update(|calls| calls || name == receipt::RECEIPT.name);
         Some(function)
     }
 
     fn hides_column(&self, table: u32, place: usize) -> bool {
-        HostNames.hides_column(table, place)
+        self.names.hides_column(table, place)
     }
 
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
-        HostNames.view(schema, name)
+        self.names.view(schema, name)
     }
 }
 
@@ -175,9 +189,20 @@ pub struct SessionHost<'a> {
     /// The catalog at the position read, if the statement reads `pg_catalog`.
     pub catalog: &'a Catalog,
     pub budget: &'a Budget<'a>,
+    /// With the path in effect in `catalog`, once that is asked for.
+    pub names: OnceLock<HostNames>,
 }
 
 impl SessionHost<'_> {
+    fn path(&self) -> &SearchPath {
+        self.names().search_path()
+    }
+
+    /// The table that a function is given by name, in the catalog of the position read.
+    fn table_called<'c>(&self, catalog: &'c Catalog, name: &str) -> Result<Option<&'c Arc<Table>>> {
+        catalog.table_called(&self.job.path(catalog, self.today), name)
+    }
+
     fn listing(&self) -> Listing<'_> {
         let settings = &self.job.settings;
         let dump = if settings.allows_partial_dump { Dump::Partial } else { Dump::Whole };
@@ -185,7 +210,7 @@ impl SessionHost<'_> {
             catalog: self.catalog,
             today: self.today,
             role: self.job.caller.role,
-            path: SearchPath::PUBLIC,
+            path: self.path(),
             server: Some(self),
             dump: settings.is_dumping.then_some(dump),
         }
@@ -201,6 +226,7 @@ impl SessionHost<'_> {
             depend_on: &|rows| self.view.depend_on(rows.range()),
             today: self.today,
             role: job.caller.role,
+            search_path: &job.settings.search_path,
             context: job.context(),
             waits: &self.budget.log_waits,
             check: &interrupt::check,
@@ -227,7 +253,7 @@ impl SessionHost<'_> {
 
 impl Server for SessionHost<'_> {
     fn names(&self) -> &dyn Extensions {
-        &HostNames
+        self.names.get_or_init(|| HostNames(self.job.path(self.catalog, self.today)))
     }
 
     fn edition(&self) -> Result<Edition> {
@@ -259,7 +285,9 @@ impl Host for SessionHost<'_> {
             let (catalogs, check) = (&self.job.shared().catalogs, &interrupt::check);
             // Later reads, its own among them, come after the transaction. So do their batches.
             self.view.depend_on(keys_before(self.job.now.into()));
-            let rows = ReadLogRows { snapshot: &self.snapshot_of_records()?, catalogs, check };
+            let snapshot = &self.snapshot_of_records()?;
+            let path = &self.job.path(&*catalogs.definitions(snapshot)?, self.today);
+            let rows = ReadLogRows { snapshot, catalogs, path, check };
             return rows.rows(self.view.edition()?, id, args, bounds, emit);
         }
         if SystemNames::has(id) {

@@ -47,7 +47,7 @@ pub(super) fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<Repeat>>
 /// request or the table is missing.
 fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let catalog = host.job.shared().catalogs.definitions(host.view.snapshot())?;
-    let table = args[1].as_str().and_then(|name| catalog.table(name));
+    let table = host.table_called(&catalog, args[1].as_str().unwrap_or_default())?;
     let (Some(table), Some(Repeat { position: at, .. })) = (table, find(host, &args[0])?) else {
         return Ok(Value::Null);
     };

@@ -280,7 +280,9 @@ impl Session {
         then: Then,
     ) -> Result<RowStream> {
         let call = match outer.statement.parameters() {
-            [] => unprepared(self.shared(), sql)?,
+            [] => {
+                unprepared(self.shared(), sql, (self.caller().role, &self.settings().search_path))?
+            }
             types => {
                 let action = Action::Planned(self.shared().sources.get(sql, types)?);
                 let statement = Statement::new(action, types.to_vec(), Ok(None));

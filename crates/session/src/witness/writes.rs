@@ -1,8 +1,8 @@
 //! The records of writes. One is a read too, unless its committed versions show all that it learned.
 
-use daybook_catalog::ReadLogMode;
-use daybook_evidence::read_log::{Kind, may_quote_rows};
-use daybook_format::Position;
+use daybook_catalog::{ReadLogMode, SearchPath};
+use daybook_evidence::read_log::{Kind, may_quote_rows, meaning};
+use daybook_format::{Position, Space};
 use daybook_value::{SqlError, SqlState};
 use daybook_write::{Moved, Outcome, Plan};
 
@@ -14,6 +14,7 @@ use crate::statement::Action;
 #[derive(Clone, Copy)]
 pub struct Matched {
     pub rows: u64,
+    table: Space,
     is_of_own_schema: bool,
 }
 
@@ -23,6 +24,12 @@ pub fn is_read(plan: &Plan) -> bool {
     plan.columns().len() > plan.stamps().len()
         || !bound.relations.is_empty()
         || !bound.virtual_tables.is_empty()
+}
+
+/// Empty unless it writes the rows of one table.
+pub fn meaning_of_write(plan: &Plan, path: Option<&SearchPath>) -> String {
+    let read = plan.bound().relations.iter().map(|used| used.id);
+    plan.target().map(|target| meaning(read.chain([target.table.id]), path)).unwrap_or_default()
 }
 
 /// Whether an error of a running statement may be about a value, and not about its try or its role.
@@ -45,26 +52,30 @@ impl Job {
     ) -> Option<Matched> {
         let Action::Planned(source) = self.call.action() else { return None };
         let is_recorded = is_read(plan);
+        let record = |is_unexplained| {
+            self.witness_late_as(Some(at), is_unexplained, &meaning_of_write(plan, None))
+        };
         match done {
             // The transaction can go on to read those rows under other keys.
-            Ok(done) if done.moved == Moved::Others => self.witness_late(Some(at), true),
+            Ok(done) if done.moved == Moved::Others => record(true),
             Ok(done) if (done.moved == Moved::Own || skips_some(done)) && !is_recorded => {
-                self.witness_late(Some(at), is_of_own_schema);
+                record(is_of_own_schema);
             }
             Ok(done) if plan.counts_stored_rows() && !is_recorded => {
-                return done.count.map(|rows| Matched { rows, is_of_own_schema });
+                let table = plan.target()?.table.id;
+                return done.count.map(|rows| Matched { rows, table, is_of_own_schema });
             }
             // Its refusal is enough, if that will say which tables it used.
             Err(error) if !is_recorded && may_quote_rows(error.code.as_str()) => {
                 let is_of_rows = matches!(&error.code.as_str()[..2], "22" | "23");
                 let is_unclear = is_of_own_schema || fit_to_record(&source.sql) != *source.sql;
                 if is_unclear && (source.is_shared || is_of_rows && is_of_own_schema) {
-                    self.witness_late(Some(at), is_of_own_schema);
+                    record(is_of_own_schema);
                 }
             }
             // Its code does not say that it got as far as the rows, which a function can quote.
             Err(error) if !is_recorded && source.is_shared && may_be_of_value(error) => {
-                self.witness_late(Some(at), is_of_own_schema);
+                record(is_of_own_schema);
             }
             _ => {}
         }
@@ -72,11 +83,25 @@ impl Job {
     }
 
     pub fn witness_count(&self, matched: Matched, at: Option<Position>) {
-        self.witness_late(at, matched.is_of_own_schema);
+        self.witness_late_as(
+            at,
+            matched.is_of_own_schema,
+            &meaning([matched.table].into_iter(), None),
+        );
     }
 
     /// Records a read by a statement that has already run, so that it cannot wait for room.
     pub fn witness_late(&self, at: Option<Position>, is_unexplained: bool) {
+        self.witness_late_as(at, is_unexplained, "");
+    }
+
+    /// The same, with [`Asked::meaning`].
+    pub(super) fn witness_late_as(
+        &self,
+        at: Option<Position>,
+        is_unexplained: bool,
+        meaning: &str,
+    ) {
         let (caller, Action::Planned(source)) = (&*self.caller, self.call.action()) else { return };
         let mode = caller.local_read_log_mode();
         if mode != ReadLogMode::Off {
@@ -84,7 +109,7 @@ impl Job {
             let sql =
                 if source.is_shared { (&*source.sql).into() } else { fit_to_record(&source.sql) };
             let kind = if is_unexplained { Kind::UnexplainedRead } else { Kind::Read };
-            let asked = Asked { sql: &sql, ..self.call.asking(source) };
+            let asked = Asked { sql: &sql, meaning, ..self.call.asking(source) };
             self.with_record(asked, (kind, at), |record| caller.add_record(record, mode));
         }
     }

@@ -26,7 +26,7 @@ fn random_change(rng: &mut StdRng) -> String {
 }
 
 fn by_name(catalog: &Catalog) -> Vec<Option<&daybook_catalog::Relation>> {
-    (0..5).map(|number| catalog.relation(&format!("t{number}"))).collect()
+    (0..5).map(|number| catalog.relation_in("public", &format!("t{number}"))).collect()
 }
 
 #[tokio::test]
