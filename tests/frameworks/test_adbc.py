@@ -34,4 +34,5 @@ def tour(url: str) -> list[object]:
 
 def test_it_gets_what_postgresql_gives(url: str) -> None:
     with servers.postgres() as postgres:
-        assert tour(url) == tour(postgres)
+        psql(postgres, "CREATE DATABASE daybook")
+        assert tour(url) == tour(f"{postgres} dbname=daybook")

@@ -49,6 +49,7 @@ pub use schema::{PUBLIC, SYSTEM_SCHEMAS, Schema};
 pub use secret::{ClusterKey, Verifier};
 pub use sequence::{Identity, Sequence};
 pub use table::{
-    Action, Check, Column, Constraint, EarlierType, ForeignKey, Index, Table, Timing, UniqueKey,
+    Action, Check, Column, Constraint, EarlierType, ForeignKey, Index, IndexNotes, Table, Timing,
+    UniqueKey,
 };
 pub use view::{Source, View, ViewColumn};

@@ -40,6 +40,8 @@ pub struct Sequence {
     pub restart: Option<i64>,
     /// The table and the cell of the column that it is dropped with.
     pub owned_by: Option<(Space, u16)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub comment: Option<String>,
 }
 
 impl Table {

@@ -31,6 +31,8 @@ pub struct Table {
     pub key: Vec<usize>,
     /// The name of the constraint that `key` stands for.
     pub key_name: String,
+    #[serde(default, skip_serializing_if = "IndexNotes::is_empty")]
+    pub key_notes: IndexNotes,
     pub indexes: Vec<Index>,
     /// In order of name, which is the order of testing.
     pub checks: Vec<Check>,
@@ -55,6 +57,8 @@ pub struct Column {
     /// The name of the identity's sequence. Releases before 0.3.0 stored none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sequence: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sequence_comment: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub comment: Option<String>,
     /// The cell of a row written before the column was added, in the column's first type.
@@ -101,6 +105,26 @@ pub struct Index {
     /// How many statements have taken up its unfinished build again.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub resumed: u32,
+    #[serde(default, skip_serializing_if = "IndexNotes::is_empty")]
+    pub notes: IndexNotes,
+}
+
+/// What is kept of an index or a key only to be shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexNotes {
+    /// The cells of the columns after `INCLUDE`. No entry holds them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub included: Vec<u16>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub comment: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub constraint_comment: Option<String>,
+}
+
+impl IndexNotes {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 fn is_zero(count: &u32) -> bool {
@@ -137,6 +161,8 @@ pub struct Check {
     /// It was added `NOT VALID`, so rows from before then may break it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub not_valid: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub comment: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +180,18 @@ pub struct ForeignKey {
     pub on_update: Action,
     #[serde(default, skip_serializing_if = "Timing::is_fixed")]
     pub timing: Timing,
+    /// Positions in `columns`, in the order in which they were declared, if that is another.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub declared: Vec<usize>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub comment: Option<String>,
+}
+
+impl ForeignKey {
+    /// Puts its own places, or its parent's, in the order declared.
+    pub fn as_declared(&self, places: &[usize]) -> Vec<usize> {
+        (0..places.len()).map(|at| places[*self.declared.get(at).unwrap_or(&at)]).collect()
+    }
 }
 
 /// When a foreign key is tested.
@@ -196,6 +234,7 @@ impl Column {
             default_reading: Reading::First,
             identity: None,
             sequence: None,
+            sequence_comment: None,
             comment: None,
             missing: None,
             widened_rows: false,
@@ -216,6 +255,7 @@ impl Table {
             width: 0,
             key: Vec::new(),
             key_name: String::new(),
+            key_notes: IndexNotes::default(),
             indexes: Vec::new(),
             checks: Vec::new(),
             foreign_keys: Vec::new(),

@@ -45,12 +45,16 @@ pub struct View {
     /// That definition's sources. What was gained after them is judged by the digests alone.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_sources: Vec<Source>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub comment: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ViewColumn {
     pub name: String,
     pub ty: Type,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub comment: Option<String>,
 }
 
 /// A table or view as a view first saw it. Later renames and new columns do not reach the view.

@@ -3,7 +3,7 @@
 use daybook_catalog::Relation;
 
 use crate::Listing;
-use crate::objects::{Oid, attnum, class, oid_of};
+use crate::objects::{Constraint, Oid, attnum, class, index_oid, indexes, oid_of};
 
 pub struct Comment<'a> {
     pub class: Oid,
@@ -14,14 +14,40 @@ pub struct Comment<'a> {
 }
 
 /// Those on a relation and on its parts.
-fn comments<'a>(relation: &'a Relation) -> Vec<Comment<'a>> {
+fn comments<'a>(listing: Listing<'a>, relation: &'a Relation) -> Vec<Comment<'a>> {
     let (own, mut all) = (oid_of(relation.id()), Vec::new());
     let mut add = |class, oid, column, text: &'a Option<String>| {
         all.extend(text.as_deref().map(|text| Comment { class, oid, column, text }));
     };
-    if let Relation::Table(table) = relation {
-        add(class::RELATION, own, 0, &table.comment);
-        table.columns.iter().for_each(|it| add(class::RELATION, own, attnum(it), &it.comment));
+    match relation {
+        Relation::Sequence(unused) => add(class::RELATION, own, 0, &unused.comment),
+        Relation::View(view) => {
+            add(class::RELATION, own, 0, &view.comment);
+            (1..)
+                .zip(&view.columns)
+                .for_each(|(at, it)| add(class::RELATION, own, at, &it.comment));
+        }
+        Relation::Table(table) => {
+            add(class::RELATION, own, 0, &table.comment);
+            for column in &table.columns {
+                add(class::RELATION, own, attnum(column), &column.comment);
+                if let Some(identity) = column.identity {
+                    add(class::RELATION, oid_of(identity.counter), 0, &column.sequence_comment);
+                }
+            }
+            let notes = |space| table.index(space).map_or(&table.key_notes, |index| &index.notes);
+            for space in indexes(table).map(|index| index.space) {
+                add(class::RELATION, index_oid(table.id, space), 0, &notes(space).comment);
+            }
+            for (oid, constraint) in listing.constraints(table) {
+                let text = match constraint {
+                    Constraint::Key(index) => &notes(index.space).constraint_comment,
+                    Constraint::Check(check) => &check.comment,
+                    Constraint::Foreign(foreign) => &foreign.comment,
+                };
+                add(class::CONSTRAINT, oid, 0, text);
+            }
+        }
     }
     all
 }
@@ -31,11 +57,11 @@ impl<'a> Listing<'a> {
         let on_schemas = self.namespaces().filter_map(|it| {
             Some(Comment { class: class::NAMESPACE, oid: it.oid, column: 0, text: it.comment()? })
         });
-        self.relations().flat_map(comments).chain(on_schemas)
+        self.relations().flat_map(move |it| comments(self, it)).chain(on_schemas)
     }
 
     /// Some that include all of this object's.
     pub(crate) fn comments_near(self, oid: Oid) -> Vec<Comment<'a>> {
-        self.holder(oid).map_or_else(|| self.comments().collect(), comments)
+        self.holder(oid).map_or_else(|| self.comments().collect(), |it| comments(self, it))
     }
 }

@@ -5,7 +5,7 @@ use daybook_catalog::{Action, Column, Constraint as KeyKind, Index, Table, Timin
 use daybook_query::{Portable, shown_definition};
 use daybook_value::{Result, SqlError, Type, quote_identifier};
 
-use crate::objects::Constraint;
+use crate::objects::{Constraint, included};
 use crate::{Listing, Sequence};
 
 fn column_list(table: &Table, places: &[usize]) -> String {
@@ -20,6 +20,13 @@ fn indexed_columns(table: &Table, index: &Index) -> String {
         format!("{}{class}{order}", quote_identifier(&table.columns[*place].name))
     };
     index.columns.iter().enumerate().map(column).collect::<Vec<_>>().join(", ")
+}
+
+fn include_clause(table: &Table, index: &Index) -> String {
+    match &included(table, index)[..] {
+        [] => String::new(),
+        places => format!(" INCLUDE ({})", column_list(table, places)),
+    }
 }
 
 impl<'a> Listing<'a> {
@@ -64,7 +71,7 @@ pub fn default(listing: Listing, table: &Table, column: &Column) -> Result<Strin
 /// Only the pretty form may leave out the schema.
 pub fn index(listing: Listing, table: &Table, index: &Index, is_pretty: bool) -> String {
     format!(
-        "CREATE {}INDEX {} ON {} USING btree ({})",
+        "CREATE {}INDEX {} ON {} USING btree ({}){}",
         if index.unique { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
         match is_pretty {
@@ -72,6 +79,7 @@ pub fn index(listing: Listing, table: &Table, index: &Index, is_pretty: bool) ->
             false => table.qualified_name().quoted(),
         },
         indexed_columns(table, index),
+        include_clause(table, index),
     )
 }
 
@@ -94,7 +102,11 @@ pub fn constraint(
         Constraint::Key(index) => {
             let is_primary = index.constraint == Some(KeyKind::PrimaryKey);
             let kind = if is_primary { "PRIMARY KEY" } else { "UNIQUE" };
-            format!("{kind} ({})", column_list(table, &index.columns))
+            format!(
+                "{kind} ({}){}",
+                column_list(table, &index.columns),
+                include_clause(table, index)
+            )
         }
         Constraint::Check(check) => {
             let test = expression(listing, table, &check.expression, Type::Bool, &check.zone)?;
@@ -108,9 +120,9 @@ pub fn constraint(
             };
             format!(
                 "FOREIGN KEY ({}) REFERENCES {}({}){}{}",
-                column_list(table, &foreign.columns),
+                column_list(table, &foreign.as_declared(&foreign.columns)),
                 listing.spelling(&parent.schema, &parent.name),
-                column_list(parent, places),
+                column_list(parent, &places),
                 on("UPDATE", foreign.on_update),
                 on("DELETE", foreign.on_delete),
             )

@@ -1,13 +1,14 @@
 //! The functions that describe the catalog. All give NULL for a NULL argument, and for an object
 //! that the role does not see.
 
-use daybook_catalog::QualifiedName;
+use daybook_catalog::{Privileges, QualifiedName, spaces};
 use daybook_value::Type::{
     Bool, Char, Int4, Int8, Name, Oid, RegClass, RegNamespace, RegType, Text, Unknown,
 };
 use daybook_value::{Result, Type, Value, quote_identifier};
 
 use crate::comments::Comment;
+use crate::objects::all_places;
 use crate::privileges::{default_acl, has_schema_privilege, has_table_privilege};
 use crate::{Listing, Sequence, definitions};
 
@@ -105,8 +106,12 @@ pub static FUNCTIONS: &[Function] = &[
     function("pg_relation_size", &[RegClass], Int8, NULL),
     function("pg_database_size", &[Unknown], Int8, NULL),
     function("has_database_privilege", &[Unknown, Text], Bool, |listing, args| {
-        let is_connect = text(&args[1]).eq_ignore_ascii_case("connect");
-        Ok((is_connect || listing.today.is_superuser(listing.role)).into())
+        let is_held = |name: &str| match name.trim().to_ascii_lowercase().as_str() {
+            "connect" => true,
+            "create" => listing.today.holds(listing.role, spaces::DATABASE, Privileges::CREATE),
+            _ => listing.today.is_superuser(listing.role),
+        };
+        Ok(text(&args[1]).split(',').any(is_held).into())
     }),
     function("pg_has_role", &[Name, Text], Bool, |listing, args| {
         let role = listing.today.role_named(text(&args[0]));
@@ -159,7 +164,8 @@ fn index_definition(listing: Listing, args: &[Value]) -> Result<Value> {
         0 => definitions::index(listing, table, &index, args.get(2).is_some_and(Value::is_true))
             .into(),
         number => {
-            let place = usize::try_from(number - 1).ok().and_then(|at| index.columns.get(at));
+            let places = all_places(table, &index);
+            let place = usize::try_from(number - 1).ok().and_then(|at| places.get(at));
             let name = place.map(|&place| quote_identifier(&table.columns[place].name));
             Value::text(name.unwrap_or_default())
         }

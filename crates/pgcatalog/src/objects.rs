@@ -74,8 +74,20 @@ pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
         unfinished_at: None,
         covers_past: true,
         resumed: 0,
+        notes: table.key_notes.clone(),
     });
     key.map(Cow::Owned).into_iter().chain(table.indexes.iter().map(Cow::Borrowed))
+}
+
+/// The places of the columns after `INCLUDE`.
+pub fn included(table: &Table, index: &Index) -> Vec<usize> {
+    let place = |cell: &u16| table.columns.iter().position(|column| column.cell == *cell);
+    index.notes.included.iter().filter_map(place).collect()
+}
+
+/// Those of its key, and then those.
+pub fn all_places(table: &Table, index: &Index) -> Vec<usize> {
+    [index.columns.clone(), included(table, index)].concat()
 }
 
 pub enum Constraint<'a> {
@@ -167,9 +179,9 @@ impl<'a> Listing<'a> {
     }
 
     /// The table that a foreign key points at, and the places of its columns there.
-    pub(crate) fn parent(self, foreign: &ForeignKey) -> Option<(&'a Table, &'a [usize])> {
+    pub(crate) fn parent(self, foreign: &ForeignKey) -> Option<(&'a Table, Vec<usize>)> {
         let parent = self.catalog.table_by_id(foreign.parent)?;
-        Some((parent, parent.places_of(foreign.parent_key)?))
+        Some((parent, foreign.as_declared(parent.places_of(foreign.parent_key)?)))
     }
 
     /// Whether the role may know what `other` is granted: it is a superuser, or has those grants.

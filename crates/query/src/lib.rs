@@ -47,7 +47,7 @@ pub use history::{Cut, HistoryUses};
 pub use host::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
 pub use limits::Limits;
 pub use parse::{
-    Carried, Parsed, ReadClause, ReadPoint, identifier, parse, parse_expr, parse_query,
+    Carried, Parsed, ReadClause, ReadPoint, Tuning, identifier, parse, parse_expr, parse_query,
     parse_tokens, tokenize,
 };
 pub use scratch::{Scratch, ScratchLimits};

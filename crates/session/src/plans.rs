@@ -6,7 +6,9 @@ use daybook_catalog::{Catalog, SearchPath};
 use daybook_evidence::read_log::meaning;
 use daybook_format::Position;
 use daybook_memory::Account;
-use daybook_query::{Binder, Bound, Limits, OutputColumn, Parsed, ReadClause, ReadPoint, ast};
+use daybook_query::{
+    Binder, Bound, Carried, Limits, OutputColumn, Parsed, ReadClause, ReadPoint, ast,
+};
 use daybook_value::{Result, SqlError, Type, Value};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -36,6 +38,8 @@ pub struct Source {
     pub shape: OnceLock<Fingerprint>,
     pub is_write: bool,
     is_insert: bool,
+    /// It is `SET CONSTRAINTS`, which counts as a write since it may test earlier ones.
+    pub sets_constraints: bool,
     /// It is a query with `FOR UPDATE`.
     pub locks_rows: bool,
     pub is_shared: bool,
@@ -178,6 +182,7 @@ impl Source {
             shape: OnceLock::new(),
             is_write: daybook_write::is_write(&statement),
             is_insert: daybook_write::is_insert(&statement),
+            sets_constraints: Carried::of(&statement).is_some_and(|it| it.tag == "SET CONSTRAINTS"),
             is_shared,
             declared,
             has_given_types,

@@ -59,10 +59,12 @@ pub(crate) fn wrong_kind(name: &str, wanted: &str) -> SqlError {
 }
 
 pub(crate) fn place(table: &Table, name: &str) -> Result<usize> {
-    table.place(name).ok_or_else(|| {
-        let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
-        SqlError::new(SqlState::UNDEFINED_COLUMN, message)
-    })
+    table.place(name).ok_or_else(|| no_column(&table.name, name))
+}
+
+pub(crate) fn no_column(relation: &str, name: &str) -> SqlError {
+    let message = format!("column \"{name}\" of relation \"{relation}\" does not exist");
+    SqlError::new(SqlState::UNDEFINED_COLUMN, message)
 }
 
 /// The places of a list of columns, none of which may come twice.

@@ -10,7 +10,7 @@ use super::types::{DEFAULT_OPCLASS, collation, storage};
 use super::{Declaration, Row, Rows, array, row, rows};
 use crate::definitions::{self, action};
 use crate::objects::{
-    Constraint, Oid, attnum, class, has_default, index_oid, indexes, oid_of, role_oid,
+    Constraint, Oid, all_places, attnum, class, has_default, index_oid, indexes, oid_of, role_oid,
 };
 use crate::sequences::sequences;
 use crate::{Listing, Sequence};
@@ -26,7 +26,7 @@ pub(super) const TABLES: &[Declaration] = &[
             relhasrules bool = f, relhastriggers bool, relhassubclass bool = f,
             relrowsecurity bool = f, relforcerowsecurity bool = f, relispopulated bool = t,
             relreplident char = d, relispartition bool = f, relacl text[],
-            reloptions text[] = null, relpartbound text = null; relallvisible int4 = 0,
+            reloptions text[], relpartbound text = null; relallvisible int4 = 0,
             relfrozenxid oid = 0, relminmxid oid = 0",
         rows: |listing| rows(listing.relations().flat_map(move |it| classes(listing, it))),
     },
@@ -104,23 +104,35 @@ fn classes(listing: Listing, relation: &Relation) -> Vec<Row> {
             let (width, checks) = (i64::from(table.width), table.checks.len() as i64);
             let is_indexed = indexes(table).next().is_some();
             // psql looks for foreign keys, in either direction, only where there may be triggers.
-            let own = row![0, is_indexed, "r", width, checks, true, listing.acl(id)];
+            let own = row![0, is_indexed, "r", width, checks, true, listing.acl(id), Value::Null];
             all.push(class(oid_of(id), &table.name, own));
             all.extend(indexes(table).map(|index| {
-                let own =
-                    row![BTREE, false, "i", index.columns.len() as i64, 0, false, Value::Null];
+                let own = row![
+                    BTREE,
+                    false,
+                    "i",
+                    all_places(table, &index).len() as i64,
+                    0,
+                    false,
+                    Value::Null,
+                    Value::Null
+                ];
                 class(index_oid(id, index.space), &index.name, own)
             }));
         }
         Relation::View(view) => {
-            let own = row![0, false, "v", view.columns.len() as i64, 0, false, listing.acl(id)];
+            let (width, acl) = (view.columns.len() as i64, listing.acl(id));
+            // Every view is one here. PostgreSQL must be told, if others are to read it.
+            let is_barrier = listing.dump.is_some() && !acl.is_null();
+            let options = is_barrier.then(|| array(["security_barrier=true"]));
+            let own = row![0, false, "v", width, 0, false, acl, options];
             all.push(class(oid_of(id), &view.name, own));
         }
         Relation::Sequence(_) => {}
     }
     all.extend(sequences(relation).into_iter().map(|it| {
         let acl = it.identity.filter(|it| it.is_serial).map(|_| listing.serial_acl(id));
-        class(it.oid, &it.name, row![0, false, "S", 3, 0, false, acl])
+        class(it.oid, &it.name, row![0, false, "S", 3, 0, false, acl, Value::Null])
     }));
     all
 }
@@ -144,7 +156,8 @@ fn attributes(relation: &Relation) -> Vec<Row> {
             }
             for index in indexes(table) {
                 let oid = index_oid(table.id, index.space);
-                let columns = (0..).zip(index.columns.iter().map(|&place| &table.columns[place]));
+                let columns = (0..)
+                    .zip(all_places(table, &index).into_iter().map(|place| &table.columns[place]));
                 rows.extend(columns.map(|(cell, c)| bare(oid, (cell, &c.name, c.ty))));
             }
             rows
@@ -209,12 +222,12 @@ fn index_row(table: &Table, index: &Index) -> Row {
     row![
         index_oid(table.id, index.space),
         oid_of(table.id),
-        places().len() as i64,
+        all_places(table, index).len() as i64,
         places().len() as i64,
         index.unique,
         index.constraint == Some(KeyKind::PrimaryKey),
         index.valid,
-        attnums(table, &index.columns),
+        attnums(table, &all_places(table, index)),
         array(places().map(|&place| collation(table.columns[place].ty))),
         array(places().map(|_| DEFAULT_OPCLASS)),
         array(places().map(|place| if index.descending.contains(place) { DESCENDING } else { 0 })),
@@ -238,10 +251,17 @@ fn constraint_row(listing: Listing, table: &Table, (oid, constraint): (Oid, Cons
         }
         Constraint::Foreign(key) => {
             let index = index_oid(key.parent, key.parent_key);
-            let target = listing.parent(key).map(|(parent, places)| attnums(parent, places));
+            let target = listing.parent(key).map(|(parent, places)| attnums(parent, &places));
             let (on_update, on_delete) = (action(key.on_update).0, action(key.on_delete).0);
             (
-                row![&*key.name, namespace, "f", index, attnums(table, &key.columns), Value::Null],
+                row![
+                    &*key.name,
+                    namespace,
+                    "f",
+                    index,
+                    attnums(table, &key.as_declared(&key.columns)),
+                    Value::Null
+                ],
                 row![oid_of(key.parent), on_update, on_delete, "s", target],
             )
         }

@@ -6,9 +6,11 @@ use sqlparser::ast;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+use super::Tuning;
 use super::respell::{is_word, starts_with};
 
-const TAGS: [&str; 6] = [
+const TAGS: [&str; 7] = [
+    "COMMENT ON",
     "ALTER SCHEMA",
     "ALTER VIEW",
     "CREATE SCHEMA",
@@ -26,7 +28,9 @@ pub struct Carried<'a> {
 pub(super) fn wrap(tokens: &mut Vec<TokenWithSpan>) {
     let opens = |tag: &&str| tokens.len() > 2 && starts_with(tokens, tag);
     let is_lacking = |tag: &&str| match *tag {
-        "ALTER TABLE" => alters_identity(tokens) || sets_schema(tokens),
+        "ALTER TABLE" => {
+            alters_identity(tokens) || Tuning::of(&tokens[2..]).is_some() || sets_schema(tokens)
+        }
         "ALTER VIEW" => sets_schema(tokens),
         _ => true,
     };
@@ -34,6 +38,12 @@ pub(super) fn wrap(tokens: &mut Vec<TokenWithSpan>) {
     let spelt = |token: &TokenWithSpan| match &token.token {
         Token::Word(word) if word.quote_style.is_some() => {
             format!("\"{}\"", word.value.replace('"', "\"\""))
+        }
+        Token::SingleQuotedString(text)
+        | Token::EscapedStringLiteral(text)
+        | Token::UnicodeStringLiteral(text)
+        | Token::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
+            format!("'{}'", text.replace('\'', "''"))
         }
         other => other.to_string(),
     };
@@ -76,6 +86,11 @@ impl<'a> Carried<'a> {
     pub fn sets_schema(&self) -> bool {
         matches!(self.tag, "ALTER TABLE" | "ALTER VIEW" | "ALTER SEQUENCE")
             && super::only_statement(self.rest).is_ok_and(|tokens| sets_schema(&tokens))
+    }
+
+    pub fn tuning(&self) -> Option<Tuning> {
+        let rest = (self.tag == "ALTER TABLE").then_some(self.rest)?;
+        Tuning::of(&super::only_statement(rest).ok()?)
     }
 
     /// Reads all that follows the statement's first two words.

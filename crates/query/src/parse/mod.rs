@@ -10,6 +10,7 @@ mod read_clause;
 mod respell;
 mod shape;
 mod tokens;
+mod tuning;
 
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
@@ -20,6 +21,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 pub use carried::Carried;
 pub use read_clause::{ReadClause, ReadPoint};
+pub use tuning::Tuning;
 
 use crate::limits::{MAX_CHAIN, MAX_NESTING, MAX_STATEMENT_BYTES};
 
@@ -91,7 +93,8 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     respell::not_exists(&mut tokens);
     respell::refuse_unicode_names(&tokens)?;
     respell::select_before_conflict(&mut tokens);
-    respell::refuse_other_comments(&tokens)?;
+    respell::random_uuids(&mut tokens);
+    tuning::drop_options(&mut tokens);
     respell::refuse_dropped_words(&tokens)?;
     respell::refuse_dropped_interval(&tokens)?;
     respell::refuse_key_locks(&tokens)?;

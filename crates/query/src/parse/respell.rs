@@ -273,18 +273,21 @@ pub(super) fn refuse_dropped_interval(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
-/// The parser knows only some of the objects that PostgreSQL comments on.
-pub(super) fn refuse_other_comments(tokens: &[TokenWithSpan]) -> Result<()> {
-    match tokens {
-        [verb, on, kind, ..]
-            if is_word(verb, "comment")
-                && is_word(on, "on")
-                && !(is_word(kind, "table") || is_word(kind, "column")) =>
+/// Gives the extensions' random UUIDs the built-in's name in a table's definition, so that it
+/// needs no extension wherever it is restored.
+pub(super) fn random_uuids(tokens: &mut Vec<TokenWithSpan>) {
+    if !(starts_with(tokens, "create table") || starts_with(tokens, "alter table")) {
+        return;
+    }
+    for token in std::mem::take(tokens) {
+        tokens.push(token);
+        if let [before @ .., name, open, close] = &tokens[..]
+            && (&open.token, &close.token) == (&Token::LParen, &Token::RParen)
+            && matches!(&name.token, Token::Word(it) if ["gen_random_uuid", "uuid_generate_v4"].contains(&&*it.value))
         {
-            let kind = kind.to_string().to_uppercase();
-            Err(SqlError::unsupported(format_args!("COMMENT ON {kind}"))
-                .with_hint("Tables and columns take comments. pg_dump has --no-comments."))
+            let is_qualified = matches!(before, [.., _, period] if period.token == Token::Period);
+            let name = before.len() - if is_qualified { 2 } else { 0 }..=before.len();
+            tokens.splice(name, [TokenWithSpan::wrap(Token::make_word("gen_random_uuid", None))]);
         }
-        _ => Ok(()),
     }
 }

@@ -61,9 +61,11 @@ impl Database {
                     let mut binder = Binder::new(&self.catalog, &NoExtensions, Vec::new());
                     let plan = binder.query(&create.query).unwrap();
                     let columns = plan.columns().iter().cloned();
-                    let columns =
-                        columns.map(|it| ViewColumn { name: it.name, ty: it.ty }).collect();
+                    let columns = columns
+                        .map(|it| ViewColumn { name: it.name, ty: it.ty, comment: None })
+                        .collect();
                     self.catalog.put_relation(View {
+                        comment: None,
                         schema: daybook_catalog::PUBLIC.into(),
                         path: Default::default(),
                         id,
@@ -130,6 +132,7 @@ impl Database {
                 .unwrap(),
         );
         table.indexes.push(Index {
+            notes: Default::default(),
             space: self.catalog.new_space(),
             name: create.name.as_ref().unwrap().to_string(),
             columns: create

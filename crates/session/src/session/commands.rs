@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
-use daybook_query::ReadPoint;
+use daybook_query::{Carried, ReadPoint};
 use daybook_value::{Result, SqlError, SqlState, Type};
+use daybook_write::DeferredModes;
 
 use super::{Freshness, Session, Then, TransactionStatus};
 use crate::errors::needs_block;
@@ -13,6 +14,7 @@ use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::syntax::Command;
 use crate::table_lock::{LockMode, TableLock};
+use crate::transaction::Work;
 use crate::{Call, Column, Outcome, Reply};
 
 impl Session {
@@ -132,6 +134,29 @@ impl Session {
             Some(_) => checked?,
         };
         Ok(Outcome::of("LOCK TABLE"))
+    }
+
+    /// Whether the transaction has been read-only throughout, and will stay so.
+    pub(super) fn never_writes(&self) -> bool {
+        self.settings().is_read_only()
+            && self.scopes.nesting.read_only_from <= Some(0)
+            && !self.work.as_ref().is_some_and(Work::tried_to_write)
+    }
+
+    /// All that `SET CONSTRAINTS` has to do in such a transaction.
+    pub(super) async fn check_constraint_names(&mut self, call: &Call) -> Result<Outcome> {
+        let Action::Planned(source) = call.action() else { unreachable!("it is no command") };
+        let (source, role) = (Arc::clone(source), self.caller().role);
+        let path = self.settings().search_path.clone();
+        let check = move |catalog: &Arc<Catalog>, today: &Catalog| {
+            let parsed = daybook_query::parse(&source.sql)?;
+            let statement = Carried::of(&parsed[0].statement).expect("it sets constraints");
+            let path = path.in_effect(role, catalog, today);
+            DeferredModes::default().after(&statement, catalog, (role, &path)).map(drop)
+        };
+        let today = self.catalog(false).await?;
+        self.or_in_transaction(check(&today, &today), check, (call.memory_bytes(), false)).await?;
+        Ok(Outcome::of("SET CONSTRAINTS"))
     }
 
     /// The columns that a command gives.

@@ -305,6 +305,10 @@ impl Session {
         self.resume()?;
         self.caller().check_canceled()?;
         self.has_queried = true;
+        let sets_constraints = matches!(call.action(), Action::Planned(it) if it.sets_constraints);
+        if sets_constraints && self.never_writes() {
+            return Box::pin(self.check_constraint_names(&call)).await.map(Reply::Done);
+        }
         self.usage.note_statement(call.is_write());
         let point = self.read_point(&call)?;
         let is_last = then == Then::Sync && self.status == TransactionStatus::Idle;
@@ -328,7 +332,7 @@ impl Session {
         if is_past && call.is_insert_with_clause() {
             return Box::pin(self.insert_from_past(call, point, (is_alone, is_last))).await;
         }
-        if call.is_write() || call.locks_rows() {
+        if (call.is_write() || call.locks_rows()) && (is_past || !sets_constraints) {
             self.check_writable(is_past)?;
         }
         if !call.is_write() && !call.locks_rows() && (is_alone || is_past) {

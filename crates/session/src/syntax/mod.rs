@@ -90,7 +90,6 @@ pub fn refusal(sql: &str) -> SqlError {
         }
         "DATABASE" => "A cluster has one database. `daybook up` starts another cluster.",
 
-        "EXTENSION" => "There are none. gen_random_uuid() is built in.",
         "DO" | "FUNCTION" | "PROCEDURE" | "TRIGGER" => {
             "Send the statements from the application. history() shows every change."
         }

@@ -1,6 +1,6 @@
 //! `ALTER TABLE`: its operations, one after another.
 
-use daybook_catalog::{Relation, Table};
+use daybook_catalog::{Index, Relation, Table};
 use daybook_format::Space;
 use daybook_query::identifier;
 use daybook_value::{Result, SqlError};
@@ -168,18 +168,20 @@ impl Editor<'_, '_> {
 
     fn drop_column(&mut self, id: Space, place: usize, cascade: bool) -> Result<()> {
         let table = self.table(id);
-        if table.key.contains(&place) {
+        let (cell, name) = (table.columns[place].cell, &table.columns[place].name);
+        if table.key.contains(&place) || table.key_notes.included.contains(&cell) {
             return Err(key_is_fixed("dropping a column of the primary key"));
         }
-        let (cell, name) = (table.columns[place].cell, &table.columns[place].name);
         let change = format!("drop column {name} of table {}", table.name);
-        for index in table.indexes.iter().filter(|index| index.columns.contains(&place)) {
+        let has_it = |it: &Index| it.columns.contains(&place) || it.notes.included.contains(&cell);
+        for index in table.indexes.iter().filter(|index| has_it(index)) {
             self.drop_references(|foreign| foreign.parent_key == index.space, &change, cascade)?;
         }
         self.drop_views(self.views_using(id, cell), &change, cascade)?;
         let mut table = self.table(id);
         let reading = self.checks_reading(&table, place)?;
         table.checks.retain(|check| !reading.contains(check));
+        table.indexes.retain(|index| !has_it(index));
         table.remove_column(place);
         self.catalog.put_relation(table);
         self.drop_disowned_sequences();

@@ -54,9 +54,9 @@ impl Editor<'_, '_> {
                 include,
                 index_options,
                 characteristics,
-            }) if include.is_empty() && index_options.is_empty() => {
+            }) if index_options.is_empty() => {
                 check_immediate(characteristics.as_ref())?;
-                self.add_key(id, Constraint::PrimaryKey, name.as_ref(), columns)
+                self.add_key(id, Constraint::PrimaryKey, name.as_ref(), columns, include)
             }
             TableConstraint::Unique(ast::UniqueConstraint {
                 name,
@@ -68,9 +68,9 @@ impl Editor<'_, '_> {
                 index_options,
                 characteristics,
                 nulls_distinct: ast::NullsDistinctOption::None | ast::NullsDistinctOption::Distinct,
-            }) if include.is_empty() && index_options.is_empty() => {
+            }) if index_options.is_empty() => {
                 check_immediate(characteristics.as_ref())?;
-                self.add_key(id, Constraint::Unique, name.as_ref(), columns)
+                self.add_key(id, Constraint::Unique, name.as_ref(), columns, include)
             }
             TableConstraint::Check(check) => self.add_check(id, check, false),
             TableConstraint::ForeignKey(foreign) => self.add_foreign_key(id, foreign, false),
@@ -84,10 +84,14 @@ impl Editor<'_, '_> {
         kind: Constraint,
         name: Option<&ast::Ident>,
         columns: &[ast::IndexColumn],
+        include: &[ast::Ident],
     ) -> Result<()> {
         let mut table = self.table(id);
-        let mut wanted =
-            Wanted { unique: true, constraint: Some(kind), ..Wanted::over(&table, columns)? };
+        let mut wanted = Wanted {
+            unique: true,
+            constraint: Some(kind),
+            ..Wanted::over(&table, columns, include)?
+        };
 
         // The same statement again finishes a build that was interrupted.
         let is_same = |index: &&Index| {
@@ -120,6 +124,10 @@ impl Editor<'_, '_> {
         }
         if is_primary && self.is_new(id) {
             refuse_if(!wanted.descending.is_empty(), "DESC in a primary key")?;
+            if !include.is_empty() {
+                self.require_schemas()?;
+            }
+            table.key_notes.included = wanted.included;
             (table.key, table.key_name) = (wanted.columns, name);
             self.catalog.put_relation(table);
             return Ok(());
@@ -151,6 +159,7 @@ impl Editor<'_, '_> {
             zone: self.zone(),
             reading: Reading::LATEST,
             not_valid,
+            comment: None,
         };
         let read = bind_check(&self.catalog, self.run.extensions, &table, &check)?.places;
         let named_after = if read.len() == 1 { &read[..] } else { &[] };
@@ -225,6 +234,11 @@ impl Editor<'_, '_> {
         let own = names::places(&table, columns.iter().map(identifier))?;
         let referred = names::places(parent, referred_columns.iter().map(identifier))?;
         let (space, columns) = pair_up(&table, &own, parent, &referred)?;
+        let position = |place| columns.iter().position(|it| it == place);
+        let mut declared = Vec::from_iter(own.iter().filter_map(position));
+        if declared.is_sorted() || !self.has_schemas()? {
+            declared.clear();
+        }
         let foreign = ForeignKey {
             name: constraint_name(&table, name.as_ref(), &own, "fkey")?,
             columns,
@@ -234,6 +248,8 @@ impl Editor<'_, '_> {
             on_delete: action(*on_delete)?,
             on_update: action(*on_update)?,
             timing,
+            declared,
+            comment: None,
         };
         if !self.is_new(id) && !not_valid {
             self.validate_foreign_key(&table, &foreign)?;

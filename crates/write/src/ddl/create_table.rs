@@ -35,16 +35,11 @@ fn check_clauses(create: &ast::CreateTable) -> Result<()> {
         return Err(SqlError::unsupported("CREATE TABLE ... AS")
             .with_hint("Create the table, then use INSERT ... SELECT."));
     }
-    let mut plain = CreateTableBuilder::new(create.name.clone())
+    let plain = CreateTableBuilder::new(create.name.clone())
         .if_not_exists(create.if_not_exists)
         .columns(create.columns.clone())
         .constraints(create.constraints.clone())
         .build();
-    // Rows are always packed with no room between them, so this one option is met.
-    let options = create.table_options.to_string().replace('\'', "");
-    if options.eq_ignore_ascii_case("WITH (fillfactor = 100)") {
-        plain.table_options.clone_from(&create.table_options);
-    }
     refuse_if(plain != *create, "a clause of CREATE TABLE besides columns and constraints")?;
     refuse_if(create.columns.is_empty(), "a table without columns")
 }

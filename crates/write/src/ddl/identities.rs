@@ -58,7 +58,9 @@ impl Editor<'_, '_> {
                 (identity.counter, identity.restart) = (self.new_counter()?, next)
             }
             Change::Generate { always } => identity.always = always,
-            Change::Drop { .. } => (column.identity, column.sequence) = (None, None),
+            Change::Drop { .. } => {
+                (column.identity, column.sequence, column.sequence_comment) = (None, None, None)
+            }
         }
         self.catalog.put_relation(table);
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use daybook_catalog::{Constraint, Index, QualifiedName, Table};
+use daybook_catalog::{Constraint, Index, IndexNotes, QualifiedName, Table};
 use daybook_format::Space;
 use daybook_query::identifier;
 use daybook_store::Reader;
@@ -24,6 +24,8 @@ pub(super) struct Wanted {
     pub columns: Vec<usize>,
     pub descending: Vec<usize>,
     pub classes: BTreeMap<usize, String>,
+    /// Cells.
+    pub included: Vec<u16>,
     pub unique: bool,
     pub constraint: Option<Constraint>,
     /// Build it in the statement's transaction, however large the table.
@@ -33,8 +35,17 @@ pub(super) struct Wanted {
 }
 
 impl Wanted {
-    pub fn over(table: &Table, written: &[ast::IndexColumn]) -> Result<Self> {
-        limits::check(written.len(), MAX_KEY_COLUMNS, "a key or an index", "columns")?;
+    pub fn over(
+        table: &Table,
+        written: &[ast::IndexColumn],
+        include: &[ast::Ident],
+    ) -> Result<Self> {
+        limits::check(
+            written.len() + include.len(),
+            MAX_KEY_COLUMNS,
+            "a key or an index",
+            "columns",
+        )?;
         let (mut columns, mut descending, mut classes) = (Vec::new(), Vec::new(), BTreeMap::new());
         for column in written {
             let ast::IndexColumn {
@@ -68,7 +79,10 @@ impl Wanted {
             }
             columns.push(identifier(name));
         }
-        Ok(Self { columns: names::places(table, columns)?, descending, classes, ..Self::default() })
+        let cell = |name| Ok(table.columns[names::place(table, &identifier(name))?].cell);
+        let included = include.iter().map(cell).collect::<Result<_>>()?;
+        let columns = names::places(table, columns)?;
+        Ok(Self { columns, descending, classes, included, ..Self::default() })
     }
 
     pub fn is_unfinished(&self, index: &Index) -> bool {
@@ -110,7 +124,7 @@ impl Editor<'_, '_> {
             ));
         };
         let is_plain = with.is_empty() && index_options.is_empty() && alter_options.is_empty();
-        refuse_if(!is_plain || !include.is_empty(), "INCLUDE or an index option")?;
+        refuse_if(!is_plain, "this index option")?;
         if *concurrently && !self.run.alone {
             let message = "CREATE INDEX CONCURRENTLY cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
@@ -118,7 +132,7 @@ impl Editor<'_, '_> {
         let table = Table::clone(self.table_named(table_name)?);
         self.require_owner(table.id, &table.name)?;
         let (unique, concurrently) = (*unique, *concurrently);
-        let wanted = Wanted { unique, concurrently, ..Wanted::over(&table, columns)? };
+        let wanted = Wanted { unique, concurrently, ..Wanted::over(&table, columns, include)? };
         let name = name.as_ref().map(names::bare).transpose()?;
 
         // The same statement again finishes a build that was interrupted.
@@ -146,6 +160,9 @@ impl Editor<'_, '_> {
         wanted: Wanted,
     ) -> Result<()> {
         limits::check(table.indexes.len() + 1, MAX_INDEXES, "a table", "indexes")?;
+        if !wanted.included.is_empty() {
+            self.require_schemas()?;
+        }
         let space = self.new_space()?;
         table.indexes.push(Index {
             space,
@@ -159,6 +176,7 @@ impl Editor<'_, '_> {
             unfinished_at: None,
             covers_past: false,
             resumed: 0,
+            notes: IndexNotes { included: wanted.included.clone(), ..IndexNotes::default() },
         });
         self.build(table, space, &wanted)
     }

@@ -15,6 +15,7 @@ mod create_table;
 mod dependents;
 mod drop;
 mod grants;
+mod harmless;
 mod identities;
 mod indexes;
 mod lookup;
@@ -38,6 +39,7 @@ use sqlparser::ast::{self, Statement};
 
 pub(crate) use self::checks::parse_check;
 pub(crate) use self::constraints::has_constraint;
+use self::harmless::check_extension;
 use crate::errors::denied;
 use crate::limits::{self, MAX_DEFINITION_BYTES, MAX_RELATIONS};
 use crate::{Execution, FollowUp, Outcome, dml, keys, names};
@@ -61,13 +63,14 @@ pub(crate) fn command(statement: &Statement) -> Option<&'static str> {
         Statement::CreateSequence { .. } => "CREATE SEQUENCE",
         Statement::Drop { object_type: Kind::Sequence, .. } => "DROP SEQUENCE",
         Statement::Drop { object_type: Kind::Schema, .. } => "DROP SCHEMA",
-        Statement::Comment { .. } => "COMMENT",
+        Statement::CreateExtension(_) => "CREATE EXTENSION",
+        Statement::DropExtension(_) => "DROP EXTENSION",
         Statement::Truncate(_) => "TRUNCATE TABLE",
         Statement::Grant(_) => "GRANT",
         Statement::Revoke(_) => "REVOKE",
         Statement::GrantRole(_) => "GRANT ROLE",
         Statement::RevokeRole(_) => "REVOKE ROLE",
-        _ => Carried::of(statement)?.tag,
+        _ => Carried::of(statement)?.tag.trim_end_matches(" ON"),
     })
 }
 
@@ -148,11 +151,12 @@ impl Editor<'_, '_> {
                 name,
                 sequence_options,
             } => self.create_sequence(name, *if_not_exists, sequence_options),
-            Statement::Comment { object_type, object_name, comment, if_exists: false } => {
-                self.comment(*object_type, object_name, comment.as_deref())
-            }
+            Statement::CreateExtension(create) => self.create_extension(create),
+            Statement::DropExtension(drop) => drop.names.iter().try_for_each(check_extension),
             Statement::Call(_) if let Some(carried) = Carried::of(statement) => match carried.tag {
                 _ if carried.sets_schema() => self.set_schema(&carried),
+                _ if let Some(tuning) = carried.tuning() => self.tune(&tuning),
+                "COMMENT ON" => self.comment(&carried),
                 "CREATE SCHEMA" => self.create_schema(&carried),
                 "ALTER SCHEMA" => self.alter_schema(&carried),
                 "ALTER TABLE" => self.alter_identity(&carried),

@@ -38,6 +38,7 @@ impl Editor<'_, '_> {
         refusal: impl FnOnce() -> SqlError,
     ) -> Result<()> {
         let check = Check {
+            comment: None,
             name: String::new(),
             expression,
             zone: self.zone(),

@@ -41,11 +41,13 @@ pub(super) fn read_options(
     options: &[SequenceOptions],
 ) -> Result<(i64, i64, Option<&ast::ObjectName>)> {
     let (mut start, mut increment, mut name) = (1, 1, None);
+    let mut least = None;
     for option in options {
         match option {
             SequenceOptions::StartWith(written, _) => start = number(written)?,
             SequenceOptions::IncrementBy(written, _) => increment = number(written)?,
             SequenceOptions::OwnedBy(written) => name = written.as_ref(),
+            SequenceOptions::MinValue(Some(written)) => least = Some(number(written)?),
             // Values may have gaps whatever the cache, and the column's type bounds them.
             SequenceOptions::MinValue(None)
             | SequenceOptions::MaxValue(None)
@@ -55,6 +57,10 @@ pub(super) fn read_options(
             other => return Err(SqlError::unsupported(format_args!("the option{other}"))),
         }
     }
+    refuse_if(
+        least.is_some_and(|it| it != start.min(1)),
+        "a MINVALUE other than 1 or a lower start",
+    )?;
     refuse_if(increment < 0, "a sequence that counts down")?;
     if increment == 0 {
         return Err(SqlError::invalid_parameter("INCREMENT must not be zero"));
@@ -165,6 +171,7 @@ impl Editor<'_, '_> {
             increment,
             restart: None,
             owned_by,
+            comment: None,
         });
         Ok(())
     }
@@ -239,7 +246,7 @@ impl Editor<'_, '_> {
                     format!("default value for column {} of table {}", column.name, table.name);
                 let cascade = cascade && column.identity.is_some_and(|identity| identity.is_serial);
                 self.cascade_to(&dependent, &format!("drop sequence {name}"), cascade)?;
-                (column.identity, column.sequence) = (None, None);
+                (column.identity, column.sequence, column.sequence_comment) = (None, None, None);
                 self.catalog.put_relation(*table);
             }
             Err(error) => {
@@ -285,7 +292,9 @@ impl Editor<'_, '_> {
         if sequence.schema != schema {
             return Err(apart_from_table());
         }
-        let Sequence { id, schema: _, name, start, increment, restart, owned_by } = sequence;
+        let Sequence { id, schema: _, name, start, increment, restart, owned_by, comment } =
+            sequence;
+        column.sequence_comment = comment;
         let is_unowned = owned_by.is_none();
         self.catalog.remove_relation(id);
         let counter = self.new_counter()?;
@@ -323,6 +332,7 @@ impl Editor<'_, '_> {
             increment,
             restart,
             owned_by,
+            comment: column.sequence_comment.take(),
         });
         Ok(())
     }

@@ -25,7 +25,7 @@ impl Editor<'_, '_> {
             name_before_not_exists: _,
             columns: renames,
             query,
-            options: ast::CreateTableOptions::None,
+            options,
             cluster_by,
             comment: None,
             with_no_schema_binding: false,
@@ -41,7 +41,7 @@ impl Editor<'_, '_> {
             ));
         };
         let is_plain = renames.iter().all(|c| c.data_type.is_none() && c.options.is_none());
-        refuse_if(!is_plain || !cluster_by.is_empty(), "a view option")?;
+        refuse_if(!is_plain || !are_met(options) || !cluster_by.is_empty(), "a view option")?;
         let name = self.to_create(name)?;
         let replaced = self.catalog.relation_named(&name).filter(|_| *or_replace).cloned();
         if replaced.is_none() && self.is_taken(&name) {
@@ -120,7 +120,11 @@ impl Editor<'_, '_> {
             lineage: Vec::new(),
             earlier_lineage,
             earlier_sources,
+            comment: old.and_then(|old| old.comment.clone()),
         };
+        for (column, kept) in view.columns.iter_mut().zip(old.iter().flat_map(|it| &it.columns)) {
+            column.comment.clone_from(&kept.comment);
+        }
         self.catalog.put_relation(view.clone());
         self.fix_classes(&mut view)?;
         view.lineage = self.lineage(&name)?;
@@ -168,7 +172,11 @@ impl Editor<'_, '_> {
         let bound = binder.finish()?;
         refuse_if(!bound.parameters.is_empty(), "a parameter in a view")?;
         bound.check_storable(Edition::in_force(self.run.txn.snapshot())?, "a view")?;
-        let columns = plan.columns().iter().map(|c| ViewColumn { name: c.name.clone(), ty: c.ty });
+        let columns = plan.columns().iter().map(|c| ViewColumn {
+            name: c.name.clone(),
+            ty: c.ty,
+            comment: None,
+        });
         let named = bound.relations.iter().filter(|used| used.through.is_none());
         Ok((columns.collect(), named.map(|used| used.id).chain(bound.named_tables).collect()))
     }
@@ -245,6 +253,13 @@ impl Editor<'_, '_> {
             self.catalog.put_relation(outer);
         }
     }
+}
+
+/// Every view is a security barrier.
+fn are_met(options: &ast::CreateTableOptions) -> bool {
+    let written = options.to_string().replace('\'', "").to_ascii_lowercase();
+    let is_spelling = |value| written == format!("with (security_barrier = {value})");
+    written.is_empty() || ["true", "on", "false", "off"].into_iter().any(is_spelling)
 }
 
 fn rename_columns(columns: &mut [ViewColumn], renames: &[ast::ViewColumnDef]) -> Result<()> {

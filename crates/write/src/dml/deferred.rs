@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use daybook_catalog::{Catalog, ForeignKey, Privileges, Table, Timing};
+use daybook_catalog::{Catalog, ForeignKey, Privileges, RoleId, SearchPath, Table, Timing};
 use daybook_format::Space;
 use daybook_query::Carried;
 use daybook_value::{Result, SqlError, SqlState};
@@ -52,6 +52,58 @@ pub struct DeferredModes {
 }
 
 impl DeferredModes {
+    /// What they are after a `SET CONSTRAINTS`.
+    pub fn after(
+        self,
+        statement: &Carried,
+        catalog: &Catalog,
+        (role, path): (RoleId, &SearchPath),
+    ) -> Result<Self> {
+        let (written, defers) = statement.parse(|parser| {
+            let names = match parser.parse_keyword(Keyword::ALL) {
+                true => Vec::new(),
+                false => {
+                    parser.parse_comma_separated(|it: &mut Parser| it.parse_object_name(false))?
+                }
+            };
+            let mode = parser.expect_one_of_keywords(&[Keyword::DEFERRED, Keyword::IMMEDIATE])?;
+            Ok((names, mode == Keyword::DEFERRED))
+        })?;
+        let mut modes = self;
+        if written.is_empty() {
+            modes = DeferredModes { all: Some(defers), ..DeferredModes::default() };
+        }
+        for name in &written {
+            let (schema, name) = names::split(name)?;
+            let holders = |schema| {
+                let tables = catalog.relations_in(schema).filter_map(|it| it.as_table());
+                Vec::from_iter(tables.filter(|table| has_constraint(table, &name)))
+            };
+            let tables = match &schema {
+                Some(schema) => {
+                    catalog.check_schema(
+                        role,
+                        names::schema(catalog, schema)?,
+                        Privileges::USAGE,
+                    )?;
+                    holders(schema.as_str())
+                }
+                None => path.iter().map(holders).find(|it| !it.is_empty()).unwrap_or_default(),
+            };
+            if tables.is_empty() {
+                let message = format!("constraint \"{name}\" does not exist");
+                return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
+            }
+            let mut keys = tables.iter().flat_map(|table| &table.foreign_keys);
+            if defers && !keys.any(|key| key.name == name && !key.timing.is_fixed()) {
+                let message = format!("constraint \"{name}\" is not deferrable");
+                return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+            }
+            modes.named.extend(tables.iter().map(|table| ((table.id, name.clone()), defers)));
+        }
+        Ok(modes)
+    }
+
     fn defers(&self, child: &Table, foreign: &ForeignKey) -> bool {
         let said = self.named.get(&(child.id, foreign.name.clone())).copied().or(self.all);
         !foreign.timing.is_fixed() && said.unwrap_or(foreign.timing == Timing::InitiallyDeferred)
@@ -118,52 +170,8 @@ pub(crate) fn set_constraints(
     catalog: &Catalog,
     statement: &Carried,
 ) -> Result<()> {
-    let (written, defers) = statement.parse(|parser| {
-        let names = match parser.parse_keyword(Keyword::ALL) {
-            true => Vec::new(),
-            false => parser.parse_comma_separated(|it: &mut Parser| it.parse_object_name(false))?,
-        };
-        let mode = parser.expect_one_of_keywords(&[Keyword::DEFERRED, Keyword::IMMEDIATE])?;
-        Ok((names, mode == Keyword::DEFERRED))
-    })?;
-    let mut modes = run.drawn.deferred.modes();
-    if written.is_empty() {
-        modes = DeferredModes { all: Some(defers), ..DeferredModes::default() };
-    }
-    for name in &written {
-        let (schema, name) = names::split(name)?;
-        let holders = |schema| {
-            let tables = catalog.relations_in(schema).filter_map(|it| it.as_table());
-            Vec::from_iter(tables.filter(|table| has_constraint(table, &name)))
-        };
-        let tables = match &schema {
-            Some(schema) => {
-                catalog.check_schema(
-                    run.role,
-                    names::schema(catalog, schema)?,
-                    Privileges::USAGE,
-                )?;
-                holders(schema.as_str())
-            }
-            None => run
-                .extensions
-                .search_path()
-                .iter()
-                .map(holders)
-                .find(|it| !it.is_empty())
-                .unwrap_or_default(),
-        };
-        if tables.is_empty() {
-            let message = format!("constraint \"{name}\" does not exist");
-            return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
-        }
-        let mut keys = tables.iter().flat_map(|table| &table.foreign_keys);
-        if defers && !keys.any(|key| key.name == name && !key.timing.is_fixed()) {
-            let message = format!("constraint \"{name}\" is not deferrable");
-            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
-        }
-        modes.named.extend(tables.iter().map(|table| ((table.id, name.clone()), defers)));
-    }
+    let session = (run.role, run.extensions.search_path());
+    let modes = run.drawn.deferred.modes().after(statement, catalog, session)?;
     check(run, catalog, |child, foreign| !modes.defers(child, foreign))?;
     run.drawn.deferred.set_modes(modes);
     Ok(())
