@@ -20,14 +20,15 @@ FACTS = {
     "grants": f"""SELECT c.oid::regclass::text, {GRANTS.format("coalesce(relacl, acldefault('r', relowner))")}
         FROM {CLASSES} WHERE relkind IN ('r', 'v')""",
     "columns": f"""SELECT c.oid::regclass::text, rank() OVER (PARTITION BY c.oid ORDER BY attnum), attname,
-            format_type(atttypid, atttypmod), attnotnull, attidentity, pg_get_expr(adbin, adrelid),
-            pg_get_serial_sequence(c.oid::regclass::text, attname)
+            format_type(atttypid, atttypmod), attnotnull, attidentity, pg_get_expr(adbin, adrelid)
         FROM {CLASSES} JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
         LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE relkind IN ('r', 'v')""",
     "constraints": f"""SELECT c.oid::regclass::text, conname, pg_get_constraintdef(k.oid)
         FROM {CLASSES} JOIN pg_constraint k ON conrelid = c.oid""",
     "indexes": f"SELECT pg_get_indexdef(c.oid) FROM {CLASSES} WHERE relkind = 'i'",
     "sequences": "SELECT seqrelid::regclass::text, seqstart, seqincrement FROM pg_sequence",
+    "sequences' columns": """SELECT objid::regclass::text, pg_describe_object(refclassid, refobjid, refobjsubid)
+        FROM pg_depend JOIN pg_sequence ON seqrelid = objid WHERE refobjsubid > 0""",
     "comments": """SELECT pg_describe_object(classoid, objoid, objsubid), description
         FROM pg_description WHERE objoid >= 16384""",
 }
@@ -107,4 +108,5 @@ def next_values(url: str) -> dict[str, int]:
 
 def assert_same_facts(copy: str, original: str) -> None:
     ours, theirs = facts(copy), facts(original)
-    assert sorted(ours - theirs)[:20] == sorted(theirs - ours)[:20]
+    differences = [f"{fact} {'is extra' if fact in ours else 'is lost'}" for fact in ours ^ theirs]
+    assert not differences, "\n".join(sorted(differences)[:20])

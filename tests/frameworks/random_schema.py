@@ -136,12 +136,17 @@ class History:
     def alter(self) -> str:
         table = self.relation()
         [(column, oid)] = self.columns(table)
+        # Daybook moves each sequence that a table draws from, and PostgreSQL only those that it owns.
+        unowned = """SELECT FROM pg_attrdef
+            WHERE adrelid = %s::regclass AND pg_get_expr(adbin, adrelid) ~ '^nextval'
+            AND pg_get_expr(adbin, adrelid) !~ '_seq'"""
+        stays = self.postgres.execute(unowned, [table]).rowcount > 0
         return f"ALTER TABLE {table} " + self.any(
             f"ADD {self.column()}",
             f"DROP {column} CASCADE",
             f"RENAME {column} TO {self.name()}",
             f"RENAME TO {self.name()}",
-            f"SET SCHEMA {self.some_schema()}",
+            "SET (fillfactor = 50)" if stays else f"SET SCHEMA {self.some_schema()}",
             f"ALTER {column} TYPE int8",
             f"ALTER {column} SET DEFAULT {self.value(oid)}",
             f"ALTER {column} DROP DEFAULT",
@@ -184,17 +189,33 @@ class History:
         table = self.relation()
         given = {name: self.value(oid) for name, oid in self.columns(table, 4)}
         given["id"] = str(self.random.randint(1, 9))
-        return f"INSERT INTO {table} ({', '.join(given)}) VALUES ({', '.join(given.values())})"
+        # The two servers leave different gaps between the values that they draw.
+        counted = """SELECT quote_ident(attname) FROM pg_attribute
+            LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+            WHERE attrelid = %s::regclass AND NOT attisdropped
+            AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ '^nextval') ORDER BY attnum"""
+        given |= {name: given["id"] for (name,) in self.postgres.execute(counted, [table])}
+        names, values = ", ".join(given), ", ".join(given.values())
+        return f"INSERT INTO {table} ({names}) OVERRIDING SYSTEM VALUE VALUES ({values})"
 
     def sequence(self) -> str:
-        if self.random.random() < 0.3:
-            return f"CREATE SEQUENCE {self.new_relation()} START 5 INCREMENT 10"
-        name = self.relation("S")
+        is_new = self.random.random() < 0.4
+        table = self.relation()
+        [(schema,)] = self.postgres.execute(
+            "SELECT relnamespace::regnamespace::text FROM pg_class WHERE oid = %s::regclass",
+            [table],
+        )
+        name = f"{schema}.{self.name()}" if is_new else self.relation("S")
         text = "'" + name.replace("'", "''") + "'"
+        if is_new:
+            return f"CREATE SEQUENCE {name} START 5 INCREMENT 10; " + self.any(
+                "",
+                f"ALTER SEQUENCE {name} OWNED BY {table}.id",
+                f"ALTER TABLE {table} ALTER n SET DEFAULT nextval({text})",
+            )
         return self.any(
             f"ALTER SEQUENCE {name} RESTART {self.any('', '1', '500')}",
             f"SELECT setval({text}, 900, {self.any('true', 'false')})",
-            f"ALTER TABLE {self.relation()} ALTER n SET DEFAULT nextval({text})",
         )
 
     def comment(self) -> str:

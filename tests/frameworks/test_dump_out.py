@@ -103,12 +103,12 @@ def test_a_dump_of_a_position(url: str, postgres: str, twin: str, tmp_path: Path
     assert "commit point" in refusal("pg_dump", "--snapshot=99999999", url)
     assert "a position" in refusal("pg_dump", "--snapshot=00000003-0000005B-1", url)
     psql(url, f"CALL daybook.advance_horizon({position(url)})")
-    assert "horizon" in refusal("pg_dump", f"--snapshot={then}", url)
+    assert "no longer retained" in refusal("pg_dump", f"--snapshot={then}", url)
 
 
 @pytest.mark.usefixtures("twin")
 def test_a_dump_is_recorded(url: str) -> None:
-    copies = "SELECT role, statement FROM daybook.reads WHERE person = 'the mover' AND rows = 3000"
+    copies = "SELECT role, statement FROM daybook.reads WHERE person = 'the mover' AND statement ~ 'quantity'"
     pg_dump(url, "--schema=shop", settings=r"-c daybook.person=the\ mover")
     [(role, statement)] = ask(url, copies)
     assert role == "admin" and "rx" in statement

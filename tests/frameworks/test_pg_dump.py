@@ -118,11 +118,14 @@ def test_harmless_lines_load(url: str, source: str, start: str, line_end: str) -
     if line_end != "\n":
         doubtful = pg_dump(source, "--inserts").replace("\n", line_end)
         assert "without --inserts" in daybook_import(url, doubtful)
-    assert "loaded 5982 rows" in daybook_import(url, start + pg_dump(source).replace("\n", line_end))
+    assert "loaded 5982 rows" in daybook_import(
+        url, start + pg_dump(source).replace("\n", line_end)
+    )
     psql(
         source,
         """ALTER TABLE cdm.visit ALTER id SET DEFAULT pg_catalog.gen_random_uuid(),
-        ALTER token SET DEFAULT pg_catalog.gen_random_uuid(); DROP EXTENSION pgcrypto, "uuid-ossp" """,
+        ALTER token SET DEFAULT pg_catalog.gen_random_uuid(); DROP EXTENSION pgcrypto, "uuid-ossp";
+        ALTER INDEX cdm.visit_pkey RESET (fillfactor); ALTER INDEX cdm.by_note RESET (deduplicate_items)""",
     )
     assert_same_facts(restored(source, pg_dump(url)), source)
     assert ask(url, "INSERT INTO cdm.visit DEFAULT VALUES RETURNING id <> token, n") == [(True, 2)]

@@ -82,13 +82,17 @@ fn of_view(listing: Listing, view: &View) -> Result<Vec<Row>> {
     let rule = (class::RULE, oid_of(view.id) + RULE);
     let sources = view.sources.iter().filter(|source| listing.sees(source.id));
     let sources = sources.map(|source| (class::RELATION, oid_of(source.id)));
-    let keyed = listing.portable().map(|it| it.keys_needed(view)).transpose()?;
-    let keys = keyed.into_iter().flatten().filter_map(|id| {
+    let more = listing.portable().map(|it| it.prerequisites(view)).transpose()?.unwrap_or_default();
+    let named = more
+        .classes
+        .iter()
+        .filter_map(|name| Some((class::RELATION, listing.class_named(&name.quoted())?)));
+    let keys = more.keyed.into_iter().filter_map(|id| {
         let table = listing.relation(oid_of(id))?.as_table()?;
         let (_, space, _) = table.primary_key()?;
         let is_key = |it: &_| matches!(it, (_, Constraint::Key(key)) if key.space == space);
         Some((class::CONSTRAINT, listing.constraints(table).find(is_key)?.0))
     });
-    let needs = sources.chain(keys).map(|other| whole(rule, other, NORMAL));
+    let needs = sources.chain(named).chain(keys).map(|other| whole(rule, other, NORMAL));
     Ok(needs.chain([whole(rule, (class::RELATION, oid_of(view.id)), INTERNAL)]).collect())
 }

@@ -96,7 +96,10 @@ const DESCENDING: i64 = 3;
 
 fn classes(listing: Listing, relation: &Relation) -> Vec<Row> {
     let (id, namespace) = (relation.id(), listing.namespace_of(relation.schema()));
-    let owner = role_oid(listing.catalog.owner(id));
+    // PostgreSQL would refuse a sequence whose owner is not that of the table that it goes with.
+    let owned_by = if let Relation::Sequence(it) = relation { it.owned_by } else { None };
+    let owned_by = listing.dump.and(owned_by).map(|it| it.0).filter(|&table| listing.sees(table));
+    let owner = role_oid(listing.catalog.owner(owned_by.unwrap_or(id)));
     let class = |oid, name: &str, rest| [row![oid, name, namespace, owner], rest].concat();
     let mut all = Vec::new();
     match relation {

@@ -175,7 +175,7 @@ pub(super) fn refuse_dropped_words(tokens: &[TokenWithSpan]) -> Result<()> {
     const DROPPED: [&str; 3] = ["auto_increment", "autoincrement", "identity"];
     /// After one of these, such a word is a name or is PostgreSQL's own.
     const BEFORE_NAME: &str =
-        "as add alter column constraint drop exists only references rename table to using";
+        "as add alter column constraint drop exists only references rename replica table to using";
     let [verb, noun, ..] = tokens else { return Ok(()) };
     if !(is_word(noun, "table") && (is_word(verb, "create") || is_word(verb, "alter"))) {
         return Ok(());

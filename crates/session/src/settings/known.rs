@@ -116,6 +116,7 @@ pub static KNOWN: &[Known] = &[
     setting("max_identifier_length", "63", Rule::Fixed),
     setting("max_index_keys", "32", Rule::Fixed),
     setting("password_encryption", "scram-sha-256", Rule::Met(&[])),
+    setting("quote_all_identifiers", "off", Rule::Parsed(quote_all_identifiers)),
     setting("role", "none", Rule::Met(&[])),
     setting("row_security", "on", EITHER),
     setting("search_path", "\"$user\", public", Rule::Parsed(search_path)),
@@ -224,6 +225,14 @@ fn partial_dump(settings: &mut Settings, value: &str) -> Result<Text> {
 fn synchronize_seqscans(settings: &mut Settings, value: &str) -> Result<Text> {
     settings.is_dumping = !boolean(value)?;
     Ok(on_or_off(!settings.is_dumping))
+}
+
+/// pg_dump quotes most names itself, and the rest mean the same either way.
+fn quote_all_identifiers(settings: &mut Settings, value: &str) -> Result<Text> {
+    match boolean(value)? && !settings.is_dumping {
+        true => Err(SqlError::unsupported("quoting every name")),
+        false => Ok(on_or_off(false)),
+    }
 }
 
 fn read_only_default(settings: &mut Settings, value: &str) -> Result<Text> {

@@ -7,7 +7,10 @@ mod meanings;
 mod portable;
 mod respell;
 
+use std::collections::BTreeSet;
+
 use daybook_catalog::{Catalog, View};
+use daybook_format::Space;
 use daybook_value::{Result, SqlError, TimeZone, quote_identifier};
 use itertools::Itertools;
 use sqlparser::ast;
@@ -24,6 +27,8 @@ struct Trial {
     lineage: Vec<u64>,
     names: Vec<String>,
     meanings: Meanings,
+    /// The `regclass` constants, each with the view that has it.
+    classes: BTreeSet<(Space, String)>,
 }
 
 /// The text is for the path of `extensions`.
@@ -84,6 +89,7 @@ impl Binder<'_> {
             names: query.columns.iter().map(|column| column.name.clone()).collect(),
             lineage: lineage::digests(&query.into_branch()),
             meanings: *self.meanings.unwrap_or_default(),
+            classes: self.classes,
         }))
     }
 }

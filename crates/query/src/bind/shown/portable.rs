@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::fmt::Display;
 use std::ops::{ControlFlow, Range};
 
-use daybook_catalog::{Catalog, Table, View};
+use daybook_catalog::{Catalog, QualifiedName, Table, View};
 use daybook_format::Space;
 use daybook_value::{Result, TimeZone, Type, interrupt};
 use sqlparser::ast::{self, VisitMut, VisitorMut};
@@ -23,12 +23,24 @@ pub struct Portable<'a> {
     pub extensions: &'a dyn Extensions,
 }
 
+/// What must exist before a view can, besides its sources.
+#[derive(Default)]
+pub struct Prerequisites {
+    /// The tables whose primary keys its grouping relies on.
+    pub keyed: BTreeSet<Space>,
+    /// What its `regclass` constants name.
+    pub classes: Vec<QualifiedName>,
+}
+
 impl Portable<'_> {
-    /// The tables whose primary keys must exist before the view can.
-    pub fn keys_needed(self, view: &View) -> Result<BTreeSet<Space>> {
+    pub fn prerequisites(self, view: &View) -> Result<Prerequisites> {
         let seen = Some(self.catalog.seen_by(view));
-        let trial = self.trial((Some(view.id), seen), view.zone_name(), &view.sql)?;
-        Ok(trial.map(|trial| trial.meanings.keys).unwrap_or_default())
+        let Some(trial) = self.trial((Some(view.id), seen), view.zone_name(), &view.sql)? else {
+            return Ok(Prerequisites::default());
+        };
+        let own = trial.classes.iter().filter(|(id, _)| *id == view.id);
+        let classes = own.filter_map(|(_, written)| view.class(written)).collect();
+        Ok(Prerequisites { keyed: trial.meanings.keys, classes })
     }
 
     /// `shown` is the view's [`super::shown_definition`].
