@@ -136,17 +136,13 @@ class History:
     def alter(self) -> str:
         table = self.relation()
         [(column, oid)] = self.columns(table)
-        # Daybook moves each sequence that a table draws from, and PostgreSQL only those that it owns.
-        unowned = """SELECT FROM pg_attrdef
-            WHERE adrelid = %s::regclass AND pg_get_expr(adbin, adrelid) ~ '^nextval'
-            AND pg_get_expr(adbin, adrelid) !~ '_seq'"""
-        stays = self.postgres.execute(unowned, [table]).rowcount > 0
         return f"ALTER TABLE {table} " + self.any(
             f"ADD {self.column()}",
             f"DROP {column} CASCADE",
             f"RENAME {column} TO {self.name()}",
             f"RENAME TO {self.name()}",
-            "SET (fillfactor = 50)" if stays else f"SET SCHEMA {self.some_schema()}",
+            "SET (fillfactor = 50)",
+            f"SET SCHEMA {self.some_schema()}",
             f"ALTER {column} TYPE int8",
             f"ALTER {column} SET DEFAULT {self.value(oid)}",
             f"ALTER {column} DROP DEFAULT",
@@ -211,7 +207,8 @@ class History:
             return f"CREATE SEQUENCE {name} START 5 INCREMENT 10; " + self.any(
                 "",
                 f"ALTER SEQUENCE {name} OWNED BY {table}.id",
-                f"ALTER TABLE {table} ALTER n SET DEFAULT nextval({text})",
+                f"ALTER TABLE {table} ALTER n SET DEFAULT nextval({text}); "
+                f"ALTER SEQUENCE {name} OWNED BY {table}.n",
             )
         return self.any(
             f"ALTER SEQUENCE {name} RESTART {self.any('', '1', '500')}",

@@ -33,6 +33,8 @@ CREATE TABLE patient (id SERIAL PRIMARY KEY, gone INT, name TEXT NOT NULL UNIQUE
 ALTER TABLE patient DROP gone;
 CREATE TABLE shop.rx (id BIGINT GENERATED ALWAYS AS IDENTITY (START 100 INCREMENT 5) PRIMARY KEY,
   patient INT REFERENCES patient ON DELETE CASCADE, quantity NUMERIC(8,2) DEFAULT 1);
+CREATE SEQUENCE apart MINVALUE -5 START -5; CREATE TABLE ticket (n INT8 DEFAULT nextval('apart'));
+INSERT INTO ticket DEFAULT VALUES;
 CREATE INDEX ON shop.rx (patient, quantity DESC);
 CREATE VIEW a_total AS SELECT p.*, sum(quantity) FROM patient p JOIN shop.rx ON patient = p.id GROUP BY p.id;
 CREATE VIEW a_class AS SELECT 'patient'::regclass::text AS name;
@@ -122,7 +124,7 @@ def test_a_role_gets_no_dump_that_silently_lacks_something(url: str) -> None:
     assert "COPY public.patient" in dump and "shop" not in dump and "a_total" not in dump
     assert "superuser" in refusal("pg_dumpall", "-r", "--no-role-passwords", "-d", clerk)
 
-    psql(url, "DROP SCHEMA shop CASCADE; DROP VIEW a_class")
+    psql(url, "DROP SCHEMA shop CASCADE; DROP VIEW a_class; DROP TABLE ticket")
     assert pg_dump(clerk) == pg_dump(url)
     psql(url, f"GRANT SELECT ON patient TO {ROLES[1]}")
     assert "daybook.partial_dump=on" in refusal("pg_dump", "--table=pat*", clerk)
@@ -213,5 +215,5 @@ def test_a_generated_schema_goes_out_and_back(
         with servers.daybook(tmp_path / str(number)) as second:
             psql(second, CREATE_ROLES)
             assert daybook_import(second, incoming).startswith("loaded")
-            assert_same_facts(restored(postgres, pg_dump(second)), copy)
+            assert_same_facts(restored(postgres, pg_dump(second)), restored(postgres, incoming))
             assert next_values(second) == next_values(url)

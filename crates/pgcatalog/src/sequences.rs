@@ -85,13 +85,18 @@ impl<'a> Listing<'a> {
         self.relations().flat_map(sequences)
     }
 
-    pub fn sequence(self, oid: Oid) -> Option<Sequence<'a>> {
-        self.sequences().find(|it| it.oid == oid)
+    /// To know its value takes `USAGE` on its schema.
+    pub fn sequence(self, oid: Oid) -> Result<Option<Sequence<'a>>> {
+        let found = self.sequences().find(|it| it.oid == oid);
+        if let Some(schema) = found.as_ref().and_then(|it| self.today.schema_of(it.holder)) {
+            self.today.check_schema(self.role, schema, Privileges::USAGE)?;
+        }
+        Ok(found)
     }
 
     /// It takes `SELECT` on its table.
     pub fn readable_sequence(self, oid: Oid) -> Result<Sequence<'a>> {
-        let sequence = self.sequence(oid).ok_or_else(|| {
+        let sequence = self.sequence(oid)?.ok_or_else(|| {
             SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("relation {oid} is not a sequence"))
         })?;
         self.today.check(self.role, sequence.holder, &sequence.name, Privileges::SELECT)?;

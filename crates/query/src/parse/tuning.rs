@@ -37,6 +37,11 @@ fn options_length(tokens: &[TokenWithSpan]) -> Option<usize> {
         let is_for_toast = option.get(1).is_some_and(|it| it.token == Token::Period)
             && starts_with(option, "toast");
         let [name, rest @ ..] = &option[if is_for_toast { 2 } else { 0 }..] else { return false };
+        if let ([_, value], true) = (rest, is_word(name, "fillfactor"))
+            && !matches!(value.to_string().trim_matches('\'').parse(), Ok(10..=100))
+        {
+            return false;
+        }
         OPTIONS.split(' ').any(|known| is_word(name, known))
             && rest.split_first().is_none_or(|(sign, it)| sign.token == Token::Eq && is_value(it))
     };

@@ -51,7 +51,8 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
     },
     function(daybook_write::RANDOM_UUID, &[], Type::Uuid, random_uuid),
     function("pg_sequence_last_value", &[Type::RegClass], Type::Int8, |host, args| {
-        let identity = args[0].as_int().and_then(|oid| host.listing().sequence(oid)?.identity);
+        let Some(oid) = args[0].as_int() else { return Ok(Value::Null) };
+        let identity = host.listing().sequence(oid)?.and_then(|it| it.identity);
         Ok(dump::last_reserved(host, identity)?.into())
     }),
     function("pg_export_snapshot", &[], Type::Text, |host, _| {

@@ -10,7 +10,6 @@ use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
 use super::{Editor, check_extension, has_constraint};
-use crate::errors::denied;
 use crate::limits::{self, MAX_DEFINITION_BYTES};
 use crate::names;
 
@@ -100,11 +99,8 @@ impl Editor<'_, '_> {
 
     /// An empty one is stored, since `public` has a comment until it is given one.
     fn comment_on_schema(&mut self, name: &str, text: Comment) -> Result<()> {
-        let schema = names::schema(&self.catalog, name)?;
-        if !self.catalog.owns(self.run.role, schema.id) {
-            return Err(denied(format!("must be owner of schema {name}")));
-        }
-        self.put_schema(Schema { comment: Some(text.unwrap_or_default()), ..schema.clone() })
+        let schema = self.own_schema(name)?;
+        self.put_schema(Schema { comment: Some(text.unwrap_or_default()), ..schema })
     }
 }
 
