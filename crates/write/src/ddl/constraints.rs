@@ -104,10 +104,10 @@ impl Editor<'_, '_> {
         }
         let is_primary = kind == Constraint::PrimaryKey;
         let (named_after, suffix) =
-            if is_primary { (&[][..], "pkey") } else { (&wanted.columns[..], "key") };
+            if is_primary { (Vec::new(), "pkey") } else { (wanted.all_places(), "key") };
         let name = match name {
             Some(name) => given_name(&table, name)?,
-            None => names::invent(&table, named_after, suffix, |name| {
+            None => names::invent(&table, &named_after, suffix, |name| {
                 self.catalog.is_taken(&table.schema, name) || has_constraint(&table, name)
             }),
         };
@@ -127,7 +127,7 @@ impl Editor<'_, '_> {
             if !include.is_empty() {
                 self.require_schemas()?;
             }
-            table.key_notes.included = wanted.included;
+            table.key_notes = wanted.notes(&table);
             (table.key, table.key_name) = (wanted.columns, name);
             self.catalog.put_relation(table);
             return Ok(());

@@ -24,8 +24,7 @@ pub(super) struct Wanted {
     pub columns: Vec<usize>,
     pub descending: Vec<usize>,
     pub classes: BTreeMap<usize, String>,
-    /// Cells.
-    pub included: Vec<u16>,
+    pub included: Vec<usize>,
     pub unique: bool,
     pub constraint: Option<Constraint>,
     /// Build it in the statement's transaction, however large the table.
@@ -79,10 +78,19 @@ impl Wanted {
             }
             columns.push(identifier(name));
         }
-        let cell = |name| Ok(table.columns[names::place(table, &identifier(name))?].cell);
-        let included = include.iter().map(cell).collect::<Result<_>>()?;
+        let place = |name| names::place(table, &identifier(name));
+        let included = include.iter().map(place).collect::<Result<_>>()?;
         let columns = names::places(table, columns)?;
         Ok(Self { columns, descending, classes, included, ..Self::default() })
+    }
+
+    pub fn all_places(&self) -> Vec<usize> {
+        [&self.columns[..], &self.included].concat()
+    }
+
+    pub fn notes(&self, table: &Table) -> IndexNotes {
+        let included = self.included.iter().map(|&place| table.columns[place].cell).collect();
+        IndexNotes { included, ..IndexNotes::default() }
     }
 
     pub fn is_unfinished(&self, index: &Index) -> bool {
@@ -142,7 +150,7 @@ impl Editor<'_, '_> {
             return self.resume_build(table, space, &wanted);
         }
         let name = name.unwrap_or_else(|| {
-            names::invent(&table, &wanted.columns, "idx", |name| {
+            names::invent(&table, &wanted.all_places(), "idx", |name| {
                 self.catalog.is_taken(&table.schema, name)
             })
         });
@@ -176,7 +184,7 @@ impl Editor<'_, '_> {
             unfinished_at: None,
             covers_past: false,
             resumed: 0,
-            notes: IndexNotes { included: wanted.included.clone(), ..IndexNotes::default() },
+            notes: wanted.notes(&table),
         });
         self.build(table, space, &wanted)
     }
