@@ -1,6 +1,6 @@
 """What a schema keeps only to show it, through the changes that must keep it or end it."""
 
-from pair import Pair
+from pair import Pair, Refusal, ask
 
 SCHEMA = """
 CREATE TABLE p (a INT, b INT, c INT, d INT, n SERIAL, PRIMARY KEY (a, b, c) INCLUDE (n), UNIQUE (a) INCLUDE (d));
@@ -59,10 +59,6 @@ def test_set_constraints_while_read_only(pair: Pair) -> None:
         ("failed", "BEGIN READ ONLY; SET CONSTRAINTS missing IMMEDIATE"),
         ("failed", f"BEGIN READ ONLY; {defer}; {orphan}"),
         (
-            "failed",
-            f"BEGIN; {defer}; {orphan}; SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE",
-        ),
-        (
             "answered",
             f"BEGIN; SAVEPOINT a; SET TRANSACTION READ ONLY; {defer}; RELEASE a; {orphan}",
         ),
@@ -70,3 +66,7 @@ def test_set_constraints_while_read_only(pair: Pair) -> None:
         outcomes = [pair.compare(sql) for sql in script.split("; ")]
         assert outcomes == ["answered"] * (len(outcomes) - 1) + [outcome], script
         pair.compare("ROLLBACK")
+    # PostgreSQL fails too, but because its test would take a lock.
+    late = f"BEGIN; {defer}; {orphan}; SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL IMMEDIATE"
+    refusal = ask(pair.daybook, late)
+    assert isinstance(refusal, Refusal) and refusal.state == "23503"
