@@ -12,6 +12,7 @@
 
 #![allow(async_fn_in_trait, reason = "no future here is sent to another thread")]
 
+pub mod bucket;
 mod copies;
 mod error;
 mod file;
@@ -27,6 +28,7 @@ mod settings;
 mod small;
 pub mod snapshot;
 mod stored;
+pub mod tail;
 mod upkeep;
 mod upload;
 mod write;
@@ -40,7 +42,7 @@ pub use part::Part;
 pub use place::Place;
 pub use read::Archive;
 pub use scrub::{Checked, Scrub};
-pub use settings::Settings;
+pub use settings::{ReadBack, Settings, Unsafe};
 pub use stored::Header;
 pub use upkeep::Upkeep;
 pub use upload::Uploader;

@@ -37,7 +37,7 @@ pub trait Log {
 #[derive(Clone, Debug, Default)]
 pub struct End {
     pub tip: Tip,
-    edge: Frontier,
+    pub(crate) edge: Frontier,
     /// The position which that part follows.
     last_part: Option<Position>,
     /// The parts up to here are plain, as those of 0.4.0 are, and have this size in all.

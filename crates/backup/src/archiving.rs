@@ -1,14 +1,16 @@
 //! Telling a cluster where to archive to.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use daybook_archive::{Archive, ArchiveError, Keyring, Place, blocking, claim};
+use daybook_archive::{
+    Archive, ArchiveError, Keyring, Place, ReadBack, Settings, Unsafe, blocking, claim,
+};
 use daybook_cluster::{Home, KeyFile, Membership, Peer};
 use daybook_format::{ClusterVersion, Position};
 use daybook_node::report::ArchiveState;
-use daybook_node::{Control, ControlError, Survey, wrapped_for};
+use daybook_node::{Change, Control, ControlError, Survey, wrapped_for};
 use tokio::runtime::Runtime;
 
 use crate::keys::{archive_keys, backup_keys};
@@ -17,8 +19,8 @@ use crate::{BackupError, LiveLog, Source, live};
 /// Each has three threads on every projection.
 const MAX_ARCHIVES: usize = 8;
 /// It outlasts an election, or the rise of the cluster's version after the last restart.
-const PATIENCE: Duration = Duration::from_secs(15);
-const ROUND_GAP: Duration = Duration::from_millis(200);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
+pub(crate) const ROUND_GAP: Duration = Duration::from_millis(200);
 
 pub struct Stopped {
     /// The last entry that each archive should hold.
@@ -27,8 +29,15 @@ pub struct Stopped {
 }
 
 pub struct Archiving {
-    operator: Arc<Membership>,
-    runtime: Runtime,
+    pub(crate) operator: Arc<Membership>,
+    pub(crate) runtime: Runtime,
+}
+
+/// The name of the archive at `url`, if log replicas have left entries to it.
+fn relied_on(settings: &Settings, url: &Path) -> Option<String> {
+    let full = std::path::absolute(url).ok()?;
+    let is_it = |name: &&String| [url, &full].contains(&Path::new(name));
+    settings.keep_bytes.and(settings.places.iter().find(is_it).cloned())
 }
 
 impl Archiving {
@@ -52,37 +61,58 @@ impl Archiving {
             (version >= ClusterVersion::SIXTH).then_some(()).ok_or(ControlError::Refused(refusal))
         })
         .map_err(BackupError::NotSet)?;
+        let (old, commit) = self.settings()?;
+        let keep_bytes = old.as_ref().and_then(|old| old.keep_bytes);
         let saved = archive_keys(home)?;
         let own = saved.clone().unwrap_or_else(Keyring::generate);
         let keys = own.clone().and(backups);
         for url in urls {
-            let place = Place::create(url)?;
-            let name = place.full_name()?;
+            let name = match self.claim(url, &keys) {
+                // One that has failed cannot be left until its successor has been added.
+                Err(_) if let Some(name) = old.as_ref().and_then(|old| relied_on(old, url)) => name,
+                claimed => claimed?,
+            };
             if names.contains(&name) {
                 return Err(BackupError::SameArchive(name));
             }
-            self.check_contents(Place::open(url)?, &keys)?;
-            blocking(claim(&place, self.operator.cluster(), false))?;
             names.push(name);
         }
         // A second key would be refused, and then pass for the right one in a copy of this folder.
-        if saved.is_none() && !self.has_no_archive() {
+        if saved.is_none() && old.as_ref().is_some_and(|old| !old.places.is_empty()) {
             return Err(BackupError::KeyElsewhere(home.key_path(Peer::Operator, KeyFile::Archive)));
         }
         // It is on the disk before anything is encrypted with it.
         if saved.is_none() {
             home.save_key(Peer::Operator, KeyFile::Archive, &own.expose())?;
         }
-        self.commit(names.clone(), &keys).map(|()| names)
+        let new = wrapped_for(&self.operator, names.clone(), keep_bytes, &keys);
+        let read_back = match old.as_ref().filter(|old| old.is_left_by(&new)) {
+            Some(old) => self.read_back((old, commit), &new, &keys)?,
+            None => ReadBack::default(),
+        };
+        self.commit(Change { old, new, read_back }).map(|()| names)
+    }
+
+    /// Returns the place's full name.
+    fn claim(&self, url: &Path, keys: &Keyring) -> Result<String, BackupError> {
+        let place = Place::create(url)?;
+        self.check_contents(Place::open(url)?, keys)?;
+        blocking(claim(&place, self.operator.cluster(), false))?;
+        Ok(place.full_name()?)
     }
 
     /// Ends archiving, once the archives hold every write that was acknowledged before this call.
     /// It waits only so long, so that a broken one can be left.
     pub fn stop(&self) -> Result<Stopped, BackupError> {
+        let (old, _) = self.settings()?;
+        if old.as_ref().is_some_and(|old| old.keep_bytes.is_some()) {
+            return Err(Unsafe::LosesEntries.into());
+        }
         let commit = LiveLog::open(self.operator.home())?.commit_point()?;
         let has_all = |it: &ArchiveState| it.whole.archived_position >= commit.get();
         let archives = self.watch(PATIENCE, |archives| archives.iter().all(has_all));
-        self.commit(Vec::new(), &Keyring::default())?;
+        let new = wrapped_for(&self.operator, Vec::new(), None, &Keyring::default());
+        self.commit(Change { old, new, read_back: ReadBack::default() })?;
         Ok(Stopped { commit, archives })
     }
 
@@ -113,9 +143,9 @@ impl Archiving {
         }
     }
 
-    /// The projections take a moment to notice a `stop`.
-    fn has_no_archive(&self) -> bool {
-        self.watch(PATIENCE, <[_]>::is_empty).is_empty()
+    /// Those in force at a fresh commit point, and that point.
+    pub(crate) fn settings(&self) -> Result<(Option<Settings>, Position), BackupError> {
+        self.ask_in_turn(async |control| control.archives().await).map_err(BackupError::NotSet)
     }
 
     /// A place may hold this cluster's earlier archive or backup, if that is encrypted with these keys.
@@ -142,9 +172,8 @@ impl Archiving {
         Ok(())
     }
 
-    fn commit(&self, places: Vec<String>, keys: &Keyring) -> Result<(), BackupError> {
-        let settings = wrapped_for(&self.operator, places, keys);
-        self.ask_in_turn(async |control| control.set_archives(settings.clone()).await)
+    pub(crate) fn commit(&self, change: Change) -> Result<(), BackupError> {
+        self.ask_in_turn(async |control| control.set_archives(change.clone()).await)
             .map_err(BackupError::NotSet)
     }
 

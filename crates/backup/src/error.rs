@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use daybook_archive::{ArchiveError, Damage};
+use daybook_archive::{ArchiveError, Damage, KeyId, Unsafe};
 use daybook_cluster::ClusterError;
 use daybook_format::{ClusterId, Position};
 use daybook_log::LogError;
@@ -58,6 +58,36 @@ pub enum BackupError {
 
     #[error("no projection saved the archive's settings ({0})")]
     NotSet(String),
+
+    #[error(transparent)]
+    Unsafe(#[from] Unsafe),
+
+    #[error("this cluster has no archive; `daybook archive set` starts one")]
+    NoArchive,
+
+    #[error(
+        "{0} lies in the cluster's own folder; --keys names the copy that is kept off the site"
+    )]
+    NoCopy(PathBuf),
+
+    #[error(
+        "the keys in {0} would not restore the archives: {1}. Copy cluster.toml and keys/operator/ \
+         there again"
+    )]
+    UnfitCopy(PathBuf, Box<Self>),
+
+    #[error("they lack key {0}")]
+    LacksKey(KeyId),
+
+    #[error(
+        "{0} has not shown that it shares the archives ({1}). Every log replica must be serving, \
+         and needs each folder, or the AWS_ settings in its environment. A new archive must first \
+         catch up"
+    )]
+    NotShared(daybook_cluster::Peer, String),
+
+    #[error("the archive {0} cannot be relied on: {1}")]
+    NotWhole(String, ArchiveError),
 
     #[error("no projection could ask for a snapshot: {0}")]
     NotRequested(String),

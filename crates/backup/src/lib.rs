@@ -12,6 +12,8 @@ mod live;
 mod restore;
 mod saved;
 mod snapshot;
+mod trimmed;
+mod trimming;
 
 pub use archiving::{Archiving, Stopped};
 pub use back_up::{Added, Source, back_up};
@@ -20,3 +22,4 @@ pub use keys::operators_keys;
 pub use live::LiveLog;
 pub use restore::{Restore, Restored};
 pub use saved::Saved;
+pub use trimmed::add_archives;

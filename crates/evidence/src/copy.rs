@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use daybook_disk::Disk;
-use daybook_format::Position;
 use daybook_format::protocol::Stretch;
-use daybook_log::{LogError, LogReader};
+use daybook_format::{ClusterId, Position, Tip};
+use daybook_log::{ArchivedLog, Floor, LogError, LogReader};
 use daybook_proof::{Entries, EntriesError, TreeFiles};
 
 /// A log from position 1 that nothing is writing: a stopped replica's folder, or a backup.
@@ -31,6 +31,7 @@ pub trait LogCopy: Entries + Sync {
 pub struct LogFolder {
     reader: LogReader,
     disk: Arc<dyn Disk>,
+    archives: Option<Arc<dyn ArchivedLog>>,
 }
 
 fn unreadable(error: LogError) -> EntriesError {
@@ -43,7 +44,25 @@ impl LogFolder {
         if !LogReader::recognises(&*disk).map_err(unreadable)? {
             return Ok(None);
         }
-        Ok(Some(Self { reader: LogReader::open(disk.clone()).map_err(unreadable)?, disk }))
+        Ok(Some(Self {
+            reader: LogReader::open(disk.clone()).map_err(unreadable)?,
+            disk,
+            archives: None,
+        }))
+    }
+
+    /// Whose log it is and what it leaves to the archives, if it has been trimmed.
+    pub fn trimmed(&self) -> Option<(ClusterId, &Floor)> {
+        self.reader.cluster().zip(self.reader.floor())
+    }
+
+    /// Without this, the entries below its floor cannot be read.
+    pub fn read_from(&mut self, archives: Arc<dyn ArchivedLog>) {
+        self.archives = Some(archives);
+    }
+
+    fn floor_tip(&self) -> Tip {
+        self.reader.floor().map_or(Tip::ORIGIN, Floor::tip)
     }
 
     /// Whether only one of the two copies in its `vote` can be read.
@@ -54,7 +73,17 @@ impl LogFolder {
 
 impl Entries for LogFolder {
     fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
-        self.reader.entries(after, last).map_err(unreadable)
+        let floor = self.floor();
+        match self.archives.as_ref().filter(|_| after < floor && last > Position::ORIGIN) {
+            Some(archives) => archives
+                .read(self.floor_tip(), after, last.min(floor))
+                .map_err(|cause| unreadable(LogError::Archived { floor, cause })),
+            None => self.reader.entries(after, last).map_err(unreadable),
+        }
+    }
+
+    fn floor(&self) -> Position {
+        self.floor_tip().position
     }
 }
 

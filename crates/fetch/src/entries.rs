@@ -57,6 +57,8 @@ pub enum Found {
     },
     /// The source may have had it, but cannot read it.
     Damaged,
+    /// It has committed, and the source leaves it to archives that it cannot read just now.
+    Unavailable,
 }
 
 impl Found {

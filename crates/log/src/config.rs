@@ -1,11 +1,14 @@
 //! Who a replica is, and its timeouts and sizes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_format::protocol::BULK_BYTES;
 use daybook_format::{ClusterId, LogId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+use crate::ArchivedLog;
 
 /// The most log replicas that a cluster can have.
 pub const MAX_REPLICAS: usize = 9;
@@ -24,6 +27,8 @@ pub struct Config {
     pub salt_key: [u8; 32],
     pub timing: Timing,
     pub sizes: Sizes,
+    /// For the entries below its floor.
+    pub archives: Option<Arc<dyn ArchivedLog>>,
 }
 
 impl Config {
@@ -38,6 +43,7 @@ impl Config {
             salt_key: ChaCha8Rng::seed_from_u64(!seed).random(),
             timing: Timing::default(),
             sizes: Sizes::default(),
+            archives: None,
         }
     }
 

@@ -8,7 +8,7 @@ use daybook_format::{LogId, Position};
 
 use crate::message::Message;
 use crate::storage::{Requests, Work};
-use crate::{ClientId, Done, Job, PeerMessage};
+use crate::{ClientId, Done, Job, PeerMessage, Trim};
 
 /// The longest that a driver should leave between steps.
 pub const TICK: Duration = Duration::from_millis(10);
@@ -40,6 +40,8 @@ pub enum Input {
     HandOver,
     /// If this replica leads: pass the leadership to that one, should it be fit and up to date.
     HandOverTo(LogId),
+    /// Raises the floor, and unlinks what is below it. An order that does not fit is dropped.
+    Trim(Trim),
 }
 
 impl Input {

@@ -18,6 +18,12 @@ pub enum LogError {
     )]
     Damaged { position: Position, file: String },
 
+    /// Says nothing about what the archives hold.
+    #[error(
+        "the entries up to position {floor} are in the archives, which cannot be read: {cause}"
+    )]
+    Archived { floor: Position, cause: String },
+
     #[error("{file} has format version {version}, which this build cannot read; upgrade Daybook")]
     UnknownVersion { file: String, version: u8 },
 

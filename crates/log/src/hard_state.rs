@@ -72,10 +72,12 @@ impl Marker {
         let Some(Contents { hard_state, durable, .. }) = self.written else {
             return Ok(HardState::unconfirmed(vote, fresh));
         };
-        let has_entries = match storage.read_now(durable.position, durable.position) {
-            Err(error @ LogError::Io { .. }) if self.is_lone => return Err(error),
-            found => found.is_ok_and(|found| found.after == durable),
-        };
+        // Whatever it had below the floor, the floor stands for all of that which committed.
+        let has_entries = durable.position < storage.floor_tip().position
+            || match storage.read_now(durable.position, durable.position) {
+                Err(error @ LogError::Io { .. }) if self.is_lone => return Err(error),
+                found => found.is_ok_and(|found| found.after == durable),
+            };
         if has_entries && hard_state.vote >= vote {
             reached("log-vouched-by-marker");
             return Ok(hard_state);

@@ -6,7 +6,7 @@
 //!
 //! - `raft` elects, replicates and commits, by the quorum rule in `core` and `hard_state`.
 //! - `serve` certifies proposals and feeds projections.
-//! - `storage` keeps the entries, seals, scrubs and repairs; `mend` repairs before starting.
+//! - `storage` keeps the entries, seals, scrubs, repairs and trims; `mend` repairs before starting.
 //! - `offline` makes and reads a folder while no replica runs.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
@@ -37,7 +37,7 @@ pub use message::{ClientId, PeerMessage};
 pub use offline::{Genesis, LogBuilder, LogReader, create};
 pub use replica::Replica;
 pub use status::{Counters, Measurements, Role, Status, Trouble};
-pub use storage::{Done, Job, Lane};
+pub use storage::{ArchivedLog, Done, FLOOR_FILES, Floor, Job, Lane, Surplus, Trim};
 
 /// The bugs that `daybook_format::probe::plant` can plant in this crate.
 pub const PLANTED_BUGS: &[&str] = &[

@@ -112,6 +112,7 @@ impl Mending {
                 question.refusals.insert(from, Some(last));
                 committed_term > hole.term
             }
+            Found::Unavailable => return Ok(()),
             Found::Damaged => {
                 question.refusals.insert(from, None);
                 false

@@ -6,6 +6,7 @@ use daybook_format::pull::{Piece, Pull, WantedEntries};
 use daybook_format::{Batch, Hash, Incarnation, LogId, Position, Term, Time, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 
+use crate::Floor;
 use crate::serve::Bequest;
 
 /// A projection or a tool, under any number that the driver likes. Each has at most one feed.
@@ -78,6 +79,8 @@ pub(crate) enum Says {
     },
     /// From the leader: I have stopped leading.
     Resigned,
+    /// From the leader: go on from here, since I have left what you lack to the archives.
+    Floor(Box<Floor>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

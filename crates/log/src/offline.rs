@@ -15,7 +15,7 @@ use crate::storage::frame::{self, Slice, Stamp};
 use crate::storage::sealed::{Draft, Summary};
 use crate::storage::segment::Segment;
 use crate::storage::vote::{self, Ballot, Vote};
-use crate::{LogError, MAX_REPLICAS, Sizes};
+use crate::{FLOOR_FILES, Floor, LogError, MAX_REPLICAS, Sizes};
 
 /// The entry that starts a cluster. Give every replica's folder the same one.
 #[derive(Clone, Copy, Debug)]
@@ -34,7 +34,8 @@ pub fn create(disk: Arc<dyn Disk>, genesis: Genesis<'_>, sizes: Sizes) -> Result
 /// The name of one of a log replica's files, if the folder has any.
 fn any_log_file(disk: &dyn Disk) -> Result<Option<String>, LogError> {
     let names = disk.list().map_err(LogError::io("list", "the data folder"))?;
-    Ok(names.into_iter().find(|name| name == vote::FILE || Segment::from_name(name).is_some()))
+    let is_record = |name: &str| name == vote::FILE || FLOOR_FILES.contains(&name);
+    Ok(names.into_iter().find(|name| is_record(name) || Segment::from_name(name).is_some()))
 }
 
 /// Builds a restored cluster's log in an empty folder: old entries from position 1, then a genesis.
@@ -216,6 +217,11 @@ impl LogReader {
         self.scan.last
     }
 
+    /// What it leaves to the archives, if anything.
+    pub fn floor(&self) -> Option<&Floor> {
+        self.scan.catalog.floor.as_deref()
+    }
+
     /// About a megabyte from the start of `after + 1..=last`.
     pub fn entries(&self, after: Position, last: Position) -> Result<Stretch, LogError> {
         if last > self.last().position {
@@ -234,12 +240,12 @@ impl LogReader {
         })
     }
 
-    /// Decodes every entry and recomputes the chain. The error names the first damage.
+    /// Decodes every entry above the floor, and recomputes the chain. The error names the first damage.
     ///
     /// Damage to the very last write looks like a write that a power cut tore, and only ends the
     /// log early. A clean stop, or half a second without writes, puts an empty frame after it.
     pub fn verify(&self) -> Result<Tip, LogError> {
-        let (catalog, mut tip) = (&self.scan.catalog, Tip::ORIGIN);
+        let (catalog, mut tip) = (&self.scan.catalog, self.scan.catalog.floor_tip());
         while let Some(segment) = catalog.find(tip.position.next()) {
             let stretch = self.read(tip.position, segment.last)?;
             for entry in stretch.entries.entries() {

@@ -14,7 +14,8 @@ use crate::mend::Mending;
 use crate::running::Running;
 use crate::storage::{Scan, Storage};
 use crate::{
-    Config, Counters, Effect, Input, LogError, MAX_REPLICAS, Measurements, Role, Status, Trouble,
+    Config, Counters, Effect, Floor, Input, LogError, MAX_REPLICAS, Measurements, Role, Status,
+    Trouble,
 };
 
 /// One log replica. It is `Send`; one thread owns it.
@@ -134,6 +135,7 @@ impl Replica {
             commit: Position::ORIGIN,
             durable: Position::ORIGIN,
             last: Position::ORIGIN,
+            floor: Position::ORIGIN,
             sealed_segments: 0,
             open_segments: 0,
             feeds: 0,
@@ -179,8 +181,13 @@ impl Replica {
         self.tip(Storage::last)
     }
 
+    /// What it leaves to the archives, if anything.
+    pub fn floor(&self) -> Option<Arc<Floor>> {
+        self.running()?.core.storage.floor().cloned()
+    }
+
     /// The first entries of `after + 1..=last`, committed or not, or only the tip if the two are
-    /// equal. For inspection: it may block on the disk.
+    /// equal. For inspection: it may block on the disk, or on the archives.
     pub fn entries(&self, after: Position, last: Position) -> Result<Stretch, LogError> {
         match self.running() {
             Some(running) => running.core.storage.read_now(after, last),

@@ -12,8 +12,8 @@ use crate::mend::Mending;
 use crate::message::{Message, Says};
 use crate::raft::Raft;
 use crate::serve::{Feeds, Loans};
-use crate::storage::Outcome;
 use crate::storage::{Borrower, ReadDone, Reader, Storage};
+use crate::storage::{Outcome, Requests, Work};
 use crate::{ClientId, Effect, Input, LogError, PeerMessage, Status};
 
 /// Queries that may be waiting for the disk at once. More are turned away.
@@ -66,6 +66,7 @@ impl Running {
                 self.raft.allow_for_own_work(core);
                 self.feeds.allow_silence(core.now.time);
             }
+            Input::Trim(trim) => core.storage.trim(trim),
             Input::HandOver => self.raft.is_retiring = true,
             Input::HandOverTo(heir) => {
                 self.raft.leader.iter_mut().for_each(|it| it.handover.request(core, heir))
@@ -78,6 +79,7 @@ impl Running {
                     let error = self.loans.finish_read(lent);
                     error.map_or(Ok(()), |error| core.storage.note_failed_read(error))?;
                 }
+                Outcome::Recalled((client, ask), stretch) => core.out.answer(client, ask, stretch),
                 Outcome::Checked(checked) => core.storage.catch_up.finish_check(checked),
                 Outcome::Refilled(done) => core.storage.finish_refill_write(core.now.time, done)?,
             },
@@ -147,6 +149,14 @@ impl Running {
 
     fn answer_with_entries(&mut self, client: ClientId, ask: u64, after: Position, last: Position) {
         let core = &mut self.core;
+        if core.storage.is_archived(after) {
+            return match core.storage.recall() {
+                Some(recall) => {
+                    core.out.run(Work::Recall { recall, query: (client, ask), after, last })
+                }
+                None => core.out.answer(client, ask, None),
+            };
+        }
         if after < core.storage.tail.base() && self.disk_answers >= MAX_DISK_ANSWERS {
             return core.out.answer(client, ask, None);
         }
@@ -156,9 +166,15 @@ impl Running {
         }
     }
 
-    /// A question that is turned away is asked again.
+    /// A question that is turned away is asked again. Below the floor, the floor is the answer.
     fn vouch(&mut self, peer: LogId, position: Position) {
         let core = &mut self.core;
+        if core.storage.is_archived(position) {
+            if planted("trim-archived-is-unreadable") {
+                core.out.peer(peer, Message::Tip(position, None));
+            }
+            return;
+        }
         if position > core.storage.commit() || self.disk_answers >= MAX_DISK_ANSWERS {
             return;
         }
@@ -190,7 +206,10 @@ impl Running {
             }
             Reader::Voucher { peer, position } => {
                 self.disk_answers -= 1;
-                core.out.peer(peer, Message::Tip(position, stretch.map(|it| it.after.hash)));
+                // A file that was trimmed meanwhile was not unreadable.
+                if position > core.storage.floor_tip().position {
+                    core.out.peer(peer, Message::Tip(position, stretch.map(|it| it.after.hash)));
+                }
             }
             Reader::Scrub => {}
         }
@@ -215,6 +234,7 @@ impl Running {
             commit: storage.known_commit().position,
             durable: storage.durable().position,
             last: storage.last().position,
+            floor: storage.floor_tip().position,
             sealed_segments,
             open_segments,
             feeds: self.feeds.count(),

@@ -17,6 +17,8 @@ pub struct Status {
     pub commit: Position,
     pub durable: Position,
     pub last: Position,
+    /// It leaves the entries up to here to the archives.
+    pub floor: Position,
     pub sealed_segments: usize,
     pub open_segments: usize,
     pub feeds: usize,

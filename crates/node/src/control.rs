@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
 
+use crate::archiver::Change;
 use crate::node::Role;
 use crate::{Node, archiver};
 
@@ -30,9 +31,11 @@ enum Request {
     Leave(Roster),
     AskRosters,
     AskBackupKey,
-    SetArchives(Settings),
+    SetArchives(Box<Change>),
     AskSnapshot,
     CommitWitnessed,
+    AskArchives,
+    ProveArchives(Vec<String>, Position),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,6 +47,7 @@ enum Outcome {
     OtherRoster(u64),
     Rosters(Vec<Roster>),
     Keys(Exposed),
+    Archives(Option<Settings>, Position),
 }
 
 /// What [`Keyring::expose`] gives.
@@ -126,9 +130,26 @@ impl Control {
         Ok(if let Outcome::Keys(Exposed(text)) = outcome { Keyring::parse(&text) } else { None })
     }
 
-    /// Has a projection commit them to the log.
-    pub async fn set_archives(&mut self, settings: Settings) -> Result<(), ControlError> {
-        self.ask(Request::SetArchives(settings)).await.map(drop)
+    /// Has a projection commit it to the log.
+    pub async fn set_archives(&mut self, change: Change) -> Result<(), ControlError> {
+        self.ask(Request::SetArchives(change.into())).await.map(drop)
+    }
+
+    /// Asks a projection for the archives' settings at a fresh commit point, and for that point.
+    pub async fn archives(&mut self) -> Result<(Option<Settings>, Position), ControlError> {
+        match self.ask(Request::AskArchives).await? {
+            Outcome::Archives(settings, position) => Ok((settings, position)),
+            _ => Err(io::Error::from(io::ErrorKind::InvalidData).into()),
+        }
+    }
+
+    /// Has a log replica show that it can read these archives, and finds this position there.
+    pub async fn prove_archives(
+        &mut self,
+        places: &[String],
+        least: Position,
+    ) -> Result<(), ControlError> {
+        self.ask(Request::ProveArchives(places.into(), least)).await.map(drop)
     }
 
     /// Has a projection ask, in the log, for a snapshot in each archive. Returns the position that
@@ -218,13 +239,25 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                 let keys = seed.map(|seed| Keyring::of_backups(seed.expose()));
                 keys.map(|it| Outcome::Keys(Exposed(it.expose()))).map_err(|it| it.to_string())
             }
-            Request::SetArchives(settings) => match &node.role {
+            Request::SetArchives(change) => match &node.role {
                 Role::Projection(handle) => {
-                    let storing =
-                        archiver::store(&handle.projection, &node.membership, &settings, None);
-                    storing.await.map(|()| Outcome::Nothing)
+                    let storing = archiver::store(&handle.projection, &node.membership, &change);
+                    storing.await.map(|()| Outcome::Nothing).map_err(|it| it.to_string())
                 }
                 Role::Log(_) => Err("it is not a projection".into()),
+            },
+            Request::AskArchives => match &node.role {
+                Role::Projection(handle) => {
+                    let found = archiver::read_fresh(&handle.projection, &node.membership).await;
+                    found.map(|it| Outcome::Archives(it.0, it.1)).map_err(|it| it.to_string())
+                }
+                Role::Log(_) => Err("it is not a projection".into()),
+            },
+            Request::ProveArchives(places, least) => match &node.role {
+                Role::Log(log) => {
+                    log.trimming.prove_shared(places, least).await.map(|()| Outcome::Nothing)
+                }
+                Role::Projection(_) => Err("it is not a log replica".into()),
             },
             Request::AskSnapshot => match &node.role {
                 Role::Projection(handle) => {

@@ -29,9 +29,10 @@ mod prover;
 mod remote_log;
 pub mod report;
 pub mod survey;
+mod trimming;
 mod upgrade;
 
-pub use archiver::wrapped_for;
+pub use archiver::{Change, wrapped_for};
 pub use control::{Control, ControlError};
 pub use create::{Founder, HeldHome, create, found};
 pub use error::NodeError;

@@ -47,6 +47,11 @@ pub(crate) fn render(node: &Node) -> String {
             log(&mut page, &handle.status());
             page.flag("log_keeps_marker", handle.keeps_marker(), "Whether its marker is in place.");
             tree(&mut page, handle.tree.status());
+            page.flag(
+                "log_trim_failing",
+                handle.trimming.report().problem.is_some(),
+                "Whether it is to trim, and cannot read an archive back.",
+            );
         }
         Role::Projection(handle) => {
             projection(&mut page, handle);
@@ -90,6 +95,7 @@ fn log(page: &mut Page, status: &Status) {
     page.add("log_commit_position", status.commit, "The commit point that it knows.");
     page.add("log_durable_position", status.durable, "The last entry that it has synced.");
     page.add("log_last_position", status.last, "The last entry that it holds.");
+    page.add("log_floor_position", status.floor, "The last entry that it leaves to the archives.");
     page.add("log_feeds", status.feeds, "Projections that it feeds.");
     page.add("log_elections_total", counters.elections_started, "Elections that it started.");
     page.add("log_elections_for_silence_total", counters.elections_for_silence, "Those that followed a leader's silence.");

@@ -16,7 +16,7 @@ use daybook_log::{ClientId, Effect, Status};
 use daybook_proof::{Keeper, NoteKey, TreeError, TreeStatus};
 
 use crate::process::{Priority, spawn_worker};
-use crate::remote_log::RemoteLog;
+use crate::trimming::WithFloor;
 
 /// Questions beyond this many are turned away, and put to another replica.
 const QUEUE: usize = 256;
@@ -54,7 +54,7 @@ impl Prover {
     pub fn start(
         disk: Arc<dyn Disk>,
         (key, replicas): (NoteKey, usize),
-        log: RemoteLog,
+        log: WithFloor,
         reply: impl Fn(Effect) + Send + 'static,
     ) -> Self {
         let ((questions, queue), gauges) = (sync_channel(QUEUE), Arc::new(TreeGauges::default()));
@@ -78,7 +78,7 @@ impl Prover {
 
 struct Worker {
     keeper: Keeper,
-    log: RemoteLog,
+    log: WithFloor,
     gauges: Arc<TreeGauges>,
 }
 

@@ -8,6 +8,7 @@ use daybook_proof::TreeStatus;
 use serde::{Deserialize, Serialize};
 
 pub use crate::archiver::state::{ArchiveReport, ArchiveState};
+pub use crate::trimming::TrimReport;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -128,6 +129,8 @@ pub struct LogReport {
     #[serde(default)]
     pub blank_disks: usize,
     pub tree: Option<TreeStatus>,
+    #[serde(default)]
+    pub trim: TrimReport,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,11 +3,24 @@
 use daybook_format::protocol::Stretch;
 use daybook_format::{Hash, Position, Tip};
 
+use crate::Frontier;
+
 /// A log from position 1: a running replica, a stopped one's folder, or a backup.
 pub trait Entries {
     /// Some of the first entries of `after + 1..=last`, and at least one unless `after == last`,
     /// which asks only for the hash there. The hashes are the stored ones; [`Walk`] checks them.
     fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError>;
+
+    /// The entries up to here are left to archives, and are slow to read.
+    fn floor(&self) -> Position {
+        Position::ORIGIN
+    }
+
+    /// The chain's tip and the tree's edge at a size up to the floor. A signed checkpoint must
+    /// vouch for them.
+    fn edge(&self, size: Position) -> Result<(Tip, Frontier), EntriesError> {
+        Err(EntriesError::Unreadable(format!("the tree of size {size} is not kept")))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

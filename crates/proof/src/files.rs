@@ -85,11 +85,13 @@ impl TreeFiles {
         bytes.map(|bytes| decode(bytes).ok_or(TreeFileError::BadHead)).transpose()
     }
 
-    /// A whole tile, unchecked, or `None` if it is not there.
+    /// A whole tile, unchecked, or `None` if it is not there. A tree that began at a floor has
+    /// zeros in place of earlier tiles.
     pub fn tile(&self, id: TileId) -> Result<Option<Tile>, TreeFileError> {
         use io::ErrorKind::{NotFound, UnexpectedEof};
         let ((name, offset), mut bytes) = (self.place(id), [0; TILE_BYTES]);
         match self.disk.open(&name).and_then(|file| file.read_at(offset, &mut bytes)) {
+            Ok(()) if bytes == [0; TILE_BYTES] => Ok(None),
             Ok(()) => Ok(Some(bytes.as_chunks().0.iter().copied().map(Hash).collect())),
             Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(None),
             Err(error) => Err(failed(&name)(error)),

@@ -4,6 +4,9 @@
 //! saves 32 bytes an entry. Every tile is checked against its parent before use, up to the edge in
 //! memory, so damage on disk can cost time but cannot reach a proof. Only another tree can check
 //! the edge itself: see [`crate::Keeper`].
+//!
+//! Below the log's floor nothing is hashed in bulk. A tree that is behind it starts from the archived
+//! edge there, and takes older tiles from the archives when a proof needs them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -118,6 +121,11 @@ impl Tree {
     }
 
     fn join(&mut self, log: &dyn Entries) -> Result<(), TreeError> {
+        if self.size() < log.floor() {
+            reached("trim-tree-starts-at-floor");
+            (self.tip, self.edge) = log.edge(log.floor())?;
+            (self.is_joined, self.leaf_bytes) = (false, 0);
+        }
         if !self.is_joined && log.read(self.size(), self.size())?.after != self.tip {
             return Err(self.start_again(TreeError::OtherLog(self.size())));
         }
@@ -157,9 +165,14 @@ impl Tree {
     }
 
     /// Checks, and mends, the stored hashes for the next 65,536 entries, going round and round.
+    /// Those below the floor are checked only when they are used.
     pub fn scrub(&mut self, log: &dyn Entries) -> Result<(), TreeError> {
         let whole = TileId::open_at(1, self.size()).index;
-        let Some(index) = self.scrubbed.checked_rem(whole) else { return Ok(()) };
+        let kept = TileId::open_at(1, log.floor()).index..whole;
+        let Some(index) = [self.scrubbed, kept.start].into_iter().find(|it| kept.contains(it))
+        else {
+            return Ok(());
+        };
         self.scrubbed = index + 1;
         self.join(log)?;
         self.tile(log, TileId { level: 1, index }, &mut BTreeMap::new()).map(drop)
@@ -235,7 +248,7 @@ impl Tree {
                 let tile = made.ok_or_else(|| self.start_again(TreeError::Lost(id)))?;
                 if id.level > 0 || stored.is_some() {
                     reached("tree-tile-mended");
-                    self.mended += 1;
+                    self.mended += u64::from(stored.is_some() || id.last() > log.floor());
                     self.unsaved.insert(id, tile.clone());
                 }
                 tile
@@ -251,8 +264,16 @@ impl Tree {
 
     /// Computes a tile from what is under it, or gives `None` if some of that is missing too.
     fn make(&self, log: &dyn Entries, id: TileId) -> Result<Option<Tile>, EntriesError> {
+        if id.level > 0 && id.last() <= log.floor() {
+            return archived_tile(log, id);
+        }
         if id.level > 1 {
-            return Ok(id.children().map(|child| Some(root_of(&self.stored(child)?))).collect());
+            // The edge at the floor has the roots of the children that end below it.
+            let floor = Some(log.floor()).filter(|&floor| floor > id.before(0));
+            let edge = floor.map(|floor| log.edge(floor)).transpose()?;
+            let early = edge.and_then(|(_, edge)| edge.tile(id)).unwrap_or_default();
+            let late = id.children().skip(early.len()).map(|it| Some(root_of(&self.stored(it)?)));
+            return Ok(early.iter().copied().map(Some).chain(late).collect());
         }
         let (mut walk, mut leaves) = (Walk::from_position(log, id.before(0)), Vec::new());
         while walk.next(id.last())?.is_some() {
@@ -260,6 +281,19 @@ impl Tree {
         }
         Ok(Some(leaves.chunks(leaves.len() / WIDTH).map(root_of).collect()))
     }
+}
+
+/// The edge just before a tile's last entry lacks only that entry.
+fn archived_tile(log: &dyn Entries, id: TileId) -> Result<Option<Tile>, EntriesError> {
+    let ((tip, mut edge), mut tile) = (log.edge(id.last().previous())?, None);
+    let mut walk = Walk::new(log, tip);
+    walk.next(id.last())?;
+    edge.push(walk.leaves()[0], |completed, hashes| {
+        if completed == id {
+            tile = Some(hashes.into());
+        }
+    });
+    Ok(tile)
 }
 
 fn check_within(position: Position, size: Position) -> Result<(), TreeError> {

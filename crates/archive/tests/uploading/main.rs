@@ -1,12 +1,12 @@
 //! Continuous archiving, under seeded faults. Set `SEEDS` to try more than usual.
 
-mod bucket;
 mod log;
 mod snapshots;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use daybook_archive::bucket;
 use daybook_archive::{Archive, ArchiveError, Copies, Damage};
 
 use crate::log::{LENGTH, MadeLog};

@@ -11,14 +11,16 @@ pub struct StoredTree {
     files: TreeFiles,
     pub tip: Tip,
     edge: Frontier,
+    /// The log's. A tree that began there lacks the tiles below it.
+    floor: Position,
     /// By level: the tile last looked in, empty if it is missing, and its file.
     current: BTreeMap<u8, (TileId, Tile, String)>,
 }
 
 impl StoredTree {
-    pub fn open(files: TreeFiles) -> Result<Option<Self>, Fault> {
+    pub fn open(files: TreeFiles, floor: Position) -> Result<Option<Self>, Fault> {
         let head = files.head()?;
-        Ok(head.map(|(tip, edge)| Self { files, tip, edge, current: BTreeMap::new() }))
+        Ok(head.map(|(tip, edge)| Self { files, tip, edge, floor, current: BTreeMap::new() }))
     }
 
     /// Checks the stored leaf for `position`, if there is one.
@@ -46,7 +48,8 @@ impl StoredTree {
             self.current.insert(id.level, (id, tile, file));
         }
         let (_, tile, file) = &self.current[&id.level];
-        let is_sound = tile.get(place).map_or(id.level == 0, |&stored| stored == hash());
+        let may_lack = id.level == 0 || id.last() <= self.floor;
+        let is_sound = tile.get(place).map_or(may_lack, |&stored| stored == hash());
         is_sound.then_some(()).ok_or_else(|| Fault::Tree { span, file: file.clone() })
     }
 }

@@ -74,6 +74,12 @@ impl Core {
             .peer(to, Message::Raft { term: self.term(), incarnation: self.me.incarnation, says });
     }
 
+    pub fn offer_floor(&mut self, to: LogId) {
+        if let Some(floor) = self.storage.floor() {
+            self.say(to, Says::Floor(Box::new((**floor).clone())));
+        }
+    }
+
     /// How far this replica may claim to hold the log.
     pub fn held(&self) -> Position {
         if planted("ack-before-sync") { self.storage.last() } else { self.storage.durable() }

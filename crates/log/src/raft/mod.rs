@@ -135,6 +135,14 @@ impl Raft {
             self.hear_ping(core, (from, incarnation), term, ping);
             return Ok(());
         }
+        if planted("trim-floor-without-leader")
+            && let Says::Floor(floor) = says
+        {
+            if core.storage.founded_at().is_none() {
+                core.storage.hear_floor(*floor);
+            }
+            return Ok(());
+        }
         let is_absurd = term.0.saturating_sub(core.term().0) > MAX_TERM_JUMP;
         if is_absurd || !self.is_heeded(core, from, term, incarnation, &says) {
             return Ok(());
@@ -200,11 +208,19 @@ impl Raft {
                     self.lead(core, &[]);
                 }
             }
+            // A floor makes a blank disk a used one. So it is taken only on the terms of a fetch.
+            Says::Floor(floor)
+                if self.election.leader() == Some(from)
+                    && core.storage.catch_up.is_leader(from) =>
+            {
+                core.storage.hear_floor(*floor)
+            }
             Says::Resigned => self.election.suspect(core, from, Cause::Other),
             Says::TakeOver { .. }
             | Says::Retired(_)
             | Says::InTheWay(_)
             | Says::Outdated
+            | Says::Floor(_)
             | Says::Ping(_) => {}
         }
         Ok(())
@@ -213,6 +229,9 @@ impl Raft {
     fn hear_ping(&mut self, core: &mut Core, from: (LogId, Incarnation), term: Term, ping: Ping) {
         if !core.has_retired(from.0, from.1) {
             Latencies::hear(core, from, term, ping);
+        }
+        if planted("trim-floor-without-leader") && !ping.confirmed {
+            core.offer_floor(from.0);
         }
         let listens = self.leader.is_none() && core.now.time >= self.shuns_until;
         if ping.leads && term == core.term() && listens {

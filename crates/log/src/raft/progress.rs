@@ -58,6 +58,8 @@ pub struct Progress {
     committing_at: Time,
     /// Until then, the named incarnation may still answer, and no other displaces it.
     reserved_until: Time,
+    /// When it may next be sent the floor.
+    floor_due: Time,
 }
 
 impl Progress {
@@ -73,6 +75,7 @@ impl Progress {
             told: Notice::default(),
             committing_at: core.now.time,
             reserved_until: reservation(core),
+            floor_due: core.now.time,
         }
     }
 
@@ -158,6 +161,11 @@ impl Progress {
             let to = self.report.map(|report| report.member.incarnation);
             let far = Far { leader, to, sealed, write_rate, is_needed };
             self.send_piece(core, notice, &stretch, 0..0, Some(far));
+            let is_below = self.window.sent() < core.storage.floor_tip().position;
+            if is_below && core.now.time >= self.floor_due {
+                self.floor_due = core.now.time + core.config.timing.heartbeat;
+                core.offer_floor(self.id);
+            }
         }
     }
 

@@ -7,6 +7,7 @@ use daybook_disk::Disk;
 use daybook_format::protocol::Stretch;
 use daybook_format::{ClusterId, LogId, Position, Tip};
 
+use super::Floor;
 use super::sealed::Summary;
 use super::sealing::Ending;
 use super::segment::{Layout, Segment, open_if_present};
@@ -16,11 +17,12 @@ use crate::{ClientId, LogError};
 /// Of the open segment that stands in for lost files.
 const LOST_SALT: u64 = 0;
 
-/// Invariant: the segments, sealed then open, cover the positions from 1 without a gap.
+/// Invariant: the segments, sealed then open, cover the positions above the floor without a gap.
 /// A lost file keeps its place here, and reading it reports damage.
 #[derive(Debug)]
 pub struct Catalog {
     pub disk: Arc<dyn Disk>,
+    pub floor: Option<Arc<Floor>>,
     /// The last position of each sealed segment: all that a long log costs in memory.
     sealed: Vec<Position>,
     pub open: VecDeque<Segment>,
@@ -32,11 +34,16 @@ pub struct Catalog {
 
 impl Catalog {
     /// Takes segments in the order of their names. Also returns those that begin inside others.
-    pub fn of(disk: Arc<dyn Disk>, segments: &[Segment]) -> (Self, Vec<Segment>) {
+    pub fn of(
+        disk: Arc<dyn Disk>,
+        floor: Option<Arc<Floor>>,
+        segments: &[Segment],
+    ) -> (Self, Vec<Segment>) {
         let (sealed, open): (Vec<_>, Vec<_>) =
             segments.iter().cloned().partition(Segment::is_sealed);
         let (named, joints) = Default::default();
-        let mut catalog = Self { disk, sealed: Vec::new(), open: VecDeque::new(), named, joints };
+        let mut catalog =
+            Self { disk, floor, sealed: Vec::new(), open: VecDeque::new(), named, joints };
         let overlapped =
             sealed.into_iter().chain(open).filter_map(|it| catalog.place(it)).collect();
         (catalog, overlapped)
@@ -63,12 +70,30 @@ impl Catalog {
         None
     }
 
+    /// The origin, if it has no floor.
+    pub fn floor_tip(&self) -> Tip {
+        self.floor.as_ref().map_or(Tip::ORIGIN, |floor| floor.tip())
+    }
+
+    /// Forgets the sealed segments up to a new floor, which is inside none.
+    pub fn raise(&mut self, floor: Arc<Floor>) {
+        self.sealed.retain(|&last| last > floor.tip().position);
+        self.floor = Some(floor);
+    }
+
+    /// The answer to a read that asks only for a tip which no segment has.
+    pub fn known_tip(&self, after: Position, last: Position) -> Option<Stretch> {
+        let is_asked = |tip: &Tip| after >= last && tip.position == last;
+        let tip = [Tip::ORIGIN, self.floor_tip()].into_iter().find(is_asked)?;
+        Some(Stretch { before: tip, after: tip, ..Stretch::default() })
+    }
+
     pub fn sealed_count(&self) -> usize {
         self.sealed.len()
     }
 
     pub fn sealed_end(&self) -> Position {
-        self.sealed.last().copied().unwrap_or_default()
+        self.sealed.last().copied().unwrap_or(self.floor_tip().position)
     }
 
     pub fn end(&self) -> Position {
@@ -76,7 +101,7 @@ impl Catalog {
     }
 
     pub fn sealed(&self, number: usize) -> Segment {
-        let after = number.checked_sub(1).map_or(Position::ORIGIN, |it| self.sealed[it]);
+        let after = number.checked_sub(1).map_or(self.floor_tip().position, |it| self.sealed[it]);
         let last = self.sealed[number];
         let lineage = self.named.as_ref().map(|named| named.lineage(last));
         Segment { after, last, layout: Layout::Sealed { lineage } }
@@ -102,6 +127,9 @@ impl Catalog {
 
     /// The segment that holds `position`.
     pub fn find(&self, position: Position) -> Option<Segment> {
+        if self.floor.as_ref().is_some_and(|floor| position <= floor.tip().position) {
+            return None;
+        }
         let number = self.sealed.partition_point(|&last| last < position);
         if number < self.sealed.len() {
             return Some(self.sealed(number));
@@ -166,10 +194,13 @@ impl Catalog {
         last: Position,
         max_bytes: usize,
     ) -> Result<Stretch, LogError> {
-        if last == Position::ORIGIN {
-            return Ok(Stretch::default());
+        if let Some(known) = self.known_tip(after, last) {
+            return Ok(known);
         }
-        let wanted = after.next().min(last);
+        let (wanted, floor) = (after.next().min(last), self.floor_tip().position);
+        if wanted <= floor {
+            return Err(LogError::Archived { floor, cause: "none is open".into() });
+        }
         let past_end = LogError::PastEnd { requested: wanted, last: self.end() };
         self.find(wanted).ok_or(past_end)?.read(&*self.disk, after.min(last), last, max_bytes)
     }

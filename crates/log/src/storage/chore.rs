@@ -7,6 +7,7 @@ use daybook_format::Position;
 use daybook_format::protocol::Stretch;
 
 use super::catalog::{ReadDone, ReadJob};
+use super::floor::{Floor, Raising};
 use super::sealed::{DRAFT, discard_if_full};
 use super::sealing::Sealing;
 use super::segment::{Segment, open_if_present, remove_if_present};
@@ -27,6 +28,11 @@ pub enum Chore {
     },
     Allocate(Allocation),
     Scrub(ReadJob),
+    Raise {
+        disk: Arc<dyn Disk>,
+        raising: Raising,
+        sizes: Sizes,
+    },
 }
 
 #[derive(Debug)]
@@ -44,6 +50,7 @@ pub enum ChoreDone {
         has_spare: bool,
     },
     Scrubbed(ReadDone),
+    Raised(Option<Arc<Floor>>),
     Failed(LogError),
 }
 
@@ -55,6 +62,9 @@ impl Chore {
                 retire(&*disk, &name, as_spare, &sizes).unwrap_or_else(ChoreDone::Failed)
             }
             Self::Allocate(it) => discarding(it.disk.clone(), SPARE, it.step()),
+            Self::Raise { disk, raising, sizes } => {
+                raising.run(&*disk, &sizes).map_or_else(ChoreDone::Failed, ChoreDone::Raised)
+            }
             Self::Scrub(job) => ChoreDone::Scrubbed(job.run()),
         }
     }

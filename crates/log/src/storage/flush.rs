@@ -56,6 +56,9 @@ impl Storage {
                 ..Stretch::default()
             });
         }
+        if self.is_installing() {
+            entries.clear();
+        }
         let unsaved = (!self.has_saved(vote)).then(|| self.ballot(vote));
         if entries.is_empty() && unsaved.is_none() {
             self.is_full = false;

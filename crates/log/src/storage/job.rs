@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use daybook_format::protocol::Stretch;
 use daybook_format::pull::{Pull, WantedEntries};
 use daybook_format::{LogId, Position, Timestamp};
 
 use super::{
-    Check, Checked, Chore, ChoreDone, LendJob, Lent, ReadDone, ReadJob, WriteDone, WriteJob,
-    Writing, Written,
+    Check, Checked, Chore, ChoreDone, LendJob, Lent, ReadDone, ReadJob, Recall, Shelf, WriteDone,
+    WriteJob, Writing, Written,
 };
+use crate::ClientId;
 
 /// Takes what the storage needs from outside itself.
 pub(crate) trait Requests {
@@ -33,6 +35,13 @@ pub(crate) enum Work {
     Lend(LendJob),
     Check(Check),
     Refill(Writing),
+    /// A query about entries below the floor.
+    Recall {
+        recall: Recall,
+        query: (ClientId, u64),
+        after: Position,
+        last: Position,
+    },
 }
 
 #[derive(Debug)]
@@ -43,6 +52,7 @@ pub(crate) enum Outcome {
     Lent(Lent),
     Checked(Checked),
     Refilled(Written),
+    Recalled((ClientId, u64), Option<Stretch>),
 }
 
 /// Give each lane its own thread, so that a sync never waits behind other work.
@@ -54,12 +64,17 @@ pub enum Lane {
     Read,
     /// Sealing, repair, preallocation, the scrub, and writing a refill.
     Background,
+    /// Entries below the floor. An archive may take any time to answer.
+    Archive,
 }
 
 impl Job {
     pub fn lane(&self) -> Lane {
         match *self.0 {
             Work::Write(_) => Lane::Write,
+            Work::Recall { .. } | Work::Lend(LendJob { shelf: Shelf::Archive { .. }, .. }) => {
+                Lane::Archive
+            }
             Work::Read(_) | Work::Lend(_) | Work::Check(_) => Lane::Read,
             Work::Chore(_) | Work::Refill(_) => Lane::Background,
         }
@@ -88,6 +103,9 @@ impl Job {
             Work::Chore(chore) => Outcome::Chore(chore.run()),
             Work::Lend(job) => Outcome::Lent(job.run()),
             Work::Check(check) => Outcome::Checked(check.run()),
+            Work::Recall { recall, query, after, last } => {
+                Outcome::Recalled(query, recall.read(after, last).ok())
+            }
             Work::Refill(writing) => Outcome::Refilled(writing.run()),
         }))
     }

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use daybook_disk::Disk;
 use daybook_fetch::{Block, Found, Loan};
+use daybook_format::probe::planted;
 use daybook_format::protocol::Stretch;
 use daybook_format::pull::WantedEntries;
 use daybook_format::{LogId, Position, Tip};
 
 use super::catalog::Catalog;
 use super::segment::Segment;
-use super::{Storage, sealed};
+use super::{Recall, Storage, sealed};
 use crate::{ClientId, LogError, Sizes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +38,11 @@ pub enum Shelf {
         sizes: Sizes,
     },
     Memory(Vec<Stretch>),
+    Archive {
+        recall: Recall,
+        last: Position,
+        sizes: Sizes,
+    },
     /// The answer, if there are none.
     Empty(Found),
 }
@@ -50,8 +56,11 @@ pub struct Lent {
 }
 
 impl Catalog {
-    /// The place of the first entries of `after + 1..=last`, which must be on disk.
+    /// The place of the first entries of `after + 1..=last`, which must be on disk, or below the floor.
     pub fn shelf(&self, after: Position, last: Position, sizes: Sizes) -> Shelf {
+        if after < self.floor_tip().position {
+            return Shelf::Empty(Found::Unavailable);
+        }
         let segment = self.find(after.next()).expect("the entry is on disk");
         Shelf::Disk { disk: self.disk.clone(), last: last.min(segment.last), segment, sizes }
     }
@@ -72,6 +81,11 @@ impl Storage {
         if after >= last {
             let (committed_term, last) = (self.committed_term(), self.last().position);
             return Shelf::Empty(Found::Absent { committed_term, last });
+        }
+        if self.is_archived(after)
+            && let Some(recall) = self.recall()
+        {
+            return Shelf::Archive { recall, last: last.min(self.floor_tip().position), sizes };
         }
         if after < self.tail.base() {
             return self.catalog.shelf(after, last.min(self.settled()), sizes);
@@ -106,6 +120,9 @@ impl Shelf {
         let stretches = match self {
             Self::Empty(found) => return Ok(found),
             Self::Memory(stretches) => stretches,
+            Self::Archive { recall, last, sizes } => {
+                gather(after, last, &sizes, |after| recall.read(after, last))?
+            }
             Self::Disk { disk, segment, last, sizes } => {
                 let stored =
                     || sealed::read_blocks(&*disk, &segment, after..last, sizes.message_bytes);
@@ -122,7 +139,14 @@ impl Shelf {
 impl LendJob {
     pub fn run(self) -> Lent {
         let found = self.shelf.read(self.wanted.after);
-        let (parcel, rest) = found.as_ref().unwrap_or(&Found::Damaged).parcel(self.wanted);
+        let refusal = match found {
+            Err(LogError::Archived { .. }) if planted("trim-outage-is-absence") => {
+                Found::Absent { committed_term: Default::default(), last: self.wanted.after }
+            }
+            Err(LogError::Archived { .. }) => Found::Unavailable,
+            _ => Found::Damaged,
+        };
+        let (parcel, rest) = found.as_ref().unwrap_or(&refusal).parcel(self.wanted);
         Lent { loan: self.loan, parcel, rest, error: found.err() }
     }
 }

@@ -6,6 +6,7 @@
 mod catalog;
 mod catch_up;
 mod chore;
+mod floor;
 mod flush;
 pub mod frame;
 mod job;
@@ -23,6 +24,7 @@ pub mod vote;
 mod write_rate;
 mod writer;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_format::probe::reached;
@@ -34,6 +36,7 @@ use rand_chacha::ChaCha8Rng;
 pub use catalog::{ReadDone, ReadJob, Reader};
 pub use catch_up::{Check, Checked, Writing, Written};
 pub use chore::{Chore, ChoreDone, is_chained};
+pub use floor::{ArchivedLog, FILES as FLOOR_FILES, Floor, Recall, Surplus, Trim};
 pub use job::{Done, Job, Lane};
 pub(crate) use job::{Outcome, Requests, Work};
 pub use lending::{Borrower, LendJob, Lent, Shelf};
@@ -44,6 +47,7 @@ use crate::incarnations::Incarnations;
 use crate::{Config, Counters, LogError, Trouble};
 use catalog::Catalog;
 use catch_up::CatchUp;
+use floor::Raising;
 use parsed::Parsed;
 use tail::Tail;
 use upkeep::Upkeep;
@@ -86,6 +90,10 @@ pub struct Storage {
     written_at: Time,
     catalog: Catalog,
     placement: Placement,
+    /// A rise of the floor that is waiting, or under way.
+    raising: Option<Raising>,
+    /// Each [`Recall`] has a share in it.
+    recalls: Arc<()>,
     pub upkeep: Upkeep,
     pub catch_up: CatchUp,
     pub write_rate: WriteRate,
@@ -95,13 +103,13 @@ impl Storage {
     /// Takes over a folder whose scan has no holes, and makes what the scan found durable.
     pub fn open(config: Config, mut scan: Scan, seed: u64, now: Time) -> Result<Self, LogError> {
         scan.check_cluster()?;
-        let active = settle::settle(&mut scan)?;
+        let active = settle::settle(&mut scan, &config.sizes)?;
         let is_all_marked = scan.catalog.is_all_marked(config.cluster);
         let (summary, mut rng) = (scan.summary(), ChaCha8Rng::seed_from_u64(seed));
         let base = scan.recent.values().next().map_or(scan.last, |oldest| oldest.before);
         // A replica that restarts often still scrubs all of a long log.
-        let scrub_from =
-            Position::new(rng.random_range(Position::ORIGIN.get()..=scan.commit.get()));
+        let floor = scan.catalog.floor_tip().position;
+        let scrub_from = Position::new(rng.random_range(floor.get()..=scan.commit.get()));
         let mut storage = Self {
             upkeep: Upkeep::new(now + config.timing.scrub_pause, scrub_from, rng.random()),
             catch_up: CatchUp::new(rng.random(), &config.sizes),
@@ -125,6 +133,8 @@ impl Storage {
             written_at: now,
             catalog: scan.catalog,
             placement: Placement::new(active),
+            raising: None,
+            recalls: Arc::default(),
         };
         for stretch in scan.recent.values() {
             if !storage.accept(stretch)? {
@@ -303,6 +313,7 @@ impl Storage {
     }
 
     /// The first entries of `after + 1..=last` if they are in memory. Otherwise starts a job.
+    /// They must not be [archived](Storage::is_archived).
     pub fn read(
         &self,
         reader: Reader,
@@ -311,8 +322,8 @@ impl Storage {
         out: &mut impl Requests,
     ) -> Option<Stretch> {
         let max_bytes = self.config.sizes.message_bytes;
-        if last == Position::ORIGIN {
-            return Some(Stretch::default());
+        if let Some(known) = self.catalog.known_tip(after, last) {
+            return Some(known);
         }
         if after >= self.tail.base() {
             return Some(self.tail.read(after, last, max_bytes).expect("the entries exist"));
@@ -330,6 +341,9 @@ impl Storage {
         }
         match self.tail.read(after, last.max(after), max_bytes) {
             Some(stretch) => Ok(stretch),
+            None if let Some(recall) = self.recall().filter(|_| self.is_archived(after)) => {
+                recall.read(after, last.max(after))
+            }
             None => self.catalog.read(after, last.max(after).min(self.durable.position), max_bytes),
         }
     }
@@ -350,6 +364,7 @@ impl Storage {
                 }
             }
             LogError::Io { .. } => reached("log-read-failed"),
+            LogError::Archived { .. } => {}
             error => return Err(error),
         }
         Ok(())

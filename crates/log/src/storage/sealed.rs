@@ -25,7 +25,7 @@ pub const DRAFT: &str = "sealing.new";
 pub const UNCACHED_BYTES: u64 = 2 << 20;
 
 /// All that recovery needs of the log up to one entry.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub tip: Tip,
     pub term: Term,

@@ -122,6 +122,17 @@ impl Segment {
         (segment.name() == name).then_some(segment)
     }
 
+    /// Every file in the folder that is named as one, in order of position.
+    pub fn list(disk: &dyn Disk) -> Result<Vec<Self>, LogError> {
+        let names = disk.list().map_err(LogError::io("list", "the data folder"))?;
+        Ok(names.iter().filter_map(|name| Self::from_name(name)).collect())
+    }
+
+    /// Whether a listed file is no part of a log with this floor.
+    pub fn is_below(&self, floor: Position) -> bool {
+        self.after < floor && self.last <= floor
+    }
+
     pub fn is_sealed(&self) -> bool {
         matches!(self.layout, Layout::Sealed { .. })
     }

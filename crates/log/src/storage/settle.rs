@@ -10,14 +10,14 @@ use super::sealed::Summary;
 use super::segment::{Segment, open_if_present, read_span, remove_if_present, sync_folder};
 use super::writer::Active;
 use super::{Scan, chore, sealed};
-use crate::LogError;
+use crate::{LogError, Sizes};
 
 /// Ends the name of a segment that is no part of the log. Nothing reads or removes it.
 const ASIDE: &str = ".aside";
 
 /// Makes durable what a scan could read, and clears away all else. Returns the file that appends
 /// may go on in, if there is one.
-pub fn settle(scan: &mut Scan) -> Result<Option<Active>, LogError> {
+pub fn settle(scan: &mut Scan, sizes: &Sizes) -> Result<Option<Active>, LogError> {
     let disk = &*scan.catalog.disk.clone();
     // After a failed sync the system serves bytes from its cache that never reached the disk,
     // and syncs them no more. Only the last write can be in that state, so it is written again.
@@ -28,6 +28,8 @@ pub fn settle(scan: &mut Scan) -> Result<Option<Active>, LogError> {
         file.write_at(span.start, &bytes).map_err(LogError::io("write", name))?;
         file.sync().map_err(LogError::sync(name))?;
     }
+    // So may the floor be, and one of its copies may be behind.
+    scan.catalog.floor.iter().try_for_each(|floor| floor.save(disk, sizes))?;
     sync_folder(disk)?;
     scan.rejected.iter().try_for_each(|segment| set_aside(disk, &segment.name()))?;
     for segment in &scan.overlapped {

@@ -9,6 +9,7 @@ use daybook_disk::Disk;
 use daybook_format::probe::reached;
 use daybook_format::{ClusterId, Header, Kind, Tip};
 
+use super::Floor;
 use super::catalog::Catalog;
 use super::sealed::{self, Summary};
 use super::segment::Segment;
@@ -35,14 +36,17 @@ impl Survey {
         cluster: Option<ClusterId>,
         is_all_marked: bool,
     ) -> Result<Self, LogError> {
-        let names = disk.list().map_err(LogError::io("list", "the data folder"))?;
+        let floor = Floor::load(&*disk, cluster)?.map(Arc::new);
         let is_foreign = |it: &Segment| {
             is_all_marked && !it.is_sealed() && cluster.is_some_and(|id| !it.is_marked(id))
         };
         let (mut rejected, mut segments): (Vec<_>, Vec<_>) =
-            names.iter().filter_map(|name| Segment::from_name(name)).partition(is_foreign);
+            Segment::list(&*disk)?.into_iter().partition(is_foreign);
+        if let Some(floor) = &floor {
+            segments.retain(|segment| !segment.is_below(floor.tip().position));
+        }
         loop {
-            let (mut catalog, overlapped) = Catalog::of(disk.clone(), &segments);
+            let (mut catalog, overlapped) = Catalog::of(disk.clone(), floor.clone(), &segments);
             let unfit = match newest_summary(&catalog, cluster)? {
                 Ok((base, is_footer_damaged)) => {
                     catalog.seal_to(&base);
@@ -76,13 +80,14 @@ fn newest_summary(
     catalog: &Catalog,
     cluster: Option<ClusterId>,
 ) -> Result<Result<(Summary, bool), Segment>, LogError> {
+    let at_floor = || catalog.floor.as_ref().map(|floor| floor.summary()).unwrap_or_default();
     let Some(number) = catalog.sealed_count().checked_sub(1) else {
-        return Ok(Ok(Default::default()));
+        return Ok(Ok((at_floor(), false)));
     };
     let (disk, newest) = (&*catalog.disk, catalog.sealed(number));
     let previous = || match number.checked_sub(1) {
         Some(number) => read_summary(catalog, &catalog.sealed(number)),
-        None => Ok(Some(Summary::default())),
+        None => Ok(Some(at_floor())),
     };
     let is_founded =
         |it: &Summary| cluster.is_some_and(|id| it.incarnations.founded_at(id).is_some());

@@ -1,4 +1,4 @@
-//! Chooses the background work: sealing and repair first, then the spare file, then the scrub.
+//! Chooses the background work: the floor, sealing and repair first, then the spare file, then the scrub.
 
 use std::collections::BTreeMap;
 
@@ -79,6 +79,12 @@ impl Upkeep {
         }
     }
 
+    /// Forgets the troubles of the segments that have left the log.
+    pub fn forget_below(&mut self, floor: Position) {
+        self.damaged = self.damaged.split_off(&floor);
+        self.obstacles = self.obstacles.split_off(&floor);
+    }
+
     /// Takes a piece of a repair's patch. The copying goes on from this disk after each parcel.
     pub fn take(&mut self, now: Time, from: LogId, piece: Piece) {
         if let Some(Found::Blocks(patch)) = self.fetch.take(now, from, piece).into_iter().next()
@@ -98,6 +104,7 @@ impl Storage {
     }
 
     pub(super) fn start_chore(&mut self, now: Time, out: &mut impl Requests) {
+        self.drop_needless_copy();
         self.upkeep.fetch.pulls().for_each(|(to, pull)| out.pull(to, pull));
         if self.is_sealing_ahead() && now.since(self.upkeep.stepped_at) < TICK {
             return;
@@ -111,6 +118,18 @@ impl Storage {
         match chore {
             Some(chore) => out.run(Work::Chore(chore)),
             None => self.upkeep.state = State::Idle,
+        }
+    }
+
+    fn drop_needless_copy(&mut self) {
+        let sealing = match &self.upkeep.state {
+            State::Ready(chore) if let Chore::Seal(sealing) = &**chore => sealing,
+            State::Fetching(sealing) => sealing,
+            _ => return,
+        };
+        if self.is_leaving(sealing.source.last) {
+            self.upkeep.fetch.finish();
+            self.upkeep.state = State::Idle;
         }
     }
 
@@ -150,6 +169,9 @@ impl Storage {
     fn choose_chore(&mut self, now: Time) -> Option<Chore> {
         if now < self.upkeep.resting_until {
             return self.scrub(now);
+        }
+        if self.raising.is_some() {
+            return self.raising_chore();
         }
         // After a setback, each kind of work gets to go first in turn.
         let kinds = [Self::sealing, Self::repair, Self::allocation];
@@ -202,6 +224,9 @@ impl Storage {
             return None;
         }
         let settled = self.settled();
+        if self.upkeep.scrubbed < self.floor_tip().position {
+            (self.upkeep.scrubbed, self.upkeep.scrubbed_hash) = (self.floor_tip().position, None);
+        }
         let (after, last) = (self.upkeep.scrubbed, *self.upkeep.scrub_last.get_or_insert(settled));
         if after >= last {
             self.counters.scrub_passes += 1;
@@ -235,9 +260,13 @@ impl Storage {
             }
             ChoreDone::Tidied { has_spare: true } => self.upkeep.spare = Spare::Ready,
             ChoreDone::Tidied { has_spare: false } => {}
+            ChoreDone::Raised(floor) => self.finish_raising(floor),
             ChoreDone::Scrubbed(done) => self.finish_scrub(done)?,
             ChoreDone::Failed(error) if error.is_disk_full() => {
                 reached("log-chore-disk-full");
+                if !self.is_installing() {
+                    self.raising = None;
+                }
                 self.set_back(now);
             }
             ChoreDone::Failed(error) => return Err(error),

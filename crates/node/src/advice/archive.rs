@@ -3,6 +3,7 @@
 use super::{Advice, advice, list};
 use crate::Survey;
 use crate::archiver::state::ArchiveState;
+use crate::report::Report;
 
 const LAGGING_MS: u64 = 30_000;
 
@@ -12,7 +13,16 @@ pub fn archives(survey: &Survey) -> Vec<Advice> {
         .iter()
         .flat_map(|archive| [damage(archive), hold_up(archive), no_snapshot(archive)])
         .flatten()
+        .chain(survey.nodes.iter().filter_map(untrimmed))
         .collect()
+}
+
+fn untrimmed(node: &Report) -> Option<Advice> {
+    Some(advice(
+        format!("{} has stopped trimming: {}.", node.name, node.log()?.trim.problem.as_ref()?),
+        "Its disk fills meanwhile, and old entries need an archive that works. Every log replica \
+         needs each folder, or the AWS_ settings in its environment. A new archive must first catch up.",
+    ))
 }
 
 fn damage(ArchiveState { whole, .. }: &ArchiveState) -> Option<Advice> {

@@ -16,10 +16,11 @@ use daybook_lock::Mutex;
 use daybook_projection::Projection;
 
 pub(crate) use registry::request as request_snapshot;
-pub(crate) use settings::store;
-pub use settings::wrapped_for;
+pub use settings::{Change, wrapped_for};
+pub(crate) use settings::{read_fresh, store};
 use state::{ArchiveReport, Gauges};
 use workers::Surroundings;
+pub(crate) use workers::signers;
 
 use crate::NodeError;
 
@@ -86,9 +87,10 @@ impl Archiver {
             if let Some((places, Some(keys))) = &running
                 && found.generation < membership.roster().generation
             {
-                let new = wrapped_for(membership, places.clone(), keys);
-                if let Err(error) = store(projection, membership, &new, Some(&found)).await {
-                    tracing::debug!(error, "the archive's keys were not wrapped for new members");
+                let new = wrapped_for(membership, places.clone(), found.keep_bytes, keys);
+                let change = Change { old: Some(found), new, read_back: Default::default() };
+                if let Err(error) = store(projection, membership, &change).await {
+                    tracing::debug!(%error, "the archive's keys were not wrapped for new members");
                 }
             }
         }

@@ -1,55 +1,90 @@
 //! Reading and committing the archive's settings.
 
-use daybook_archive::{Keyring, Settings};
+use daybook_archive::{Keyring, ReadBack, Settings};
 use daybook_cluster::Membership;
 use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{ClusterVersion, Label, Position, key};
-use daybook_projection::Projection;
+use daybook_projection::{Finish, Projection};
 use daybook_store::Reader;
+use serde::{Deserialize, Serialize};
 
 use crate::survey::Cause;
 
 /// With the keys wrapped for each of today's members.
-pub fn wrapped_for(membership: &Membership, places: Vec<String>, keys: &Keyring) -> Settings {
+pub fn wrapped_for(
+    membership: &Membership,
+    places: Vec<String>,
+    keep_bytes: Option<u64>,
+    keys: &Keyring,
+) -> Settings {
     let roster = membership.roster();
     let members = roster.node.iter().map(|member| member.signing_key.0);
-    Settings::new(membership.cluster(), places, keys, (roster.generation, members))
+    let mut settings =
+        Settings::new(membership.cluster(), places, keys, (roster.generation, members));
+    settings.keep_bytes = keep_bytes;
+    settings
 }
 
 pub fn read(reader: &dyn Reader, membership: &Membership) -> Result<Option<Settings>, Cause> {
-    let found = reader.get(Settings::KEY)?;
-    Ok(found.and_then(|found| Settings::decode(&found.value, membership.cluster())))
+    Ok(read_dated(reader, membership)?.map(|(settings, _)| settings))
 }
 
-/// Tries once to commit `new`. With `in_place_of`, it does so only if those are still in force.
+/// With the position of the entry that made them.
+fn read_dated(
+    reader: &dyn Reader,
+    membership: &Membership,
+) -> Result<Option<(Settings, Position)>, Cause> {
+    let found = reader.get(Settings::KEY)?;
+    Ok(found.and_then(|it| Some((Settings::decode(&it.value, membership.cluster())?, it.position))))
+}
+
+/// Those in force at a fresh commit point, and that point.
+pub async fn read_fresh(
+    projection: &Projection,
+    membership: &Membership,
+) -> Result<(Option<Settings>, Position), Cause> {
+    let txn = projection.attempts(OWN_WAIT_LIMIT).begin_fresh(Position::ORIGIN).await?;
+    Ok((read(&txn, membership)?, txn.position()))
+}
+
+/// New settings, and what they were decided on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
+    pub old: Option<Settings>,
+    pub new: Settings,
+    pub read_back: ReadBack,
+}
+
+/// Commits a change, unless another has come first. It may be repeated.
 pub async fn store(
     projection: &Projection,
     membership: &Membership,
-    new: &Settings,
-    in_place_of: Option<&Settings>,
-) -> Result<(), String> {
-    let work = async {
-        let mut attempts = projection.attempts(OWN_WAIT_LIMIT);
-        let mut txn = attempts.begin(Position::ORIGIN).await?;
+    change: &Change,
+) -> Result<(), Cause> {
+    let mut attempts = projection.attempts(OWN_WAIT_LIMIT);
+    loop {
+        let mut txn = attempts.begin_fresh(Position::ORIGIN).await?;
         let version = txn.get(key::VERSION)?.map(|it| ClusterVersion::decode(&it.value));
         if version.transpose()? < Some(ClusterVersion::SIXTH) {
             Err("the cluster is not yet at version 6")?;
         }
-        let old = read(&txn, membership)?;
-        if in_place_of.is_some_and(|expected| old.as_ref() != Some(expected)) {
+        if let Some((found, written)) = read_dated(&txn, membership)? {
+            if !change.old.iter().chain([&change.new]).any(|it| it.is_like(&found)) {
+                Err("the settings have changed meanwhile; run this again")?;
+            }
+            // Another projection has wrapped the keys for the same members, or for later ones.
+            if change.old.as_ref() != Some(&found)
+                && found.is_like(&change.new)
+                && found.generation >= change.new.generation
+            {
+                return Ok(());
+            }
+            found.check_successor(written, &change.new, &change.read_back)?;
+        }
+        txn.put(Settings::KEY.to_vec(), change.new.encode())?;
+        let label = Label { reason: "archive settings", ..Label::default() };
+        if attempts.finish(&txn, label).await? != Finish::RunAgain {
             return Ok(());
         }
-        let mut in_use = old.iter().filter(|it| !it.places.is_empty()).flat_map(|it| &it.key_ids);
-        if let Some(key) = in_use.find(|it| !new.places.is_empty() && !new.key_ids.contains(it)) {
-            Err(format!(
-                "the archives are encrypted with key {key}, which keys/operator/archive.key here \
-                 lacks. Copy that file from where `archive set` was run. If it is lost, run \
-                 `daybook archive stop`, and then set new places"
-            ))?;
-        }
-        txn.put(Settings::KEY.to_vec(), new.encode())?;
-        attempts.finish(&txn, Label { reason: "archive settings", ..Label::default() }).await?;
-        Ok::<_, Cause>(())
-    };
-    work.await.map_err(|error| error.to_string())
+    }
 }

@@ -38,11 +38,17 @@ pub struct Surroundings {
     pub runtime: Handle,
 }
 
+/// The key that signs this cluster's checkpoints.
+pub fn signers(membership: &Membership) -> PublicKeys {
+    let mut signers = PublicKeys::default();
+    signers.add(Name::of_log(membership.cluster()), membership.first_config().checkpoint_key.0);
+    signers
+}
+
 impl Surroundings {
     /// Call it inside the runtime.
     pub fn new(projection: &Projection, membership: &Arc<Membership>, network: &Network) -> Self {
-        let mut signers = PublicKeys::default();
-        signers.add(Name::of_log(membership.cluster()), membership.first_config().checkpoint_key.0);
+        let signers = signers(membership);
         let (projection, membership) = (projection.clone(), membership.clone());
         Self {
             projection,

@@ -29,6 +29,7 @@ use crate::marker::{KeptMarker, MarkerPlace};
 use crate::prover::{Prover, TreeGauges};
 use crate::remote_log::RemoteLog;
 use crate::report::{LogReport, NodeState, RoleReport};
+use crate::trimming::{Trimming, WithFloor};
 use crate::{NodeError, clock};
 use inbox::{Arrival, Inbox};
 use orderer::Orderer;
@@ -47,6 +48,7 @@ pub(crate) struct LogHandle {
     marker: Option<KeptMarker>,
     version: watch::Receiver<ClusterVersion>,
     pub tree: Arc<TreeGauges>,
+    pub trimming: Arc<Trimming>,
 }
 
 impl LogHandle {
@@ -61,6 +63,8 @@ impl LogHandle {
         let replicas = membership.roster().logs().count();
         let config = Config::new(membership.cluster(), id, replicas, marker.boot, rand::random());
         let mut config = Config { salt_key: rand::random(), ..config };
+        let (trimming, trimmer) = Trimming::new(id, membership)?;
+        config.archives = Some(trimming.shelves.clone());
         if network.is_loopback() {
             // One machine and one disk pay for every node's part in each batch.
             config.timing.batch_gap *= 4;
@@ -69,9 +73,13 @@ impl LogHandle {
             WitnessHandle::start((membership.cluster(), id), disk.clone(), &marker, network);
         let replica = Replica::open(config, disk.clone(), marker.disk, clock::now());
         let (replica, inbox) = (replica.map_err(NodeError::Log)?, Arc::new(Inbox::new(witness)));
-        let prover = start_prover(membership, disk, &inbox)?;
+        let prover = start_prover(membership, disk.clone(), &inbox, &trimming)?;
         let tree = prover.gauges.clone();
-        let failed = Orderer::start(replica, prover, network, &inbox);
+        let failed = Orderer::start(replica, prover, trimming.clone(), network, &inbox);
+        let orders = inbox.clone();
+        trimmer.start(disk, own_log(&inbox), move |trim| {
+            orders.leave(Arrival::Input(Input::Trim(trim)))
+        });
         tokio::spawn(inbox.clone().receive(events));
         let driver =
             async { Err(NodeError::Log(failed.await.expect("the core is never dropped"))) };
@@ -81,6 +89,7 @@ impl LogHandle {
                 version: membership.watch_version(),
                 marker: marker.folder.and_then(KeptMarker::find),
                 tree,
+                trimming,
             },
             tokio::spawn(driver),
         ))
@@ -136,6 +145,7 @@ impl LogHandle {
                 sound: status.sound.iter().copied().map(Peer::Log).collect(),
                 blank_disks: status.blank_disks(),
                 tree: Some(self.tree.status()),
+                trim: self.trimming.report(),
             }),
         }
     }
@@ -167,15 +177,20 @@ impl LogHandle {
     }
 }
 
+fn own_log(inbox: &Arc<Inbox>) -> RemoteLog {
+    let inbox = inbox.clone();
+    RemoteLog::new(move |query| ask(inbox.clone(), query))
+}
+
 fn start_prover(
     membership: &Membership,
     disk: Arc<dyn Disk>,
     inbox: &Arc<Inbox>,
+    trimming: &Arc<Trimming>,
 ) -> Result<Prover, NodeError> {
     let secret = membership.home().secret(membership.me(), KeyFile::Checkpoint)?;
     let key = NoteKey::new(Name::of_log(membership.cluster()), secret.expose());
-    let (asks, replies) = (inbox.clone(), inbox.clone());
-    let log = RemoteLog::new(move |query| ask(asks.clone(), query));
+    let (log, replies) = (WithFloor(own_log(inbox), trimming.clone()), inbox.clone());
     let replicas = membership.roster().logs().count();
     Ok(Prover::start(disk, (key, replicas), log, move |effect| {
         replies.leave(Arrival::Effect(effect))

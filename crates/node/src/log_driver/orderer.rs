@@ -18,6 +18,7 @@ use super::sender::{Letter, Sender};
 use crate::clock;
 use crate::process::{Priority, spawn_worker};
 use crate::prover::Prover;
+use crate::trimming::Trimming;
 
 /// Projections are clients under their own numbers, which are all below this.
 const OPERATOR: ClientId = ClientId(1 << 32);
@@ -32,9 +33,11 @@ pub(super) struct Orderer {
     network: Network,
     sender: Sender,
     prover: Prover,
+    trimming: Arc<Trimming>,
     writes: mpsc::Sender<Job>,
     reads: mpsc::Sender<Job>,
     chores: mpsc::Sender<Job>,
+    recalls: mpsc::Sender<Job>,
     queries: BTreeMap<u64, oneshot::Sender<Answer>>,
     commit_asks: BTreeMap<u64, oneshot::Sender<Position>>,
     last_ask: u64,
@@ -57,6 +60,7 @@ impl Orderer {
     pub fn start(
         replica: Replica,
         prover: Prover,
+        trimming: Arc<Trimming>,
         network: &Network,
         inbox: &Arc<Inbox>,
     ) -> oneshot::Receiver<LogError> {
@@ -66,9 +70,11 @@ impl Orderer {
             network: network.clone(),
             sender: Sender::start(network),
             prover,
+            trimming,
             writes: workers("write", 1, Priority::Normal, inbox, Inbox::deliver),
             reads: workers("read", READ_THREADS, Priority::Normal, inbox, Inbox::leave),
             chores: workers("seal", 1, Priority::Background, inbox, Inbox::leave),
+            recalls: workers("recall", READ_THREADS, Priority::Normal, inbox, Inbox::leave),
             queries: BTreeMap::new(),
             commit_asks: BTreeMap::new(),
             last_ask: 0,
@@ -191,6 +197,7 @@ impl Orderer {
                     Lane::Write => &self.writes,
                     Lane::Read => &self.reads,
                     Lane::Background => &self.chores,
+                    Lane::Archive => &self.recalls,
                 };
                 workers.send(job).expect("workers run until the process ends");
             }
@@ -200,6 +207,7 @@ impl Orderer {
     /// Logs a change of role, once.
     fn tell_changes(&mut self) {
         let (now, told) = (self.replica.status(), self.told.as_ref());
+        self.trimming.heard(self.replica.floor(), now.commit);
         self.prover.heard(&now);
         let role = |s: &Status| (s.role == Role::Leader, s.term, s.leader, s.confirmed);
         if told.map(role) != Some(role(&now)) {

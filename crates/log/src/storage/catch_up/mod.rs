@@ -19,6 +19,7 @@ pub use checking::{Check, Checked};
 pub use refill::{REFILL_DRAFT, Writing, Written};
 
 use super::Storage;
+use super::floor::Raising;
 use super::sealed::Summary;
 use super::tail::Tail;
 use crate::message::Far;
@@ -90,7 +91,19 @@ impl CatchUp {
         self.goal.is_some()
     }
 
-    fn is_leader(&self, peer: LogId) -> bool {
+    /// Whether a job is writing a refill.
+    pub(super) fn is_writing(&self) -> bool {
+        self.refill.as_ref().is_some_and(|refill| refill.writer.is_none())
+    }
+
+    /// The log has moved past all that was fetched.
+    pub(super) fn start_again(&mut self) {
+        self.fetch.finish();
+        (self.queue, self.vouching, self.refill, self.full_until) = Default::default();
+    }
+
+    /// Whether this peer, as leader, has told it to fetch.
+    pub fn is_leader(&self, peer: LogId) -> bool {
         self.goal.is_some_and(|(_, far)| far.leader == peer)
     }
 
@@ -190,7 +203,7 @@ impl CatchUp {
 
 impl Storage {
     pub fn is_refilling(&self) -> bool {
-        self.catch_up.refill.is_some()
+        self.catch_up.refill.is_some() || self.is_installing()
     }
 
     pub fn sealed_end(&self) -> Position {
@@ -199,6 +212,9 @@ impl Storage {
 
     /// Adds what has been checked to the log, and asks for more.
     pub fn advance_catch_up(&mut self, now: Time, out: &mut impl Requests) -> Result<(), LogError> {
+        if self.is_installing() {
+            return Ok(());
+        }
         let sealed_goal = self.catch_up.goal.map(|(_, far)| far.sealed).unwrap_or_default();
         let is_all_sealed = self.catalog.open.is_empty()
             && self.last().position == self.sealed_end()
@@ -314,6 +330,14 @@ impl Storage {
             self.catalog.open.is_empty() && self.durable == self.last(),
             "a refill met appends"
         );
+        self.raising.take_if(|it| {
+            matches!(it, Raising::Install(_)) && it.position() <= summary.tip.position
+        });
+        self.end_with(summary);
+    }
+
+    /// The log now ends as this says, durably, and has no open segment.
+    pub(super) fn end_with(&mut self, summary: Summary) {
         self.catalog.seal_to(&summary);
         let Summary { tip, term, time, incarnations } = summary;
         (self.tail, self.durable) = (Tail::new(tip), tip);

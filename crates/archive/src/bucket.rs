@@ -1,4 +1,4 @@
-//! A bucket in memory, whose replies may be lost, late, repeated or wrong.
+//! A bucket in memory, whose replies may be lost, late, repeated or wrong. For tests and the simulator.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,11 +7,12 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use daybook_archive::{ArchiveError, Listed, Objects};
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+use crate::{ArchiveError, Listed, Objects};
 
 /// Lets the world run something else, or crash this.
 pub async fn give_way() {

@@ -1,0 +1,17 @@
+//! What a log replica does with the archives, so that it need keep only a tail of the log.
+//!
+//! - `watch` follows the settings, in the replica's own log.
+//! - `trimmer` reads the oldest segments back from every archive, and then orders them unlinked.
+//! - `shelves` gives the replica's clients what it has unlinked, from any archive that answers.
+//! - `shelf` finds and checks the parts of one archive.
+//!
+//! Nothing here writes to an archive, or draws a conclusion about what one lacks.
+
+mod shelf;
+mod shelves;
+mod trimmer;
+mod watch;
+
+pub use shelves::Shelves;
+pub use trimmer::{Access, TrimError, Trimmer};
+pub use watch::Watch;

@@ -1,0 +1,117 @@
+//! One archive, read a part at a time and without listing all of it.
+
+use daybook_format::probe::planted;
+use daybook_format::{ClusterId, Position, Tip};
+use daybook_proof::PublicKeys;
+
+use crate::file::{File, Kind, part_name};
+use crate::head::Head;
+use crate::objects::{self, list_parts};
+use crate::stored::Stored;
+use crate::{ArchiveError, Damage, End, Keyring, Objects, Part, blocking};
+
+/// A listing starts this many entries back, and then this many times as far, until it finds parts.
+const FIRST_REACH: u64 = 1 << 20;
+const REACH_FACTOR: u64 = 16;
+const PAGE: usize = 1000;
+/// How many earlier parts are tried. They may overlap, and a listing may leave some out.
+const STARTS: usize = 3;
+
+/// Its `objects` must block.
+pub struct Shelf<O> {
+    pub objects: O,
+    pub cluster: ClusterId,
+    pub keys: Keyring,
+    /// `None` if the caller checks the entries itself.
+    pub signers: Option<PublicKeys>,
+}
+
+impl<O: Objects> Shelf<O> {
+    /// How far its head says that it goes.
+    pub fn reached(&self) -> Result<Head, ArchiveError> {
+        let (head, _) = blocking(Head::read(&self.objects))?;
+        head.check_cluster(&self.objects, self.cluster).map(|()| head)
+    }
+
+    fn load(&self, after: Position) -> Result<Part, ArchiveError> {
+        let open = |file: File| {
+            // Anyone could have made one, since it takes no key.
+            if file.is_plain() {
+                return Err(Damage::Altered.of(file.name));
+            }
+            let stored = Stored::decode(file, Kind::Part, Some(self.cluster), after)?;
+            self.signers.iter().try_for_each(|keys| stored.header.check_signature(keys))?;
+            Part::open(stored, &self.keys)
+        };
+        blocking(objects::read(&self.objects, &part_name(after), open))
+    }
+
+    /// The positions that the last few parts which begin by `position` follow, latest first.
+    fn starts(&self, position: Position) -> Result<Vec<Position>, ArchiveError> {
+        let (mut reach, mut starts) = (FIRST_REACH, Vec::new());
+        loop {
+            let earliest = Position::new(position.get().saturating_sub(reach));
+            let mut from = Some(earliest);
+            while let Some(start) = from {
+                let page = blocking(list_parts(&self.objects, start, PAGE))?;
+                from = page.get(PAGE - 1).map(|it| it.0.next()).filter(|&next| next < position);
+                starts.extend(page.into_iter().map(|it| it.0).filter(|&after| after < position));
+            }
+            if !starts.is_empty() {
+                return Ok(starts.into_iter().rev().take(STARTS).collect());
+            }
+            if earliest <= Position::ORIGIN {
+                return Ok(vec![Position::ORIGIN]);
+            }
+            reach = reach.saturating_mul(REACH_FACTOR);
+        }
+    }
+
+    /// The part that has the entry at `position`. `is_first` hints that one begins with it.
+    pub fn holding(&self, position: Position, is_first: bool) -> Result<Part, ArchiveError> {
+        let go_on_from = |start| {
+            let mut part = self.load(start)?;
+            while part.header.after.position < position {
+                part = self.load(part.header.after.position)?;
+            }
+            Ok::<_, ArchiveError>(part)
+        };
+        let is_lost = |it: &Result<Part, ArchiveError>| it.as_ref().is_err_and(|it| it.is_loss());
+        let mut found = is_first.then(|| go_on_from(position.previous()));
+        if found.as_ref().is_none_or(is_lost) {
+            for start in self.starts(position)? {
+                if !is_lost(found.insert(go_on_from(start))) {
+                    break;
+                }
+            }
+        }
+        found.expect("there is always a start")
+    }
+
+    /// Reads `after + 1..=tip` in whole parts, as a restore would, and checks that they lead to `tip`.
+    pub fn read_back(&self, after: Position, tip: Tip) -> Result<(), ArchiveError> {
+        let after =
+            if planted("trim-reads-last-part-only") { tip.position.previous() } else { after };
+        let mut part = self.holding(after.next(), after == Position::ORIGIN)?;
+        let mut end = End::trusting(&part.header);
+        loop {
+            if part.file.is_decayed {
+                return Err(Damage::Decayed.of(part.file.name));
+            }
+            if end.tip.position >= tip.position {
+                return join(&part, tip);
+            }
+            part = self.holding(end.tip.position.next(), true)?;
+            part.skip_to(end.tip.position);
+            end.pass(&part)?;
+        }
+    }
+}
+
+/// Checks a part that spans a tip of the log against it.
+pub fn join(part: &Part, tip: Tip) -> Result<(), ArchiveError> {
+    match part.contradicts(tip) && !planted("trim-joins-nothing") {
+        true => Err(ArchiveError::OtherHistory(tip.position)),
+        false => Ok(()),
+    }
+}

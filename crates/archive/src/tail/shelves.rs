@@ -1,0 +1,185 @@
+//! The entries below a replica's floor, from any archive that gives them.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use daybook_format::probe::reached;
+use daybook_format::protocol::Stretch;
+use daybook_format::{ClusterId, Position, Tip};
+use daybook_log::ArchivedLog;
+use daybook_proof::{Frontier, PublicKeys};
+use parking_lot::Mutex;
+
+use super::shelf::{Shelf, join};
+use super::{Access, TrimError};
+use crate::{ArchiveError, End, Keyring, Part, Settings};
+
+/// Each takes about 50 MiB.
+const KEPT_PARTS: usize = 4;
+
+pub struct Shelves<A: Access> {
+    access: A,
+    pub(super) cluster: ClusterId,
+    signers: Option<PublicKeys>,
+    /// Which archive it asks first. Replicas differ in that, so one silent archive holds up only some.
+    turn: usize,
+    sources: Mutex<Vec<Arc<Source<A::Objects>>>>,
+    /// The one used last comes first.
+    parts: Mutex<VecDeque<Arc<Part>>>,
+}
+
+struct Source<O> {
+    url: String,
+    keys: Option<Keyring>,
+    /// `Some` once its part at the floor has joined this replica's chain, and until it next fails.
+    /// It is locked while a part is loaded, so that many readers of one part load it once.
+    shelf: Mutex<Option<Shelf<O>>>,
+    has_failed: AtomicBool,
+}
+
+impl<A: Access> Shelves<A> {
+    /// Parts must be signed by `signers`, if they are given.
+    pub fn new(access: A, cluster: ClusterId, signers: Option<PublicKeys>, turn: usize) -> Self {
+        Self { access, cluster, signers, turn, sources: Mutex::default(), parts: Mutex::default() }
+    }
+
+    /// Reads these archives from now on.
+    pub fn follow(&self, settings: &Settings) {
+        let keys = self.access.keys(settings);
+        let source = |url: &String| {
+            let (url, keys, shelf) = (url.clone(), keys.clone(), Mutex::new(None));
+            Arc::new(Source { url, keys, shelf, has_failed: AtomicBool::new(false) })
+        };
+        let mut sources: Vec<_> = settings.places.iter().map(source).collect();
+        sources.rotate_left(self.turn.checked_rem(settings.places.len()).unwrap_or(0));
+        *self.sources.lock() = sources;
+    }
+
+    /// Opens each archive that `is_meant` anew, and stops at the first with which `check` finds fault.
+    pub(super) fn check_each(
+        &self,
+        is_meant: impl Fn(&String) -> bool,
+        mut check: impl FnMut(&Shelf<A::Objects>) -> Result<(), ArchiveError>,
+    ) -> Result<(), TrimError> {
+        let sources = self.sources.lock().clone();
+        let mut meant = sources.iter().filter(|it| is_meant(&it.url));
+        meant.try_for_each(|it| check(&self.open(it)?).map_err(TrimError::at(&it.url)))
+    }
+
+    fn open(&self, source: &Source<A::Objects>) -> Result<Shelf<A::Objects>, TrimError> {
+        let keys = source.keys.clone().ok_or(TrimError::NoKey)?;
+        let objects = self.access.open(&source.url).map_err(TrimError::at(&source.url))?;
+        Ok(Shelf { objects, cluster: self.cluster, keys, signers: self.signers.clone() })
+    }
+
+    fn kept(&self, position: Position) -> Option<Arc<Part>> {
+        let mut parts = self.parts.lock();
+        let holds = |it: &Arc<Part>| it.header.before.position < position && it.spans(position);
+        let part = parts.iter().position(holds).and_then(|place| parts.remove(place))?;
+        parts.push_front(part.clone());
+        Some(part)
+    }
+
+    /// The part that has the entry at `position`, which is at most the floor.
+    fn holding(&self, floor: Tip, position: Position) -> Result<Arc<Part>, String> {
+        if let Some(part) = self.kept(position) {
+            return Ok(part);
+        }
+        let (mut sources, mut causes) = (self.sources.lock().clone(), Vec::new());
+        sources.sort_by_cached_key(|source| source.has_failed.load(Relaxed));
+        for source in sources {
+            // Only one reader at a time waits for an archive that has failed.
+            let had_failed = source.has_failed.load(Relaxed);
+            let shelf =
+                if had_failed { source.shelf.try_lock() } else { Some(source.shelf.lock()) };
+            if let Some(part) = self.kept(position) {
+                return Ok(part);
+            }
+            let Some(mut shelf) = shelf.filter(|_| had_failed || !source.has_failed.load(Relaxed))
+            else {
+                causes.push(format!("the archive {} has just failed", source.url));
+                continue;
+            };
+            let loaded = self.load(&source, &mut shelf, floor, position);
+            source.has_failed.store(loaded.is_err(), Relaxed);
+            match loaded {
+                Ok(part) => return Ok(part),
+                Err(error) => causes.push(error.to_string()),
+            }
+            reached("trim-archive-passed-over");
+        }
+        Err(if causes.is_empty() { "it knows of none yet".into() } else { causes.join("; ") })
+    }
+
+    fn load(
+        &self,
+        source: &Source<A::Objects>,
+        joined: &mut Option<Shelf<A::Objects>>,
+        floor: Tip,
+        position: Position,
+    ) -> Result<Arc<Part>, TrimError> {
+        let shelf = match joined.take() {
+            Some(shelf) => shelf,
+            None => {
+                let shelf = self.open(source)?;
+                let last = shelf.holding(floor.position, false);
+                last.and_then(|part| join(&part, floor)).map_err(TrimError::at(&source.url))?;
+                shelf
+            }
+        };
+        let is_first =
+            self.parts.lock().iter().any(|it| it.header.after.position.next() == position);
+        let part = Arc::new(shelf.holding(position, is_first).map_err(TrimError::at(&source.url))?);
+        *joined = Some(shelf);
+        let mut parts = self.parts.lock();
+        parts.push_front(part.clone());
+        parts.truncate(KEPT_PARTS);
+        Ok(part)
+    }
+
+    /// As [`daybook_proof::Entries::edge`]. It goes from the signed edge at one part's end to that at
+    /// the next one's, so both vouch for it.
+    pub fn edge(&self, floor: Tip, size: Position) -> Result<(Tip, Frontier), String> {
+        // Archives cut their parts in different places, so the earlier one may reach past `size`.
+        let mut parts = vec![self.holding(floor, size)?];
+        let mut start = End::default();
+        while let Some(before) = parts.last().map(|part| part.header.before.position)
+            && before > Position::ORIGIN
+        {
+            let earlier = self.holding(floor, before)?;
+            if earlier.header.after.position <= size {
+                start = End::trusting(&earlier.header);
+                break;
+            }
+            parts.push(earlier);
+        }
+        let part = parts.pop().expect("it has one");
+        let known = start.tip.position.since(part.header.before.position) as usize;
+        let (early, late) = part.leaves[known..].split_at(size.since(start.tip.position) as usize);
+        let grown = |mut edge: Frontier, leaves: &[_]| {
+            leaves.iter().for_each(|&leaf| edge.push(leaf, |_, _| {}));
+            edge
+        };
+        let edge = grown(start.edge, early);
+        match grown(edge.clone(), late) == part.header.edge {
+            true => Ok((part.read(size, size).after, edge)),
+            false => Err(crate::Damage::Unvouched.of(&part.file.name).to_string()),
+        }
+    }
+}
+
+impl<A: Access> ArchivedLog for Shelves<A> {
+    fn read(&self, floor: Tip, after: Position, last: Position) -> Result<Stretch, String> {
+        Ok(self
+            .holding(floor, after.next().min(last).max(Position::ORIGIN.next()))?
+            .read(after, last))
+    }
+}
+
+impl<A: Access> fmt::Debug for Shelves<A> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.sources.lock().iter().map(|source| &source.url)).finish()
+    }
+}

@@ -1,0 +1,174 @@
+//! Deciding that a replica may unlink its oldest segments.
+//!
+//! An entry goes only once this replica has just read it back from every archive of the settings in
+//! force at that entry, or later ones. No other node's word and no earlier reading counts.
+//! [`crate::Settings::check_successor`] relies on that.
+
+use std::sync::Arc;
+
+use daybook_disk::Disk;
+use daybook_format::probe::planted;
+use daybook_format::{Position, Tip};
+use daybook_log::{Floor, LogError, Surplus, Trim};
+use daybook_proof::{Entries, EntriesError};
+
+use super::shelf::join;
+use super::{Shelves, Watch};
+use crate::{ArchiveError, Keyring, Objects, Settings};
+
+/// A step searches this much at most. The watch is saved each time that as much has been searched.
+const SEARCH_BYTES: usize = 256 << 20;
+
+/// How a node reaches archives.
+pub trait Access: Send + Sync {
+    /// They must block.
+    type Objects: Objects + Send;
+
+    fn open(&self, url: &str) -> Result<Self::Objects, ArchiveError>;
+
+    /// `None` unless the settings give this node the keys.
+    fn keys(&self, settings: &Settings) -> Option<Keyring>;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum TrimError {
+    #[error("the archive {url} cannot be read back: {cause}")]
+    Archive { url: String, cause: ArchiveError },
+
+    #[error("the archives' key has not been wrapped for it")]
+    NoKey,
+
+    #[error("it has not yet found these archives in its log")]
+    Unaware,
+
+    #[error(transparent)]
+    Folder(#[from] LogError),
+}
+
+impl TrimError {
+    pub(super) fn at(url: &str) -> impl FnOnce(ArchiveError) -> Self {
+        move |cause| Self::Archive { url: url.into(), cause }
+    }
+}
+
+/// One log replica's. Its calls block.
+pub struct Trimmer<A: Access> {
+    shelves: Arc<Shelves<A>>,
+    disk: Arc<dyn Disk>,
+    watch: Watch,
+    /// Those that `shelves` has.
+    followed: Option<Settings>,
+    unsaved_bytes: usize,
+}
+
+impl<A: Access> Trimmer<A> {
+    pub fn new(shelves: Arc<Shelves<A>>, disk: Arc<dyn Disk>) -> Self {
+        let watch = Watch::load(&*disk, shelves.cluster, None);
+        Self { shelves, disk, watch, followed: None, unsaved_bytes: 0 }
+    }
+
+    pub fn watch(&self) -> &Watch {
+        &self.watch
+    }
+
+    /// Looks for newer settings among the committed entries up to `last`.
+    pub fn search(
+        &mut self,
+        log: &dyn Entries,
+        floor: Option<&Floor>,
+        last: Position,
+    ) -> Result<(), EntriesError> {
+        floor.into_iter().for_each(|floor| self.watch.catch_up(&floor.note));
+        let mut outcome = Ok(());
+        while outcome.is_ok() && self.watch.searched < last && self.unsaved_bytes < SEARCH_BYTES {
+            outcome = self.watch.search(log, last).map(|bytes| self.unsaved_bytes += bytes);
+        }
+        let is_news = self.followed != self.watch.settings;
+        if is_news {
+            self.followed.clone_from(&self.watch.settings);
+            self.followed.iter().for_each(|settings| self.shelves.follow(settings));
+        }
+        if is_news || self.unsaved_bytes >= SEARCH_BYTES {
+            self.save();
+        }
+        outcome
+    }
+
+    /// A failure costs only a longer search, and a full disk must not stop trimming.
+    fn save(&mut self) {
+        self.unsaved_bytes = 0;
+        _ = self.disk.replace(Watch::FILE, &self.watch.note());
+    }
+
+    /// Shows that each of `places` is the one that the projections write, and no copy: it reaches
+    /// `least`, in this log's history, and the keys open it.
+    pub fn prove_shared(
+        &self,
+        log: &dyn Entries,
+        places: &[String],
+        least: Position,
+    ) -> Result<(), TrimError> {
+        let is_known = |url| self.followed.as_ref().is_some_and(|it| it.places.contains(url));
+        if self.watch.searched < least || !places.iter().all(is_known) {
+            return Err(TrimError::Unaware);
+        }
+        self.shelves.check_each(
+            |url| places.contains(url),
+            |shelf| {
+                let head = shelf.reached()?;
+                let (reached, joined) =
+                    (head.reached.position, head.joined.max(Position::ORIGIN.next()));
+                if reached < least {
+                    return Err(ArchiveError::Outside { requested: least, last: reached });
+                }
+                if log.read(reached, reached)?.after != head.reached {
+                    return Err(ArchiveError::OtherHistory(reached));
+                }
+                join(&shelf.holding(joined, false)?, log.read(joined, joined)?.after)
+            },
+        )
+    }
+
+    /// How far every archive says that its parts go, which must be as far as the floor.
+    fn joined(&self, floor: Tip) -> Result<Position, TrimError> {
+        let mut joined = Position::UNCOMMITTED;
+        self.shelves.check_each(
+            |_| true,
+            |shelf| {
+                joined = joined.min(shelf.reached()?.joined);
+                let lacks = ArchiveError::Outside { requested: floor.position, last: joined };
+                (joined >= floor.position).then_some(()).ok_or(lacks)
+            },
+        )?;
+        Ok(joined)
+    }
+
+    /// The next order for the replica, if it has too much and the archives have joined that.
+    pub fn next(&mut self, floor: Tip) -> Result<Option<Trim>, TrimError> {
+        let Some(keep_bytes) = self.followed.as_ref().and_then(Settings::trims_to) else {
+            return Ok(None);
+        };
+        let joined = match planted("trim-one-archive-is-enough") {
+            true => Position::UNCOMMITTED,
+            false => self.joined(floor)?,
+        };
+        let surplus = Surplus::find(&*self.disk, self.shelves.cluster, floor, keep_bytes)?;
+        let Some(surplus) = surplus.filter(|it| it.tip.position <= joined.min(self.watch.searched))
+        else {
+            return Ok(None);
+        };
+        let mut is_proved = planted("trim-trusts-the-head");
+        self.shelves.check_each(
+            |_| true,
+            |shelf| {
+                if !is_proved {
+                    shelf.read_back(surplus.after, surplus.tip)?;
+                }
+                is_proved |= planted("trim-one-archive-is-enough");
+                Ok(())
+            },
+        )?;
+        self.save();
+        Ok(Some(Trim { surplus, note: self.watch.note() }))
+    }
+}

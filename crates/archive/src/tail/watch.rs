@@ -1,0 +1,73 @@
+//! The archives' settings, as a log replica finds them among its own entries.
+
+use bytes::Bytes;
+use daybook_disk::Disk;
+use daybook_format::{ClusterId, Entry, Position};
+use daybook_log::Floor;
+use daybook_proof::{Entries, EntriesError};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Settings;
+
+const VERSION: u8 = 1;
+
+/// It is kept in a file, to spare a restart the search, and as a floor's note, for a replica that
+/// never had the entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watch {
+    cluster: ClusterId,
+    /// Every entry up to here has been searched.
+    pub searched: Position,
+    /// Those in force at that position.
+    pub settings: Option<Settings>,
+}
+
+impl Watch {
+    pub const FILE: &str = "archives";
+
+    /// The further of what the file and the floor say.
+    pub fn load(disk: &dyn Disk, cluster: ClusterId, floor: Option<&Floor>) -> Self {
+        let mut watch = Self { cluster, searched: Position::ORIGIN, settings: None };
+        watch.catch_up(&disk.read(Self::FILE).ok().flatten().unwrap_or_default());
+        floor.into_iter().for_each(|floor| watch.catch_up(&floor.note));
+        watch
+    }
+
+    /// Becomes what `note` says, if that is sound, this cluster's and further.
+    pub(super) fn catch_up(&mut self, note: &[u8]) {
+        let decode = || {
+            let (content, checksum) = note.split_last_chunk()?;
+            (xxh3_64(content).to_le_bytes() == *checksum).then_some(())?;
+            postcard::from_bytes::<Self>(content.strip_prefix(&[VERSION])?).ok()
+        };
+        let is_further = |it: &Self| it.cluster == self.cluster && it.searched > self.searched;
+        if let Some(further) = decode().filter(is_further) {
+            *self = further;
+        }
+    }
+
+    pub(super) fn note(&self) -> Bytes {
+        let mut bytes = postcard::to_extend(self, vec![VERSION]).expect("a vector takes any value");
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.into()
+    }
+
+    /// Searches one read's worth of the committed entries up to `last`, and returns its size.
+    pub(super) fn search(
+        &mut self,
+        log: &dyn Entries,
+        last: Position,
+    ) -> Result<usize, EntriesError> {
+        let stretch = log.read(self.searched, last)?;
+        if memchr::memmem::find(stretch.entries.bytes(), Settings::KEY).is_some() {
+            let entries = stretch.entries.entries().flatten().flat_map(Entry::decode);
+            let writes = entries.flat_map(|entry| entry.body.writes());
+            if let Some(write) = writes.filter(|write| write.key == Settings::KEY).last() {
+                self.settings = Settings::decode(write.value, self.cluster);
+            }
+        }
+        self.searched = stretch.after.position;
+        Ok(stretch.entries.len_bytes())
+    }
+}

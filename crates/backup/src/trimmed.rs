@@ -1,0 +1,34 @@
+//! A stopped log replica's folder, together with the archives that have its oldest entries.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use daybook_archive::tail::{Access, Shelves, Watch};
+use daybook_archive::{ArchiveError, Keyring, Place, Settings};
+use daybook_disk::Disk;
+use daybook_evidence::LogFolder;
+
+struct WithKeys(Keyring);
+
+impl Access for WithKeys {
+    type Objects = Place;
+
+    fn open(&self, url: &str) -> Result<Place, ArchiveError> {
+        Place::open(Path::new(url))
+    }
+
+    fn keys(&self, _: &Settings) -> Option<Keyring> {
+        Some(self.0.clone())
+    }
+}
+
+/// Has `folder`, which is on `disk`, read from the archives that it names, or else from `other`.
+pub fn add_archives(folder: &mut LogFolder, disk: &dyn Disk, keys: Keyring, other: Option<&Path>) {
+    let Some((cluster, floor)) = folder.trimmed() else { return };
+    let shelves = Shelves::new(WithKeys(keys), cluster, None, 0);
+    if let Some(mut settings) = Watch::load(disk, cluster, Some(floor)).settings {
+        settings.places.extend(other.map(|path| path.display().to_string()));
+        shelves.follow(&settings);
+    }
+    folder.read_from(Arc::new(shelves));
+}

@@ -1,0 +1,121 @@
+//! The operator's commands after which only the archives and the off-site keys hold some records.
+//! Each first proves that they do.
+
+use std::path::Path;
+use std::time::Instant;
+
+use daybook_archive::{
+    Archive, ArchiveError, Keyring, Log, Place, ReadBack, Settings, Unsafe, blocking,
+};
+use daybook_cluster::{Home, KeyFile, Peer};
+use daybook_format::Position;
+use daybook_node::{Change, Control, wrapped_for};
+use daybook_proof::Entries;
+
+use crate::archiving::{PATIENCE, ROUND_GAP};
+use crate::keys::{archive_keys, backup_keys};
+use crate::{Archiving, BackupError, LiveLog, Restore, operators_keys};
+
+impl Archiving {
+    /// Has log replicas keep only about `keep_bytes` of what is archived.
+    pub fn trim(&self, keep_bytes: u64, copy: &Home) -> Result<(), BackupError> {
+        let (old, commit) = self.settings()?;
+        let old = old.filter(|it| it.places.len() >= Settings::COPIES).ok_or(Unsafe::TooFew)?;
+        self.check_copy(copy, &old)?;
+        self.prove_shared(&old.places, commit)?;
+        let mut new = old.clone();
+        new.keep_bytes = Some(keep_bytes);
+        self.commit(Change { old: Some(old), new, read_back: ReadBack::default() })
+    }
+
+    /// Has new files encrypted with a new key. The older keys stay beside it, for the older files.
+    pub fn rotate_key(&self, copy: &Home) -> Result<(), BackupError> {
+        let old = self.settings()?.0.filter(|it| !it.places.is_empty());
+        let (old, home) = (old.ok_or(BackupError::NoArchive)?, self.operator.home());
+        self.check_copy(copy, &old)?;
+        let (mut own, backups) =
+            (Keyring::generate(), backup_keys(home, self.operator.first_config())?);
+        for folder in [copy, home] {
+            own = own.and(archive_keys(folder)?.unwrap_or_default());
+        }
+        // The copy is first, so that no later command can use a key that it lacks.
+        for folder in [copy, home] {
+            folder.save_key(Peer::Operator, KeyFile::Archive, &own.expose())?;
+        }
+        let new =
+            wrapped_for(&self.operator, old.places.clone(), old.keep_bytes, &own.and(backups));
+        self.commit(Change { old: Some(old), new, read_back: ReadBack::default() })
+    }
+
+    /// Begins a restore from each archive with nothing but that folder.
+    fn check_copy(&self, copy: &Home, settings: &Settings) -> Result<(), BackupError> {
+        let unfit = |cause| BackupError::UnfitCopy(copy.folder().into(), Box::new(cause));
+        let key = copy.key_path(Peer::Operator, KeyFile::Archive);
+        if let (Ok(key), Ok(own)) =
+            (key.canonicalize(), self.operator.home().folder().canonicalize())
+            && key.starts_with(own)
+        {
+            return Err(BackupError::NoCopy(copy.folder().into()));
+        }
+        if !copy.config_path().exists() {
+            return Err(BackupError::NoKeys(copy.config_path().into()));
+        }
+        let held: Vec<_> = operators_keys(copy).map_err(unfit)?.ids().collect();
+        if let Some(&key) = settings.key_ids.iter().find(|key| !held.contains(key)) {
+            return Err(unfit(BackupError::LacksKey(key)));
+        }
+        for url in &settings.places {
+            let place = Place::open(Path::new(url))?;
+            match Restore::prepare(place, copy.clone(), None) {
+                Err(BackupError::Archive(cause)) => Err(BackupError::NotWhole(url.clone(), cause))?,
+                prepared => prepared.map_err(unfit)?,
+            };
+        }
+        Ok(())
+    }
+
+    /// Has every log replica find `commit` in each of these archives.
+    fn prove_shared(&self, places: &[String], commit: Position) -> Result<(), BackupError> {
+        for name in self.operator.roster().logs().map(Peer::Log) {
+            let deadline = Instant::now() + PATIENCE;
+            let ask = async || {
+                Control::connect(&self.operator, name).await?.prove_archives(places, commit).await
+            };
+            while let Err(error) = self.runtime.block_on(ask()) {
+                if Instant::now() >= deadline {
+                    return Err(BackupError::NotShared(name, error.to_string()));
+                }
+                std::thread::sleep(ROUND_GAP);
+            }
+        }
+        Ok(())
+    }
+
+    /// Before an archive is left: reads the whole of those that stay, up to `commit`.
+    pub(crate) fn read_back(
+        &self,
+        (old, commit): (&Settings, Position),
+        new: &Settings,
+        keys: &Keyring,
+    ) -> Result<ReadBack, BackupError> {
+        let mut places = old.places.clone();
+        places.retain(|url| new.places.contains(url));
+        if places.len() < Settings::COPIES {
+            return Err(Unsafe::LosesEntries.into());
+        }
+        self.prove_shared(&places, commit)?;
+        let log = LiveLog::open(self.operator.home())?;
+        let tip = blocking(log.entries(commit, commit)).map_err(ArchiveError::from)?.after;
+        let read = |url: &String| {
+            let archive = Archive::open(Place::open(Path::new(url))?, keys.clone())?;
+            archive.last()?;
+            archive.check_to(commit)?;
+            let is_ours = archive.read(commit, commit)?.after == tip;
+            is_ours.then_some(()).ok_or(ArchiveError::OtherHistory(commit))
+        };
+        for url in &places {
+            read(url).map_err(|cause| BackupError::NotWhole(url.clone(), cause))?;
+        }
+        Ok(ReadBack { places, upto: commit })
+    }
+}

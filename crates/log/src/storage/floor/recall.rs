@@ -1,0 +1,59 @@
+//! Reading entries from below the floor.
+//!
+//! A failure here says nothing about the log. It is never damage, and never absence.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use daybook_format::probe::reached;
+use daybook_format::protocol::Stretch;
+use daybook_format::{Position, Tip};
+
+use crate::LogError;
+use crate::storage::Storage;
+
+/// Reads that may be waiting for the archives at once. More are turned away.
+const MAX_RECALLS: usize = 32;
+
+/// The archives, as a replica reads them.
+pub trait ArchivedLog: Debug + Send + Sync {
+    /// Some of the first entries of `after + 1..=last`, or only the tip if the two are equal. They
+    /// are of the log that leads to `floor`, which is at `last` or later. It blocks.
+    fn read(&self, floor: Tip, after: Position, last: Position) -> Result<Stretch, String>;
+}
+
+/// One job's right to read the archives.
+#[derive(Debug)]
+pub struct Recall {
+    archives: Arc<dyn ArchivedLog>,
+    floor: Tip,
+    _counted: Arc<()>,
+}
+
+impl Recall {
+    /// As [`ArchivedLog::read`], up to the floor.
+    pub fn read(&self, after: Position, last: Position) -> Result<Stretch, LogError> {
+        if last == Position::ORIGIN {
+            return Ok(Stretch::default());
+        }
+        reached("trim-archive-read");
+        self.archives.read(self.floor, after, last.min(self.floor.position)).map_err(|cause| {
+            reached("trim-archive-failed");
+            LogError::Archived { floor: self.floor.position, cause }
+        })
+    }
+}
+
+impl Storage {
+    /// Whether only the archives have the entry that follows `after`.
+    pub fn is_archived(&self, after: Position) -> bool {
+        after < self.floor_tip().position.min(self.tail.base())
+    }
+
+    /// `None` if too many are under way.
+    pub fn recall(&self) -> Option<Recall> {
+        let has_room = Arc::strong_count(&self.recalls) <= MAX_RECALLS;
+        let archives = self.config.archives.clone().filter(|_| has_room)?;
+        Some(Recall { archives, floor: self.floor_tip(), _counted: self.recalls.clone() })
+    }
+}
