@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-const UNDER_TEST: [&str; 6] = [
+const UNDER_TEST: [&str; 7] = [
+    "../archive/src/tail",
     "../fetch/src",
     "../log/src",
     "../store/src",

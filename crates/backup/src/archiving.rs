@@ -28,6 +28,13 @@ pub struct Stopped {
     pub archives: Vec<ArchiveState>,
 }
 
+pub struct Chosen {
+    /// The full names of the archives that were found in order, or begun.
+    pub working: Vec<String>,
+    /// Those that were not, and stay because log replicas have left entries to them.
+    pub failing: Vec<(String, BackupError)>,
+}
+
 pub struct Archiving {
     pub(crate) operator: Arc<Membership>,
     pub(crate) runtime: Runtime,
@@ -45,11 +52,11 @@ impl Archiving {
         Ok(Self { operator: Membership::load(home, Peer::Operator)?, runtime: live::runtime()? })
     }
 
-    /// Makes these the cluster's archives, in place of any others. Returns their full names.
+    /// Makes these the cluster's archives, in place of any others.
     ///
     /// Only this claims a place. A node never starts an archive by itself, so a folder that is not
     /// mounted, or is not shared, shows as a problem instead of filling a local disk.
-    pub fn set(&self, urls: &[PathBuf]) -> Result<Vec<String>, BackupError> {
+    pub fn set(&self, urls: &[PathBuf]) -> Result<Chosen, BackupError> {
         if urls.len() > MAX_ARCHIVES {
             return Err(BackupError::ManyArchives(MAX_ARCHIVES));
         }
@@ -66,10 +73,14 @@ impl Archiving {
         let saved = archive_keys(home)?;
         let own = saved.clone().unwrap_or_else(Keyring::generate);
         let keys = own.clone().and(backups);
+        let mut failing = Vec::new();
         for url in urls {
             let name = match self.claim(url, &keys) {
                 // One that has failed cannot be left until its successor has been added.
-                Err(_) if let Some(name) = old.as_ref().and_then(|old| relied_on(old, url)) => name,
+                Err(error) if let Some(name) = old.as_ref().and_then(|old| relied_on(old, url)) => {
+                    failing.push((name.clone(), error));
+                    name
+                }
                 claimed => claimed?,
             };
             if names.contains(&name) {
@@ -90,7 +101,9 @@ impl Archiving {
             Some(old) => self.read_back((old, commit), &new, &keys)?,
             None => ReadBack::default(),
         };
-        self.commit(Change { old, new, read_back }).map(|()| names)
+        self.commit(Change { old, new, read_back })?;
+        names.retain(|name| failing.iter().all(|it| it.0 != *name));
+        Ok(Chosen { working: names, failing })
     }
 
     /// Returns the place's full name.

@@ -41,7 +41,8 @@ pub enum BackupError {
 
     #[error(
         "the cluster already has an archive, and there is no {0}. Copy that file from where \
-         `archive set` was run. If it is lost, run `daybook archive stop`, and then set new places"
+         `archive set` was run. If it is lost, run `daybook archive stop`, and then set new places; \
+         or, if log replicas trim, restore a new `daybook backup`"
     )]
     KeyElsewhere(PathBuf),
 

@@ -15,7 +15,7 @@ mod snapshot;
 mod trimmed;
 mod trimming;
 
-pub use archiving::{Archiving, Stopped};
+pub use archiving::{Archiving, Chosen, Stopped};
 pub use back_up::{Added, Source, back_up};
 pub use error::BackupError;
 pub use keys::operators_keys;

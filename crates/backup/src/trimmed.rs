@@ -7,6 +7,8 @@ use daybook_archive::tail::{Access, Shelves, Watch};
 use daybook_archive::{ArchiveError, Keyring, Place, Settings};
 use daybook_disk::Disk;
 use daybook_evidence::LogFolder;
+use daybook_format::Position;
+use daybook_proof::{Entries, EntriesError};
 
 struct WithKeys(Keyring);
 
@@ -23,12 +25,19 @@ impl Access for WithKeys {
 }
 
 /// Has `folder`, which is on `disk`, read from the archives that it names, or else from `other`.
-pub fn add_archives(folder: &mut LogFolder, disk: &dyn Disk, keys: Keyring, other: Option<&Path>) {
-    let Some((cluster, floor)) = folder.trimmed() else { return };
+/// It fails if none gives the first entry.
+pub fn add_archives(
+    folder: &mut LogFolder,
+    disk: &dyn Disk,
+    keys: Keyring,
+    other: Option<&Path>,
+) -> Result<(), EntriesError> {
+    let Some((cluster, floor)) = folder.trimmed() else { return Ok(()) };
     let shelves = Shelves::new(WithKeys(keys), cluster, None, 0);
     if let Some(mut settings) = Watch::load(disk, cluster, Some(floor)).settings {
         settings.places.extend(other.map(|path| path.display().to_string()));
         shelves.follow(&settings);
     }
     folder.read_from(Arc::new(shelves));
+    folder.read(Position::ORIGIN, Position::ORIGIN.next()).map(drop)
 }

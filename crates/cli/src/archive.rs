@@ -5,11 +5,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{bail, ensure};
 use daybook_archive::{Place, blocking, reached};
-use daybook_backup::{Archiving, Stopped, operators_keys};
+use daybook_backup::{Archiving, Chosen, Stopped, operators_keys};
 use daybook_cluster::{Home, KeyFile, Peer};
 use daybook_node::Survey;
 use daybook_node::advice::{self, Advice};
-use daybook_node::report::{ArchiveState, Report};
+use daybook_node::report::{ArchiveState, Report, TrimReport};
 
 use crate::backup::S3_HELP;
 use crate::common::{ConfigArg, block_on, say};
@@ -38,7 +38,8 @@ enum Command {
     ///
     /// The first run makes keys/operator/archive.key. Nothing can be restored without it, so copy
     /// that folder off the site again. This command and every projection must reach each place by
-    /// the same name.
+    /// the same name. Once log replicas trim, it reads the whole of the archives that stay before it
+    /// leaves one.
     #[command(after_help = format!("Example:\n  daybook archive set /mnt/archive s3://records/pharmacy\n\n{S3_HELP} \
                                     The projections need them too."))]
     Set {
@@ -57,6 +58,24 @@ enum Command {
     /// A restore starts from the newest. They also come by themselves. If this is interrupted, the
     /// cluster goes on with it.
     Snapshot,
+    /// Have log replicas keep only a tail of the log, and read the rest from the archives
+    ///
+    /// It needs two archives that every log replica can read, and cannot be undone: from then on only
+    /// the archives and the keys hold the oldest entries. Run it again to change the size.
+    Trim {
+        /// About how much of what is archived each log replica keeps
+        #[arg(long, value_name = "N")]
+        keep_mib: u32,
+        #[command(flatten)]
+        copy: CopyArg,
+    },
+    /// Encrypt new files with a new key, which is saved in this folder and in the copy
+    ///
+    /// The older keys stay beside it, since no file is written again.
+    RotateKey {
+        #[command(flatten)]
+        copy: CopyArg,
+    },
     /// Stop archiving once the writes so far are archived, and leave the archives as they are
     Stop,
     /// Print the keys that open this cluster's backups and archives, for an auditor
@@ -66,19 +85,40 @@ enum Command {
     Key,
 }
 
+#[derive(clap::Args)]
+struct CopyArg {
+    /// The copy of the operator's folder that is kept off the site. It must open the archives
+    #[arg(long, value_name = "COPY")]
+    keys: PathBuf,
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let home = args.config.home()?;
     match args.command {
         Command::Set { urls } => {
-            let names = set(&home, &urls)?;
+            let Chosen { working: names, failing } = set(&home, &urls)?;
+            for (name, error) in failing {
+                remark!("warning: the archive {name} stays listed, but fails: {error}");
+            }
             let key = home.key_path(Peer::Operator, KeyFile::Archive);
             say!("Nothing can be restored from an archive without {}.", key.display());
             say!("Keep a copy of keys/operator/ and cluster.toml off the site, and apart from it.");
-            await_start(&home, &names)?;
+            await_start(&home, &names, urls.len())?;
             names.iter().for_each(|name| say!("archiving to {name}"));
         }
         Command::Status { json } => status(&home, json)?,
         Command::Snapshot => snapshot(&home)?,
+        Command::Trim { keep_mib, copy } => {
+            let _lock = lock_keys(&home)?;
+            Archiving::open(&home)?
+                .trim(u64::from(keep_mib) << 20, &Home::of_config(&copy.keys)?)?;
+            say!("Log replicas now keep about {keep_mib} MiB of what is archived.");
+        }
+        Command::RotateKey { copy } => {
+            let _lock = lock_keys(&home)?;
+            Archiving::open(&home)?.rotate_key(&Home::of_config(&copy.keys)?)?;
+            say!("The new key is here and in {}. Other copies lack it.", copy.keys.display());
+        }
         Command::Stop => {
             let _lock = lock_keys(&home)?;
             let Stopped { commit, archives } = Archiving::open(&home)?.stop()?;
@@ -104,8 +144,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the archives' full names. It blocks.
-pub fn set(home: &Home, urls: &[PathBuf]) -> anyhow::Result<Vec<String>> {
+/// It blocks.
+pub fn set(home: &Home, urls: &[PathBuf]) -> anyhow::Result<Chosen> {
     let _lock = lock_keys(home)?;
     Ok(Archiving::open(home)?.set(urls)?)
 }
@@ -125,7 +165,7 @@ async fn survey(home: &Home) -> anyhow::Result<Survey> {
 
 /// That the operator reaches a place does not show that a projection does. And what a projection
 /// last saw there may be of an archive that has since been lost.
-fn await_start(home: &Home, names: &[String]) -> anyhow::Result<()> {
+fn await_start(home: &Home, names: &[String], listed: usize) -> anyhow::Result<()> {
     let deadline = Instant::now() + START_LIMIT;
     loop {
         let survey = block_on(survey(home))?;
@@ -135,7 +175,10 @@ fn await_start(home: &Home, names: &[String]) -> anyhow::Result<()> {
             let is_written = head.is_ok_and(|position| position.get() > 0);
             is_written && it.whole.archived_position > 0 && !it.working.is_empty()
         };
-        if archives.iter().filter(|it| has_begun(it)).map(|it| &it.whole.url).eq(names) {
+        if archives.len() == listed
+            && archives.iter().filter(|it| names.contains(&it.whole.url) && has_begun(it)).count()
+                == names.len()
+        {
             return Ok(());
         }
         if Instant::now() >= deadline {
@@ -200,11 +243,14 @@ fn status(home: &Home, json: bool) -> anyhow::Result<()> {
         !archives.is_empty() || survey.nodes.iter().any(|it| !it.name.is_log() && it.is_serving()),
         "no projection is serving, and only they know of the archives; see `daybook status`"
     );
+    let trims = || survey.nodes.iter().filter_map(|node| Some(&node.log()?.trim));
     if json {
         let page = serde_json::json!({
             // What every archive holds.
             "archived_position": archives.iter().map(|it| it.whole.archived_position).min().unwrap_or(0),
             "snapshot_position": archives.iter().map(|it| it.whole.snapshot_position).min().unwrap_or(0),
+            "trimmed_position": trims().map(|it| it.floor_position).max().unwrap_or(0),
+            "keep_mib": trims().find_map(|it| it.keep_mib),
             "commit_position": survey.commit_position(),
             "archives": archives,
             "advice": advice,
@@ -232,6 +278,13 @@ fn status(home: &Home, json: bool) -> anyhow::Result<()> {
         if report.mended_files > 0 {
             let (count, last) = (report.mended_files, report.mended.join("; "));
             say!("  {count} files have been mended, so check its storage. Last found: {last}.");
+        }
+    }
+    for node in &survey.nodes {
+        if let Some(TrimReport { floor_position, keep_mib: Some(mib), .. }) =
+            node.log().map(|it| &it.trim)
+        {
+            say!("{} trims to {mib} MiB, and has the entries after {floor_position}.", node.name);
         }
     }
     tell(&advice);

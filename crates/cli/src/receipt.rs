@@ -4,7 +4,6 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use daybook_archive::Place;
 use daybook_client::{Client, ClientError, Rows, Target};
 use daybook_cluster::{Home, Peer};
 use daybook_evidence::receipt::{Question, Receipt, Reproduced, Today};
@@ -14,7 +13,7 @@ use futures_util::future::try_join_all;
 
 use crate::common::{ConfigArg, UrlArg, block_on, say};
 use crate::output::remark;
-use crate::verify::{Opening, Scratch, open_log};
+use crate::verify::{Opening, Scratch, needs_keys, open_log};
 
 const DEFAULT_SIGNERS: usize = 3;
 /// Projections answer with the horizon and the version that each has then, which may move between them.
@@ -235,7 +234,7 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
     let verified = receipt.verify(&keys, args.signers).with_context(failed)?;
     let mut today = None;
     if let Some(path) = &args.log {
-        let home = Some(&*args.keys).filter(|_| Place::recognises(path));
+        let home = Some(&*args.keys).filter(|_| needs_keys(path));
         let log = open_log(path, &args.opening.keys(home)?)?;
         let replayed = args.scratch.with(|scratch| receipt.reproduce(&*log, scratch))?;
         let Reproduced { horizon: proved, today: found } = replayed.with_context(failed)?;

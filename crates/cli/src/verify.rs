@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use daybook_archive::{Keyring, Place};
-use daybook_backup::{Saved, operators_keys};
+use daybook_backup::{Saved, add_archives, operators_keys};
 use daybook_cluster::Home;
 use daybook_disk::{Disk, RealDisk};
 use daybook_evidence::verify::{Against, StoredRows, check_log};
 use daybook_evidence::{LogCopy, LogFolder};
 use daybook_format::Position;
-use daybook_proof::{Checkpoint, PublicKeys, TreeFiles};
+use daybook_proof::{Checkpoint, Entries, PublicKeys, TreeFiles};
 
 use crate::common::say;
 use crate::receipt::{is_home, read_keys};
@@ -94,14 +94,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if keys.is_none() && !checkpoints.is_empty() {
         say!("not checked: the checkpoints' signatures; give --keys");
     }
-    let has_archive = args.log.iter().chain([&args.data]).any(|path| Place::recognises(path));
+    let has_archive = args.log.iter().chain([&args.data]).any(|path| needs_keys(path));
     // A node's folder lies in its cluster's.
     let own_home = Some(args.data.join("..")).filter(|_| !Place::recognises(&args.data));
     let homes = args.keys.as_deref().or(own_home.as_deref()).filter(|_| has_archive);
     let secrets = &args.opening.keys(homes)?;
     let given = args.log.as_deref().map(|path| open_log(path, secrets)).transpose()?;
     let (given, failed) = (given.as_deref(), || format!("{} FAILED", args.data.display()));
-    let folder = open(&args.data, secrets, keys.as_ref())?;
+    let folder = open(&args.data, secrets, keys.as_ref(), args.log.as_deref())?;
     ensure!(
         keys.is_none() || !checkpoints.is_empty() || has_archive,
         "a node's folder has no signature for --keys to check; give --checkpoint too"
@@ -137,6 +137,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 None => say!("not checked: the backup's signature; give --keys"),
             }
         }
+        Folder::Log(log, disk) if log.trimmed().is_some() && *secrets == Keyring::default() => {
+            ensure!(given.is_none() && checkpoints.is_empty(), "{} {TRIMMED}", args.data.display());
+            log.check_files().with_context(failed)?;
+            say!("log: entries {} to {}, chained from its floor", log.floor().next(), log.last());
+            say!("not checked: earlier entries and its stored tree, since it {TRIMMED}");
+            report_label(&*disk)?;
+        }
         Folder::Log(log, disk) => {
             report_log(&*log, Against { checkpoints, other: given }).with_context(failed)?;
             if disk.read(TreeFiles::HEAD)?.is_none() {
@@ -164,7 +171,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+const TRIMMED: &str = "leaves its oldest entries to encrypted archives; give the operator's folder \
+                       as --keys, or give --archive-key";
 const SHUT: &str = "is encrypted; give the operator's folder as --keys, or give --archive-key";
+
+/// Whether a path is an archive, or a log that has left entries to one.
+pub fn needs_keys(path: &Path) -> bool {
+    Place::recognises(path) || LogFolder::FLOOR_FILES.iter().any(|name| path.join(name).exists())
+}
 
 /// Whether it needs a key, and none was given. One that does not fit is an error when it is tried.
 fn is_shut(saved: &Saved, secrets: &Keyring) -> anyhow::Result<bool> {
@@ -178,7 +192,13 @@ enum Folder {
 }
 
 /// Tells what a path holds. It stays locked against a node for as long as it is open.
-fn open(path: &Path, secrets: &Keyring, keys: Option<&PublicKeys>) -> anyhow::Result<Folder> {
+/// If it is a trimmed log, `other` may be an archive to read when its own have moved.
+fn open(
+    path: &Path,
+    secrets: &Keyring,
+    keys: Option<&PublicKeys>,
+    other: Option<&Path>,
+) -> anyhow::Result<Folder> {
     let shown = path.display();
     if Place::recognises(path) {
         let backup = Saved::open(Place::open(path)?, secrets.clone(), keys);
@@ -193,7 +213,18 @@ fn open(path: &Path, secrets: &Keyring, keys: Option<&PublicKeys>) -> anyhow::Re
     }
     daybook_node::refuse_newer(&disk, path)?;
     let disk: Arc<dyn Disk> = Arc::new(disk);
-    if let Some(log) = LogFolder::open(disk.clone()).with_context(|| format!("{shown} FAILED"))? {
+    if let Some(mut log) =
+        LogFolder::open(disk.clone()).with_context(|| format!("{shown} FAILED"))?
+    {
+        if *secrets != Keyring::default() {
+            add_archives(
+                &mut log,
+                &*disk,
+                secrets.clone(),
+                other.filter(|it| Place::recognises(it)),
+            )
+            .with_context(|| format!("{shown} cannot be checked"))?;
+        }
         return Ok(Folder::Log(Box::new(log), disk));
     }
     let label = disk.read("label")?.unwrap_or_default();
@@ -205,9 +236,12 @@ fn open(path: &Path, secrets: &Keyring, keys: Option<&PublicKeys>) -> anyhow::Re
 }
 
 pub fn open_log(path: &Path, secrets: &Keyring) -> anyhow::Result<Box<dyn LogCopy>> {
-    match open(path, secrets, None)? {
+    match open(path, secrets, None, None)? {
         Folder::Backup(backup) if is_shut(&backup, secrets)? => bail!("{} {SHUT}", path.display()),
         Folder::Backup(backup) => Ok(backup),
+        Folder::Log(log, _) if log.trimmed().is_some() && *secrets == Keyring::default() => {
+            bail!("{} {TRIMMED}", path.display())
+        }
         Folder::Log(log, _) => Ok(log),
         Folder::Projection(_) => bail!("{} is a projection's folder, not a log", path.display()),
     }

@@ -39,6 +39,8 @@ fn unreadable(error: LogError) -> EntriesError {
 }
 
 impl LogFolder {
+    pub const FLOOR_FILES: [&str; 2] = daybook_log::FLOOR_FILES;
+
     /// `None` if the folder has none of a log replica's files.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Option<Self>, EntriesError> {
         if !LogReader::recognises(&*disk).map_err(unreadable)? {

@@ -23,6 +23,11 @@ impl PeerMessage {
         matches!(self.0, Message::Pull(_) | Message::Piece(_))
     }
 
+    /// The position, if it tells a follower that the leader cannot vouch for one.
+    pub fn calls_unreadable(&self) -> Option<Position> {
+        if let Message::Tip(position, None) = self.0 { Some(position) } else { None }
+    }
+
     /// The entries that sending it compresses, unless that has been done.
     pub fn entries(&self) -> Option<&Batch> {
         match &self.0 {

@@ -134,7 +134,7 @@ impl Unstarted {
             let is_due =
                 looked.is_none_or(|(then, at)| then != floor || at.elapsed() >= ARCHIVE_GAP);
             if keep_bytes.is_some() && is_due {
-                let outcome = trimmer.next(floor);
+                let outcome = trimmer.next(log, floor);
                 self.note(outcome.map(|trim| trim.map(&order)).err());
                 looked = Some((floor, Instant::now()));
             }

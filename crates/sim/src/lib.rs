@@ -6,6 +6,7 @@
 //! - `faults` breaks things, in a mix that `profile` draws for each seed.
 //! - `check` knows the right answers, and shares no code with the store.
 //! - `witnesses` records the reads of later seeds, and recovers those records.
+//! - `archives` archives the log of still later seeds, and has the replicas trim it.
 //! - `heal` ends each run by requiring progress from a healed majority.
 //! - `script` runs the named scenarios, under the same checks.
 //! - `planted` proves the checks, by having them catch known bugs.
@@ -13,6 +14,7 @@
 //! A broken promise is a panic, like a failed assertion in the code under test. [`run`] turns
 //! either into a violation.
 
+mod archives;
 mod campaign;
 mod check;
 mod contention;
@@ -30,6 +32,7 @@ mod witnesses;
 mod workload;
 mod world;
 
+pub use archives::FIRST_ARCHIVED_SEED;
 pub use campaign::campaign;
 pub use planted::{Catch, PLANTED_BUGS, first_seed_for, hunt, with_bug};
 pub use run::{RARE_PATHS, Report, Tally, run};

@@ -17,6 +17,9 @@ pub struct Catch {
 
 /// Where the seeds begin that can meet this bug.
 pub fn first_seed_for(bug: &str) -> u64 {
+    if bug.starts_with("trim-") {
+        return crate::FIRST_ARCHIVED_SEED;
+    }
     if bug.starts_with("witness-") { FIRST_WITNESSED_SEED } else { 0 }
 }
 

@@ -7,6 +7,7 @@ use daybook_store::Options;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::archives::Archiving;
 use crate::faults::FaultKind;
 use crate::witnesses::Witnessing;
 use crate::world::Weather;
@@ -70,6 +71,7 @@ pub struct Profile {
     pub outage: Duration,
     pub duration: Duration,
     pub witnessing: Option<Witnessing>,
+    pub archiving: Option<Archiving>,
 }
 
 impl Profile {
@@ -105,6 +107,7 @@ impl Profile {
             outage: Duration::ZERO,
             duration: Duration::ZERO,
             witnessing: None,
+            archiving: None,
         }
     }
 

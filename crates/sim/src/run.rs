@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use daybook_format::probe;
 
+use crate::archives::FIRST_ARCHIVED_SEED;
 use crate::check::count_to;
 use crate::profile::{Plot, Profile};
 use crate::witnesses::FIRST_WITNESSED_SEED;
@@ -58,6 +59,7 @@ impl Tally {
 /// Runs one seed: load and faults in a mix that it draws, then healing.
 pub fn run(seed: u64, verbose: bool) -> Report {
     let draw = if seed < FIRST_WITNESSED_SEED { Profile::draw } else { Profile::witnessed };
+    let draw = if seed < FIRST_ARCHIVED_SEED { draw } else { Profile::archived };
     observe(World::new(seed, draw, verbose), |world| {
         world.start_all();
         match world.profile.plot {
@@ -72,6 +74,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         world.heal_and_check();
         world.check_records_commit();
         world.check_signs(world.members()[0]);
+        world.end_archived_run();
     })
 }
 

@@ -6,13 +6,16 @@ use std::time::Duration;
 
 use daybook_disk::{Disk, SimDisk};
 use daybook_format::protocol::{Answer, Claim, FromLog, Query, Stretch, ToLog};
-use daybook_format::{ClusterId, Position};
+use daybook_format::{ClusterId, Position, Tip};
 use daybook_log::{Effect, Input, Replica};
-use daybook_proof::{Checkpoint, Entries, EntriesError, Keeper, Name, NoteKey, TileId, TreeFiles};
+use daybook_proof::{
+    Checkpoint, Entries, EntriesError, Frontier, Keeper, Name, NoteKey, TileId, TreeFiles,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::archives::TrimNode;
 use crate::profile::pick;
 use crate::workload::{Outcome, Receipt};
 use crate::world::World;
@@ -35,13 +38,22 @@ pub struct TreeNode {
 }
 
 /// Committed entries, by the rule that a replica has for any client.
-struct OwnLog<'a>(&'a Replica);
+pub struct OwnLog<'a>(pub &'a Replica, pub &'a Option<TrimNode>);
 
 impl Entries for OwnLog<'_> {
     fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
         let may = self.0.status().confirmed && last <= self.0.commit().position;
         let stretch = may.then(|| self.0.entries(after, last).ok()).flatten();
         stretch.ok_or_else(|| EntriesError::Unreadable(format!("entry {last} cannot be read")))
+    }
+
+    fn floor(&self) -> Position {
+        self.0.floor().map_or(Position::ORIGIN, |floor| floor.tip().position)
+    }
+
+    fn edge(&self, size: Position) -> Result<(Tip, Frontier), EntriesError> {
+        let (node, floor) = self.1.as_ref().zip(self.0.floor()).expect("it has a floor");
+        node.shelves.edge(floor.tip(), size).map_err(EntriesError::Unreadable)
     }
 }
 
@@ -93,7 +105,7 @@ impl World {
         };
         let settled = replica.commit().position.min(replica.durable().position);
         if tree.rng.random_ratio(1, GROW_EVERY) {
-            _ = tree.keeper(replicas).grow(&OwnLog(replica), settled);
+            _ = tree.keeper(replicas).grow(&OwnLog(replica, &log.trim), settled);
         }
         let spoils = !self.profile.faults.is_empty() && tree.rng.random_ratio(1, SPOIL_EVERY);
         if spoils || tree.rng.random_ratio(1, SAVE_EVERY) {
@@ -113,7 +125,7 @@ impl World {
         };
         let log = &mut self.logs[index];
         let replica = log.replica.as_ref().filter(|_| !matches!(query, Query::Entries { .. }))?;
-        let answer = log.tree.keeper(self.profile.logs).answer(&OwnLog(replica), query);
+        let answer = log.tree.keeper(self.profile.logs).answer(&OwnLog(replica, &log.trim), query);
         let mut answer = answer.unwrap_or(Answer::Unavailable);
         match &mut answer {
             Answer::Checkpoint(note) => {

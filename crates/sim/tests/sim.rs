@@ -24,7 +24,7 @@ fn fixed_seeds_keep_every_promise() {
         },
     );
     let mut never = tally.never_reached();
-    never.retain(|path| !path.starts_with("witness-"));
+    never.retain(|path| !path.starts_with("witness-") && !path.starts_with("trim-"));
     assert!(never.len() <= MOST_UNREACHED, "the faults no longer reach {never:?}");
 }
 

@@ -4,14 +4,17 @@
 //! - `trimmer` reads the oldest segments back from every archive, and then orders them unlinked.
 //! - `shelves` gives the replica's clients what it has unlinked, from any archive that answers.
 //! - `shelf` finds and checks the parts of one archive.
+//! - `succession` lets an archive be left only for two others.
 //!
 //! Nothing here writes to an archive, or draws a conclusion about what one lacks.
 
 mod shelf;
 mod shelves;
+mod succession;
 mod trimmer;
 mod watch;
 
 pub use shelves::Shelves;
+pub use succession::{ReadBack, Unsafe};
 pub use trimmer::{Access, TrimError, Trimmer};
 pub use watch::Watch;

@@ -26,16 +26,16 @@ pub struct Shelves<A: Access> {
     /// Which archive it asks first. Replicas differ in that, so one silent archive holds up only some.
     turn: usize,
     sources: Mutex<Vec<Arc<Source<A::Objects>>>>,
-    /// The one used last comes first.
-    parts: Mutex<VecDeque<Arc<Part>>>,
+    /// The one used last comes first. Each has the floor under which it was loaded.
+    parts: Mutex<VecDeque<(Arc<Part>, Position)>>,
 }
 
 struct Source<O> {
     url: String,
     keys: Option<Keyring>,
-    /// `Some` once its part at the floor has joined this replica's chain, and until it next fails.
+    /// `Some` once its part at that floor has joined this replica's chain, and until it next fails.
     /// It is locked while a part is loaded, so that many readers of one part load it once.
-    shelf: Mutex<Option<Shelf<O>>>,
+    shelf: Mutex<Option<(Shelf<O>, Tip)>>,
     has_failed: AtomicBool,
 }
 
@@ -65,7 +65,10 @@ impl<A: Access> Shelves<A> {
     ) -> Result<(), TrimError> {
         let sources = self.sources.lock().clone();
         let mut meant = sources.iter().filter(|it| is_meant(&it.url));
-        meant.try_for_each(|it| check(&self.open(it)?).map_err(TrimError::at(&it.url)))
+        meant.try_for_each(|it| {
+            let outcome = check(&self.open(it)?).map_err(TrimError::at(&it.url));
+            outcome.inspect_err(|_| it.has_failed.store(true, Relaxed))
+        })
     }
 
     fn open(&self, source: &Source<A::Objects>) -> Result<Shelf<A::Objects>, TrimError> {
@@ -74,17 +77,22 @@ impl<A: Access> Shelves<A> {
         Ok(Shelf { objects, cluster: self.cluster, keys, signers: self.signers.clone() })
     }
 
-    fn kept(&self, position: Position) -> Option<Arc<Part>> {
+    /// What a part has beyond the floor was joined to nothing, so a higher floor cannot use it.
+    fn kept(&self, floor: Tip, position: Position) -> Option<Arc<Part>> {
         let mut parts = self.parts.lock();
-        let holds = |it: &Arc<Part>| it.header.before.position < position && it.spans(position);
+        let holds = |(it, then): &(Arc<Part>, Position)| {
+            it.header.before.position < position
+                && it.spans(position)
+                && *then >= floor.position.min(it.header.after.position)
+        };
         let part = parts.iter().position(holds).and_then(|place| parts.remove(place))?;
         parts.push_front(part.clone());
-        Some(part)
+        Some(part.0)
     }
 
     /// The part that has the entry at `position`, which is at most the floor.
     fn holding(&self, floor: Tip, position: Position) -> Result<Arc<Part>, String> {
-        if let Some(part) = self.kept(position) {
+        if let Some(part) = self.kept(floor, position) {
             return Ok(part);
         }
         let (mut sources, mut causes) = (self.sources.lock().clone(), Vec::new());
@@ -94,7 +102,7 @@ impl<A: Access> Shelves<A> {
             let had_failed = source.has_failed.load(Relaxed);
             let shelf =
                 if had_failed { source.shelf.try_lock() } else { Some(source.shelf.lock()) };
-            if let Some(part) = self.kept(position) {
+            if let Some(part) = self.kept(floor, position) {
                 return Ok(part);
             }
             let Some(mut shelf) = shelf.filter(|_| had_failed || !source.has_failed.load(Relaxed))
@@ -102,6 +110,7 @@ impl<A: Access> Shelves<A> {
                 causes.push(format!("the archive {} has just failed", source.url));
                 continue;
             };
+            shelf.take_if(|_| had_failed);
             let loaded = self.load(&source, &mut shelf, floor, position);
             source.has_failed.store(loaded.is_err(), Relaxed);
             match loaded {
@@ -116,13 +125,13 @@ impl<A: Access> Shelves<A> {
     fn load(
         &self,
         source: &Source<A::Objects>,
-        joined: &mut Option<Shelf<A::Objects>>,
+        joined: &mut Option<(Shelf<A::Objects>, Tip)>,
         floor: Tip,
         position: Position,
     ) -> Result<Arc<Part>, TrimError> {
         let shelf = match joined.take() {
-            Some(shelf) => shelf,
-            None => {
+            Some((shelf, at)) if at == floor => shelf,
+            _ => {
                 let shelf = self.open(source)?;
                 let last = shelf.holding(floor.position, false);
                 last.and_then(|part| join(&part, floor)).map_err(TrimError::at(&source.url))?;
@@ -130,11 +139,12 @@ impl<A: Access> Shelves<A> {
             }
         };
         let is_first =
-            self.parts.lock().iter().any(|it| it.header.after.position.next() == position);
+            self.parts.lock().iter().any(|it| it.0.header.after.position.next() == position);
         let part = Arc::new(shelf.holding(position, is_first).map_err(TrimError::at(&source.url))?);
-        *joined = Some(shelf);
+        join(&part, floor).map_err(TrimError::at(&source.url))?;
+        *joined = Some((shelf, floor));
         let mut parts = self.parts.lock();
-        parts.push_front(part.clone());
+        parts.push_front((part.clone(), floor.position));
         parts.truncate(KEPT_PARTS);
         Ok(part)
     }

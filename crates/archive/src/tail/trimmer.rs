@@ -130,12 +130,21 @@ impl<A: Access> Trimmer<A> {
     }
 
     /// How far every archive says that its parts go, which must be as far as the floor.
-    fn joined(&self, floor: Tip) -> Result<Position, TrimError> {
+    fn joined(&self, log: &dyn Entries, floor: Tip) -> Result<Position, TrimError> {
         let mut joined = Position::UNCOMMITTED;
         self.shelves.check_each(
             |_| true,
             |shelf| {
-                joined = joined.min(shelf.reached()?.joined);
+                let head = shelf.reached()?;
+                let at = Some(head.reached.position)
+                    .filter(|&at| at >= floor.position && !planted("trim-joins-nothing"));
+                if at
+                    .and_then(|at| log.read(at, at).ok())
+                    .is_some_and(|own| own.after != head.reached)
+                {
+                    return Err(ArchiveError::OtherHistory(head.reached.position));
+                }
+                joined = joined.min(head.joined);
                 let lacks = ArchiveError::Outside { requested: floor.position, last: joined };
                 (joined >= floor.position).then_some(()).ok_or(lacks)
             },
@@ -144,13 +153,13 @@ impl<A: Access> Trimmer<A> {
     }
 
     /// The next order for the replica, if it has too much and the archives have joined that.
-    pub fn next(&mut self, floor: Tip) -> Result<Option<Trim>, TrimError> {
+    pub fn next(&mut self, log: &dyn Entries, floor: Tip) -> Result<Option<Trim>, TrimError> {
         let Some(keep_bytes) = self.followed.as_ref().and_then(Settings::trims_to) else {
             return Ok(None);
         };
         let joined = match planted("trim-one-archive-is-enough") {
             true => Position::UNCOMMITTED,
-            false => self.joined(floor)?,
+            false => self.joined(log, floor)?,
         };
         let surplus = Surplus::find(&*self.disk, self.shelves.cluster, floor, keep_bytes)?;
         let Some(surplus) = surplus.filter(|it| it.tip.position <= joined.min(self.watch.searched))

@@ -25,4 +25,5 @@ mod slips;
 mod snapshots;
 mod stored;
 mod times;
+mod trimming;
 mod witnesses;

@@ -54,6 +54,10 @@ impl CommittedLog {
         self.hashes[1..].iter().map(|hash| &self.held[hash].bytes[..])
     }
 
+    pub fn has(&self, tip: Tip) -> bool {
+        self.hashes.get(count_to(tip.position)) == Some(&tip.hash)
+    }
+
     /// Asserts that `tip` is a point of the committed history.
     pub fn expect(&self, tip: Tip, whose: impl Fn() -> String) {
         let Tip { position, hash } = tip;
@@ -143,9 +147,14 @@ impl CommittedLog {
 /// Asserts that what a replica calls synced would survive the worst power cut, now.
 pub fn expect_on_disk(id: LogId, claimed: Tip, disk: &SimDisk) {
     let position = claimed.position;
-    let found = LogReader::open(Arc::new(disk.copy_synced(0)))
-        .and_then(|survivor| survivor.entries(position.previous(), position))
-        .map(|stretch| stretch.after);
+    let found = LogReader::open(Arc::new(disk.copy_synced(0))).and_then(|survivor| match survivor
+        .floor()
+        .map(|floor| floor.tip())
+    {
+        Some(floor) if floor.position > position => Ok(claimed),
+        Some(floor) if floor.position == position => Ok(floor),
+        _ => survivor.entries(position.previous(), position).map(|stretch| stretch.after),
+    });
     assert!(
         found.as_ref().is_ok_and(|&found| found == claimed),
         "{id} calls entry {position} synced, but a power cut would leave {found:?}"

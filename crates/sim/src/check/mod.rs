@@ -87,7 +87,9 @@ impl Checker {
             let entry = Entry::decode(&bytes).expect("a committed entry decodes");
             if entry.body.label.reason == crate::witnesses::REASON {
                 self.records.committed(&entry);
-            } else if matches!(entry.header.kind, Kind::Transaction { .. }) {
+            } else if matches!(entry.header.kind, Kind::Transaction { .. })
+                && entry.body.label.reason != crate::archives::REASON
+            {
                 self.transactions.committed(&entry, &self.model);
             }
             self.model.apply(&entry);

@@ -11,6 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Machine, Node, Work, World};
+use crate::archives::TrimNode;
 use crate::check::expect_on_disk;
 use crate::profile::{Profile, up_to};
 use crate::trees::TreeNode;
@@ -26,6 +27,7 @@ pub struct LogNode {
     pub boot: u128,
     pub replica: Option<Replica>,
     pub tree: TreeNode,
+    pub trim: Option<TrimNode>,
     pub witness: WitnessNode,
     inbox: Vec<Input>,
     /// The last committed entry that its disk has been known to hold.
@@ -56,6 +58,7 @@ impl LogNode {
             tree: TreeNode::new(boot as u64),
             witness: WitnessNode::default(),
             replica: None,
+            trim: None,
             inbox: Vec::new(),
             owed: Position::ORIGIN,
             commit_when_elected: Position::ORIGIN,
@@ -106,9 +109,11 @@ impl World {
     }
 
     pub(super) fn start_log(&mut self, index: usize) -> Result<(), String> {
+        let archives = self.open_archives(index);
         let (log, replicas) = (&mut self.logs[index], usize::from(self.profile.logs));
         let mut config = Config::new(CLUSTER, log.id, replicas, log.boot, self.rng.random());
         config.sizes = self.profile.log_sizes();
+        config.archives = archives;
         if self.profile.tiny {
             (config.timing.scrub_pause, config.timing.scrub_rest) = (TICK * 2, TICK * 100);
         }
@@ -150,6 +155,7 @@ impl World {
             Work::Tick => {
                 self.schedule_own(node, TICK, Work::Tick);
                 self.tick_tree(index);
+                self.tick_archives(index);
                 self.open_witness(index);
                 if self.logs[index].machine.busy_until <= self.now {
                     self.step_log(index);
@@ -229,6 +235,7 @@ impl World {
     fn carry_out(&mut self, index: usize, effects: Vec<Effect>) {
         let (node, from) = (Node::Log(index), self.logs[index].id);
         for effect in effects {
+            self.check_word_on_archived(index, &effect);
             match effect {
                 Effect::SendPeer { to, mut message } => {
                     if message.is_bulk() && self.rng.random_bool(self.network.weather.garbling) {
@@ -245,7 +252,7 @@ impl World {
                     self.send(node, Node::Projection(to as usize), || Work::Projection(input()));
                 }
                 Effect::Run(job) => {
-                    let delay = self.disk_time(node);
+                    let delay = self.disk_time(node) + self.archive_time(&job);
                     self.schedule_own(node, delay, Work::LogJob(job));
                 }
             }

@@ -18,6 +18,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::archives::Archives;
 use crate::check::Checker;
 use crate::faults::{Ambush, FaultKind, Undo};
 use crate::profile::{Profile, up_to};
@@ -83,6 +84,7 @@ pub struct World {
     pub network: Network,
     pub logs: Vec<LogNode>,
     pub projections: Vec<ProjectionNode>,
+    pub archives: Option<Archives>,
     pub checker: Rc<RefCell<Checker>>,
     /// Whether clients keep making requests.
     pub loaded: bool,
@@ -110,6 +112,7 @@ impl World {
             .map(|id| ProjectionNode::new(&mut rng, &profile, ProjectionId(id)));
         let world = Self {
             projections: projections.collect(),
+            archives: profile.archiving.map(|how| Archives::new(&mut rng, how)),
             network: Network::new(&profile),
             checker: Rc::new(RefCell::new(Checker::new(&profile))),
             now: Time::default(),
