@@ -121,6 +121,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot reach or check an archive, or has mended one"}
 
+      - alert: DaybookTrimmingStopped
+        expr: daybook_log_trim_failing == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot read an archive back, so its disk fills"}
+
       - alert: DaybookRowsUnchecked
         expr: daybook_comparison_unable == 1 or daybook_comparison_behind == 1 or daybook_comparison_disputed == 1
         for: 10m

@@ -519,3 +519,51 @@ def test_set_fails_if_the_projections_cannot_reach_the_bucket(
     give_nodes(monkeypatch, server.environment())
     with running(old):
         await_archived(server, old)
+
+
+def test_trimmed_entries_come_from_whichever_bucket_answers(
+    server: Server, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster, safe, faults = tmp_path / "cluster", tmp_path / "safe", dict[str, str]()
+    urls = ["s3://records/trimmed", "s3://locked/trimmed"]
+
+    def faulty(request: BaseHTTPRequestHandler) -> None:
+        body, bucket = body_of(request), request.path.split("?")[0].split("/")[1]
+        until(lambda: faults.get(bucket) != "silent")
+        if faults.get(bucket) == "empty":
+            return refuse_with(request, 404, "NoSuchKey")
+        with suppress(ConnectionError):
+            pass_on(server, request, body)()
+
+    def floors() -> list[int]:
+        nodes = json.loads(server.succeed("status", "--json", "--config", cluster))["nodes"]
+        return [node["trim"]["floor_position"] for node in nodes if node["role"] == "log"]
+
+    with mock(faulty) as endpoint:
+        give_nodes(monkeypatch, server.environment() | {"AWS_ENDPOINT_URL": endpoint})
+        with servers.daybook(cluster, 3, 1) as url, psycopg.connect(url, autocommit=True) as db:
+            db.execute("CREATE TABLE scans (image BYTEA)")
+            add_rows(db, 40, 200_000)
+            position = archive_status(server, cluster)["commit_position"]
+            answers = answers_at(db, position)
+            server.succeed("archive", "set", *urls, "--config", cluster)
+            shutil.copytree(cluster / "keys/operator", safe / "keys/operator")
+            shutil.copy(cluster / "cluster.toml", safe)
+            server.succeed("archive", "trim", "--keep-mib=0", "--keys", safe, "--config", cluster)
+            # So much that the first entries leave the replicas' memory too.
+            add_rows(db, 160, 500_000)
+            until(lambda: min(floors()) >= position)
+
+            faults.update(records="empty", locked="empty")
+            with pytest.raises(psycopg.DatabaseError) as refusal:
+                answers_at(db, position)
+            assert refusal.value.sqlstate == "YD003"
+            until(lambda: "stopped trimming" in str(archive_status(server, cluster)["advice"]))
+
+            faults.update(records="silent", locked="")
+            add_rows(db, 10, 100)
+            db.execute("SELECT daybook.checkpoint()")
+            db.execute("SET daybook.wait_limit = '100s'")
+            assert answers_at(db, position) == answers
+            faults.clear()
+            until(lambda: not archive_status(server, cluster)["advice"])

@@ -3,8 +3,9 @@ use std::sync::Arc;
 use ct_merkle::mem_backed_tree::MemoryBackedTree;
 use ct_merkle::{ConsistencyProof, InclusionProof, RootHash};
 use daybook_disk::{Disk, SimDisk};
-use daybook_format::{Hash, Position};
-use daybook_proof::{Tree, TreeError, TreeFiles};
+use daybook_format::protocol::Stretch;
+use daybook_format::{Hash, Position, Tip};
+use daybook_proof::{Entries, EntriesError, Frontier, Tree, TreeError, TreeFiles};
 use sha2_for_ct::Sha256;
 
 use crate::made_log::MadeLog;
@@ -61,6 +62,48 @@ fn every_pair_of_sizes_up_to_70_gives_the_other_implementations_bytes() {
                 );
             }
         }
+    }
+}
+
+struct Trimmed<'a>(&'a MadeLog, Position);
+
+impl Entries for Trimmed<'_> {
+    fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
+        assert!(after >= self.1 || last.since(after) <= 256, "{after} to {last} is read in bulk");
+        self.0.read(after, last)
+    }
+
+    fn floor(&self) -> Position {
+        self.1
+    }
+
+    fn edge(&self, size: Position) -> Result<(Tip, Frontier), EntriesError> {
+        assert!(size <= self.1, "{size} is not archived");
+        let mut edge = Frontier::default();
+        (1..=size.get()).for_each(|it| edge.push(Hash::leaf(&self.0.entry(at(it))), |_, _| {}));
+        Ok((self.0.read(size, size)?.after, edge))
+    }
+}
+
+#[test]
+fn a_tree_that_starts_at_a_floor_gives_the_same_proofs_without_hashing_what_is_below() {
+    const SIZE: Position = at(200_000);
+    let (log, mut whole, _) = grown(SIZE.get(), 8);
+    for floor in [1, 65_535, 65_536, 140_000, 200_000] {
+        let (trimmed, mut tree) = (Trimmed(&log, at(floor)), Tree::open(Arc::new(SimDisk::new(1))));
+        while tree.size() < SIZE {
+            tree.grow(&trimmed, SIZE).unwrap();
+        }
+        tree.save().unwrap();
+        for old in [1, 257, 65_536, 65_537, 139_999, 199_999].map(at) {
+            tree.scrub(&trimmed).unwrap();
+            let proofs = |tree: &mut Tree, log: &dyn Entries| {
+                [tree.inclusion_proof(log, old, SIZE), tree.consistency_proof(log, old, SIZE)]
+                    .map(Result::unwrap)
+            };
+            assert_eq!(proofs(&mut tree, &trimmed), proofs(&mut whole, &log));
+        }
+        assert_eq!(tree.mended(), 0);
     }
 }
 
