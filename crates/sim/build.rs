@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-const UNDER_TEST: [&str; 7] = [
-    "../archive/src/tail",
+const UNDER_TEST: &[&str] = &[
     "../fetch/src",
     "../log/src",
+    "../archive/src/tail",
     "../store/src",
     "../projection/src",
     "../proof/src",

@@ -7,6 +7,7 @@
 //! - `check` knows the right answers, and shares no code with the store.
 //! - `witnesses` records the reads of later seeds, and recovers those records.
 //! - `archives` archives the log of still later seeds, and has the replicas trim it.
+//! - `sql` gives the projections of the last seeds their engines, and clients that send SQL.
 //! - `heal` ends each run by requiring progress from a healed majority.
 //! - `script` runs the named scenarios, under the same checks.
 //! - `planted` proves the checks, by having them catch known bugs.
@@ -27,6 +28,7 @@ mod planted;
 mod profile;
 mod run;
 mod script;
+mod sql;
 mod trees;
 mod witnesses;
 mod workload;
@@ -37,4 +39,5 @@ pub use campaign::campaign;
 pub use planted::{Catch, PLANTED_BUGS, first_seed_for, hunt, with_bug};
 pub use run::{RARE_PATHS, Report, Tally, run};
 pub use script::{SCENARIOS, run_script};
+pub use sql::FIRST_SQL_SEED;
 pub use witnesses::FIRST_WITNESSED_SEED;

@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 
 use crate::archives::Archiving;
 use crate::faults::FaultKind;
+use crate::sql::Sql;
 use crate::witnesses::Witnessing;
 use crate::world::Weather;
 
@@ -21,6 +22,8 @@ pub enum Plot {
     Overload,
     /// No fault, and every client at a few rows.
     Contention,
+    /// Sessions, with many faults or none.
+    Sql,
 }
 
 #[derive(Clone, Debug)]
@@ -72,6 +75,7 @@ pub struct Profile {
     pub duration: Duration,
     pub witnessing: Option<Witnessing>,
     pub archiving: Option<Archiving>,
+    pub sql: Option<Sql>,
 }
 
 impl Profile {
@@ -108,6 +112,7 @@ impl Profile {
             duration: Duration::ZERO,
             witnessing: None,
             archiving: None,
+            sql: None,
         }
     }
 
@@ -233,12 +238,12 @@ impl Profile {
 }
 
 /// About a `share` of the kinds, each with a weight.
-fn some_of(rng: &mut impl Rng, kinds: &[FaultKind], share: f64) -> Vec<(FaultKind, u32)> {
+pub fn some_of<T: Copy>(rng: &mut impl Rng, kinds: &[T], share: f64) -> Vec<(T, u32)> {
     let weigh = |&kind| rng.random_bool(share).then(|| (kind, pick(rng, &[1, 3, 10])));
     kinds.iter().filter_map(weigh).collect()
 }
 
-fn micros(rng: &mut impl Rng, choices: &[u64]) -> Duration {
+pub fn micros(rng: &mut impl Rng, choices: &[u64]) -> Duration {
     Duration::from_micros(pick(rng, choices))
 }
 
