@@ -565,5 +565,10 @@ def test_trimmed_entries_come_from_whichever_bucket_answers(
             db.execute("SELECT daybook.checkpoint()")
             db.execute("SET daybook.wait_limit = '100s'")
             assert answers_at(db, position) == answers
+
+            # The nodes alone find it silent, and it can be left all the same.
+            successor = ("s3://locked/third", "--config", cluster)
+            server.refuse("the settings are saved", "archive", "set", *urls, *successor)
+            server.succeed("archive", "set", urls[1], *successor)
             faults.clear()
             until(lambda: not archive_status(server, cluster)["advice"])

@@ -34,10 +34,11 @@ pub fn add_archives(
 ) -> Result<(), EntriesError> {
     let Some((cluster, floor)) = folder.trimmed() else { return Ok(()) };
     let shelves = Shelves::new(WithKeys(keys), cluster, None, 0);
-    if let Some(mut settings) = Watch::load(disk, cluster, Some(floor)).settings {
+    let mut watch = Watch::load(disk, cluster, Some(floor));
+    if let Some(settings) = &mut watch.settings {
         settings.places.extend(other.map(|path| path.display().to_string()));
-        shelves.follow(&settings);
     }
+    shelves.follow(&watch);
     folder.read_from(Arc::new(shelves));
     folder.read(Position::ORIGIN, Position::ORIGIN.next()).map(drop)
 }

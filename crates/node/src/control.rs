@@ -255,7 +255,7 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
             },
             Request::ProveArchives(places, least) => match &node.role {
                 Role::Log(log) => {
-                    log.trimming.prove_shared(places, least).await.map(|()| Outcome::Nothing)
+                    log.prove_archives(places, least).await.map(|()| Outcome::Nothing)
                 }
                 Role::Projection(_) => Err("it is not a log replica".into()),
             },

@@ -1,11 +1,11 @@
-//! A log replica's use of the archives. One thread follows the settings and trims, so no fault of an
-//! archive holds up the replica.
+//! A log replica's use of the archives. One thread follows the settings and another trims, so no
+//! fault of an archive holds up the replica.
 
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use daybook_archive::tail::{Access, Shelves, TrimError, Trimmer};
+use daybook_archive::tail::{Access, Shelves, Trimmer};
 use daybook_archive::{ArchiveError, Keyring, Place, Settings};
 use daybook_cluster::{KeyFile, Membership};
 use daybook_disk::Disk;
@@ -55,33 +55,71 @@ impl Access for Places {
     }
 }
 
-/// That these archives reach this position.
-type Challenge = (Vec<String>, Position, oneshot::Sender<Result<(), TrimError>>);
-
 pub(crate) struct Trimming {
     pub shelves: Arc<Shelves<Places>>,
-    challenges: mpsc::SyncSender<Challenge>,
+    trimmer: Trimmer<Places>,
+    version: watch::Receiver<ClusterVersion>,
     /// The replica's floor and commit point.
     standing: Mutex<(Option<Arc<Floor>>, Position)>,
-    report: Mutex<TrimReport>,
-}
-
-/// What the thread needs, until the replica has opened.
-pub(crate) struct Unstarted {
-    shared: Arc<Trimming>,
-    challenges: mpsc::Receiver<Challenge>,
-    version: watch::Receiver<ClusterVersion>,
+    problem: Mutex<Option<String>>,
 }
 
 impl Trimming {
-    pub fn new(id: LogId, membership: &Membership) -> Result<(Arc<Self>, Unstarted), NodeError> {
+    pub fn new(
+        id: LogId,
+        membership: &Membership,
+        disk: Arc<dyn Disk>,
+    ) -> Result<Arc<Self>, NodeError> {
         let seed = membership.home().secret(membership.me(), KeyFile::Signing)?.expose();
         let (cluster, signers) = (membership.cluster(), Some(signers(membership)));
         let shelves = Arc::new(Shelves::new(Places { seed }, cluster, signers, id.index()));
-        let ((challenges, queue), (standing, report)) = (mpsc::sync_channel(1), Default::default());
-        let shared = Arc::new(Self { shelves, challenges, standing, report });
-        let version = membership.watch_version();
-        Ok((shared.clone(), Unstarted { shared, challenges: queue, version }))
+        let (trimmer, version) = (Trimmer::new(shelves.clone(), disk), membership.watch_version());
+        let (standing, problem) = Default::default();
+        Ok(Arc::new(Self { shelves, trimmer, version, standing, problem }))
+    }
+
+    pub fn start(
+        self: &Arc<Self>,
+        log: impl Fn() -> RemoteLog,
+        order: impl Fn(Trim) + Send + 'static,
+    ) {
+        let [(watching, searched), (trimming, read)] = [(); 2].map(|()| (self.clone(), log()));
+        // A disk that fills stops commits, so these must keep up under any load.
+        spawn_worker("watch", Priority::Normal, move || watching.watch(&searched));
+        spawn_worker("trim", Priority::Normal, move || trimming.trim(&read, order));
+    }
+
+    fn watch(&self, log: &RemoteLog) {
+        loop {
+            let (floor, commit) = self.standing.lock().clone();
+            // A log that cannot answer yet is ordinary, and it reports its own damage.
+            let has_more = *self.version.borrow() >= ClusterVersion::SIXTH
+                && self.trimmer.search(log, floor.as_deref(), commit).is_ok()
+                && self.trimmer.watch().searched < commit;
+            if !has_more {
+                std::thread::sleep(LOOK_GAP);
+            }
+        }
+    }
+
+    fn trim(&self, log: &RemoteLog, order: impl Fn(Trim)) {
+        // Until then it may have a floor that this has not heard of, and all below would be read back.
+        while self.standing.lock().1 == Position::ORIGIN {
+            std::thread::sleep(LOOK_GAP);
+        }
+        loop {
+            let floor = self.floor();
+            let outcome = self.trimmer.next(log, floor).map(|trim| trim.map(&order));
+            let problem = outcome.err().map(|error| error.to_string());
+            let before = std::mem::replace(&mut *self.problem.lock(), problem.clone());
+            if let (None, Some(problem)) = (before, problem) {
+                tracing::warn!(problem, "trimming is held up");
+            }
+            let due = Instant::now() + ARCHIVE_GAP;
+            while self.floor() == floor && Instant::now() < due {
+                std::thread::sleep(LOOK_GAP);
+            }
+        }
     }
 
     pub fn heard(&self, floor: Option<Arc<Floor>>, commit: Position) {
@@ -93,60 +131,25 @@ impl Trimming {
     }
 
     pub fn report(&self) -> TrimReport {
-        TrimReport { floor_position: self.floor().position.get(), ..self.report.lock().clone() }
+        TrimReport {
+            floor_position: self.floor().position.get(),
+            keep_mib: self.trimmer.watch().trims_to().map(|bytes| bytes >> 20),
+            problem: self.problem.lock().clone(),
+        }
     }
 
     /// See [`Trimmer::prove_shared`].
-    pub async fn prove_shared(&self, places: Vec<String>, least: Position) -> Result<(), String> {
-        let ((reply, outcome), busy) = (oneshot::channel(), "it is still waiting for an archive");
-        self.challenges.try_send((places, least, reply)).map_err(|_| busy)?;
-        outcome.await.map_err(|_| busy)?.map_err(|error| error.to_string())
-    }
-}
-
-impl Unstarted {
-    pub fn start(self, disk: Arc<dyn Disk>, log: RemoteLog, order: impl Fn(Trim) + Send + 'static) {
-        // A disk that fills stops commits, so this must keep up under any load.
-        spawn_worker("trim", Priority::Normal, move || {
-            while *self.version.borrow() < ClusterVersion::SIXTH {
-                std::thread::sleep(LOOK_GAP);
-            }
-            self.run(Trimmer::new(self.shared.shelves.clone(), disk), &log, order)
+    pub async fn prove_shared(
+        self: Arc<Self>,
+        log: RemoteLog,
+        places: Vec<String>,
+        least: Position,
+    ) -> Result<(), String> {
+        let (reply, outcome) = oneshot::channel();
+        spawn_worker("prove", Priority::Normal, move || {
+            _ = reply.send(self.trimmer.prove_shared(&log, &places, least));
         });
-    }
-
-    fn run(&self, mut trimmer: Trimmer<Places>, log: &RemoteLog, order: impl Fn(Trim)) {
-        let mut looked = None::<(Tip, Instant)>;
-        let mut gap = Duration::ZERO;
-        loop {
-            let challenge = self.challenges.recv_timeout(gap).ok();
-            let (floor, commit) = self.shared.standing.lock().clone();
-            // A log that cannot answer yet is ordinary, and it reports its own damage.
-            let has_read = trimmer.search(log, floor.as_deref(), commit).is_ok();
-            let watch = trimmer.watch();
-            gap = if has_read && watch.searched < commit { Duration::ZERO } else { LOOK_GAP };
-            let keep_bytes = watch.settings.as_ref().and_then(Settings::trims_to);
-            self.shared.report.lock().keep_mib = keep_bytes.map(|bytes| bytes >> 20);
-            if let Some((places, least, reply)) = challenge {
-                _ = reply.send(trimmer.prove_shared(log, &places, least));
-            }
-            let floor = floor.map_or(Tip::ORIGIN, |floor| floor.tip());
-            let is_due =
-                looked.is_none_or(|(then, at)| then != floor || at.elapsed() >= ARCHIVE_GAP);
-            if keep_bytes.is_some() && is_due {
-                let outcome = trimmer.next(log, floor);
-                self.note(outcome.map(|trim| trim.map(&order)).err());
-                looked = Some((floor, Instant::now()));
-            }
-        }
-    }
-
-    fn note(&self, failure: Option<TrimError>) {
-        let problem = failure.map(|error| error.to_string());
-        let before = std::mem::replace(&mut self.shared.report.lock().problem, problem.clone());
-        if let (None, Some(problem)) = (before, problem) {
-            tracing::warn!(problem, "trimming is held up");
-        }
+        outcome.await.expect("it replies").map_err(|error| error.to_string())
     }
 }
 

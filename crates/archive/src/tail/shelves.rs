@@ -13,8 +13,8 @@ use daybook_proof::{Frontier, PublicKeys};
 use parking_lot::Mutex;
 
 use super::shelf::{Shelf, join};
-use super::{Access, TrimError};
-use crate::{ArchiveError, End, Keyring, Part, Settings};
+use super::{Access, TrimError, Watch};
+use crate::{ArchiveError, End, Keyring, Part};
 
 /// Each takes about 50 MiB.
 const KEPT_PARTS: usize = 4;
@@ -45,8 +45,9 @@ impl<A: Access> Shelves<A> {
         Self { access, cluster, signers, turn, sources: Mutex::default(), parts: Mutex::default() }
     }
 
-    /// Reads these archives from now on.
-    pub fn follow(&self, settings: &Settings) {
+    /// Reads its archives from now on.
+    pub fn follow(&self, watch: &Watch) {
+        let Some(settings) = &watch.settings else { return };
         let keys = self.access.keys(settings);
         let source = |url: &String| {
             let (url, keys, shelf) = (url.clone(), keys.clone(), Mutex::new(None));

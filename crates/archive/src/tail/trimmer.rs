@@ -11,6 +11,7 @@ use daybook_format::probe::planted;
 use daybook_format::{Position, Tip};
 use daybook_log::{Floor, LogError, Surplus, Trim};
 use daybook_proof::{Entries, EntriesError};
+use parking_lot::Mutex;
 
 use super::shelf::join;
 use super::{Shelves, Watch};
@@ -51,53 +52,57 @@ impl TrimError {
     }
 }
 
-/// One log replica's. Its calls block.
+/// One log replica's. Its calls block, and [`Trimmer::search`] never waits for an archive or for
+/// another call. So a silent archive can still be replaced.
 pub struct Trimmer<A: Access> {
     shelves: Arc<Shelves<A>>,
     disk: Arc<dyn Disk>,
-    watch: Watch,
-    /// Those that `shelves` has.
-    followed: Option<Settings>,
-    unsaved_bytes: usize,
+    /// Invariant: `shelves` has its settings, or later ones.
+    watch: Mutex<Watch>,
+    /// Locked while the watch is saved.
+    unsaved_bytes: Mutex<usize>,
 }
 
 impl<A: Access> Trimmer<A> {
     pub fn new(shelves: Arc<Shelves<A>>, disk: Arc<dyn Disk>) -> Self {
         let watch = Watch::load(&*disk, shelves.cluster, None);
-        Self { shelves, disk, watch, followed: None, unsaved_bytes: 0 }
+        shelves.follow(&watch);
+        Self { shelves, disk, watch: Mutex::new(watch), unsaved_bytes: Mutex::default() }
     }
 
-    pub fn watch(&self) -> &Watch {
-        &self.watch
+    pub fn watch(&self) -> Watch {
+        self.watch.lock().clone()
     }
 
-    /// Looks for newer settings among the committed entries up to `last`.
+    /// Looks for newer settings among the committed entries up to `last`. Call it from one thread.
     pub fn search(
-        &mut self,
+        &self,
         log: &dyn Entries,
         floor: Option<&Floor>,
         last: Position,
     ) -> Result<(), EntriesError> {
-        floor.into_iter().for_each(|floor| self.watch.catch_up(&floor.note));
-        let mut outcome = Ok(());
-        while outcome.is_ok() && self.watch.searched < last && self.unsaved_bytes < SEARCH_BYTES {
-            outcome = self.watch.search(log, last).map(|bytes| self.unsaved_bytes += bytes);
+        let (mut watch, mut bytes, mut outcome) = (self.watch(), 0, Ok(()));
+        floor.into_iter().for_each(|floor| watch.catch_up(&floor.note));
+        while outcome.is_ok() && watch.searched < last && bytes < SEARCH_BYTES {
+            outcome = watch.search(log, last).map(|more| bytes += more);
         }
-        let is_news = self.followed != self.watch.settings;
+        let is_news = self.watch.lock().settings != watch.settings;
         if is_news {
-            self.followed.clone_from(&self.watch.settings);
-            self.followed.iter().for_each(|settings| self.shelves.follow(settings));
+            self.shelves.follow(&watch);
         }
-        if is_news || self.unsaved_bytes >= SEARCH_BYTES {
+        *self.watch.lock() = watch;
+        *self.unsaved_bytes.lock() += bytes;
+        if is_news || *self.unsaved_bytes.lock() >= SEARCH_BYTES {
             self.save();
         }
         outcome
     }
 
     /// A failure costs only a longer search, and a full disk must not stop trimming.
-    fn save(&mut self) {
-        self.unsaved_bytes = 0;
-        _ = self.disk.replace(Watch::FILE, &self.watch.note());
+    fn save(&self) {
+        let mut unsaved_bytes = self.unsaved_bytes.lock();
+        _ = self.disk.replace(Watch::FILE, &self.watch().note());
+        *unsaved_bytes = 0;
     }
 
     /// Shows that each of `places` is the one that the projections write, and no copy: it reaches
@@ -108,8 +113,9 @@ impl<A: Access> Trimmer<A> {
         places: &[String],
         least: Position,
     ) -> Result<(), TrimError> {
-        let is_known = |url| self.followed.as_ref().is_some_and(|it| it.places.contains(url));
-        if self.watch.searched < least || !places.iter().all(is_known) {
+        let watch = self.watch();
+        let is_known = |url| watch.settings.as_ref().is_some_and(|it| it.places.contains(url));
+        if watch.searched < least || !places.iter().all(is_known) {
             return Err(TrimError::Unaware);
         }
         self.shelves.check_each(
@@ -153,8 +159,9 @@ impl<A: Access> Trimmer<A> {
     }
 
     /// The next order for the replica, if it has too much and the archives have joined that.
-    pub fn next(&mut self, log: &dyn Entries, floor: Tip) -> Result<Option<Trim>, TrimError> {
-        let Some(keep_bytes) = self.followed.as_ref().and_then(Settings::trims_to) else {
+    pub fn next(&self, log: &dyn Entries, floor: Tip) -> Result<Option<Trim>, TrimError> {
+        let watch = self.watch();
+        let Some(keep_bytes) = watch.trims_to() else {
             return Ok(None);
         };
         let joined = match planted("trim-one-archive-is-enough") {
@@ -162,7 +169,7 @@ impl<A: Access> Trimmer<A> {
             false => self.joined(log, floor)?,
         };
         let surplus = Surplus::find(&*self.disk, self.shelves.cluster, floor, keep_bytes)?;
-        let Some(surplus) = surplus.filter(|it| it.tip.position <= joined.min(self.watch.searched))
+        let Some(surplus) = surplus.filter(|it| it.tip.position <= joined.min(watch.searched))
         else {
             return Ok(None);
         };
@@ -178,6 +185,6 @@ impl<A: Access> Trimmer<A> {
             },
         )?;
         self.save();
-        Ok(Some(Trim { surplus, note: self.watch.note() }))
+        Ok(Some(Trim { surplus, note: watch.note() }))
     }
 }

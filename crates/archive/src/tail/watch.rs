@@ -34,6 +34,11 @@ impl Watch {
         watch
     }
 
+    /// How much log replicas keep, if they are to trim.
+    pub fn trims_to(&self) -> Option<u64> {
+        self.settings.as_ref()?.trims_to()
+    }
+
     /// Becomes what `note` says, if that is sound, this cluster's and further.
     pub(super) fn catch_up(&mut self, note: &[u8]) {
         let decode = || {

@@ -63,7 +63,7 @@ impl LogHandle {
         let replicas = membership.roster().logs().count();
         let config = Config::new(membership.cluster(), id, replicas, marker.boot, rand::random());
         let mut config = Config { salt_key: rand::random(), ..config };
-        let (trimming, trimmer) = Trimming::new(id, membership)?;
+        let trimming = Trimming::new(id, membership, disk.clone())?;
         config.archives = Some(trimming.shelves.clone());
         if network.is_loopback() {
             // One machine and one disk pay for every node's part in each batch.
@@ -73,13 +73,12 @@ impl LogHandle {
             WitnessHandle::start((membership.cluster(), id), disk.clone(), &marker, network);
         let replica = Replica::open(config, disk.clone(), marker.disk, clock::now());
         let (replica, inbox) = (replica.map_err(NodeError::Log)?, Arc::new(Inbox::new(witness)));
-        let prover = start_prover(membership, disk.clone(), &inbox, &trimming)?;
+        let prover = start_prover(membership, disk, &inbox, &trimming)?;
         let tree = prover.gauges.clone();
         let failed = Orderer::start(replica, prover, trimming.clone(), network, &inbox);
         let orders = inbox.clone();
-        trimmer.start(disk, own_log(&inbox), move |trim| {
-            orders.leave(Arrival::Input(Input::Trim(trim)))
-        });
+        trimming
+            .start(|| own_log(&inbox), move |trim| orders.leave(Arrival::Input(Input::Trim(trim))));
         tokio::spawn(inbox.clone().receive(events));
         let driver =
             async { Err(NodeError::Log(failed.await.expect("the core is never dropped"))) };
@@ -159,6 +158,11 @@ impl LogHandle {
         let (reply, commit) = oneshot::channel();
         self.inbox.leave(Arrival::AskCommit(reply));
         timeout(OWN_WAIT_LIMIT, commit).await.ok()?.ok()
+    }
+
+    /// Shows that it reads these archives, and finds this position in them.
+    pub async fn prove_archives(&self, places: Vec<String>, least: Position) -> Result<(), String> {
+        self.trimming.clone().prove_shared(own_log(&self.inbox), places, least).await
     }
 
     pub fn hand_over_to(&self, heir: LogId) {

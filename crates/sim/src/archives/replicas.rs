@@ -23,7 +23,7 @@ use crate::world::{CLUSTER, Node, Work, World};
 /// One process's.
 pub struct TrimNode {
     pub shelves: Arc<Shelves<Links>>,
-    trimmer: Option<Trimmer<Links>>,
+    trimmer: Trimmer<Links>,
     /// The floor when it was first and last looked at.
     pub(super) floors: Option<(Position, Position)>,
 }
@@ -117,7 +117,7 @@ impl World {
             Links(sites.map(|it| Link(it.bucket.link(false, true), it.outage.clone())).collect());
         let shelves = Arc::new(Shelves::new(links, CLUSTER, Some(signers()), index));
         let log = &mut self.logs[index];
-        let trimmer = Some(Trimmer::new(shelves.clone(), Arc::new(log.machine.disk.clone())));
+        let trimmer = Trimmer::new(shelves.clone(), Arc::new(log.machine.disk.clone()));
         log.trim = Some(TrimNode { shelves: shelves.clone(), trimmer, floors: None });
         Some(shelves)
     }
@@ -135,9 +135,9 @@ impl World {
 
     pub(super) fn tick_trimmer(&mut self, index: usize) {
         self.check_floor(index);
-        let (node, log) = (Node::Log(index), &mut self.logs[index]);
+        let (node, log) = (Node::Log(index), &self.logs[index]);
         let Some(replica) = &log.replica else { return };
-        let mut trimmer = log.trim.as_mut().and_then(|it| it.trimmer.take()).expect("it runs");
+        let trimmer = &log.trim.as_ref().expect("it runs").trimmer;
         let (floor, own) = (replica.floor(), OwnLog(replica, &log.trim));
         let mut order = None;
         if self.rng.random_ratio(1, 4) {
@@ -147,7 +147,6 @@ impl World {
             order = trimmer.next(&own, floor.map_or(Tip::ORIGIN, |it| it.tip())).ok().flatten();
         }
         let searched = trimmer.watch().searched;
-        log.trim.as_mut().expect("it runs").trimmer = Some(trimmer);
         let Some(trim) = order else { return };
         self.check_order(index, trim.surplus, searched);
         if self.rng.random_ratio(1, 8) {

@@ -1,0 +1,61 @@
+# Log replicas that keep a tail
+
+Every replica kept the whole log, so five disks grew for ever, and a new replica counted only after copying all of it. The archives already held the same entries.
+[The manual](../docs/trimming.md) has the rules. This has the choices.
+
+## How a replica learns the settings
+
+It has no store, and the settings are a key in the log.
+
+| Option | Verdict |
+|---|---|
+| Projections tell it | It could act on an old message, and would know nothing while every projection is rebuilding from it |
+| The core notes them in each footer | Decodes every body on the ordering thread, and changes a released format |
+| A thread searches its own committed entries | Chosen. It looks for the key's bytes, and decodes only a batch that has them. |
+
+The search also gave the rule for leaving an archive. A replica trims only what it has searched past, and needs every archive listed there.
+So a stale replica can only trim entries from before the newer settings, and the operator's command need only read the successors up to that entry.
+My first plan had each replica keep a cursor for each archive and read a new one whole, and the command poll them all. That was five readings and more state, and a replica with an old disk could still have slipped through.
+The price is that trimming waits while a new archive catches up.
+
+## What a leader's floor may delete
+
+Nothing that has committed. I first meant it to replace the follower's log. But a long absent follower may hold the last copy outside the archives, and the leader's word is no reading.
+So its old files stay below the floor, ignored, until its own trimmer has read them back. That also covers a crash between the floor and the unlinking, and old files that are copied back, with no code at the start.
+
+The floor's two files are overwritten in place. With a rename, a disk that had filled during an outage could never have been trimmed.
+
+## The tree
+
+A new replica would have hashed the whole archive before it could sign. Each part's header already has a signed edge of the tree, and the edge just before a tile's last entry lacks only that entry.
+So any tile costs about two parts, and the archive's format did not change.
+
+## What the simulator found
+
+A replica served entries of another history. An archive had been swapped for a fork that agreed up to the floor, one of its parts stayed in memory, and the floor then rose past the fork.
+A part in memory now serves only under the floor that it was joined at, and an archive is joined again at each new floor.
+
+Two of its first alarms were the model's own. A stale reply could bring back a part that the fault had just removed, which no reader can tell from a loss a moment later. And a parcel made on an empty disk was judged against a later floor.
+
+From the first seed, all nine planted bugs were caught, the slowest after 29 seeds.
+
+By reading I found that one thread for both the settings and the archives would have made a silent archive impossible to leave.
+
+## Numbers
+
+One run of a debug build, on a machine at a load near 80, so they show only proportions. There were 682,000 entries in 950 MB, three replicas, and two folders as archives.
+
+| | Whole log | Trimmed to 0 MiB |
+|---|--:|--:|
+| A replica's folder | 965 to 1,071 MB | 131 to 164 MB |
+| An empty replica serves | 2.3 s | 0.4 to 1.2 s |
+| An old inclusion proof | 0.04 s | 1.2 s, on new replicas |
+| `daybook.log`, 400,000 entries | 23 s | 32 s |
+| A full backup | 39 s | 52 s |
+| Three empty projections replay at once | 12 s | 61 s |
+
+## Left
+
+- An old entry costs its whole part, and nothing is read ahead. That probably explains the replay, which I did not profile.
+- An older part is believed for its key and its signed checkpoint, and because its archive joins the chain at the floor. Single parts of a fork, made with the cluster's own keys and put among the true ones, would be served to `daybook.log`.
+  A proof, a replay, a backup and the archive's own checks would refuse them.
