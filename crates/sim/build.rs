@@ -12,6 +12,10 @@ const UNDER_TEST: &[&str] = &[
     "../projection/src",
     "../proof/src",
     "../witness/src",
+    "../session/src",
+    "../query/src",
+    "../write/src",
+    "../system/src",
 ];
 
 fn main() -> io::Result<()> {

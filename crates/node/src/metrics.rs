@@ -1,5 +1,7 @@
 //! `/metrics`, in Prometheus's text format.
 
+mod witnesses;
+
 use std::fmt::{Display, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -52,6 +54,7 @@ pub(crate) fn render(node: &Node) -> String {
                 handle.trimming.report().problem.is_some(),
                 "Whether it is to trim, and cannot read an archive back.",
             );
+            witnesses::of_replica(&mut page, handle.ring_figures());
         }
         Role::Projection(handle) => {
             projection(&mut page, handle);
@@ -59,6 +62,7 @@ pub(crate) fn render(node: &Node) -> String {
             comparison(&mut page, handle);
             archives(&mut page, &handle.archiver.reports(), node.process().clock);
             clients(&mut page, handle.engine.stats());
+            witnesses::of_projection(&mut page, handle.engine.read_log().witness_figures());
         }
     }
     page.0

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use daybook_catalog::SearchPath;
 use daybook_query::{Binder, Env, ast};
 use daybook_value::{Context, Dependence, Result, SqlError, Type, Value, binary, text};
 
@@ -176,7 +177,8 @@ fn evaluate(job: &Job, texts: &[String], pace: Pace) -> Option<Result<Arguments>
     // With an empty catalog, an argument cannot read a table.
     let (snapshot, nothing) = (job.shared().projection.view().latest(), Default::default());
     let bind = |(place, text): (usize, &String)| {
-        let mut binder = Binder::new(&nothing, &HostNames, Vec::new());
+        let names = HostNames(SearchPath::default());
+        let mut binder = Binder::new(&nothing, &names, Vec::new());
         let tree = daybook_query::parse_expr(text)?;
         let (ty, expr) = match job.call.statement.declared_type(place) {
             Type::Unknown if is_untyped(&tree) => (Type::Unknown, binder.expr(&tree)?.expr),

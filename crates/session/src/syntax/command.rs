@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use daybook_copy::CopyOptions;
-use daybook_value::{Result, SqlError, Type};
+use daybook_value::{Result, SqlError, Type, quote_identifier};
 
 use super::copy;
 use super::lexer::Kind;
@@ -305,6 +305,9 @@ fn set(words: &mut Words<'_>) -> Result<Command> {
     let value = match words.eat("default") || (is_zone && words.eat("local")) {
         true => None,
         false if is_zone && words.eat("interval") => Some(hours_east(words)?),
+        false if name == "search_path" => {
+            Some(words.separated(",", |it| Ok(quote_identifier(&it.scalar()?)))?.join(", "))
+        }
         false => Some(words.separated(",", Words::scalar)?.join(", ")),
     };
     Ok(Command::Set { name, value, is_local, tag: "SET" })

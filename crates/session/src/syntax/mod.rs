@@ -89,7 +89,7 @@ pub fn refusal(sql: &str) -> SqlError {
             "Use a plain type with a check, such as text CHECK (mood IN ('a', 'b'))."
         }
         "DATABASE" => "A cluster has one database. `daybook up` starts another cluster.",
-        "SCHEMA" => "Every table is in the schema public.",
+
         "EXTENSION" => "There are none. gen_random_uuid() is built in.",
         "DO" | "FUNCTION" | "PROCEDURE" | "TRIGGER" => {
             "Send the statements from the application. history() shows every change."

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use daybook_read_log::{Outlive, Ticket};
-use daybook_runtime::{Instant, sleep_until, timeout, timeout_at};
+use daybook_runtime::{sleep_until, timeout};
 use daybook_value::Result;
 
 use super::not_recorded;
@@ -31,7 +31,7 @@ pub(crate) struct Unsent {
     to_commit: AtomicU64,
     /// For results that an error may still replace.
     unreleased: AtomicU64,
-    /// The output must wait for its role's turn, as after a long record.
+    /// The output must wait for its role's turn, after a record that counts against its allowance.
     is_paced: AtomicBool,
 }
 
@@ -45,7 +45,7 @@ impl Unsent {
         last.fetch_max(ticket.0, Relaxed);
     }
 
-    pub(super) fn note_long(&self) {
+    pub(super) fn note_counted(&self) {
         self.is_paced.store(true, Relaxed);
     }
 
@@ -115,7 +115,7 @@ impl Caller {
         }
         self.waits.set_left(left);
         if unsent.is_paced.swap(false, Relaxed)
-            && let Some(turn) = self.read_log().turn_of(&self.name)
+            && let Some(turn) = self.read_log().turn_of(&self.name, self.allowance.get())
         {
             let turn = async {
                 sleep_until(turn).await;
@@ -127,15 +127,13 @@ impl Caller {
     }
 
     pub(super) async fn wait_until_safe(&self, ticket: Ticket, outlive: Outlive) -> Result<()> {
-        if self.read_log().is_soon_safe(ticket, outlive).await {
+        if self.waits.spend(|_| self.read_log().is_soon_safe(ticket, outlive)).await {
             return Ok(());
         }
-        let (least, limit) = (Instant::now() + LEAST_WAIT, self.waits.limit());
-        let mut safe = pin!(self.read_log().wait_until_safe(ticket, outlive));
-        let has_floor = outlive != Outlive::Disk || limit.is_zero();
-        match self.within_wait_limit(&mut safe).await {
-            None if has_floor => timeout_at(least, safe).await.ok(),
-            outcome => outcome,
+        let (safe, limit) = (self.read_log().wait_until_safe(ticket, outlive), self.waits.limit());
+        match limit.is_zero() {
+            true => timeout(LEAST_WAIT, safe).await.ok(),
+            false => self.within_wait_limit(safe).await,
         }
         .ok_or_else(|| not_recorded(limit))
     }
