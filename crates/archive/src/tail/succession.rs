@@ -78,9 +78,10 @@ mod tests {
     fn an_archive_is_left_only_for_two_that_were_listed_and_have_been_read_back() {
         let (keys, written) = (Keyring::generate(), Position::new(9));
         let names = |letters: &str| letters.chars().map(String::from).collect::<Vec<_>>();
-        let settings = |places, keep_bytes| Settings {
-            keep_bytes,
-            ..Settings::new(ClusterId([1; 16]), names(places), &keys, (0, []))
+        let settings = |places, keep_bytes| {
+            let mut settings = Settings::new(ClusterId([1; 16]), names(places), &keys, (0, []));
+            settings.keep_bytes = keep_bytes;
+            settings
         };
         let check = |old, new, read, upto| {
             let read = ReadBack { places: names(read), upto: Position::new(upto) };
