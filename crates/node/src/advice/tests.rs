@@ -29,6 +29,7 @@ fn healthy() -> Survey {
             wrong_clocks: Vec::new(),
             sound: (1..=5).filter(|_| leader).map(|n| format!("log{n}").parse().unwrap()).collect(),
             tree: None,
+            trim: Default::default(),
             quorum_round_trip_us: Some(900),
             slow: false,
             slow_disk: false,
