@@ -267,6 +267,9 @@ fn workers(
         let (queue, inbox) = (queue.clone(), inbox.clone());
         spawn_worker(name, priority, move || {
             for job in std::iter::from_fn(|| queue.lock().recv().ok()) {
+                if job.lane() == daybook_log::Lane::Write {
+                    inbox.witness.note_log_write();
+                }
                 let done = job.run_and_rest(|| clock::now().wall, std::thread::sleep);
                 give(&inbox, Arrival::Input(Input::Done(done)));
             }

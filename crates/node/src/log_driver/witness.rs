@@ -1,5 +1,7 @@
 //! Drives a log replica's witness. The thread that has a message steps it, and one other syncs.
 
+mod ride;
+
 use std::io;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::sleep;
@@ -13,6 +15,7 @@ use daybook_format::{ClusterId, LogId, Position, ProjectionId};
 use daybook_lock::Mutex;
 use daybook_witness::{Config, Job, Witness};
 
+use self::ride::Ride;
 use crate::clock;
 use crate::marker::MarkerPlace;
 use crate::process::{Priority, spawn_worker};
@@ -34,6 +37,7 @@ struct Shared {
     network: Network,
     /// Those that the syncing thread keeps.
     figures: Mutex<RingFigures>,
+    ride: Ride,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -52,8 +56,8 @@ impl WitnessHandle {
         marker: &MarkerPlace,
         network: &Network,
     ) -> Self {
-        let (witness, figures) = Default::default();
-        let shared = Arc::new(Shared { witness, network: network.clone(), figures });
+        let (witness, figures, ride) = Default::default();
+        let shared = Arc::new(Shared { witness, network: network.clone(), figures, ride });
         let (wake, woken) = mpsc::sync_channel(1);
         let (own, memory, boot) = (shared.clone(), marker.disk.clone(), marker.boot);
         spawn_worker("witness", Priority::Normal, move || {
@@ -76,6 +80,13 @@ impl WitnessHandle {
             self.shared.witness.lock().as_ref().map_or(0, |it| it.keeper().held_bytes());
         let is_sound = self.is_sound();
         RingFigures { is_sound, held_bytes, ..*self.shared.figures.lock() }
+    }
+
+    /// Call as the log begins a write.
+    pub fn note_log_write(&self) {
+        if self.shared.network.is_loopback() {
+            self.shared.ride.offer();
+        }
     }
 
     pub fn hear(&self, from: ProjectionId, message: ToWitness) {
@@ -132,6 +143,7 @@ impl Shared {
     }
 
     fn next_job(&self) -> Option<Job> {
+        self.ride.wait();
         self.witness.lock().as_mut()?.next_job()
     }
 
