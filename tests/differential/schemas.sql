@@ -163,6 +163,18 @@ SELECT setval('a.t_id_seq', 9)
 DROP INDEX a.i; DROP SEQUENCE b.s
 CREATE TABLE t (id serial PRIMARY KEY)
 
+-- checks and definitions after a move
+CREATE SCHEMA a; CREATE SCHEMA b
+CREATE TABLE a.t (n int CHECK (a.t.n > 0), tags int[]); INSERT INTO a.t VALUES (1, '{7}')
+CREATE VIEW v AS SELECT a.t.tags[1] AS tag, a.t.* FROM DB.a.t
+ALTER TABLE a.t SET SCHEMA b
+?INSERT INTO b.t VALUES (0)
+SELECT * FROM v
+SELECT pg_get_viewdef('v') LIKE '%FROM b.t;'
+SELECT 'b.t'::regclass::text, pg_table_is_visible('b.t'::regclass), has_schema_privilege('ann', 'b', 'USAGE')
+SET search_path = b
+SELECT 'b.t'::regclass::text, 'public.v'::regclass::text, pg_table_is_visible('t'::regclass)
+
 -- privileges
 CREATE SCHEMA a; CREATE TABLE a.t (n int PRIMARY KEY); INSERT INTO a.t VALUES (1); CREATE TABLE t (n int)
 GRANT ALL ON ALL TABLES IN SCHEMA a, public TO ann; GRANT CREATE ON SCHEMA public TO ann

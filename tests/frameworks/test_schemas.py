@@ -128,7 +128,7 @@ def test_a_receipt_replays_under_the_path_that_it_was_made_with(tmp_path: Path) 
         "--log",
         folder / "log1",
     ]
-    daybook(*verify)
+    assert "south, public" in daybook(*verify)
     for path in (["north"], ["public"]):
         file.write_text(json.dumps(receipt | {"search_path": path}))
         assert "search_path" in daybook(*verify, succeeds=False)

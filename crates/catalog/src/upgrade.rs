@@ -10,7 +10,9 @@ use serde::de::DeserializeOwned;
 
 use crate::lineage::definition_key;
 use crate::record::{access_key, decode};
-use crate::{Access, Catalog, CatalogCache, Column, Relation, Replay, RoleId, Table, View};
+use crate::{
+    Access, Catalog, CatalogCache, Column, QualifiedName, Relation, Replay, RoleId, Table, View,
+};
 
 impl Catalog {
     /// How far the log must be replayed for [`Catalog::mended`]: to the last expired change of a
@@ -57,17 +59,19 @@ impl Catalog {
         if !self.tables().flat_map(|table| &table.columns).any(is_unnamed) {
             return;
         }
-        let mut taken = BTreeSet::from_iter(self.relations().map(|it| it.name().to_owned()));
+        let mut taken = BTreeSet::from_iter(self.relations().map(Relation::qualified_name));
         for table in self.tables() {
-            taken.extend(table.indexes.iter().map(|index| index.name.clone()));
-            taken.extend(table.columns.iter().filter_map(|column| column.sequence.clone()));
-            taken.insert(table.key_name.clone());
+            let indexes = table.indexes.iter().map(|index| &index.name).chain([&table.key_name]);
+            let sequences = table.columns.iter().filter_map(|column| column.sequence.as_ref());
+            taken.extend(
+                indexes.chain(sequences).map(|name| QualifiedName::new(&table.schema, name)),
+            );
         }
         let mut clashes = Vec::new();
         for table in self.tables() {
             for (place, column) in table.columns.iter().enumerate() {
                 if let (None, Some(name)) = (&column.sequence, table.sequence_name(column))
-                    && !taken.insert(name.to_string())
+                    && !taken.insert(QualifiedName::new(&table.schema, &*name))
                 {
                     clashes.push((table.id, place, name.into_owned()));
                 }
@@ -76,7 +80,8 @@ impl Catalog {
         for (id, place, name) in clashes {
             let mut table = Table::clone(self.table_by_id(id).expect("it was just seen"));
             let mut numbered = (1..).map(|number| format!("{name}{number}"));
-            table.columns[place].sequence = numbered.find(|name| taken.insert(name.clone()));
+            table.columns[place].sequence =
+                numbered.find(|name| taken.insert(QualifiedName::new(&table.schema, name)));
             self.put_relation(table);
         }
     }

@@ -251,6 +251,9 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
     let Receipt { role, statement, parameters, position, time, now, horizon, answer, .. } = receipt;
     let columns = answer.columns.into_iter().map(|column| column.name).collect();
     say!("statement   {statement:?}");
+    if !receipt.search_path.is_public() {
+        say!("search_path {:?}", receipt.search_path.to_string());
+    }
     for (number, parameter) in (1..).zip(parameters) {
         say!("  ${number:<8} {}", parameter.map_or("NULL".into(), |text| format!("{text:?}")));
     }

@@ -6,12 +6,12 @@
 
 use std::collections::BTreeSet;
 
-use daybook_catalog::Catalog;
 use daybook_format::{ClusterVersion, Position, key};
 use daybook_query::Edition;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::Result;
 
+use super::meaning::Names;
 use crate::words::{name_in, tokens, views_in};
 
 /// A read of any earlier position may have had 0.4.0's answer. Until the version has risen, running
@@ -27,11 +27,11 @@ pub fn corrected_at(snapshot: &Snapshot, edition: Edition) -> Result<Position> {
 }
 
 /// Whether the statement, or a view beneath it, has the name of either.
-pub fn was_corrected(sql: &str, catalog: &Catalog) -> bool {
+pub fn was_corrected(sql: &str, meant: &Names<'_>) -> bool {
     let names = |sql: &str| BTreeSet::from_iter(tokens(sql).iter().flatten().filter_map(name_in));
     let own = names(sql);
-    let relations = own.iter().flat_map(|name| catalog.relations_called(name));
-    let mut views = relations.flat_map(|relation| views_in(relation, catalog));
+    let relations = own.iter().flat_map(|name| meant.called(name));
+    let mut views = relations.flat_map(|relation| views_in(relation, meant.catalog));
     let has_either = |names: &BTreeSet<String>| names.contains("diff") || names.contains("changes");
     has_either(&own) || views.any(|view| has_either(&names(&view.sql)))
 }

@@ -4,6 +4,8 @@
 //! record's `types` go on with `;` and the ids of its relations, and then with `;` and the path.
 //! A batch keeps each text once, so that costs a record no byte.
 
+use std::collections::BTreeSet;
+
 use daybook_catalog::{Catalog, Relation, SearchPath};
 use daybook_format::Space;
 
@@ -42,14 +44,15 @@ pub(super) fn ids_in(relations: &str) -> impl Iterator<Item = Space> {
 pub struct Names<'a> {
     pub catalog: &'a Catalog,
     /// `None` if its record has none.
-    pub recorded: Option<Vec<Space>>,
+    pub recorded: Option<BTreeSet<Space>>,
 }
 
 impl Names<'_> {
     /// All that the statement can have meant by a name that ends so.
     pub fn called(&self, name: &str) -> impl Iterator<Item = &Relation> {
-        let is_used =
-            |it: &&Relation| self.recorded.as_ref().is_none_or(|ids| ids.contains(&it.id()));
-        self.catalog.relations_called(name).filter(is_used)
+        let recorded =
+            self.recorded.iter().flatten().filter_map(|&id| self.catalog.relation_by_id(id));
+        let any = self.recorded.is_none().then(|| self.catalog.relations_called(name));
+        recorded.filter(move |it| it.name() == name).chain(any.into_iter().flatten())
     }
 }

@@ -34,7 +34,7 @@ pub enum Operand {
 
 /// A table as one catalog has it.
 pub struct Subject<'a> {
-    pub names: Names<'a>,
+    pub names: &'a Names<'a>,
     /// Its own, and that of any other table that stood for it then.
     pub ids: Vec<Space>,
     /// Empty if it had no such key then.
@@ -46,7 +46,7 @@ impl Subject<'_> {
         let Ok(Ok([Parsed { statement, .. }])) = parse(sql).map(<[Parsed; 1]>::try_from) else {
             return Reach::Any;
         };
-        if statement.visit(&mut Strangers { names: &self.names, own: Vec::new() }).is_break() {
+        if statement.visit(&mut Strangers { names: self.names, own: Vec::new() }).is_break() {
             return Reach::Any;
         }
         let is_recorded = self.names.recorded.iter().flatten().any(|id| self.ids.contains(id));

@@ -205,13 +205,13 @@ impl<'a> Sieve<'a> {
             Some(&table.columns[place?]).filter(|found| is_like(found.ty, column.ty))
         };
         let key = self.key.iter().map(column_then).collect::<Option<_>>().unwrap_or_default();
-        let names = Names { catalog, recorded: record.relations().map(|it| ids_in(it).collect()) };
+        let names = &Names { catalog, recorded: record.relations().map(|it| ids_in(it).collect()) };
         let reach = Subject { names, ids, key }.reach(sql);
         let has_horizon = self.snapshot.horizon() > Position::ORIGIN;
         let judged = Judged {
             reach,
-            can_be_settled: can_be_settled(sql, catalog, has_horizon),
-            was_corrected: was_corrected(sql, catalog),
+            can_be_settled: can_be_settled(sql, names, has_horizon),
+            was_corrected: was_corrected(sql, names),
         };
 
         self.judged_bytes += sql.len() + recorded.len();

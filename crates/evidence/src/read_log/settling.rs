@@ -5,12 +5,12 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use daybook_catalog::Catalog;
 use daybook_query::ast::{self, Expr, SetExpr, Statement, TableFactor, Visit, Visitor};
 use daybook_query::sqlparser::tokenizer::Token;
 use daybook_query::{Parsed, identifier, is_value_word, parse};
 use daybook_value::{Aggregate, Function, SetFunction, mentions_clock};
 
+use super::meaning::Names;
 use crate::words::{name_in, tokens, views_in};
 
 /// Constants, and calls that the binder makes by itself.
@@ -18,15 +18,14 @@ const PLAIN: &str = "true false null default current_catalog current_database cu
     array row grouping coalesce greatest least nullif pg_typeof date text int2 int4 int8 float8 bool";
 
 /// That goes for every view beneath it too. Once there is a horizon, `history()` may have lost rows.
-pub fn can_be_settled(sql: &str, catalog: &Catalog, has_horizon: bool) -> bool {
+pub fn can_be_settled(sql: &str, meant: &Names<'_>, has_horizon: bool) -> bool {
     let names: BTreeSet<_> = tokens(sql).iter().flatten().filter_map(name_in).collect();
-    let relations = names.iter().flat_map(|name| catalog.relations_called(name));
-    let mut views = relations.flat_map(|relation| views_in(relation, catalog));
-    is_plain(sql, catalog, has_horizon)
-        && views.all(|view| is_plain(&view.sql, catalog, has_horizon))
+    let relations = names.iter().flat_map(|name| meant.called(name));
+    let mut views = relations.flat_map(|relation| views_in(relation, meant.catalog));
+    is_plain(sql, meant, has_horizon) && views.all(|view| is_plain(&view.sql, meant, has_horizon))
 }
 
-fn is_plain(sql: &str, catalog: &Catalog, has_horizon: bool) -> bool {
+fn is_plain(sql: &str, meant: &Names<'_>, has_horizon: bool) -> bool {
     use Statement::{Copy, Declare, Delete, Explain, Insert, Query, Update};
     let (Some(tokens), Ok(Ok([Parsed { statement, .. }]))) =
         (tokens(sql), parse(sql).map(<[Parsed; 1]>::try_from))
@@ -45,12 +44,12 @@ fn is_plain(sql: &str, catalog: &Catalog, has_horizon: bool) -> bool {
             | Update(_)
             | Delete(_)
     ) && !tokens.iter().any(is_of_clock)
-        && statement.visit(&mut Doubts { catalog, has_horizon, own: Vec::new() }).is_continue()
+        && statement.visit(&mut Doubts { meant, has_horizon, own: Vec::new() }).is_continue()
 }
 
 /// Stops at whatever is not known to be plain.
 struct Doubts<'a> {
-    catalog: &'a Catalog,
+    meant: &'a Names<'a>,
     has_horizon: bool,
     /// The names that a `WITH` has defined.
     own: Vec<String>,
@@ -59,10 +58,10 @@ struct Doubts<'a> {
 impl Doubts<'_> {
     fn is_relation(&self, name: &[&str]) -> bool {
         match *name {
-            [.., schema, name] => self.catalog.relation_in(schema, name).is_some(),
+            [.., schema, name] => self.meant.catalog.relation_in(schema, name).is_some(),
             // Outside its `WITH`, such a name is a system table's.
             [name] if self.own.iter().any(|it| it == name) && !name.starts_with("pg_") => true,
-            [name] => self.catalog.relations_called(name).next().is_some(),
+            [name] => self.meant.called(name).next().is_some(),
             _ => false,
         }
     }

@@ -60,6 +60,39 @@ async fn a_catalog_made_from_a_near_one_is_the_one_that_is_stored() {
 }
 
 #[tokio::test]
+async fn schemas_that_swap_names_are_found_from_any_near_catalog() {
+    let cluster = Cluster::start();
+    let (mut admin, cache) = (cluster.session(0, "admin").await, CatalogCache::default());
+    let (mut rng, mut names) = (StdRng::seed_from_u64(1), ["public", "north", "south"]);
+    for _ in 0..200 {
+        names.shuffle(&mut rng);
+        let [a, b, _] = names;
+        let change = match rng.random_range(0..6) {
+            0 | 1 => format!("CREATE SCHEMA {a}"),
+            2 => format!("CREATE TABLE {a}.t (k INT)"),
+            3 => format!("ALTER TABLE {a}.t SET SCHEMA {b}"),
+            4 => format!("DROP SCHEMA {a} CASCADE"),
+            _ => [(a, "x"), (b, a), ("x", b)]
+                .map(|(old, new)| format!("ALTER SCHEMA {old} RENAME TO {new};"))
+                .concat(),
+        };
+        say(&mut admin, &change).await;
+    }
+    let view = cluster.running.projection(0).view();
+    let mut positions = Vec::from_iter(1..=view.latest().position().get());
+    positions.shuffle(&mut rng);
+    let found = |it: &Catalog| {
+        names.map(|name| (it.schema(name).cloned(), it.relation_in(name, "t").cloned()))
+    };
+    for position in positions {
+        let at = view.at(Position::new(position)).unwrap();
+        let (made, stored) = (cache.of(&at).unwrap(), CatalogCache::default().read(&at).unwrap());
+        assert_eq!(found(&made), found(&stored), "at {position}");
+        assert!(made.relations().all(|it| made.schema_of(it.id()) == made.schema(it.schema())));
+    }
+}
+
+#[tokio::test]
 async fn the_past_has_one_set_of_definitions_however_many_roles_there_have_been() {
     let cluster = Cluster::start();
     let (mut admin, mut positions) = (cluster.session(0, "admin").await, Vec::new());
