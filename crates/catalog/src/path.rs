@@ -13,12 +13,12 @@ use crate::{Catalog, PUBLIC, Privileges, RoleId};
 const USER: &str = "$user";
 
 /// As a session has set it, or as [`SearchPath::in_effect`] gives it. Lookups take the second kind.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "Vec<String>", into = "Vec<String>")]
 pub struct SearchPath(Schemas);
 
 /// The usual two cost nothing to copy or to compare.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Schemas {
     #[default]
     Public,

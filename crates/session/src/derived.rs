@@ -1,16 +1,17 @@
 //! Statements' trees and plans. They can be made again from the text, so the oldest are evicted,
 //! and nobody is refused for them however many statements are prepared, queued or kept.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, SearchPath};
 use daybook_lock::{Mutex, RwLock};
 use daybook_query::ast;
 
 use crate::plans::Planned;
 
-/// Catalog versions that one statement keeps a plan for. Auditors read several at once.
+/// Catalog versions that one statement keeps a plan for, under each path. Auditors read several
+/// at once.
 const PLANS_PER_STATEMENT: usize = 16;
 /// An account may miss this much.
 const UNMEASURED_BYTES: usize = 4 << 10;
@@ -21,8 +22,8 @@ const LARGE_PART: usize = 128;
 #[derive(Default)]
 pub struct Derived {
     tree: Mutex<Option<Arc<ast::Statement>>>,
-    /// Oldest first.
-    plans: RwLock<Vec<Arc<Planned>>>,
+    /// By path, since each shop may have its own schema, and then oldest first. No list is empty.
+    plans: RwLock<BTreeMap<SearchPath, Vec<Arc<Planned>>>>,
 }
 
 impl Derived {
@@ -31,8 +32,8 @@ impl Derived {
     }
 
     /// The newest that `fits`.
-    pub fn plan(&self, fits: impl Fn(&Planned) -> bool) -> Option<Arc<Planned>> {
-        self.plans.read().iter().rfind(|plan| fits(plan)).cloned()
+    pub fn plan(&self, path: &SearchPath, fits: impl Fn(&Planned) -> bool) -> Option<Arc<Planned>> {
+        self.plans.read().get(path)?.iter().rfind(|plan| fits(plan)).cloned()
     }
 }
 
@@ -62,7 +63,7 @@ struct Queue {
 struct Entry {
     owner: Weak<Derived>,
     /// `None` stands for the tree.
-    plan: Option<Weak<Planned>>,
+    plan: Option<(SearchPath, Weak<Planned>)>,
     bytes: usize,
 }
 
@@ -77,12 +78,14 @@ impl Keeper {
     }
 
     pub fn keep_plan(&self, owner: &Arc<Derived>, plan: &Arc<Planned>, catalog: &Catalog) {
-        let mut plans = owner.plans.write();
+        let mut by_path = owner.plans.write();
+        let plans = by_path.entry(plan.path.clone()).or_default();
         let _oldest = (plans.len() >= PLANS_PER_STATEMENT).then(|| plans.remove(0));
         plans.push(Arc::clone(plan));
-        drop(plans);
+        drop(by_path);
         let bytes = plan.memory_bytes;
-        let (owner, plan) = (Arc::downgrade(owner), Some(Arc::downgrade(plan)));
+        let (owner, plan) =
+            (Arc::downgrade(owner), Some((plan.path.clone(), Arc::downgrade(plan))));
         self.add(Entry { owner, plan, bytes }, catalog.age_bytes());
     }
 
@@ -119,9 +122,15 @@ impl Entry {
     /// What it takes is freed after the lock is let go.
     fn evict(self) {
         let Some(owner) = self.owner.upgrade() else { return };
-        if let Some(plan) = self.plan {
+        if let Some((path, plan)) = self.plan {
             let is_it = |it: &mut Arc<Planned>| Arc::as_ptr(it) == plan.as_ptr();
-            let _plan = owner.plans.write().extract_if(.., is_it).next();
+            let mut by_path = owner.plans.write();
+            let Some(plans) = by_path.get_mut(&path) else { return };
+            let _plan = plans.extract_if(.., is_it).next();
+            if plans.is_empty() {
+                by_path.remove(&path);
+            }
+            drop(by_path);
         } else {
             let _tree = owner.tree.lock().take();
         }

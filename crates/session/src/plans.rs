@@ -60,7 +60,7 @@ pub struct Source {
 /// A statement bound against one catalog, under one path. It depends on no role or other setting.
 pub struct Planned {
     definitions_id: u64,
-    path: SearchPath,
+    pub(crate) path: SearchPath,
     /// The version of the catalog that it was first made with.
     pub made_at: Position,
     /// The catalog's version, if the plan depends on its roles and grants too.
@@ -225,9 +225,8 @@ impl Source {
     }
 
     fn cached_plan(&self, catalog: &Catalog, path: &SearchPath) -> Option<Arc<Planned>> {
-        self.derived.plan(|plan| {
+        self.derived.plan(path, |plan| {
             plan.definitions_id == catalog.definitions_id()
-                && plan.path == *path
                 && plan.whole_version.is_none_or(|version| version == catalog.version())
         })
     }
