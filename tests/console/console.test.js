@@ -518,14 +518,14 @@ inBrowser("a record's page says who saw it, with a receipt", async (page) => {
 
 inBrowser("a table in another schema has its own timeline and readers", async (page) => {
   write(`CREATE SCHEMA north; CREATE SCHEMA south;
-         CREATE TABLE beds (id INTEGER PRIMARY KEY, who TEXT); INSERT INTO beds VALUES (1, 'Pat');
-         CREATE TABLE north.beds (id INTEGER PRIMARY KEY, who TEXT);
-         INSERT INTO north.beds VALUES (1, 'Nora'); CREATE ROLE porter LOGIN PASSWORD 'porter!';
-         GRANT USAGE ON SCHEMA north TO porter; GRANT SELECT ON north.beds TO porter`);
-  cluster.runAs("porter", "SET search_path = north; SELECT * FROM beds WHERE id = 1");
-  write("ALTER TABLE north.beds SET SCHEMA south");
-  write("UPDATE south.beds SET who = 'Sue'");
-  await openTable(page, "south.beds");
+         CREATE TABLE cots (id INTEGER PRIMARY KEY, who TEXT); INSERT INTO cots VALUES (1, 'Pat');
+         CREATE TABLE north.cots (id INTEGER PRIMARY KEY, who TEXT);
+         INSERT INTO north.cots VALUES (1, 'Nora'); CREATE ROLE porter LOGIN PASSWORD 'porter!';
+         GRANT USAGE ON SCHEMA north TO porter; GRANT SELECT ON north.cots TO porter`);
+  cluster.runAs("porter", "SET search_path = north; SELECT * FROM cots WHERE id = 1");
+  write("ALTER TABLE north.cots SET SCHEMA south");
+  write("UPDATE south.cots SET who = 'Sue'");
+  await openTable(page, "south.cots");
   await lookUp(page, "id", "1");
   await sees(page, ".timeline", /Sue.*schema changed from north to south.*Nora/s);
   await page.getByRole("button", { name: "Who saw this record?" }).click();
