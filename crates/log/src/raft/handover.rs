@@ -9,6 +9,7 @@ use daybook_format::{LogId, Position, Time};
 
 use super::progress::Report;
 use super::streak::Streak;
+use crate::TICK;
 use crate::core::{Core, Latencies};
 use crate::message::Says;
 use crate::serve::Sequencer;
@@ -21,6 +22,7 @@ pub struct Handover {
     resting_until: Time,
     review_at: Time,
     outdone: Streak,
+    lacks_time: Streak,
     /// The last entry that an order with locks has named. An heir may obey that order, however
     /// late, until a later entry has committed.
     pub bequeathed_at: Option<Position>,
@@ -51,6 +53,7 @@ impl Handover {
             resting_until,
             review_at: core.now.time,
             outdone: Streak::default(),
+            lacks_time: Streak::default(),
             bequeathed_at: None,
         }
     }
@@ -65,18 +68,22 @@ impl Handover {
         if core.now.time < self.review_at {
             return;
         }
-        self.review_at = core.now.time + core.config.timing.heartbeat;
+        self.review_at = core.now.time + TICK / 2;
         let follows = |id| live.clone().any(|it| it.member.id == id);
         let (now, better) = (core.now.time, Latencies::better_leader(core, follows));
-        let has_lasted = self.outdone.reaches(core.config.timing.election, now, better.is_some());
+        let (better, patience) = better.unzip();
+        let has_lasted = self.outdone.reaches(patience.unwrap_or_default(), now, better.is_some());
         if has_lasted {
             reached("log-leader-outdone");
             core.latencies.stand_back(now);
         }
+        // A replica that has just started reads the leader's clock before the leader has read its own.
+        let timekeeper = Latencies::better_timekeeper(core);
+        let lacks_time =
+            self.lacks_time.reaches(core.latencies.exchange(), now, timekeeper.is_some());
         if self.request.is_none()
             && now >= self.resting_until
-            && let Some(heir) =
-                better.filter(|_| has_lasted).or_else(|| Latencies::better_timekeeper(core))
+            && let Some(heir) = better.filter(|_| has_lasted).or(timekeeper.filter(|_| lacks_time))
         {
             self.request(core, heir);
         }
