@@ -6,7 +6,7 @@ import os
 import subprocess
 from pathlib import Path
 
-import asyncpg
+import asyncpg  # type: ignore[import-untyped]
 import psycopg
 import servers
 import sqlalchemy as sa
