@@ -35,6 +35,8 @@ pub struct Layout {
     pub header_line: u64,
     /// The header's fields, with any empty ones at its end, or the names of `--columns`.
     pub header_width: usize,
+    /// It has bars, no header, and several rows, which must all end alike.
+    pub may_end_with_bars: bool,
     /// Lines above the header that were not blank.
     pub has_title: bool,
     /// The header, if only its place says that it is no row of data.
@@ -92,6 +94,7 @@ impl Layout {
                 names: options.columns.clone(),
                 header_line: first_line - 1,
                 header_width: options.columns.len(),
+                may_end_with_bars: separator == b'|' && sample.rows.len() > 1,
                 has_title: false,
                 presumed_header: None,
                 quotes_everything: sample.rows.first().is_some_and(quotes_everything),
@@ -129,6 +132,7 @@ impl Layout {
             names: fields().map(|field| name(field.text)).collect(),
             header_line: header.line,
             header_width: header.width(),
+            may_end_with_bars: false,
             has_title: place > 0,
             presumed_header: (!is_sure).then(|| header.clone()),
             quotes_everything: quotes_everything(header),

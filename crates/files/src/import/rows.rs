@@ -198,8 +198,7 @@ impl Source {
 
     /// The format of RxNorm's and UMLS's files: no header, no escapes, and a bar after each field.
     fn is_bar_terminated(&self, record: &Record) -> bool {
-        self.layout.separator == b'|'
-            && !self.options.columns.is_empty()
+        self.layout.may_end_with_bars
             && record.width() == self.layout.names.len() + 1
             && !record.fields().any(|field| field.text.ends_with('\\'))
     }
