@@ -20,6 +20,11 @@ use crate::engine::Shared;
 pub struct Barrier(OnceLock<Position>);
 
 impl Barrier {
+    /// Whether the records are read after `snapshot`, or may yet be.
+    pub fn may_follow(&self, snapshot: Position) -> bool {
+        self.0.get().is_none_or(|&passed| passed > snapshot)
+    }
+
     /// A position with the record of every strict read that was answered before the first call.
     pub async fn pass(&self, shared: &Shared, limit: Duration) -> Result<Position> {
         if let Some(&passed) = self.0.get() {

@@ -19,7 +19,7 @@ pub(crate) enum Basis {
     Past,
     /// A query of `pg_catalog` alone. Drivers send those unasked, so they replace no position.
     Catalog,
-    /// The rows show only part of the commit at that position, so no position has them.
+    /// No position has the rows: they show only part of the commit there, or later records of reads.
     Between,
 }
 

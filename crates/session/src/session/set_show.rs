@@ -163,9 +163,11 @@ impl Session {
         self.release().await?;
         if self.positions.is_nowhere() {
             return Ok(Err(SqlError::unsupported(
-                "daybook.position of rows that show part of a transaction",
+                "daybook.position of rows that no one position has",
             )
-            .with_hint("Declare the cursor after COMMIT.")));
+            .with_hint(
+                "Declare a held cursor after COMMIT, and ask for records of reads first.",
+            )));
         }
         Ok(Ok(self.position().map(|position| position.to_string()).unwrap_or_default()))
     }

@@ -8,6 +8,7 @@ use daybook_value::Result;
 
 use super::{Step, Work, run};
 use crate::fate::Fate;
+use crate::job::Job;
 use crate::position::Basis;
 use crate::request::Repeat;
 use crate::{Outcome, TrueAt};
@@ -90,8 +91,19 @@ impl Work {
 impl Step {
     /// `None` for a command, which reads nothing.
     fn true_at(&self, position: Position) -> Option<TrueAt> {
-        let is_drivers = self.result.as_ref().is_ok_and(|effect| effect.is_drivers);
-        let basis = if is_drivers { Basis::Catalog } else { Basis::Present };
+        let basis =
+            self.result.as_ref().map_or(Basis::Present, |it| it.basis(&self.order.job, position));
         self.order.scopes.is_none().then_some(TrueAt { position, basis })
+    }
+}
+
+impl run::Effect {
+    /// How the result of `job` stands to the snapshot that its transaction read.
+    pub(super) fn basis(&self, job: &Job, snapshot: Position) -> Basis {
+        match &job.barrier {
+            _ if self.is_drivers => Basis::Catalog,
+            Some(barrier) if self.shows_records && barrier.may_follow(snapshot) => Basis::Between,
+            _ => Basis::Present,
+        }
     }
 }

@@ -44,6 +44,8 @@ pub struct Effect {
     pub binding: Option<Arc<Binding>>,
     /// It is a query such as drivers send unasked.
     pub is_drivers: bool,
+    /// It is a query of the records of reads, which it takes from the barrier's position.
+    pub shows_records: bool,
     /// It is a write that needs a thread only to draw values, which a later run has.
     pub only_draws: bool,
     pub matched: Option<Matched>,
@@ -249,7 +251,8 @@ impl Attempt {
                         }
                         let notices = job.notices(plan, self.txn.snapshot())?;
                         let outcome = Outcome { notices, ..plan.outcome(layout, rows) };
-                        Ok(Some(Effect { is_drivers, ..outcome.into() }))
+                        let shows_records = plan.needs.shows_records;
+                        Ok(Some(Effect { is_drivers, shows_records, ..outcome.into() }))
                     }
                 }
             }
@@ -399,6 +402,7 @@ impl Attempt {
             streamed: None,
             binding,
             is_drivers: false,
+            shows_records: false,
             only_draws: plan.is_direct_again() && !plan.is_direct(),
             matched,
         })

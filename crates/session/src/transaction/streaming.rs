@@ -19,7 +19,6 @@ use super::{Current, Effect, Stage, Step, Work};
 use crate::host::is_drivers_query;
 use crate::job::Job;
 use crate::plans::Plan;
-use crate::position::Basis;
 use crate::statement::Action;
 use crate::stream::{self, Digest, Prefix, Seen, Source, Start};
 use crate::{Claim, CopyEncoder, Outcome, RowStream, TrueAt};
@@ -44,7 +43,8 @@ impl Work {
         let Action::Planned(source) = job.call.action() else { unreachable!("a query has a plan") };
         let planned = job.plan_anywhere(source, &self.run.get().catalog).await?;
         let Plan::Read(plan) = &planned.plan else { unreachable!("only queries stream") };
-        let is_drivers = is_drivers_query(source, plan);
+        let (is_drivers, shows_records) =
+            (is_drivers_query(source, plan), plan.needs.shows_records);
         if let Some(copy) = job.call.copy.as_deref() {
             CopyEncoder::new(copy.clone(), job.layout(&planned))?;
         }
@@ -65,8 +65,9 @@ impl Work {
         };
         let whole = match stream::start(job, source, &layout, plan).await {
             Ok(Start::Long(mut rows, seen)) => {
-                let effect = Effect { is_drivers, ..Effect::of_stream(*seen.lock()) };
-                let basis = if is_drivers { Basis::Catalog } else { Basis::Present };
+                let effect =
+                    Effect { is_drivers, shows_records, ..Effect::of_stream(*seen.lock()) };
+                let basis = effect.basis(job, position);
                 (rows.at, rows.notices) = (Some(TrueAt { position, basis }), notices);
                 let place = self.steps.len();
                 self.streams.push(Streaming { place, position, seen, confirmed: None });
@@ -78,7 +79,7 @@ impl Work {
         };
         self.run = Current::taken_back(run);
         let outcome = Outcome { notices, ..plan.outcome(layout, whole?) };
-        Ok((Effect { is_drivers, ..outcome.into() }, None))
+        Ok((Effect { is_drivers, shows_records, ..outcome.into() }, None))
     }
 
     /// Takes the run back from the last query, if that has it.
