@@ -6,6 +6,7 @@ use daybook_format::pull::{Piece, Pull, WantedEntries};
 use daybook_format::{Batch, Hash, Incarnation, LogId, Position, Term, Time, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 
+use crate::Floor;
 use crate::serve::Bequest;
 
 /// A projection or a tool, under any number that the driver likes. Each has at most one feed.
@@ -20,6 +21,11 @@ impl PeerMessage {
     /// Whether to send it where it cannot delay the others.
     pub fn is_bulk(&self) -> bool {
         matches!(self.0, Message::Pull(_) | Message::Piece(_))
+    }
+
+    /// The position, if it tells a follower that the leader cannot vouch for one.
+    pub fn calls_unreadable(&self) -> Option<Position> {
+        if let Message::Tip(position, None) = self.0 { Some(position) } else { None }
     }
 
     /// The entries that sending it compresses, unless that has been done.
@@ -78,6 +84,8 @@ pub(crate) enum Says {
     },
     /// From the leader: I have stopped leading.
     Resigned,
+    /// From the leader: go on from here, since I have left what you lack to the archives.
+    Floor(Box<Floor>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

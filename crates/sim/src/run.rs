@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use daybook_format::probe;
 
+use crate::archives::FIRST_ARCHIVED_SEED;
 use crate::check::count_to;
 use crate::profile::{Plot, Profile};
 use crate::sql::FIRST_SQL_SEED;
@@ -60,7 +61,8 @@ impl Tally {
 pub fn run(seed: u64, verbose: bool) -> Report {
     let draw = match seed {
         ..FIRST_WITNESSED_SEED => Profile::draw,
-        FIRST_WITNESSED_SEED..FIRST_SQL_SEED => Profile::witnessed,
+        FIRST_WITNESSED_SEED..FIRST_ARCHIVED_SEED => Profile::witnessed,
+        FIRST_ARCHIVED_SEED..FIRST_SQL_SEED => Profile::archived,
         FIRST_SQL_SEED.. => Profile::with_sql,
     };
     observe(World::new(seed, draw, verbose), |world| {
@@ -78,6 +80,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         world.heal_and_check();
         world.check_records_commit();
         world.check_signs(world.members()[0]);
+        world.end_archived_run();
     })
 }
 
