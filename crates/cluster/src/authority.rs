@@ -322,7 +322,7 @@ mod tests {
     }
 
     #[test]
-    fn a_browser_that_trusts_a_kept_authority_accepts_each_heir() {
+    fn each_heir_of_a_kept_authority_has_its_own_certificate_for_browsers() {
         let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
         let homes = folders.each_ref().map(|it| Home::in_folder(it.path()).unwrap());
         let layout = Layout::loopback(1, 1, 7400).unwrap();
@@ -335,7 +335,7 @@ mod tests {
             assert!(accepts(&authority, member, "127.0.0.1:1"));
             std::fs::copy(homes[0].browser_certificate_path(), heir.browser_certificate_path())
                 .unwrap();
-            assert!(accepts(&authority, member, "127.0.0.1:1"));
+            assert!(!accepts(&authority, member, "127.0.0.1:1"), "it covers one cluster's members");
         }
     }
 
