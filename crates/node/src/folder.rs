@@ -109,7 +109,7 @@ mod tests {
 
     #[test]
     fn a_thread_s_other_tasks_go_on_while_one_waits_for_the_disk() {
-        let runtime = crate::client_threads::runtime("sql").unwrap();
+        let runtime = crate::client_threads::runtime("sql", crate::slice::Slice::Usual).unwrap();
         let reading = runtime.spawn(async {
             let (sender, receiver) = std::sync::mpsc::channel();
             tokio::spawn(async move { sender.send(()) });

@@ -28,6 +28,7 @@ mod projection_driver;
 mod prover;
 mod remote_log;
 pub mod report;
+mod slice;
 pub mod survey;
 mod trimming;
 mod upgrade;

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::log_driver::LogHandle;
 use crate::node::{Node, Role};
 use crate::projection_driver::ProjectionHandle;
+use crate::slice::Slice;
 use crate::{NodeError, client_threads, folder, front, marker, process, upgrade};
 
 /// A killed predecessor may take this long to let go of the data folder.
@@ -37,7 +38,7 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
     process::stop_on_panic();
     process::raise_open_file_limit();
     let membership = Membership::load(&options.home, options.name)?;
-    let runtime = client_threads::runtime("network")?;
+    let runtime = client_threads::runtime("network", Slice::Short)?;
     let outcome = runtime.block_on(live(options, membership));
     // Queries may still be running, and nothing depends on their ending.
     runtime.shutdown_background();

@@ -5,6 +5,8 @@ use std::thread;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::slice::Slice;
+
 /// A panic here means a broken invariant in state that every client shares.
 const CORES: [&str; 5] =
     ["crates/log/", "crates/store/", "crates/projection/", "crates/cluster/", "crates/node/"];
@@ -51,6 +53,7 @@ pub(crate) fn spawn_worker(name: &str, priority: Priority, work: impl FnOnce() +
         if cfg!(target_os = "linux") && priority == Priority::Background {
             _ = rustix::process::nice(BACKGROUND_NICENESS);
         }
+        if priority == Priority::Background { Slice::Usual } else { Slice::Short }.take();
         work();
     };
     let builder = thread::Builder::new().name(format!("{WORKER_PREFIX}{name}"));

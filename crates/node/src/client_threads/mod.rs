@@ -24,6 +24,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::need::{Need, Shares};
 use crate::descriptors::Slot;
+use crate::slice::Slice;
 
 const REVIEW_GAP: Duration = Duration::from_millis(100);
 /// Above what the limits on long statements and on transactions' memory let wait at once, so that
@@ -31,12 +32,13 @@ const REVIEW_GAP: Duration = Duration::from_millis(100);
 const MAX_WAITING_THREADS: usize = 4096;
 
 /// A runtime of one thread. A spare takes its place while it waits for a disk.
-pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
+pub(crate) fn runtime(name: &str, slice: Slice) -> io::Result<Runtime> {
     Builder::new_multi_thread()
         .worker_threads(1)
         .max_blocking_threads(MAX_WAITING_THREADS)
         .thread_name(name)
         .thread_stack_size(8 << 20)
+        .on_thread_start(move || slice.take())
         // Only the thread that runs the tasks parks, so long statements' threads keep no blocks.
         .on_thread_park(daybook_memory::recycle_here)
         .enable_all()
@@ -54,9 +56,9 @@ impl ClientThreads {
     /// Call it on the thread that has the links, which counts toward the writers' `most`. Readers may
     /// have as many again, unless that is one. They run until the process ends.
     pub fn start(most: usize) -> io::Result<Arc<Self>> {
-        let writers = Pool::start("sql", most - 1)?;
-        let readers = Pool::start("sql-read", if most > 1 { most } else { 0 })?;
-        let logins = Pool::start("sql-login", most)?;
+        let writers = Pool::start("sql", Slice::Usual, most - 1)?;
+        let readers = Pool::start("sql-read", Slice::Short, if most > 1 { most } else { 0 })?;
+        let logins = Pool::start("sql-login", Slice::Usual, most)?;
         let this = Arc::new(Self { links: Handle::current(), logins, writers, readers });
         tokio::spawn(Arc::clone(&this).follow_load());
         Ok(this)
@@ -143,8 +145,9 @@ struct Pool {
 }
 
 impl Pool {
-    fn start(name: &str, most: usize) -> io::Result<Self> {
-        let threads = repeat_with(|| Ok(Box::leak(Box::new(runtime(name)?)).handle().clone()));
+    fn start(name: &str, slice: Slice, most: usize) -> io::Result<Self> {
+        let threads =
+            repeat_with(|| Ok(Box::leak(Box::new(runtime(name, slice)?)).handle().clone()));
         let threads = threads.take(most).collect::<io::Result<_>>()?;
         Ok(Self { threads, used: 0.into(), turn: 0.into() })
     }
