@@ -122,3 +122,10 @@ Writes suffer because the logs' syncs queue behind the same flushes of one disk.
 
 Records outlive the retention horizon. Deleting old batches would be a small sweep, but
 `advance_horizon` would then let an administrator remove who looked from the table.
+
+## A role with no privileges
+
+Only a record's bytes past 1 KiB were paced, so a role that could only log in added 48 MB with 60,000 small reads. A quota shared by all projections is not needed, since a rate on each is a bound too.
+Holding output back is not enough by itself: a client can pipeline, cancel the wait or hang up. Refusing is not enough either, since a refusal is recorded with up to 32 KiB of text.
+So past its allowance such a role is held back, its queries are refused, and its refusals lose their text. It can read no row, so that text could clear or name no reader.
+Each refusal, like anyone's failed login, still adds a short record.

@@ -1,6 +1,6 @@
 # Witnesses
 
-[The manual](../docs/witnesses.md) has the protocol. This has the choices. **Nothing here has been timed yet**, except on the simulated clock.
+[The manual](../docs/witnesses.md) has the protocol. This has the choices. [witness-speed.md](witness-speed.md) has the timings.
 
 ## The problem
 
@@ -68,7 +68,5 @@ A provisional record is made void when its bytes are sent, as it is when its bat
 
 ## Not done
 
-- Every named replica is sent every chunk, the leader too. Leaving the leader out until it is needed, and riding on the log's own sync on a shared disk, are untried.
-- A history's record does not travel with its poll yet.
+- Every named replica is sent every chunk, the leader too. A history's record does not travel with its poll. Neither change [showed a gain](witness-speed.md#each-change-by-itself).
 - Pieces are found by their keys. Once old records leave the stores, a stream or a file that is older than that window must not be taken for uncommitted.
-- There are no metrics of witnesses.
