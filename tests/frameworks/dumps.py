@@ -12,7 +12,7 @@ NUMBERS = count()
 OWN = "nspname !~ '^pg_' AND nspname <> 'information_schema'"
 CLASSES = f"(SELECT c.* FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace AND {OWN}) c"
 GRANTS = """ARRAY(SELECT grantee::regrole || privilege_type FROM aclexplode({})
-                  WHERE privilege_type <> 'TRIGGER' ORDER BY 1)"""
+                  WHERE privilege_type NOT IN ('TRIGGER', 'MAINTAIN') ORDER BY 1)"""
 FACTS = {
     "schemas": f"""SELECT nspname, nspowner::regrole::text, obj_description(oid, 'pg_namespace'),
         {GRANTS.format("coalesce(nspacl, acldefault('n', nspowner))")} FROM pg_namespace WHERE {OWN}""",
@@ -23,8 +23,10 @@ FACTS = {
             format_type(atttypid, atttypmod), attnotnull, attidentity, pg_get_expr(adbin, adrelid)
         FROM {CLASSES} JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
         LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE relkind IN ('r', 'v')""",
-    "constraints": f"""SELECT c.oid::regclass::text, conname, pg_get_constraintdef(k.oid)
-        FROM {CLASSES} JOIN pg_constraint k ON conrelid = c.oid""",
+    # A check that was made before its column was widened shows no casts of its constants.
+    "constraints": rf"""SELECT c.oid::regclass::text, conname,
+            regexp_replace(pg_get_constraintdef(k.oid), '\((\d+)\)::bigint', '\1', 'g')
+        FROM {CLASSES} JOIN pg_constraint k ON conrelid = c.oid AND contype <> 'n'""",
     "indexes": f"SELECT pg_get_indexdef(c.oid) FROM {CLASSES} WHERE relkind = 'i'",
     "sequences": "SELECT seqrelid::regclass::text, seqstart, seqincrement FROM pg_sequence",
     "sequences' columns": """SELECT objid::regclass::text, pg_describe_object(refclassid, refobjid, refobjsubid)

@@ -217,3 +217,13 @@ def test_a_generated_schema_goes_out_and_back(
             assert daybook_import(second, incoming).startswith("loaded")
             assert_same_facts(restored(postgres, pg_dump(second)), restored(postgres, incoming))
             assert next_values(second) == next_values(url)
+
+
+def test_a_view_of_the_catalogs_keeps_its_meaning(url: str) -> None:
+    """Releases before 0.5.0 had no `pg_attrdef.oid`, so there this name was the outer table's."""
+    default = "SELECT adbin FROM pg_attrdef WHERE adrelid = oid"
+    psql(
+        url,
+        f"CREATE TABLE t (a INT DEFAULT 7); CREATE VIEW v AS SELECT relname, ({default}) FROM pg_class",
+    )
+    assert ask(url, "SELECT * FROM v WHERE relname = 't'") == [("t", "7")]

@@ -98,6 +98,8 @@ pub struct Listing<'a> {
     pub server: Option<&'a dyn Server>,
     /// Set for pg_dump.
     pub dump: Option<Dump>,
+    /// The only value that is wanted in a table's first column, if there is one.
+    pub sought: Option<i64>,
 }
 
 /// A definition may name whatever its server has, so it can be worked out only with that.
@@ -118,10 +120,12 @@ impl Host for Listing<'_> {
         &self,
         id: u32,
         _: &[Value],
-        _: &Bounds,
+        bounds: &Bounds,
         emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
     ) -> Result<()> {
-        for row in TABLES[(id - FIRST_ID) as usize].rows(*self)? {
+        let (least, greatest) = bounds.of(0).into_inner();
+        let listing = Self { sought: (least == greatest).then_some(least), ..*self };
+        for row in TABLES[(id - FIRST_ID) as usize].rows(listing)? {
             if !emit(&row)? {
                 break;
             }

@@ -24,7 +24,7 @@ pub struct Names {
 impl Names {
     fn listing(&self) -> Listing<'_> {
         let Self { catalog, today, role, path } = self;
-        Listing { catalog, today, role: *role, path, server: None, dump: None }
+        Listing { catalog, today, role: *role, path, server: None, dump: None, sought: None }
     }
 }
 

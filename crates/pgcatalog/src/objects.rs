@@ -131,6 +131,20 @@ impl<'a> Listing<'a> {
         self.catalog.relations().filter(move |relation| self.sees(relation.id()))
     }
 
+    /// Those that may have the class that is sought. pg_dump asks once for each index and sequence.
+    pub(crate) fn sought_relations(self) -> impl Iterator<Item = &'a Relation> {
+        let has = |relation: &Relation, space| {
+            let counts = |column: &Column| column.identity.is_some_and(|it| it.counter == space);
+            relation.id() == space
+                || relation.as_table().is_some_and(|table| {
+                    table.places_of(space).is_some() || table.columns.iter().any(counts)
+                })
+        };
+        self.catalog.relations().filter(move |relation| {
+            self.sought.is_none_or(|oid| has(relation, space_of(oid))) && self.sees(relation.id())
+        })
+    }
+
     pub(crate) fn tables(self) -> impl Iterator<Item = &'a Table> {
         self.relations().filter_map(|relation| Some(&**relation.as_table()?))
     }

@@ -87,7 +87,8 @@ impl<'a> Listing<'a> {
 
     /// To know its value takes `USAGE` on its schema.
     pub fn sequence(self, oid: Oid) -> Result<Option<Sequence<'a>>> {
-        let found = self.sequences().find(|it| it.oid == oid);
+        let holders = Self { sought: Some(oid), ..self }.sought_relations();
+        let found = holders.flat_map(sequences).find(|it| it.oid == oid);
         if let Some(schema) = found.as_ref().and_then(|it| self.today.schema_of(it.holder)) {
             self.today.check_schema(self.role, schema, Privileges::USAGE)?;
         }

@@ -20,8 +20,8 @@ pub struct VirtualTable {
     pub ordered_by: Option<usize>,
 }
 
-/// What a statement's conditions allow in a virtual table's `bigint` and `timestamptz` columns.
-/// Times are in microseconds since 1970.
+/// What a statement's conditions allow in a virtual table's `bigint`, `oid` and `timestamptz`
+/// columns. Times are in microseconds since 1970.
 #[derive(Clone, Debug, Default)]
 pub struct Bounds(pub(crate) Vec<(usize, RangeInclusive<i64>)>);
 
@@ -57,7 +57,8 @@ pub trait Extensions {
     /// Asked before the built-in functions, and for bare words such as `current_user`.
     fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction>;
 
-    /// Whether `*` leaves out the column at this place of a table.
+    /// Whether `*` leaves out the column at this place of a table. Stored views do not see such a
+    /// column at all, so one that is added later cannot change what their names mean.
     fn hides_column(&self, _table: u32, _place: usize) -> bool {
         false
     }

@@ -28,7 +28,7 @@ pub(super) const TABLES: &[Declaration] = &[
             relreplident char = d, relispartition bool = f, relacl text[],
             reloptions text[], relpartbound text = null; relallvisible int4 = 0,
             relfrozenxid oid = 0, relminmxid oid = 0",
-        rows: |listing| rows(listing.relations().flat_map(move |it| classes(listing, it))),
+        rows: |listing| rows(listing.sought_relations().flat_map(move |it| classes(listing, it))),
     },
     Declaration {
         name: "pg_attribute",
@@ -39,7 +39,7 @@ pub(super) const TABLES: &[Declaration] = &[
             attgenerated char =, attisdropped bool, attislocal bool = t, attinhcount int4 = 0,
             attcollation oid, attacl text[] = null, attoptions text[] = null,
             attfdwoptions text[] = null; attalign char = i, attmissingval text[] = null",
-        rows: |listing| rows(listing.relations().flat_map(attributes)),
+        rows: |listing| rows(listing.sought_relations().flat_map(attributes)),
     },
     Declaration {
         name: "pg_attrdef",
@@ -78,7 +78,7 @@ pub(super) const TABLES: &[Declaration] = &[
         oid: 2224,
         columns: "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8,
             seqmin int8, seqcache int8 = 1, seqcycle bool = f",
-        rows: |listing| rows(listing.sequences().map(sequence_row)),
+        rows: |listing| rows(listing.sought_relations().flat_map(sequences).map(sequence_row)),
     },
     Declaration {
         name: "pg_description",

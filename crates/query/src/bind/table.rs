@@ -444,10 +444,13 @@ impl Binder<'_> {
             columns.push(Column { hidden: is_hidden || column.starts_with('_'), ..found });
         }
         self.virtual_tables.push((table.id, self.open_view()));
+        let (slots, mut places) = (slots_in(&columns), 0..);
+        if self.purpose() != super::Purpose::Statement {
+            columns.retain(|_| {
+                places.next().is_some_and(|at| !self.extensions.hides_column(table.id, at))
+            });
+        }
         let source = Source::Virtual { name: name.into(), table, written };
-        Ok(Query {
-            node: Node::Generate(Generator { source, args, slots: slots_in(&columns) }),
-            columns,
-        })
+        Ok(Query { node: Node::Generate(Generator { source, args, slots }), columns })
     }
 }

@@ -149,7 +149,7 @@ impl<'a> Planner<'a> {
                 for (column, (&slot, (_, ty))) in
                     generator.slots.iter().zip(&table.columns).enumerate()
                 {
-                    if ![Type::Int8, Type::TIMESTAMPTZ].contains(ty) {
+                    if ![Type::Int8, Type::Oid, Type::TIMESTAMPTZ].contains(ty) {
                         continue;
                     }
                     let found =

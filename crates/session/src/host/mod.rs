@@ -213,6 +213,7 @@ impl SessionHost<'_> {
             path: self.path(),
             server: Some(self),
             dump: settings.is_dumping.then_some(dump),
+            sought: None,
         }
     }
 
