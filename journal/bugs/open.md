@@ -17,14 +17,12 @@ Each has a script of that name under `tests/regressions/scripts`, whose opening 
 | H15 | 3 | `disk_barely_fits_copy` | No fix was built |
 | H8, H34 | 3 | `groups_outgrow_memory`, `one_role_fills_query_memory` | The first shows only in some runs since its fix. No fix of the second was built |
 | H10 | 3 | `small_reads_grow_the_log` | Long records are paced. A bound needs a quota that all projections share |
-| R72 to R75 | 3 | `foreign_key_listed_reordered`, `set_constraints_is_a_write`, `portal_cannot_move`, `descriptions_differ` | No fix was built |
 
 One is a limit, and its script asserts the refusal: a retry of a request that 0.3.0 committed can get `22023`, which says that the work is saved (W69).
 
 With no script:
 
 - Promise 5's bound was missed twice in six healings of a saturated link, on a very busy machine. The cause was not found: see the `promises5` tester in [the leads](../leads.md).
-- At `bae3e42`, `daybook sim --seed 126354432608765` missed the catch-up bound. A new cluster's first leader resigned, and no other was elected
-  within the second, after one replica had been doubled and another emptied. Seed 800375 missed it at `7cad225`. Neither has been traced further.
+- [Two seeds that missed the catch-up bound](two-seeds-missed-catch-up.md) are traced. That file says what each leaves.
 - One seed of 2,000 failed beside the fixes of R50 to R53, and its number was not kept. The next 9,000 passed.
 - [R8](R8-old-leads.md) lists small faults that were seen once, and each bug's own file says what its fix leaves.
