@@ -7,6 +7,7 @@ use std::{env, fs, io};
 const UNDER_TEST: &[&str] = &[
     "../fetch/src",
     "../log/src",
+    "../archive/src/tail",
     "../store/src",
     "../projection/src",
     "../proof/src",

@@ -15,10 +15,12 @@ const PURPOSE: &[u8] = b"daybook archive keys";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// They bind no other. A restore's genesis names a new cluster, and so ends archiving.
+    /// They bind no other. A restore's genesis names a new cluster, and so ends archiving and trimming.
     cluster: ClusterId,
     /// Absolute folders and S3 URLs.
     pub places: Vec<String>,
+    /// How much log replicas keep of what is archived, once they trim. That is never undone.
+    pub keep_bytes: Option<u64>,
     pub key_ids: Vec<KeyId>,
     /// Of the roster whose members the keys are wrapped for.
     pub generation: u64,
@@ -56,6 +58,9 @@ impl Settings {
     /// In the cluster's own space. It is written only from cluster version 6.
     pub const KEY: &[u8] = b"\0\0\0\0archive";
 
+    /// An entry leaves the log replicas only for this many archives, or more.
+    pub const COPIES: usize = 2;
+
     /// `members` are the public signing keys in the roster of this `generation`.
     pub fn new(
         cluster: ClusterId,
@@ -65,7 +70,14 @@ impl Settings {
     ) -> Self {
         let wrapped =
             members.into_iter().filter_map(|it| Wrapped::new(it, cluster, keys)).collect();
-        Self { cluster, places, key_ids: keys.ids().collect(), generation, wrapped }
+        Self {
+            cluster,
+            places,
+            keep_bytes: None,
+            key_ids: keys.ids().collect(),
+            generation,
+            wrapped,
+        }
     }
 
     /// `None` unless they are wrapped for the member whose signing key has this seed.
@@ -73,6 +85,17 @@ impl Settings {
         let own = SigningKey::from_bytes(&seed);
         let wrapped = self.wrapped.iter().find(|it| it.member == own.verifying_key().to_bytes());
         wrapped?.open(&own, self.cluster)
+    }
+
+    /// How much log replicas keep, if they are to trim.
+    pub fn trims_to(&self) -> Option<u64> {
+        self.keep_bytes.filter(|_| self.places.len() >= Self::COPIES)
+    }
+
+    /// Whether they differ only in whom the keys are wrapped for.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (&self.places, self.keep_bytes, &self.key_ids)
+            == (&other.places, other.keep_bytes, &other.key_ids)
     }
 
     pub fn encode(&self) -> Vec<u8> {
