@@ -58,7 +58,7 @@ impl<'a> Fields<'a> {
     /// Text that ends in a zero byte.
     pub fn text(&mut self) -> Result<&'a str> {
         // Most portals have no name. A literal `""` has an address that is not mapped, and `memcmp`
-        // takes a hundred times as long on such a one.
+        // is slow on such a one: see `journal/serving.md`.
         if let [0, rest @ ..] = self.0 {
             self.0 = rest;
             return Ok(&"\0"[..0]);

@@ -124,28 +124,29 @@ impl Client {
         let Registered(server, number) = &self.registered;
         server.sessions.lock().insert(*number, (waker, self.attendee.clone()));
         let mut requests = FIRST_SURVEY;
-        while may_stay(self.habit()) {
-            if !self.serve_some(requests, &may_stay).await {
-                return None;
+        loop {
+            let mut left = requests;
+            let may_go_on = |habit| {
+                left -= 1;
+                left > 0 && may_stay(habit)
+            };
+            let is_open = self.serve_prefetching(may_go_on).await;
+            if left > 0 {
+                return is_open.then_some(self);
             }
             requests = SURVEY_GAP.min(2 * requests);
         }
-        Some(self)
     }
 
     /// Returns false at the connection's end.
     ///
     /// Hundreds of others may be served between two of its turns. Its cache lines come sooner when
     /// they are asked for together than when each pointer, or each await's state, leads to the next.
-    async fn serve_some(&mut self, mut requests: u32, may_stay: &impl Fn(Habit) -> bool) -> bool {
+    async fn serve_prefetching(&mut self, may_go_on: impl FnMut(Habit) -> bool) -> bool {
         let mut footprint = Footprint::default();
         footprint.add(&*self);
         self.input.add_to(&mut footprint);
         self.connection.add_to(&mut footprint);
-        let may_go_on = |habit| {
-            requests -= 1;
-            requests > 0 && may_stay(habit)
-        };
         let mut run = pin!(self.connection.run(&mut self.input, may_go_on));
         let turn = poll_fn(move |task| {
             prefetch_whole(&*run);
