@@ -14,6 +14,9 @@ use crate::pings::Pings;
 use crate::stream::{Stream, closing};
 
 const MAX_PATIENCE: Duration = Duration::from_secs(10);
+/// Leaving a source loses the part of a parcel that is in hand. So it may be silent for as long as that
+/// took, up to this, which covers a few of TCP's retries on a full link.
+const MAX_PATIENCE_FOR_PART: Duration = Duration::from_secs(2);
 /// A piece that others have overtaken by this long, beyond three round trips, is lost.
 const REORDERING: Duration = Duration::from_millis(50);
 /// A gap this long between calls is the receiver's own, and says nothing of the source.
@@ -162,13 +165,16 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         // ones all come late, and this source's may be just behind another's.
         let lead = self.least_patience / 8;
         let is_outrun = sources.iter().any(|&other| self.pings.has_been_alive(now, other, lead));
-        if now.since(stream.heard_at) >= grace && !is_alive(&source) && is_outrun {
+        let may_leave = now.since(stream.fed_at)
+            >= stream.partial_time().min(MAX_PATIENCE_FOR_PART)
+            || planted("fetch-gives-up-by-time");
+        // One that does not even say that it is reading gets less time.
+        let is_silent =
+            waited(fed_at) >= self.patience || waited(stream.heard_at) >= self.least_patience * 2;
+        if may_leave && now.since(stream.heard_at) >= grace && !is_alive(&source) && is_outrun {
             reached("fetch-source-left-for-a-live-one");
             self.pass_over(source);
-        } else if waited(fed_at) >= self.patience
-            // One that does not even say that it is reading gets less time.
-            || waited(stream.heard_at) >= self.least_patience * 2
-        {
+        } else if may_leave && is_silent {
             reached("fetch-source-fell-silent");
             if !is_absent || sources.last() == Some(&source) {
                 self.patience = MAX_PATIENCE.min(self.patience * 2);
