@@ -12,6 +12,6 @@
 
 **Cost.** A store that is an eighth larger than a peer's may be copied afresh, where freeing space would have let it replay. If the donor then dies, the replay starts from the origin.
 
-**What is left.** With no serving peer, or a disk under 9/8 of the peer's store, it still waits for space. `recovery/disk_barely_fits_copy` shows the second.
+**What is left.** With no serving peer, or a disk under 9/8 of the peer's store, it still waits for space. The second is a limit, since a store needs room to merge. Since 0.5.0, `status` then gives the room needed and the room there is, and `recovery/disk_barely_fits_copy` checks that adding the difference is enough.
 
 **The simulator** did not reach this path in 11,000 fresh seeds. One of the first 2,000 broke a promise, and its number and message were lost with the cut output, so its cause is unknown. The other 9,000 passed.

@@ -104,6 +104,7 @@ impl Projection {
             source_commit: None,
             apply_rate: 0,
             rebuild: None,
+            room_for_copy: None,
         };
         let feed = Arc::new(Mutex::new(feed));
         let is_empty = store.durable().position == Position::ORIGIN;
@@ -310,7 +311,7 @@ impl Projection {
         // Under that lock, so that a repair cannot begin or end between this and the state.
         let durable = shared.store.durable();
         let is_blank = *desk.state() == State::Recovering && durable == Tip::ORIGIN;
-        let Gauges { source, apply_rate, rebuild, .. } = *shared.gauges.lock();
+        let Gauges { source, apply_rate, rebuild, room_for_copy, .. } = *shared.gauges.lock();
         let tip = desk.view().tip();
         Status {
             state: desk.state().clone(),
@@ -327,6 +328,7 @@ impl Projection {
             pending_writes: desk.pending_writes(),
             conflicts: desk.conflicts,
             rebuild,
+            room_for_copy,
         }
     }
 }

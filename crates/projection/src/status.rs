@@ -40,6 +40,8 @@ pub struct Status {
     /// Proposals that the leader has refused for a conflict.
     pub conflicts: u64,
     pub rebuild: Option<RebuildProgress>,
+    /// The bytes of disk that its last copy of a peer needed, whether or not it had them.
+    pub room_for_copy: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -198,12 +198,16 @@ impl Importer {
         self.wanted.lock().values().map(missing).sum()
     }
 
+    /// The room that a copy of `bytes` needs: an eighth more, for the entries that arrive meanwhile.
+    pub fn room_for(bytes: u64) -> u64 {
+        bytes.saturating_add(bytes / 8)
+    }
+
     /// Fails with [`StoreError::DiskFull`] unless what is missing fits beside the store's own
-    /// files, with an eighth to spare for the entries that arrive meanwhile.
+    /// files.
     pub fn check_room(&self) -> Result<()> {
-        let missing = self.missing_bytes();
         match self.store.folder.free_bytes() {
-            Some(free) if free < missing.saturating_add(missing / 8) => {
+            Some(free) if free < Self::room_for(self.missing_bytes()) => {
                 Err(StoreError::DiskFull { file: IMPORT.into() })
             }
             _ => Ok(()),

@@ -157,12 +157,13 @@ impl ProjectionHandle {
 
     pub fn condition(&self, address: &Address) -> Condition {
         let status = self.projection.status();
+        let obstacle = || self.lack_of_room(&status).or_else(|| self.health.problem());
         let (state, problem) = match &status.state {
-            State::Serving if status.is_cut_off => (NodeState::Unavailable, self.health.problem()),
+            State::Serving if status.is_cut_off => (NodeState::Unavailable, obstacle()),
             State::Serving if self.engine.is_upgraded() => {
                 (NodeState::Serving, self.health.problem())
             }
-            State::Serving | State::Recovering => (NodeState::Recovering, self.health.problem()),
+            State::Serving | State::Recovering => (NodeState::Recovering, obstacle()),
             State::Failed(failure) => (NodeState::Failed, Some(failure.to_string())),
         };
         let role = RoleReport::Projection(ProjectionReport {
@@ -189,6 +190,21 @@ impl ProjectionHandle {
             }),
         });
         Condition { state, problem, role }
+    }
+
+    /// A copy may take the place of its own store, so that counts as room.
+    fn lack_of_room(&self, status: &daybook_projection::Status) -> Option<String> {
+        let (needed, store) = (status.room_for_copy?, self.projection.store());
+        let copied = status.rebuild.map_or(0, |copy| copy.copied_bytes);
+        let room = store.free_bytes()? + store.stats().disk_bytes + copied;
+        (room < needed).then(|| {
+            format!(
+                "its disk is too small: a copy of a peer's store needs {} MiB, and there is room for \
+                 {} MiB; enlarge the disk or free space on it, and it goes on by itself",
+                needed.div_ceil(1 << 20),
+                room >> 20
+            )
+        })
     }
 
     /// Refuses new clients, lets the present ones finish their transactions, and ends the rest.

@@ -1,4 +1,5 @@
-"""A new projection's disk is a twentieth larger than its peer's store. Expected: it serves.
+"""A new projection's disk is a twentieth larger than its peer's store, which leaves no room to merge.
+Expected: `status` says how much it needs and has, and it serves once its disk has grown by a little more than the difference.
 Needs root, for a tmpfs in a mount namespace of its own. The data is that of kept_copy_never_fits. CONTROL=1 gives it ten times the room.
 """
 
@@ -36,6 +37,11 @@ def serves(c: Cluster, seconds: int) -> bool:
     return False
 
 
+def sizes(c: Cluster) -> re.Match[str] | None:
+    problem = c.status()["proj2"].get("problem") or ""
+    return re.search(r"needs (\d+) MiB, and there is room for (\d+) MiB", problem)
+
+
 def check() -> list[str]:
     with Cluster(projections=2, before_start=prepare) as c:
         db, folder = c.connect(options="-c daybook.wait_limit=60s"), c.dir / "proj2"
@@ -57,6 +63,12 @@ def check() -> list[str]:
         )
         try:
             c.start("proj2")
+            if ROOM < 9 / 8:
+                needed, room = map(int, wait_for("the sizes", lambda: sizes(c), 20).groups())
+                if not size - 8 <= room <= size < needed <= (size + 2) * 9 / 8:
+                    return [f"on {size} MiB it says that it needs {needed} and has {room}"]
+                size += needed - room + 1
+                subprocess.run(["mount", "-o", f"remount,size={size}m", folder], check=True)
             return [] if serves(c, 20) else [f"proj2 does not serve on {size} MB"]
         finally:
             c.kill("proj2")
