@@ -7,6 +7,7 @@ use daybook_store::Options;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::archives::Archiving;
 use crate::faults::FaultKind;
 use crate::sql::Sql;
 use crate::witnesses::Witnessing;
@@ -73,6 +74,7 @@ pub struct Profile {
     pub outage: Duration,
     pub duration: Duration,
     pub witnessing: Option<Witnessing>,
+    pub archiving: Option<Archiving>,
     pub sql: Option<Sql>,
 }
 
@@ -109,6 +111,7 @@ impl Profile {
             outage: Duration::ZERO,
             duration: Duration::ZERO,
             witnessing: None,
+            archiving: None,
             sql: None,
         }
     }
