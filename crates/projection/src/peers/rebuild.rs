@@ -68,13 +68,6 @@ fn backlog(shared: &Shared) -> (Position, u64) {
     (applied, desk.commit().since(applied))
 }
 
-/// Whether it takes no clients, and cannot until its store has written something.
-fn is_held_up(shared: &Shared) -> bool {
-    let (is_full, desk) = (shared.store.is_full(), shared.desk.lock());
-    let is_out = desk.serving(Position::ORIGIN).is_none() || desk.is_cut_off(shared.host.now());
-    desk.has_met_log() && is_out && (is_full || desk.is_repairing())
-}
-
 impl Rebuild {
     pub fn new(now: Time, is_empty: bool, feed: Arc<Mutex<Feed>>) -> Self {
         let (surveyed, statuses, failures, transfer, replay_until, swept) = Default::default();
@@ -166,10 +159,19 @@ impl Rebuild {
         Ok(true)
     }
 
+    /// Whether it takes no clients, and cannot until its store, or the copy that it follows, has written something.
+    fn is_held_up(&self, shared: &Shared) -> bool {
+        let needs_room =
+            shared.store.is_full() || matches!(self.transfer, Some((_, Race::Following(_))));
+        let desk = shared.desk.lock();
+        let is_out = desk.serving(Position::ORIGIN).is_none() || desk.is_cut_off(shared.host.now());
+        desk.has_met_log() && is_out && (needs_room || desk.is_repairing())
+    }
+
     /// Throws away a replay that has no room to go on, if a peer's later store fits in its place.
     fn clear_jam(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<(), StoreError> {
         let Some(largest) = self.jam.largest_copy(backlog(shared).0) else { return Ok(()) };
-        if !is_held_up(shared) || matches!(self.transfer, Some((_, Race::Alone))) {
+        if !self.is_held_up(shared) || matches!(self.transfer, Some((_, Race::Alone))) {
             self.jam = Jam::default();
             return Ok(());
         }
@@ -355,7 +357,7 @@ impl Rebuild {
         effects: &mut Vec<Effect>,
     ) -> Result<(), StoreError> {
         let applied = backlog(shared).0;
-        if let Some(free) = shared.store.free_bytes().filter(|_| is_held_up(shared)) {
+        if let Some(free) = shared.store.free_bytes().filter(|_| self.is_held_up(shared)) {
             let copied = self.progress().map_or(0, |progress| progress.copied_bytes);
             let room = free + copied + shared.store.stats().disk_bytes;
             self.jam.note_full_disk(shared.host.now(), applied, room);
