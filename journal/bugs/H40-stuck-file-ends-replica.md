@@ -12,4 +12,7 @@
 
 **Cost.** Two new kinds of name in a folder that has met the fault. Opening a folder lists it once more.
 
-**What is left.** An open segment that cannot be opened still stops the start, since its absence would pass for the end of the log. So does such a `vote`. `recovery/unopenable_vote_ends_replica` shows both. The fault was made by a preloaded library, and not on a really corrupt file system. The simulator's disk does not have it.
+**The vote and open segments,** in 0.5.0. These still stopped the start, since a missing open segment passes for the end of the log. Setting one aside at once was rejected: a passing fault of most disks
+would then lose acknowledged entries. The replica now waits until it hears a leader and a confirmed majority without it (`crates/log/src/quarantine.rs`). The tests are in `crates/log/tests/log/unopenable.rs`, and `recovery/unopenable_vote_ends_replica`.
+
+**What is left.** After a reboot of a majority, every replica is needed, so such a file keeps the cluster down until the file system is repaired or that replica is started empty. The fault was made by a preloaded library, and not on a really corrupt file system. The simulator's disk can only fail to open a file.

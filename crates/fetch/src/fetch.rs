@@ -17,6 +17,8 @@ const MAX_PATIENCE: Duration = Duration::from_secs(10);
 /// Leaving a source loses the part of a parcel that is in hand. So it may be silent for as long as that
 /// took, up to this, which covers a few of TCP's retries on a full link.
 const MAX_PATIENCE_FOR_PART: Duration = Duration::from_secs(2);
+/// Once a parcel has taken this long, the link may have no room to spare for pings.
+const SLOW_PARCEL: Duration = Duration::from_millis(500);
 /// A piece that others have overtaken by this long, beyond three round trips, is lost.
 const REORDERING: Duration = Duration::from_millis(50);
 /// A gap this long between calls is the receiver's own, and says nothing of the source.
@@ -136,7 +138,7 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             self.pings.hurry();
             self.stream = Some(Stream::new(now, self.last_number, want()));
         }
-        if demand.sources.len() > 1 && self.pings.take_due(now) {
+        if demand.sources.len() > 1 && !self.is_crawling(now) && self.pings.take_due(now) {
             self.outbox.extend(demand.sources.iter().map(|&to| (to, closing(self.ping_number))));
         }
         if let (Some(source), Some(stream)) = (self.source, &mut self.stream) {
@@ -144,6 +146,11 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             self.outbox.extend(pull.map(|pull| (source, pull)));
         }
         Supply::Going
+    }
+
+    fn is_crawling(&self, now: Time) -> bool {
+        self.stream.as_ref().is_some_and(|it| it.partial_time() >= SLOW_PARCEL)
+            && self.silence(now) < SLOW_PARCEL
     }
 
     fn review(&mut self, now: Time, sources: &[S]) {
@@ -238,7 +245,11 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         let preferred = &sources[..sources.len().saturating_sub(1)];
         let Some(at) = preferred.iter().position(|&it| Some(it) == self.source) else { return };
         let mut others = preferred[at + 1..].iter().chain(&preferred[..at]);
-        if let Some(&next) = others.find(|&&it| self.pings.is_alive(now, it)) {
+        let is_live = |source: S| match self.stream.as_ref().filter(|_| self.is_crawling(now)) {
+            Some(stream) => self.pings.has_spoken_since(stream.began, source),
+            None => self.pings.is_alive(now, source),
+        };
+        if let Some(&next) = others.find(|&&it| is_live(it)) {
             self.stop();
             self.failed.remove(&next);
             (self.source, self.budget) = (Some(next), Budget::default());

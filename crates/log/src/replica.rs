@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_disk::Disk;
+use daybook_disk::{Disk, is_damage};
 use daybook_format::protocol::{Leadership, Stretch};
 use daybook_format::{Incarnation, LogId, Now, Position, Tip};
 use rand::SeedableRng;
@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::driver::Outbox;
 use crate::hard_state::Marker;
 use crate::mend::Mending;
+use crate::quarantine::Quarantine;
 use crate::running::Running;
 use crate::storage::{Scan, Storage};
 use crate::{
@@ -27,6 +28,7 @@ pub struct Replica {
 
 #[derive(Debug)]
 enum Phase {
+    Quarantine(Quarantine),
     Mending(Box<Mending>, Box<Marker>),
     Running(Box<Running>),
     /// A step has failed.
@@ -51,30 +53,13 @@ impl Replica {
                 replicas: config.replicas,
             });
         }
-        let scan = Scan::of(data, Some(config.cluster), &config.sizes)?;
-        // A lone replica has nobody to mend it.
-        if let Some(loss) = scan.loss().filter(|_| config.replicas == 1) {
-            return Err(loss);
-        }
-        // Nor does it ever refill, so its log always has its genesis.
-        if config.replicas == 1 && !scan.is_founded() && scan.last != Tip::ORIGIN {
-            return Err(LogError::ForeignLog);
-        }
-        // A segment is sealed only once a later one has been written to.
-        let sealed = scan.catalog.sealed_end();
-        if config.replicas == 1 && sealed > Position::ORIGIN && scan.catalog.open.is_empty() {
-            let (position, file) = (sealed.next(), "an open segment that is missing".into());
-            return Err(LogError::Damaged { position, file });
-        }
-        let marker = Marker::open(&*marker, &config)?;
-        let mending = Mending::new(config.clone(), scan, ChaCha8Rng::seed_from_u64(config.seed));
-        Ok(Self { config, phase: Phase::of(Box::new(mending), Box::new(marker), now)? })
+        Ok(Self { phase: Phase::first(&config, data, marker, now)?, config })
     }
 
     /// Handles every input that is waiting, as one batch, then the timers, and appends the
     /// resulting work to `effects`. Call it with no inputs at least every [`crate::TICK`].
     ///
-    /// It never waits for the data folder's disk, except once, when mending ends. After an
+    /// Once it takes part, it never waits for the data folder's disk. After an
     /// error the replica does nothing more, and the node must stop.
     pub fn step(
         &mut self,
@@ -103,6 +88,13 @@ impl Replica {
                 effects.append(&mut out.0);
                 phase
             }
+            Phase::Quarantine(mut quarantine) => {
+                inputs.for_each(|input| quarantine.handle(input));
+                match quarantine.advance(&self.config, now.time)? {
+                    true => Phase::first(&self.config, quarantine.data, quarantine.marker, now)?,
+                    false => Phase::Quarantine(quarantine),
+                }
+            }
             Phase::Stopped => Phase::Stopped,
         };
         Ok(())
@@ -121,9 +113,14 @@ impl Replica {
 
     /// Cheap enough to call many times a second.
     pub fn status(&self) -> Status {
-        let hole = match &self.phase {
+        let trouble = match &self.phase {
             Phase::Running(running) => return running.status(),
-            Phase::Mending(mending, _) => mending.scan.holes.front(),
+            Phase::Mending(mending, _) => mending
+                .scan
+                .holes
+                .front()
+                .map(|hole| Trouble::Damaged { after: hole.before.position }),
+            Phase::Quarantine(it) => Some(Trouble::Unopenable { file: it.file.clone() }),
             Phase::Stopped => None,
         };
         Status {
@@ -143,10 +140,7 @@ impl Replica {
             wrong_clocks: Vec::new(),
             is_disk_slow: false,
             measured: Measurements::default(),
-            troubles: hole
-                .map(|hole| Trouble::Damaged { after: hole.before.position })
-                .into_iter()
-                .collect(),
+            troubles: trouble.into_iter().collect(),
             counters: Counters::default(),
         }
     }
@@ -198,6 +192,39 @@ impl Replica {
 }
 
 impl Phase {
+    fn first(
+        config: &Config,
+        data: Arc<dyn Disk>,
+        marker: Arc<dyn Disk>,
+        now: Now,
+    ) -> Result<Self, LogError> {
+        let scan = match Scan::of(data.clone(), Some(config.cluster), &config.sizes) {
+            Err(LogError::Io { action: "open", file, source })
+                if config.replicas > 1 && is_damage(&source) =>
+            {
+                return Ok(Self::Quarantine(Quarantine::new(data, marker, file, now.time)));
+            }
+            scan => scan?,
+        };
+        // A lone replica has nobody to mend it.
+        if let Some(loss) = scan.loss().filter(|_| config.replicas == 1) {
+            return Err(loss);
+        }
+        // Nor does it ever refill, so its log always has its genesis.
+        if config.replicas == 1 && !scan.is_founded() && scan.last != Tip::ORIGIN {
+            return Err(LogError::ForeignLog);
+        }
+        // A segment is sealed only once a later one has been written to.
+        let sealed = scan.catalog.sealed_end();
+        if config.replicas == 1 && sealed > Position::ORIGIN && scan.catalog.open.is_empty() {
+            let (position, file) = (sealed.next(), "an open segment that is missing".into());
+            return Err(LogError::Damaged { position, file });
+        }
+        let marker = Marker::open(&*marker, config)?;
+        let mending = Mending::new(config.clone(), scan, ChaCha8Rng::seed_from_u64(config.seed));
+        Self::of(Box::new(mending), Box::new(marker), now)
+    }
+
     fn of(mending: Box<Mending>, marker: Box<Marker>, now: Now) -> Result<Self, LogError> {
         if !mending.is_finished() {
             return Ok(Self::Mending(mending, marker));

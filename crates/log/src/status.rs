@@ -90,6 +90,10 @@ pub enum Trouble {
     DatedAhead {
         seconds: i64,
     },
+    /// It takes no part, since this file is too damaged to open and may hold what no other disk has.
+    Unopenable {
+        file: String,
+    },
 }
 
 impl fmt::Display for Trouble {
@@ -123,6 +127,11 @@ impl fmt::Display for Trouble {
                 "{} have empty or newly installed disks, so acknowledged writes may be lost and \
                  no leader will be elected; bring a disk back, or restore from a backup",
                 list(blank)
+            ),
+            Self::Unopenable { file } => write!(
+                f,
+                "{file} is too damaged to open; start the other replicas, and it is set aside once they \
+                 have a leader. If they cannot elect one, repair the file system"
             ),
             Self::ClocksDisagree => write!(
                 f,

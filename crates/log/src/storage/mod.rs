@@ -41,6 +41,7 @@ pub use job::{Done, Job, Lane};
 pub(crate) use job::{Outcome, Requests, Work};
 pub use lending::{Borrower, LendJob, Lent, Shelf};
 pub use scan::{Hole, Scan};
+pub use settle::set_aside;
 pub use writer::{WriteDone, WriteJob};
 
 use crate::incarnations::Incarnations;

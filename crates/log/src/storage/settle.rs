@@ -70,7 +70,7 @@ fn is_retired(scan: &Scan, segment: &Segment) -> Result<bool, LogError> {
 }
 
 /// Syncs each time, so that a crash leaves a shorter log, never one with a gap.
-fn set_aside(disk: &dyn Disk, name: &str) -> Result<(), LogError> {
+pub fn set_aside(disk: &dyn Disk, name: &str) -> Result<(), LogError> {
     let moved = match disk.rename(name, &format!("{name}{ASIDE}")) {
         Err(error) if daybook_disk::is_damage(&error) => disk.abandon(name).map_err(|_| error),
         moved => moved,

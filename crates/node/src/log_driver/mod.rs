@@ -121,7 +121,13 @@ impl LogHandle {
         let serving = status.confirmed && status.role != Role::Mending;
         // `status` works out the rest from all the replicas' reports.
         let own = |trouble: &&Trouble| {
-            matches!(trouble, Trouble::DiskFull | Trouble::DiskHung | Trouble::Damaged { .. })
+            matches!(
+                trouble,
+                Trouble::DiskFull
+                    | Trouble::DiskHung
+                    | Trouble::Damaged { .. }
+                    | Trouble::Unopenable { .. }
+            )
         };
         let of_time =
             |it: &&Trouble| matches!(it, Trouble::ClocksDisagree | Trouble::DatedAhead { .. });

@@ -50,6 +50,8 @@ def check() -> list[str]:
                 time.sleep(0.1)
             if not c.alive("log3"):
                 wrong.append(f"log3 exits: {c.output('log3').read_text().splitlines()[-1]}")
+            elif (node := c.status()["log3"])["state"] != "serving":
+                wrong.append(f"log3 is {node['state']}: {node['problem']}")
     return wrong
 
 

@@ -1,0 +1,50 @@
+//! A vote or an open segment whose inode is damaged.
+
+use daybook_disk::Disk;
+use daybook_log::Trouble;
+
+use crate::cluster::Cluster;
+
+/// Spoils the last file whose name ends so, and returns that name.
+fn spoil(cluster: &mut Cluster, machine: usize, ending: &str, reboots: bool) -> String {
+    if reboots {
+        cluster.cut_power(machine)
+    } else {
+        cluster.kill(machine)
+    }
+    let disk = &cluster.machines[machine].disk;
+    let name = disk.list().unwrap().into_iter().rfind(|it| it.ends_with(ending)).unwrap();
+    disk.spoil_inode(&name).unwrap();
+    cluster.try_start(machine).unwrap();
+    name
+}
+
+#[test]
+fn the_file_is_set_aside_and_the_others_mend_the_replica() {
+    for seed in 0..24 {
+        let mut cluster = Cluster::running(3, seed);
+        cluster.write(100);
+        let (victim, ending) = (seed as usize % 3, ["vote", ".open"][seed as usize % 2]);
+        let name = spoil(&mut cluster, victim, ending, seed >= 12);
+        cluster.until("it counts again", 5000, Cluster::all_confirmed);
+        assert!(cluster.machines[victim].disk.list().unwrap().contains(&format!("{name}.aside")));
+        cluster.write(20);
+        cluster.heal_and_check();
+    }
+}
+
+#[test]
+fn nothing_is_set_aside_until_the_others_have_a_quorum() {
+    let mut cluster = Cluster::running(5, 1);
+    let [_, a, b, absent, _] = cluster.cast();
+    cluster.kill(absent);
+    let files = [a, b].map(|it| (it, spoil(&mut cluster, it, ".open", true)));
+    cluster.run(10_000);
+    for (machine, file) in files {
+        assert!(cluster.machines[machine].disk.list().unwrap().contains(&file));
+        assert_eq!(cluster.status(machine).troubles, [Trouble::Unopenable { file }]);
+    }
+    cluster.start(absent);
+    cluster.until("all count again", 5000, Cluster::all_confirmed);
+    cluster.heal_and_check();
+}
