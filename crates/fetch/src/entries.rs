@@ -169,11 +169,6 @@ impl EntryFetch {
         self.fetch.pass_over(source);
     }
 
-    /// As [`Fetch::allow_work`].
-    pub fn allow_work(&mut self, source: LogId, until: Time) {
-        self.fetch.allow_work(source, until);
-    }
-
     /// As [`Fetch::expect`].
     pub fn expect(&mut self, distance: Duration) {
         self.fetch.expect(distance);

@@ -1,6 +1,6 @@
 //! Choosing one source, and leaving it when its bytes stop.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,8 +14,11 @@ use crate::pings::Pings;
 use crate::stream::{Stream, closing};
 
 const MAX_PATIENCE: Duration = Duration::from_secs(10);
-/// Covers a few of TCP's retries on a full link, or making the largest parcel.
-const LONGEST_EXCUSE: Duration = Duration::from_secs(2);
+/// Leaving a source loses the part of a parcel that is in hand. So it may be silent for as long as that
+/// took, up to this, which covers a few of TCP's retries on a full link.
+const MAX_PATIENCE_FOR_PART: Duration = Duration::from_secs(2);
+/// Once a parcel has taken this long, the link may have no room to spare for pings.
+const SLOW_PARCEL: Duration = Duration::from_millis(500);
 /// A piece that others have overtaken by this long, beyond three round trips, is lost.
 const REORDERING: Duration = Duration::from_millis(50);
 /// A gap this long between calls is the receiver's own, and says nothing of the source.
@@ -64,7 +67,6 @@ pub struct Fetch<S, W> {
     /// source, since all may be distant.
     patience: Duration,
     least_patience: Duration,
-    busy_until: BTreeMap<S, Time>,
     resting_until: Time,
     advanced_at: Time,
     outbox: Vec<(S, Pull<W>)>,
@@ -86,7 +88,6 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             failed: BTreeSet::new(),
             patience,
             least_patience: patience,
-            busy_until: BTreeMap::new(),
             resting_until: Time::default(),
             advanced_at: Time::default(),
             outbox: Vec::new(),
@@ -101,11 +102,6 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
     /// Takes about the least round trip to the sources, so that a stream need not wait to measure it.
     pub fn expect(&mut self, distance: Duration) {
         self.distance = Some(distance);
-    }
-
-    /// That source has announced work on a large entry, whose parcel takes long to make.
-    pub fn allow_work(&mut self, source: S, until: Time) {
-        self.busy_until.insert(source, until);
     }
 
     /// Keeps a stream flowing, and starts one for `want()` if there is none. Call it after each
@@ -142,7 +138,7 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             self.pings.hurry();
             self.stream = Some(Stream::new(now, self.last_number, want()));
         }
-        if demand.sources.len() > 1 && self.pings.take_due(now) {
+        if demand.sources.len() > 1 && !self.is_crawling(now) && self.pings.take_due(now) {
             self.outbox.extend(demand.sources.iter().map(|&to| (to, closing(self.ping_number))));
         }
         if let (Some(source), Some(stream)) = (self.source, &mut self.stream) {
@@ -150,6 +146,11 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             self.outbox.extend(pull.map(|pull| (source, pull)));
         }
         Supply::Going
+    }
+
+    fn is_crawling(&self, now: Time) -> bool {
+        self.stream.as_ref().is_some_and(|it| it.partial_time() >= SLOW_PARCEL)
+            && self.silence(now) < SLOW_PARCEL
     }
 
     fn review(&mut self, now: Time, sources: &[S]) {
@@ -171,10 +172,8 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         // ones all come late, and this source's may be just behind another's.
         let lead = self.least_patience / 8;
         let is_outrun = sources.iter().any(|&other| self.pings.has_been_alive(now, other, lead));
-        let is_busy = self.busy_until.get(&source).is_some_and(|&until| now < until);
-        // Leaving loses the part of a parcel that is in hand, so it is worth as long a wait as that took.
-        let excused = if is_busy { LONGEST_EXCUSE } else { stream.partial_time() };
-        let may_leave = now.since(stream.fed_at) >= excused.min(LONGEST_EXCUSE)
+        let may_leave = now.since(stream.fed_at)
+            >= stream.partial_time().min(MAX_PATIENCE_FOR_PART)
             || planted("fetch-gives-up-by-time");
         // One that does not even say that it is reading gets less time.
         let is_silent =
@@ -217,10 +216,8 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             self.failed.remove(&from);
         }
         let stream = self.stream.as_mut().filter(|_| self.source == Some(from));
-        // On a slow link a ping's time is mostly queue, and would allow many seconds' bytes at once.
-        if let Some(stream) = stream
-            .as_ref()
-            .filter(|_| is_first && piece.stream == self.ping_number && self.distance.is_none())
+        if let Some(stream) =
+            stream.as_ref().filter(|_| is_first && piece.stream == self.ping_number)
         {
             self.budget.expect(now.since(stream.began));
         }
@@ -248,7 +245,11 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         let preferred = &sources[..sources.len().saturating_sub(1)];
         let Some(at) = preferred.iter().position(|&it| Some(it) == self.source) else { return };
         let mut others = preferred[at + 1..].iter().chain(&preferred[..at]);
-        if let Some(&next) = others.find(|&&it| self.pings.is_alive(now, it)) {
+        let is_live = |source: S| match self.stream.as_ref().filter(|_| self.is_crawling(now)) {
+            Some(stream) => self.pings.has_spoken_since(stream.began, source),
+            None => self.pings.is_alive(now, source),
+        };
+        if let Some(&next) = others.find(|&&it| is_live(it)) {
             self.stop();
             self.failed.remove(&next);
             (self.source, self.budget) = (Some(next), Budget::default());

@@ -145,7 +145,6 @@ impl Projection {
             }
             Input::LogBusy(log, limit) => {
                 shared.feed.lock().source.allow_silence(log, now + limit);
-                shared.catch_up.lock().allow_work(log, now + limit);
                 shared.desk.lock().heard_of_long_work(log);
             }
             Input::LogConnected(log) => shared.desk.lock().contacts().set_connected(log, true),

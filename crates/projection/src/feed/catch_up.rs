@@ -73,10 +73,6 @@ impl CatchUp {
         self.fetch.expect(distance);
     }
 
-    pub fn allow_work(&mut self, source: LogId, until: Time) {
-        self.fetch.allow_work(source, until);
-    }
-
     pub fn aim(&mut self, goal: Option<Goal>) {
         if goal.is_none() && self.goal.is_some() {
             self.fetch.finish();
