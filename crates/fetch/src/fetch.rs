@@ -14,11 +14,6 @@ use crate::pings::Pings;
 use crate::stream::{Stream, closing};
 
 const MAX_PATIENCE: Duration = Duration::from_secs(10);
-/// Leaving a source loses the part of a parcel that is in hand. So it may be silent for as long as that
-/// took, up to this, which covers a few of TCP's retries on a full link.
-const MAX_PATIENCE_FOR_PART: Duration = Duration::from_secs(2);
-/// Once a parcel has taken this long, the link may have no room to spare for pings.
-const SLOW_PARCEL: Duration = Duration::from_millis(500);
 /// A piece that others have overtaken by this long, beyond three round trips, is lost.
 const REORDERING: Duration = Duration::from_millis(50);
 /// A gap this long between calls is the receiver's own, and says nothing of the source.
@@ -138,7 +133,7 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             self.pings.hurry();
             self.stream = Some(Stream::new(now, self.last_number, want()));
         }
-        if demand.sources.len() > 1 && !self.is_crawling(now) && self.pings.take_due(now) {
+        if demand.sources.len() > 1 && self.pings.take_due(now) {
             self.outbox.extend(demand.sources.iter().map(|&to| (to, closing(self.ping_number))));
         }
         if let (Some(source), Some(stream)) = (self.source, &mut self.stream) {
@@ -146,11 +141,6 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             self.outbox.extend(pull.map(|pull| (source, pull)));
         }
         Supply::Going
-    }
-
-    fn is_crawling(&self, now: Time) -> bool {
-        self.stream.as_ref().is_some_and(|it| it.partial_time() >= SLOW_PARCEL)
-            && self.silence(now) < SLOW_PARCEL
     }
 
     fn review(&mut self, now: Time, sources: &[S]) {
@@ -172,16 +162,13 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         // ones all come late, and this source's may be just behind another's.
         let lead = self.least_patience / 8;
         let is_outrun = sources.iter().any(|&other| self.pings.has_been_alive(now, other, lead));
-        let may_leave = now.since(stream.fed_at)
-            >= stream.partial_time().min(MAX_PATIENCE_FOR_PART)
-            || planted("fetch-gives-up-by-time");
-        // One that does not even say that it is reading gets less time.
-        let is_silent =
-            waited(fed_at) >= self.patience || waited(stream.heard_at) >= self.least_patience * 2;
-        if may_leave && now.since(stream.heard_at) >= grace && !is_alive(&source) && is_outrun {
+        if now.since(stream.heard_at) >= grace && !is_alive(&source) && is_outrun {
             reached("fetch-source-left-for-a-live-one");
             self.pass_over(source);
-        } else if may_leave && is_silent {
+        } else if waited(fed_at) >= self.patience
+            // One that does not even say that it is reading gets less time.
+            || waited(stream.heard_at) >= self.least_patience * 2
+        {
             reached("fetch-source-fell-silent");
             if !is_absent || sources.last() == Some(&source) {
                 self.patience = MAX_PATIENCE.min(self.patience * 2);
@@ -245,11 +232,7 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         let preferred = &sources[..sources.len().saturating_sub(1)];
         let Some(at) = preferred.iter().position(|&it| Some(it) == self.source) else { return };
         let mut others = preferred[at + 1..].iter().chain(&preferred[..at]);
-        let is_live = |source: S| match self.stream.as_ref().filter(|_| self.is_crawling(now)) {
-            Some(stream) => self.pings.has_spoken_since(stream.began, source),
-            None => self.pings.is_alive(now, source),
-        };
-        if let Some(&next) = others.find(|&&it| is_live(it)) {
+        if let Some(&next) = others.find(|&&it| self.pings.is_alive(now, it)) {
             self.stop();
             self.failed.remove(&next);
             (self.source, self.budget) = (Some(next), Budget::default());

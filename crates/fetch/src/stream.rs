@@ -34,8 +34,6 @@ pub struct Stream<W> {
     /// Pieces that overtook others, by offset.
     early: BTreeMap<u64, Piece>,
     parcel: Vec<u8>,
-    /// When its first bytes came.
-    parcel_began: Time,
     /// Offsets that have not arrived, and when each was first allowed.
     allowed: VecDeque<(u64, Time)>,
     round: Round,
@@ -68,7 +66,6 @@ impl<W: Clone> Stream<W> {
             until: 0,
             early: BTreeMap::new(),
             parcel: Vec::new(),
-            parcel_began: now,
             allowed: VecDeque::new(),
             round: Round::default(),
             began: now,
@@ -81,11 +78,6 @@ impl<W: Clone> Stream<W> {
 
     pub fn partial_bytes(&self) -> usize {
         self.parcel.len()
-    }
-
-    /// How long it took to get the part of a parcel that is in hand.
-    pub fn partial_time(&self) -> Duration {
-        if self.parcel.is_empty() { Duration::ZERO } else { self.fed_at.since(self.parcel_began) }
     }
 
     /// Counts the source's silence from now.
@@ -142,9 +134,6 @@ impl<W: Clone> Stream<W> {
         }
         while let Some(piece) = self.early.remove(&self.received) {
             budget.hear_piece(now, piece.bytes.len());
-            if self.parcel.is_empty() {
-                self.parcel_began = now;
-            }
             self.parcel.extend_from_slice(&piece.bytes);
             self.received += piece.bytes.len() as u64;
             (self.fed_at, self.gap_since) = (now, None);

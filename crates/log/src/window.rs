@@ -70,20 +70,13 @@ impl Window {
 
     /// The next stretch up to `last`, if there is one in memory, and room for it.
     pub fn next(&mut self, core: &Core, last: Position, room_bytes: usize) -> Option<Stretch> {
-        self.peek(core, last, room_bytes).inspect(|stretch| self.note_sent(stretch))
-    }
-
-    /// The same, which counts as sent only after [`Window::note_sent`].
-    pub fn peek(&self, core: &Core, last: Position, room_bytes: usize) -> Option<Stretch> {
         if self.sent >= last || self.flight_bytes >= room_bytes {
             return None;
         }
-        core.storage.tail.next(self.sent, last, core.config.sizes.message_bytes)
-    }
-
-    pub fn note_sent(&mut self, stretch: &Stretch) {
+        let stretch = core.storage.tail.next(self.sent, last, core.config.sizes.message_bytes)?;
         self.sent = stretch.after.position;
         self.flights.push_back((self.sent, stretch.entries.len_bytes()));
         self.flight_bytes += stretch.entries.len_bytes();
+        Some(stretch)
     }
 }

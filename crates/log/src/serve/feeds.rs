@@ -1,7 +1,4 @@
 //! Streams of committed entries to projections.
-//!
-//! A large entry is never fed, but left for the projection to fetch. A message cannot be recalled, so
-//! each source that a projection tried on a slow link would queue another copy of it there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,14 +28,6 @@ struct Feed {
     told: Leadership,
     /// Whether the projection was last told to fetch.
     is_far: bool,
-    /// The stretch after this position has a large entry.
-    large_after: Option<Position>,
-}
-
-fn has_large_entry(core: &Core, stretch: &Stretch) -> bool {
-    let large_bytes = core.config.sizes.message_bytes / 2;
-    stretch.entries.len_bytes() > large_bytes
-        && stretch.entries.entries().flatten().any(|entry| entry.len() > large_bytes)
 }
 
 impl Feeds {
@@ -94,22 +83,7 @@ impl Feed {
         if leader.leader == Some(core.config.id) && core.config.replicas > 1 {
             room_bytes = room_bytes.min(near_bytes(core, self.round_trip));
         }
-        let is_far = self.window.is_far(core, room_bytes, self.round_trip)
-            || loop {
-                if self.large_after == Some(self.window.sent()) {
-                    break true;
-                }
-                match self.window.peek(core, commit.position, room_bytes) {
-                    Some(stretch) if has_large_entry(core, &stretch) => {
-                        (self.large_after, self.due) = (Some(self.window.sent()), core.now.time);
-                    }
-                    Some(stretch) => {
-                        self.window.note_sent(&stretch);
-                        self.send(core, client, stretch, commit.position, leader);
-                    }
-                    None => break false,
-                }
-            };
+        let is_far = self.window.is_far(core, room_bytes, self.round_trip);
         // A stalled follower is sent nothing new, so it should not look like a live source.
         let is_cut_off = core.storage.is_stalled() && leader.leader != Some(core.config.id);
         let is_due = |feed: &Self, core: &Core| {
@@ -125,6 +99,9 @@ impl Feed {
                 self.note_sent(core, leader, true);
             }
             return;
+        }
+        while let Some(stretch) = self.window.next(core, commit.position, room_bytes) {
+            self.send(core, client, stretch, commit.position, leader);
         }
         if is_due(self, core) {
             let is_ahead = self.window.sent() >= commit.position;

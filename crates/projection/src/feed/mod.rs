@@ -147,7 +147,6 @@ impl Feed {
             if let Some(distance) = distance {
                 catch_up.expect(distance);
             }
-            catch_up.note_applied(self.store(shared).view().tip().position);
             catch_up.aim(Some(Goal { last: commit, write_rate, sources }));
             catch_up.advance(shared.host.now(), effects);
         }
