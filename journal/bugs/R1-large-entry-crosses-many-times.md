@@ -12,6 +12,10 @@ This bug is still open. 0.4.0 has it too.
 The script allows 40 s. Bytes show only once a whole TLS record has come, which takes 0.3 s on that link, while a source gets 0.12 s. So five changes came before the rule took hold, and every replica had queued a copy.
 It was undone: it missed the bound, and a slow old source could have kept the projection with a dead one.
 
-**What is left.** Large entries could be fetched, or fed in pieces that `Unfollow` stops. The manual no longer claims a bound for this case.
+**Tried next.** A feed left each entry over 512 KiB to be fetched. In single runs of a debug build, 15 MB at 1 MB a second crossed 1.09 times in place of 2.04, and 60 MiB at 200 Mbit/s 1.06 times.
+It was undone too. The script's row had not arrived after 70 s, since the fetch still changed source and lost the part in hand. More patience and fewer pings did not cure that.
+And `slow_feed_keeps_projection` and `stays_with_slow_source` failed, probably since a fetch gives a slow source seconds where a feed gives it 120 ms.
+
+**What is left.** A large entry must resume by offset from any source, so that a change of source costs nothing. The manual no longer claims a bound for this case.
 
 **Test.** `availability/large_entry_crosses_many_times`, which needs root and `tc`.
