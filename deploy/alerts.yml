@@ -133,6 +133,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot read an archive back, so its disk fills"}
 
+      - alert: DaybookRestoreUnfinished
+        expr: daybook_log_needs_parent == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} still needs the old cluster's archive"}
+
       - alert: DaybookRowsUnchecked
         expr: daybook_comparison_unable == 1 or daybook_comparison_behind == 1 or daybook_comparison_disputed == 1
         for: 10m

@@ -19,7 +19,8 @@ use crate::objects::{if_there, list_parts};
 use crate::small::Small;
 use crate::stored::{Header, Stored};
 use crate::{
-    ArchiveError, Damage, End, Keyring, Objects, PART_BYTES, Part, Place, blocking, objects,
+    ArchiveError, Damage, End, Keyring, Objects, PART_BYTES, Part, Place, Settings, blocking,
+    objects,
 };
 
 /// In a restore, each takes about 150 MiB.
@@ -241,6 +242,26 @@ impl<O: Objects + Sync> Archive<O> {
         Ok(recent.insert(part).clone())
     }
 
+    /// Takes the signed word of the last part that ends by `position` for all before it, so that
+    /// reading can begin there. Small parts do not count, since they may be deleted.
+    pub fn skip_to(
+        &self,
+        position: Position,
+        keys: &PublicKeys,
+    ) -> Result<Option<Arc<Part>>, ArchiveError> {
+        let mut within = position.min(self.head.joined);
+        while within > Position::ORIGIN {
+            let part = self.holding(within)?;
+            if part.header.after.position <= position {
+                part.header.check_signature(keys)?;
+                *self.audited.lock() = End::trusting(&part.header);
+                return Ok(Some(part));
+            }
+            within = part.header.before.position;
+        }
+        Ok(None)
+    }
+
     /// Checks a part against those before it, if it is the next to be checked.
     fn admit(&self, part: &Part) -> Result<(), ArchiveError> {
         let mut audited = self.audited.lock();
@@ -384,6 +405,14 @@ impl<O: Objects + Sync> Archive<O> {
             part = self.load(part.header.after.position)?;
         }
         Ok(part)
+    }
+}
+
+impl Archive {
+    /// Where it is, with its keys wrapped for the holders of this public key.
+    pub fn settings_for(&self, holders: [u8; 32]) -> Result<Settings, ArchiveError> {
+        let places = vec![self.objects.full_name()?];
+        Ok(Settings::new(self.cluster(), places, &self.keys, (0, [holders])))
     }
 }
 

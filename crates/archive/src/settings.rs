@@ -16,7 +16,7 @@ const PURPOSE: &[u8] = b"daybook archive keys";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// They bind no other. A restore's genesis names a new cluster, and so ends archiving and trimming.
-    cluster: ClusterId,
+    pub(crate) cluster: ClusterId,
     /// Absolute folders and S3 URLs.
     pub places: Vec<String>,
     /// How much log replicas keep of what is archived, once they trim. That is never undone.

@@ -2,17 +2,19 @@
 //!
 //! The backup is read once. One log and one store are made from it, on many threads, and then copied.
 //! The store starts from a snapshot if there is one, and takes only the later entries.
+//! The log may then start at a floor, and leave the earlier entries unread in the archive.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use daybook_archive::snapshot::{Found, Namings};
+use daybook_archive::tail::Watch;
 use daybook_archive::{Archive, ArchiveError, Damage, Part, Place};
 use daybook_catalog::{ClusterKey, is_key_of_genesis, is_password_of_genesis};
 use daybook_cluster::{Ancestor, Config, Home, KeyFile, Layout, Peer, Settings};
 use daybook_disk::{Disk, RealDisk};
 use daybook_format::protocol::Stretch;
-use daybook_format::{ClusterId, Entry, Position, Time, Timestamp, Tip};
+use daybook_format::{ClusterId, Entry, Header, Position, Time, Timestamp, Tip};
 use daybook_log::{Genesis, LogBuilder, Sizes};
 use daybook_node::HeldHome;
 use daybook_proof::PublicKeys;
@@ -31,6 +33,8 @@ pub struct Restore {
     has_first_password: bool,
     /// Whether to make the store from the entries alone, and trust no snapshot.
     pub replays: bool,
+    /// Whether the log replicas leave the entries from before the snapshot in the archive.
+    pub leaves_log: bool,
     /// See [`Ancestor::keeps_authority`].
     pub keeps_authority: bool,
 }
@@ -46,6 +50,8 @@ pub struct Restored {
     pub decayed: Vec<String>,
     /// The position of the snapshot that the store started from.
     pub snapshot: Option<Position>,
+    /// The entries up to here were left in the archive.
+    pub floor: Position,
     /// Why newer ones were not used.
     pub doubts: Vec<String>,
 }
@@ -91,6 +97,7 @@ impl Restore {
             position,
             has_first_password,
             replays: false,
+            leaves_log: false,
             keeps_authority: false,
         })
     }
@@ -125,7 +132,7 @@ impl Restore {
         settings: Settings,
         progress: impl FnMut(Position),
     ) -> Result<Restored, BackupError> {
-        let (from, mut tip) = (self.archive.cluster(), Tip::ORIGIN);
+        let (from, mut floor, mut tip) = (self.archive.cluster(), Position::ORIGIN, Tip::ORIGIN);
         let folders = |logs: bool| {
             let nodes = layout.nodes().filter(move |(name, _)| name.is_log() == logs);
             nodes.map(|(name, _)| held.home.data_folder(name))
@@ -145,7 +152,7 @@ impl Restore {
                 start =
                     snapshot::install_newest(&self.archive, self.position, &store, &mut doubts)?;
             }
-            tip = self.make(log, genesis, (store, start), &namings, progress)?;
+            (floor, tip) = self.make(log, genesis, (store, start), &namings, progress)?;
             Ok::<_, BackupError>(copy::spread(&[&logs, &stores])?)
         };
         let old = Ancestor { home: &self.old_home, keeps_authority: self.keeps_authority };
@@ -154,10 +161,11 @@ impl Restore {
             doubts.extend(namings.check(start.map(|it| it.named)).err().map(|it| it.to_string()));
         }
         let snapshot = start.map(|it| it.named.tip.position);
-        Ok(Restored { config, from, tip, decayed: self.archive.decayed(), snapshot, doubts })
+        Ok(Restored { config, from, tip, decayed: self.archive.decayed(), snapshot, floor, doubts })
     }
 
-    /// Makes one replica's log and one projection's store, which has `start` already. Returns the last old entry's tip.
+    /// Makes one replica's log and one projection's store, which has `start` already. Returns the
+    /// log's floor, and the last old entry's tip.
     fn make(
         &self,
         log: Arc<dyn Disk>,
@@ -165,11 +173,25 @@ impl Restore {
         (store, start): (Arc<dyn Disk>, Option<Found>),
         namings: &Namings,
         mut progress: impl FnMut(Position),
-    ) -> Result<Tip, BackupError> {
+    ) -> Result<(Position, Tip), BackupError> {
         let loaded = start.map_or(Position::ORIGIN, |it| it.named.tip.position);
         let loader = Loader::new(store, Options::default())?;
         let mut builder = LogBuilder::new(log, Sizes::default())?;
         let (mut tip, started) = (Tip::ORIGIN, Instant::now());
+        if self.leaves_log
+            && let Some(part) = self.archive.skip_to(loaded, &self.keys)?
+        {
+            tip = part.header.after;
+            // Every log replica has this key, even one that joins later.
+            let holders = self.old_home.secret(Peer::Operator, KeyFile::Checkpoint)?.public_key();
+            let note = Watch::note_of_heir(
+                genesis.cluster,
+                tip.position,
+                self.archive.settings_for(holders.0)?,
+            );
+            builder.start_at(genesis.cluster, (tip, &header_at(&part, tip.position)), note)?;
+        }
+        let floor = tip.position;
         let prepare = |parts: &[Arc<Part>]| {
             parts.iter().try_for_each(|part| part.header.check_signature(&self.keys))?;
             if let Some(Found { named, naming }) = start
@@ -187,7 +209,7 @@ impl Restore {
             loader.merge(Time::default() + started.elapsed())?;
             Ok::<_, BackupError>((stretches, run))
         };
-        self.archive.for_each(Position::ORIGIN, self.position, prepare, |(stretches, run)| {
+        self.archive.for_each(floor, self.position, prepare, |(stretches, run)| {
             for stretch in stretches {
                 builder.append_checked(&stretch)?;
                 tip = stretch.after;
@@ -200,7 +222,7 @@ impl Restore {
             builder.date_genesis(time);
         }
         builder.finish(genesis)?;
-        Ok(tip)
+        Ok((floor, tip))
     }
 
     /// When the state that is restored stopped being true, if the backup can say. With that time
@@ -208,8 +230,7 @@ impl Restore {
     fn time_of_next(&self) -> Option<Timestamp> {
         let part = self.archive.holding(self.position.next()).ok()?;
         part.header.check_signature(&self.keys).ok()?;
-        let stretch = part.read(self.position, self.position.next());
-        let time = Entry::decode(stretch.entries.entries().next()?.ok()?).ok()?.header.time;
+        let time = header_at(&part, self.position.next()).time;
         // The restore may be meant to leave behind an entry that was dated in the future.
         Some(time).filter(|&time| time <= daybook_node::clock::now().wall)
     }
@@ -220,6 +241,12 @@ impl Restore {
         let first = after(part.header.before.position.max(start));
         std::iter::successors(first, |stretch| after(stretch.after.position)).collect()
     }
+}
+
+fn header_at(part: &Part, position: Position) -> Header {
+    let stretch = part.read(position.previous(), position);
+    let header = stretch.entries.entries().flatten().flat_map(Header::decode).next();
+    header.expect("a part's entries have been decoded").0
 }
 
 /// Refuses another `cluster.key`. Returns whether `admin.password` is the first entry's.

@@ -35,7 +35,7 @@ pub fn add_archives(
     let Some((cluster, floor)) = folder.trimmed() else { return Ok(()) };
     let shelves = Shelves::new(WithKeys(keys), cluster, None, 0);
     let mut watch = Watch::load(disk, cluster, Some(floor));
-    if let Some(settings) = &mut watch.settings {
+    for settings in watch.settings.iter_mut().chain(&mut watch.parent) {
         settings.places.extend(other.map(|path| path.display().to_string()));
     }
     shelves.follow(&watch);

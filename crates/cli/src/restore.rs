@@ -41,6 +41,10 @@ pub struct Args {
     /// Make the tables from the entries alone, and not from an archive's snapshot
     #[arg(long)]
     replay: bool,
+    /// Leave the entries from before the snapshot in the archive, unread. The new log replicas then
+    /// need that archive, until they trim to two of their own
+    #[arg(long, conflicts_with = "replay")]
+    leave_log: bool,
     /// Keep the certificate authority, so that clients keep their ca.crt. OLD needs keys/ca.crt.
     /// Clients then cannot tell the two clusters apart, so leave it out of a drill
     #[arg(long)]
@@ -69,6 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let restore = Restore::prepare(place, old, args.position.map(Position::new));
     let mut restore = restore.with_context(failed)?;
     (restore.replays, restore.keeps_authority) = (args.replay, args.keep_ca);
+    restore.leaves_log = args.leave_log;
     if !args.accept_other_config {
         restore.check_config()?;
     }
@@ -91,7 +96,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let replayed = if is_local { layout.projections.len() } else { 1 };
     let held = if is_local { held } else { held.with_bundles() };
     let home = &held.home;
-    let Restored { config, from, tip, decayed, snapshot, doubts } = restore
+    let Restored { config, from, tip, decayed, snapshot, floor, doubts } = restore
         .run(&held, (&layout, replayed), settings, |position| {
             if position < goal {
                 say!("restored up to position {position} of {goal}");
@@ -104,6 +109,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     doubts.iter().for_each(|doubt| remark!("warning: a snapshot could not be used: {doubt}"));
     if let Some(position) = snapshot {
         say!("started from the snapshot of position {position}");
+    }
+    if floor > Position::ORIGIN {
+        remark!(
+            "warning: the entries up to position {floor} stay in {}, unchecked. The new cluster needs it for as long as `daybook status` says",
+            args.from.display()
+        );
+    } else if args.leave_log {
+        say!("copied the whole log, since no snapshot follows a whole part");
     }
     say!("restored cluster {from} to position {goal}\n  chain hash  {}", tip.hash);
     say!("No history expires until a superuser calls daybook.set_retention again.");

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use daybook_disk::Disk;
 use daybook_format::protocol::Stretch;
 use daybook_format::{
@@ -38,7 +39,7 @@ fn any_log_file(disk: &dyn Disk) -> Result<Option<String>, LogError> {
     Ok(names.into_iter().find(|name| is_record(name) || Segment::from_name(name).is_some()))
 }
 
-/// Builds a restored cluster's log in an empty folder: old entries from position 1, then a genesis.
+/// Builds a restored cluster's log in an empty folder: old entries from position 1 or a floor, then a genesis.
 /// After an error, empty the folder and start again.
 #[derive(Debug)]
 pub struct LogBuilder {
@@ -59,6 +60,19 @@ impl LogBuilder {
         }
         let (summary, block) = (Summary::default(), BatchBuilder::default());
         Ok(Self { disk, sizes, summary, block, block_before: Tip::ORIGIN, draft: None })
+    }
+
+    /// Leaves the entries up to `tip`, whose header is `last`, to the archive that `note` names.
+    pub fn start_at(
+        &mut self,
+        cluster: ClusterId,
+        (tip, last): (Tip, &Header),
+        note: Bytes,
+    ) -> Result<(), LogError> {
+        assert_eq!(self.summary.tip, Tip::ORIGIN, "a floor comes before any entry");
+        self.summary = Summary { tip, term: last.term, time: last.time, ..Summary::default() };
+        self.block_before = tip;
+        Floor::new(cluster, self.summary.clone(), note).save(&*self.disk, &self.sizes)
     }
 
     /// Adds the next entries, and returns the tip after them.

@@ -54,6 +54,11 @@ pub(crate) fn render(node: &Node) -> String {
                 handle.trimming.report().problem.is_some(),
                 "Whether it is to trim, and cannot read an archive back.",
             );
+            page.flag(
+                "log_needs_parent",
+                handle.trimming.report().parent_archive.is_some(),
+                "Whether it needs the archive that its cluster was restored from.",
+            );
             witnesses::of_replica(&mut page, handle.ring_figures());
         }
         Role::Projection(handle) => {

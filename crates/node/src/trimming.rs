@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
 use crate::NodeError;
-use crate::archiver::signers;
 use crate::process::{Priority, spawn_worker};
 use crate::remote_log::RemoteLog;
 
@@ -34,13 +33,15 @@ pub struct TrimReport {
     pub floor_position: u64,
     /// `None` unless the cluster trims.
     pub keep_mib: Option<u64>,
+    /// The archive that the cluster was restored from, while it needs that.
+    pub parent_archive: Option<String>,
     /// Why it cannot trim, and may be unable to read old entries.
     pub problem: Option<String>,
 }
 
 pub(crate) struct Places {
-    /// Of this member's signing key.
-    seed: [u8; 32],
+    /// Of this member's signing key, and of the checkpoint key, for which a restore wraps.
+    seeds: [[u8; 32]; 2],
 }
 
 impl Access for Places {
@@ -51,7 +52,7 @@ impl Access for Places {
     }
 
     fn keys(&self, settings: &Settings) -> Option<Keyring> {
-        settings.keys_for(self.seed)
+        self.seeds.iter().find_map(|&seed| settings.keys_for(seed))
     }
 }
 
@@ -70,9 +71,10 @@ impl Trimming {
         membership: &Membership,
         disk: Arc<dyn Disk>,
     ) -> Result<Arc<Self>, NodeError> {
-        let seed = membership.home().secret(membership.me(), KeyFile::Signing)?.expose();
-        let (cluster, signers) = (membership.cluster(), Some(signers(membership)));
-        let shelves = Arc::new(Shelves::new(Places { seed }, cluster, signers, id.index()));
+        let seed = |file| membership.home().secret(membership.me(), file).map(|it| it.expose());
+        let places = Places { seeds: [seed(KeyFile::Signing)?, seed(KeyFile::Checkpoint)?] };
+        let key = Some(membership.first_config().checkpoint_key.0);
+        let shelves = Arc::new(Shelves::new(places, membership.cluster(), key, id.index()));
         let (trimmer, version) = (Trimmer::new(shelves.clone(), disk), membership.watch_version());
         let (standing, problem) = Default::default();
         Ok(Arc::new(Self { shelves, trimmer, version, standing, problem }))
@@ -134,6 +136,7 @@ impl Trimming {
         TrimReport {
             floor_position: self.floor().position.get(),
             keep_mib: self.trimmer.watch().trims_to().map(|bytes| bytes >> 20),
+            parent_archive: self.trimmer.watch().parent.and_then(|mut it| it.places.pop()),
             problem: self.problem.lock().clone(),
         }
     }

@@ -9,7 +9,7 @@ use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
 use daybook_format::{ClusterId, Position, Tip};
 use daybook_log::ArchivedLog;
-use daybook_proof::{Frontier, PublicKeys};
+use daybook_proof::{Frontier, Name, PublicKeys};
 use parking_lot::Mutex;
 
 use super::shelf::{Shelf, join};
@@ -22,7 +22,7 @@ const KEPT_PARTS: usize = 4;
 pub struct Shelves<A: Access> {
     access: A,
     pub(super) cluster: ClusterId,
-    signers: Option<PublicKeys>,
+    checkpoint_key: Option<[u8; 32]>,
     /// Which archive it asks first. Replicas differ in that, so one silent archive holds up only some.
     turn: usize,
     sources: Mutex<Vec<Arc<Source<A::Objects>>>>,
@@ -32,6 +32,8 @@ pub struct Shelves<A: Access> {
 
 struct Source<O> {
     url: String,
+    /// This one, or the one that it was restored from.
+    cluster: ClusterId,
     keys: Option<Keyring>,
     /// `Some` once its part at that floor has joined this replica's chain, and until it next fails.
     /// It is locked while a part is loaded, so that many readers of one part load it once.
@@ -40,32 +42,47 @@ struct Source<O> {
 }
 
 impl<A: Access> Shelves<A> {
-    /// Parts must be signed by `signers`, if they are given.
-    pub fn new(access: A, cluster: ClusterId, signers: Option<PublicKeys>, turn: usize) -> Self {
-        Self { access, cluster, signers, turn, sources: Mutex::default(), parts: Mutex::default() }
+    /// Parts must be signed by `checkpoint_key`, if it is given.
+    pub fn new(
+        access: A,
+        cluster: ClusterId,
+        checkpoint_key: Option<[u8; 32]>,
+        turn: usize,
+    ) -> Self {
+        Self {
+            access,
+            cluster,
+            checkpoint_key,
+            turn,
+            sources: Mutex::default(),
+            parts: Mutex::default(),
+        }
     }
 
     /// Reads its archives from now on.
     pub fn follow(&self, watch: &Watch) {
-        let Some(settings) = &watch.settings else { return };
-        let keys = self.access.keys(settings);
-        let source = |url: &String| {
-            let (url, keys, shelf) = (url.clone(), keys.clone(), Mutex::new(None));
-            Arc::new(Source { url, keys, shelf, has_failed: AtomicBool::new(false) })
-        };
-        let mut sources: Vec<_> = settings.places.iter().map(source).collect();
-        sources.rotate_left(self.turn.checked_rem(settings.places.len()).unwrap_or(0));
+        let mut sources = Vec::new();
+        for settings in watch.parent.iter().chain(&watch.settings) {
+            let (cluster, keys) = (settings.cluster, self.access.keys(settings));
+            sources.extend(settings.places.iter().map(|url| {
+                let (url, keys, shelf) = (url.clone(), keys.clone(), Mutex::new(None));
+                Arc::new(Source { url, cluster, keys, shelf, has_failed: AtomicBool::new(false) })
+            }));
+        }
+        // Its own archives may still be filling from the parent's, so that stays first.
+        let turn = self.turn.checked_rem(sources.len()).filter(|_| watch.parent.is_none());
+        sources.rotate_left(turn.unwrap_or(0));
         *self.sources.lock() = sources;
     }
 
-    /// Opens each archive that `is_meant` anew, and stops at the first with which `check` finds fault.
+    /// Opens anew each of its own archives that `is_meant`, and stops at the first with which `check` finds fault.
     pub(super) fn check_each(
         &self,
         is_meant: impl Fn(&String) -> bool,
         mut check: impl FnMut(&Shelf<A::Objects>) -> Result<(), ArchiveError>,
     ) -> Result<(), TrimError> {
         let sources = self.sources.lock().clone();
-        let mut meant = sources.iter().filter(|it| is_meant(&it.url));
+        let mut meant = sources.iter().filter(|it| it.cluster == self.cluster && is_meant(&it.url));
         meant.try_for_each(|it| {
             let outcome = check(&self.open(it)?).map_err(TrimError::at(&it.url));
             outcome.inspect_err(|_| it.has_failed.store(true, Relaxed))
@@ -75,7 +92,12 @@ impl<A: Access> Shelves<A> {
     fn open(&self, source: &Source<A::Objects>) -> Result<Shelf<A::Objects>, TrimError> {
         let keys = source.keys.clone().ok_or(TrimError::NoKey)?;
         let objects = self.access.open(&source.url).map_err(TrimError::at(&source.url))?;
-        Ok(Shelf { objects, cluster: self.cluster, keys, signers: self.signers.clone() })
+        let signers = self.checkpoint_key.map(|key| {
+            let mut signers = PublicKeys::default();
+            signers.add(Name::of_log(source.cluster), key);
+            signers
+        });
+        Ok(Shelf { objects, cluster: source.cluster, keys, signers })
     }
 
     /// What a part has beyond the floor was joined to nothing, so a higher floor cannot use it.

@@ -86,7 +86,8 @@ impl<A: Access> Trimmer<A> {
         while outcome.is_ok() && watch.searched < last && bytes < SEARCH_BYTES {
             outcome = watch.search(log, last).map(|more| bytes += more);
         }
-        let is_news = self.watch.lock().settings != watch.settings;
+        let known = self.watch();
+        let is_news = (&known.settings, &known.parent) != (&watch.settings, &watch.parent);
         if is_news {
             self.shelves.follow(&watch);
         }
@@ -168,7 +169,11 @@ impl<A: Access> Trimmer<A> {
             true => Position::UNCOMMITTED,
             false => self.joined(log, floor)?,
         };
-        let surplus = Surplus::find(&*self.disk, self.shelves.cluster, floor, keep_bytes)?;
+        // Its own archives take the parent's place only once they have given all of that back.
+        let surplus = match watch.parent {
+            Some(_) => Some(Surplus { after: Position::ORIGIN, tip: floor }),
+            None => Surplus::find(&*self.disk, self.shelves.cluster, floor, keep_bytes)?,
+        };
         let Some(surplus) = surplus.filter(|it| it.tip.position <= joined.min(watch.searched))
         else {
             return Ok(None);
@@ -185,6 +190,6 @@ impl<A: Access> Trimmer<A> {
             },
         )?;
         self.save();
-        Ok(Some(Trim { surplus, note: watch.note() }))
+        Ok(Some(Trim { surplus, note: Watch { parent: None, ..watch }.note() }))
     }
 }

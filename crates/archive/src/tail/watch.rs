@@ -16,11 +16,13 @@ const VERSION: u8 = 1;
 /// never had the entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Watch {
-    cluster: ClusterId,
+    pub(super) cluster: ClusterId,
     /// Every entry up to here has been searched.
     pub searched: Position,
     /// Those in force at that position.
     pub settings: Option<Settings>,
+    /// The archive of the cluster that this one was restored from, while the floor rests on it.
+    pub parent: Option<Settings>,
 }
 
 impl Watch {
@@ -28,10 +30,15 @@ impl Watch {
 
     /// The further of what the file and the floor say.
     pub fn load(disk: &dyn Disk, cluster: ClusterId, floor: Option<&Floor>) -> Self {
-        let mut watch = Self { cluster, searched: Position::ORIGIN, settings: None };
+        let mut watch = Self { cluster, searched: Position::ORIGIN, settings: None, parent: None };
         watch.catch_up(&disk.read(Self::FILE).ok().flatten().unwrap_or_default());
         floor.into_iter().for_each(|floor| watch.catch_up(&floor.note));
         watch
+    }
+
+    /// The note for a restored cluster's first floor, which is at `floor`.
+    pub fn note_of_heir(cluster: ClusterId, floor: Position, parent: Settings) -> Bytes {
+        Self { cluster, searched: floor, settings: None, parent: Some(parent) }.note()
     }
 
     /// How much log replicas keep, if they are to trim.
@@ -39,16 +46,18 @@ impl Watch {
         self.settings.as_ref()?.trims_to()
     }
 
-    /// Becomes what `note` says, if that is sound, this cluster's and further.
+    /// Becomes what `note` says, if that is sound, this cluster's and further. Only a floor's note
+    /// can end the need for a parent, so that is taken from it in any case.
     pub(super) fn catch_up(&mut self, note: &[u8]) {
         let decode = || {
             let (content, checksum) = note.split_last_chunk()?;
             (xxh3_64(content).to_le_bytes() == *checksum).then_some(())?;
             postcard::from_bytes::<Self>(content.strip_prefix(&[VERSION])?).ok()
         };
-        let is_further = |it: &Self| it.cluster == self.cluster && it.searched > self.searched;
-        if let Some(further) = decode().filter(is_further) {
-            *self = further;
+        match decode().filter(|noted| noted.cluster == self.cluster) {
+            Some(noted) if noted.searched > self.searched => *self = noted,
+            Some(noted) => self.parent = noted.parent,
+            None => {}
         }
     }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use daybook_node::report::NodeState;
 
-use crate::archives::{await_advice, await_archived, keep_keys, status};
+use crate::archives::{await_advice, await_archived, files, keep_keys, status};
 use crate::backups::answers_at;
 use crate::harness::{Cluster, Ledger, Signal, until};
 
@@ -216,4 +216,67 @@ async fn a_lost_floor_is_damage_that_mends_itself() {
     cluster.start("log1");
     cluster.await_state("log1", NodeState::Serving).await;
     await_floors(&cluster, &["log1"], before).await;
+}
+
+#[tokio::test]
+async fn a_restore_may_leave_the_log_in_the_archive_until_it_has_two_of_its_own() {
+    let mut cluster = begin(1, 2).await;
+    let ledger = Ledger::start(&cluster, &["proj1"]).await;
+    ledger.await_progress().await;
+    let record = ledger.stop().await;
+    let early = cluster.survey().await.commit_position().unwrap();
+    let answers = answers_at(&cluster, "proj1", early).await;
+    // Each new start of archiving ends a part.
+    for _ in 0..4 {
+        cluster.run("archive stop").await;
+        cluster.run("archive set one").await;
+        await_archived(&cluster).await;
+    }
+    cluster.run("archive snapshot").await;
+    keep_keys(&cluster, "old");
+    cluster.kill_everything().await;
+    fs::remove_dir_all(cluster.dir()).unwrap();
+
+    // It does not read the second part.
+    let saved = files(&cluster.scratch().join("one"));
+    let mut parts = saved.iter().filter(|(path, _)| path.to_string_lossy().contains("/part-"));
+    let (second, bytes) = parts.nth(1).unwrap();
+    fs::remove_file(second).unwrap();
+    let restore = format!(
+        "restore --from one --keys old --dir daybook-data --logs 3 --projections 1 --base-port {}",
+        cluster.base_port
+    );
+    cluster.expect_refusal(&restore, "is missing").await;
+    cluster.run(&format!("{restore} --leave-log")).await;
+    cluster.start_up("").await;
+    record.check(&cluster).await;
+    let (client, sql) = (cluster.connect("proj1").await, "SELECT count(*) FROM daybook.log");
+    assert_eq!(daybook_client::run(&client, sql).await.unwrap_err().code(), Some("YD003"));
+    fs::write(second, bytes).unwrap();
+
+    for name in LOGS {
+        come_back_empty(&mut cluster, &[name]).await;
+        assert!(!has_first_entry(&cluster, name));
+    }
+    assert!(answers_at(&cluster, "proj1", early).await == answers);
+    cluster.signal("log1", Signal::TERM).await;
+    cluster.run("verify --data daybook-data/log1 --keys old").await;
+    cluster.start("log1");
+    let filled = fill(&cluster, 1).await;
+    fill(&cluster, 7).await;
+    cluster.run("archive set two three").await;
+    await_archived(&cluster).await;
+    await_advice(&cluster, "depend on the old cluster's archive").await;
+    keep_keys(&cluster, "safe");
+    cluster.run(TRIM).await;
+    await_floors(&cluster, &LOGS, filled).await;
+    until("no advice", async || status(&cluster).await["advice"][0].is_null().then_some(())).await;
+    assert!(files(&cluster.scratch().join("one")) == saved, "it wrote to its parent's archive");
+
+    fs::remove_dir_all(cluster.scratch().join("one")).unwrap();
+    for name in ["log1", "log2", "log3", "proj1"] {
+        come_back_empty(&mut cluster, &[name]).await;
+    }
+    assert!(answers_at(&cluster, "proj1", early).await == answers);
+    assert_eq!(cluster.counter("log1", "daybook_log_needs_parent").await, 0);
 }

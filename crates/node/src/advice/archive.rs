@@ -3,7 +3,7 @@
 use super::{Advice, advice, list};
 use crate::Survey;
 use crate::archiver::state::ArchiveState;
-use crate::report::Report;
+use crate::report::{Report, TrimReport};
 
 const LAGGING_MS: u64 = 30_000;
 
@@ -14,7 +14,20 @@ pub fn archives(survey: &Survey) -> Vec<Advice> {
         .flat_map(|archive| [damage(archive), hold_up(archive), no_snapshot(archive)])
         .flatten()
         .chain(survey.nodes.iter().filter_map(untrimmed))
+        .chain(survey.nodes.iter().find_map(dependent))
         .collect()
+}
+
+fn dependent(node: &Report) -> Option<Advice> {
+    let TrimReport { floor_position, parent_archive, .. } = &node.log()?.trim;
+    Some(advice(
+        format!(
+            "The entries up to position {floor_position} depend on the old cluster's archive {}.",
+            parent_archive.as_ref()?
+        ),
+        "Keep it where every log replica can read it. Run `daybook archive set` with two new places, \
+         and then `daybook archive trim`. This ends once each replica has read those back.",
+    ))
 }
 
 fn untrimmed(node: &Report) -> Option<Advice> {

@@ -20,7 +20,6 @@ pub use settings::{Change, wrapped_for};
 pub(crate) use settings::{read_fresh, store};
 use state::{ArchiveReport, Gauges};
 use workers::Surroundings;
-pub(crate) use workers::signers;
 
 use crate::NodeError;
 

@@ -39,7 +39,7 @@ pub struct Surroundings {
 }
 
 /// The key that signs this cluster's checkpoints.
-pub fn signers(membership: &Membership) -> PublicKeys {
+fn signers(membership: &Membership) -> PublicKeys {
     let mut signers = PublicKeys::default();
     signers.add(Name::of_log(membership.cluster()), membership.first_config().checkpoint_key.0);
     signers

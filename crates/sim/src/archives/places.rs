@@ -41,7 +41,7 @@ pub fn keys() -> Keyring {
     Keyring::of_backups([7; 32])
 }
 
-fn note_key() -> NoteKey {
+pub fn note_key() -> NoteKey {
     NoteKey::new(Name::of_log(CLUSTER), [7; 32])
 }
 

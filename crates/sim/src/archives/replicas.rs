@@ -14,7 +14,7 @@ use daybook_log::{ArchivedLog, Input, Job, Lane};
 use rand::Rng;
 
 use super::faults::Outage;
-use super::places::{keys, signers};
+use super::places::{keys, note_key};
 use crate::faults::FaultKind;
 use crate::profile::up_to;
 use crate::trees::OwnLog;
@@ -115,7 +115,7 @@ impl World {
         let sites = self.archives.as_ref()?.sites.iter();
         let links =
             Links(sites.map(|it| Link(it.bucket.link(false, true), it.outage.clone())).collect());
-        let shelves = Arc::new(Shelves::new(links, CLUSTER, Some(signers()), index));
+        let shelves = Arc::new(Shelves::new(links, CLUSTER, Some(note_key().public_key()), index));
         let log = &mut self.logs[index];
         let trimmer = Trimmer::new(shelves.clone(), Arc::new(log.machine.disk.clone()));
         log.trim = Some(TrimNode { shelves: shelves.clone(), trimmer, floors: None });

@@ -18,6 +18,7 @@ pub const FILES: [&str; 2] = ["floor", "floor-copy"];
 /// All that a replica keeps of the entries that it leaves to the archives. They are committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Floor {
+    pub(super) cluster: ClusterId,
     summary: Summary,
     /// The summary's, which it does not encode.
     geneses: Vec<Position>,
@@ -26,8 +27,8 @@ pub struct Floor {
 }
 
 impl Floor {
-    pub(super) fn new(mut summary: Summary, note: Bytes) -> Self {
-        Self { geneses: std::mem::take(&mut summary.incarnations.geneses), summary, note }
+    pub(crate) fn new(cluster: ClusterId, mut summary: Summary, note: Bytes) -> Self {
+        Self { cluster, geneses: std::mem::take(&mut summary.incarnations.geneses), summary, note }
     }
 
     pub fn tip(&self) -> Tip {
@@ -38,11 +39,6 @@ impl Floor {
         let mut summary = self.summary.clone();
         summary.incarnations.geneses.clone_from(&self.geneses);
         summary
-    }
-
-    /// A floor is never below its cluster's genesis.
-    pub(super) fn is_of(&self, cluster: ClusterId) -> bool {
-        self.summary().incarnations.founded_at(cluster).is_some()
     }
 
     /// The higher intact copy. Another cluster's is none, so what lies below it counts as lost.
@@ -56,7 +52,7 @@ impl Floor {
             let size = file.size().map_err(LogError::io("read", name))?;
             copies.extend(record::decode(&read_span(&*file, name, 0..size)?, name)?);
         }
-        copies.retain(|floor| cluster.is_none_or(|id| floor.is_of(id)));
+        copies.retain(|floor| cluster.is_none_or(|id| floor.cluster == id));
         Ok(copies.into_iter().max_by_key(|floor| floor.tip().position))
     }
 

@@ -37,10 +37,14 @@ impl Storage {
         if self.raising.is_some() {
             return;
         }
+        let cluster = self.config.cluster;
         let newest = self.catalog.find(tip.position).filter(|it| it.is_sealed());
         self.raising = match self.floor().filter(|floor| floor.tip() == tip) {
-            Some(floor) => Some(Raising::Sweep { after, floor: floor.clone() }),
-            None => newest.map(|newest| Raising::Trim { after, newest, tip, note }),
+            Some(floor) => Some(Raising::Sweep {
+                after,
+                floor: Arc::new(Floor::new(cluster, floor.summary(), note)),
+            }),
+            None => newest.map(|newest| Raising::Trim { cluster, after, newest, tip, note }),
         };
     }
 
@@ -49,7 +53,7 @@ impl Storage {
         let tip = floor.tip();
         if tip.position <= self.commit
             || self.raising.is_some()
-            || !floor.is_of(self.config.cluster)
+            || floor.cluster != self.config.cluster
         {
             return;
         }

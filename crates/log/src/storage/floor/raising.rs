@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use daybook_disk::Disk;
-use daybook_format::{Position, Tip};
+use daybook_format::{ClusterId, Position, Tip};
 
 use super::Floor;
 use crate::storage::sealed;
@@ -14,7 +14,7 @@ use crate::{LogError, Sizes};
 #[derive(Clone, Debug)]
 pub enum Raising {
     /// The archives have been seen to hold `after + 1..=tip`, and `newest` should end there.
-    Trim { after: Position, newest: Segment, tip: Tip, note: Bytes },
+    Trim { cluster: ClusterId, after: Position, newest: Segment, tip: Tip, note: Bytes },
     /// The same, up to the floor as it is.
     Sweep { after: Position, floor: Arc<Floor> },
     /// The leader's, which this log does not lead to.
@@ -34,10 +34,10 @@ impl Raising {
         let (position, files) = (self.position(), Segment::list(disk)?);
         let (after, floor) = match self {
             Self::Sweep { after, floor } => (after, floor),
-            Self::Trim { after, newest, tip, note } => {
+            Self::Trim { cluster, after, newest, tip, note } => {
                 let summary = sealed::read_summary(disk, &newest).ok().flatten();
                 let Some(summary) = summary.filter(|it| it.tip == tip) else { return Ok(None) };
-                (after, Arc::new(Floor::new(summary, note)))
+                (after, Arc::new(Floor::new(cluster, summary, note)))
             }
             Self::Install(floor) => {
                 // These can never commit, and would pass for what follows the floor. The newest
