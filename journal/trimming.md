@@ -54,6 +54,22 @@ One run of a debug build, on a machine at a load near 80, so they show only prop
 | A full backup | 39 s | 52 s |
 | Three empty projections replay at once | 12 s | 61 s |
 
+## A restore that leaves the log
+
+The new cluster's replicas start with a floor, whose note names the old archive. Everything else is the same code: the new archives fill through the replicas, and the first trim reads them back from position 1 and drops the old one from the note.
+
+It is a flag. As the default it would leave a restored cluster resting on one unread archive, which its operator may think is now spare.
+Copying the history to the replicas' disks in the background would end that without two new archives, but needs a floor that can fall, and the room that trimming saves.
+
+Four runs of a debug build at a load above 90, with a snapshot of about 125 MB and parts of 100 MB. That is too small to show how either grows.
+
+| | Seconds |
+|---|--:|
+| A plain, synced copy of the store | 0.14 to 0.32 |
+| `restore --leave-log`, three replicas | 0.5 to 1.3 |
+| `up` after that, until it is ready | 0.4 to 1.0 |
+| `restore` with the whole log | 1.1 to 3.3 |
+
 ## Left
 
 - An old entry costs its whole part, and nothing is read ahead. That probably explains the replay, which I did not profile.
