@@ -83,3 +83,13 @@ Three reports that 0.4.0 answered were refused. Each joins to a table of long te
 - `count(DISTINCT)` and `ORDER BY ... LIMIT` counted a shared text once a row in what they were about to take, spilled with no need, and then wrote every row.
   Now duplicates are thrown out before a write, and a trim asks only for what it copies (`repeated_texts_fill_spill_disk`).
 - A window's partition was read back whole, with a copy of the text in each row. It is now read from disk a page at a time (`whole_window_outgrows_memory`, `spilled_partition_outgrows_memory`).
+
+Two joins were refused for want of disk that they did not need.
+
+- Each outer row carried the places of all its key's blocks, so three keys in 32 MB passed 500 MiB. It now carries two: the first block, which settles most
+  of an `EXISTS`, and a list of the rest (`common_join_key_fills_spill_disk`).
+- Any table over 64 KiB could spill while other statements held two thirds of the memory, and took every outer row with it. A step that spills holds 1/64 of its
+  statement's memory anyway, so a smaller table now stays (`small_join_spills_beside_reports`).
+
+A `LIMIT` above a join on disk stays open (`limit_waits_for_spilled_join`). Taking outer rows in batches as large as the inner side would mend it, and bound the disk too,
+but a stream must know its parts when it opens.

@@ -13,8 +13,11 @@ use crate::plan::JoinStep;
 use crate::scratch::Block;
 use crate::tree::JoinKind;
 
-/// The first byte of packed matches. Rows follow, or where their blocks are, or nothing.
+// The first byte of packed matches. Each outer row has a copy of them, so no kind may grow with the
+// number of rows.
+/// The rows follow.
 const COPIED: u8 = 0;
+/// The place of their first block follows. If they have more, so does that of a list of the rest.
 const SHARED: u8 = 1;
 const EVERY_ROW: u8 = 2;
 
@@ -31,6 +34,8 @@ pub(super) struct Matches<'m, 'a> {
     /// Whether any one row settles the matter.
     wants_one: bool,
     rows: Vec<u8>,
+    /// The places of the blocks after the first.
+    later_blocks: Vec<u8>,
     packed: Vec<u8>,
 }
 
@@ -41,12 +46,13 @@ impl<'m, 'a> Matches<'m, 'a> {
     pub fn new(join: &JoinStep, shared: &'m Spill<'a>, env: &Env) -> Self {
         let only_tests = matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
         let wants_one = only_tests && join.conditions.is_empty();
-        let (rows, packed) = Default::default();
-        Self { shared, block_bytes: block_bytes(env), wants_one, rows, packed }
+        let (rows, later_blocks, packed) = Default::default();
+        Self { shared, block_bytes: block_bytes(env), wants_one, rows, later_blocks, packed }
     }
 
     pub fn clear(&mut self) {
         self.rows.clear();
+        self.later_blocks.clear();
         self.packed.clear();
         self.packed.push(COPIED);
     }
@@ -61,8 +67,9 @@ impl<'m, 'a> Matches<'m, 'a> {
     }
 
     fn write(&mut self) -> Result<()> {
-        self.packed[0] = SHARED;
-        self.packed.extend(self.shared.file()?.append(&mut self.rows)?.to_bytes());
+        let is_first = std::mem::replace(&mut self.packed[0], SHARED) == COPIED;
+        let places = if is_first { &mut self.packed } else { &mut self.later_blocks };
+        places.extend(self.shared.file()?.append(&mut self.rows)?.to_bytes());
         Ok(())
     }
 
@@ -72,6 +79,9 @@ impl<'m, 'a> Matches<'m, 'a> {
             self.packed.append(&mut self.rows);
         } else if !self.rows.is_empty() {
             self.write()?;
+        }
+        if !self.later_blocks.is_empty() {
+            self.packed.extend(self.shared.file()?.append(&mut self.later_blocks)?.to_bytes());
         }
         Ok(&self.packed)
     }
@@ -146,10 +156,17 @@ impl<'a> Candidates<'a> {
         let mut failed = &self.failed[..];
         match matches.split_first().expect("matches start with their kind") {
             (&COPIED, rows) => self.offer_rows(rows, &mut failed, row, found)?,
-            (&SHARED, blocks) => {
-                for block in blocks.as_chunks().0 {
-                    self.shared.file()?.read(Block::from_bytes(*block), buffer)?;
-                    self.offer_rows(buffer, &mut failed, row, found)?;
+            (&SHARED, places) => {
+                let (file, (places, _)) = (self.shared.file()?, places.as_chunks());
+                let mut offer_block = |place: &_| {
+                    file.read(Block::from_bytes(*place), buffer)?;
+                    self.offer_rows(buffer, &mut failed, row, found)
+                };
+                offer_block(&places[0])?;
+                if let Some(list) = places.get(1) {
+                    let mut later = Vec::new();
+                    file.read(Block::from_bytes(*list), &mut later)?;
+                    later.as_chunks().0.iter().try_for_each(offer_block)?;
                 }
             }
             _ => return self.offer_all(row, found),

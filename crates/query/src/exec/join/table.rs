@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_value::{Result, Value};
 use hashbrown::HashTable;
@@ -11,7 +13,7 @@ use super::keys::{Keys, hash_keys, put_keys};
 use crate::env::Mode;
 use crate::exec::pile::Pile;
 use crate::exec::records::{Entry, Records, values_in};
-use crate::exec::spill::{Pace, Spill};
+use crate::exec::spill::{LOOK_BYTES, Pace, Spill, least_bytes};
 use crate::exec::{Row, Stream, parallel};
 use crate::plan::JoinStep;
 use crate::{Env, Expr};
@@ -49,6 +51,33 @@ impl Numbering {
 
     pub fn part_of(number: u64) -> usize {
         (number >> Self::PART_SHIFT) as usize
+    }
+}
+
+/// Whether an inner side may go to disk. That sends every outer row there too, however many.
+struct Threshold {
+    least_bytes: usize,
+    /// What the threads have packed, until that is as much.
+    bytes: AtomicUsize,
+}
+
+impl Threshold {
+    fn new(env: &Env) -> Self {
+        // A join on disk makes all its outer rows first, which would change what they draw.
+        let least_bytes = if env.mode == Mode::Serial { usize::MAX } else { least_bytes(env) };
+        Self { least_bytes, bytes: AtomicUsize::new(0) }
+    }
+
+    /// For a thread that holds `bytes`, of which `counted` are known here.
+    #[inline]
+    fn is_reached(&self, bytes: usize, counted: &mut usize) -> bool {
+        if self.bytes.load(Relaxed) >= self.least_bytes {
+            return true;
+        }
+        if bytes >= *counted + LOOK_BYTES {
+            self.bytes.fetch_add(bytes - std::mem::replace(counted, bytes), Relaxed);
+        }
+        false
     }
 }
 
@@ -90,15 +119,17 @@ impl Table {
         row: &Row,
         env: &'a Env,
     ) -> Result<Inner<'a>> {
-        // A join on disk makes all its outer rows first, which would change what they draw.
-        let (spill, may_spill) = (Spill::new(env), env.mode != Mode::Serial);
+        let (spill, threshold) = (Spill::new(env), Threshold::new(env));
         let write = |mut records: Records| {
             records.restore_heads();
             spill.write(records, inner_width(join))
         };
-        let start = <(Records, Vec<u8>, Numbering, Pace)>::default;
-        let threads =
-            inner.fold(row, env, start, |(records, key, numbering, pace), part, row| {
+        let start = <(Records, Vec<u8>, Numbering, Pace, usize)>::default;
+        let threads = inner.fold(
+            row,
+            env,
+            start,
+            |(records, key, numbering, pace, counted), part, row| {
                 let mut values = Keys::new();
                 let head = match (hash_keys(&mut values, keys, row, env), join.guards.is_empty()) {
                     (Ok(Some(hash)), _) => [hash, 0],
@@ -116,14 +147,17 @@ impl Table {
                         [Value::Int(numbering.next(part) as i64), Value::Bool(head == FAILED_KEY)];
                     records.push(head, part, key, key.len(), carried.chain(&more))?;
                 }
-                match may_spill && spill.is_due(records.held_bytes(), pace) {
+                let bytes = records.held_bytes();
+                match threshold.is_reached(bytes, counted) && spill.is_due(bytes, pace) {
                     true => write(std::mem::take(records)),
                     false => Ok(()),
                 }
-            })?;
+            },
+        )?;
         drop(inner);
         let pile = Pile(threads.into_iter().map(|thread| thread.0).collect());
-        let bytes = pile.0.iter().map(Records::held_bytes).sum();
+        let bytes: usize = pile.0.iter().map(Records::held_bytes).sum();
+        let may_spill = spill.has_begun() || bytes >= threshold.least_bytes;
         if may_spill && spill.takes_the_rest(bytes, pile.len() * SHARD_BYTES_PER_ROW) {
             parallel::map(pile.0, true, env, write)?;
             return Ok(Inner::Spilled(spill));

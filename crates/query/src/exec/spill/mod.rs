@@ -29,12 +29,23 @@ use crate::{Context, Env};
 const MOST_RUN_ROWS: usize = 1 << 20;
 
 /// A thread asks whether memory is short each time that it has packed this much more.
-const LOOK_BYTES: usize = 64 << 10;
+pub(super) const LOOK_BYTES: usize = 64 << 10;
+
+/// However short memory is, a thread writes no less than one in this many of its share.
+const LEAST_OF_SHARE: usize = 16;
 
 /// What one thread of a step that spills may hold: a quarter of the statement's memory in all.
 pub(super) fn share_bytes(env: &Env) -> usize {
     let limits = &env.context.limits;
     limits.spill_above_bytes.unwrap_or(limits.memory_bytes / 4 / env.cores())
+}
+
+/// What a step's threads hold together even when it spills.
+pub(super) fn least_bytes(env: &Env) -> usize {
+    match env.context.limits.spill_above_bytes {
+        Some(_) => 0,
+        None => share_bytes(env) / LEAST_OF_SHARE * env.cores(),
+    }
 }
 
 /// Small enough that a share holds one each from hundreds of runs.
@@ -89,7 +100,7 @@ impl<'a> Spill<'a> {
         let keeps_to_share = self.has_begun() || context.limits.spill_above_bytes.is_some();
         context.scratch.is_some()
             && (keeps_to_share && bytes >= share
-                || bytes >= share / 16 && self.is_pressed(more_bytes))
+                || bytes >= share / LEAST_OF_SHARE && self.is_pressed(more_bytes))
     }
 
     /// A disk with less room than the statement has memory could fail one that would have fitted.
