@@ -12,11 +12,14 @@ mod live;
 mod restore;
 mod saved;
 mod snapshot;
+mod trimmed;
+mod trimming;
 
-pub use archiving::{Archiving, Stopped};
+pub use archiving::{Archiving, Chosen, Stopped};
 pub use back_up::{Added, Source, back_up};
 pub use error::BackupError;
 pub use keys::operators_keys;
 pub use live::LiveLog;
 pub use restore::{Restore, Restored};
 pub use saved::Saved;
+pub use trimmed::add_archives;

@@ -74,8 +74,20 @@ pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
         unfinished_at: None,
         covers_past: true,
         resumed: 0,
+        notes: table.key_notes.clone(),
     });
     key.map(Cow::Owned).into_iter().chain(table.indexes.iter().map(Cow::Borrowed))
+}
+
+/// The places of the columns after `INCLUDE`.
+pub fn included(table: &Table, index: &Index) -> Vec<usize> {
+    let place = |cell: &u16| table.columns.iter().position(|column| column.cell == *cell);
+    index.notes.included.iter().filter_map(place).collect()
+}
+
+/// Those of its key, and then those.
+pub fn all_places(table: &Table, index: &Index) -> Vec<usize> {
+    [index.columns.clone(), included(table, index)].concat()
 }
 
 pub enum Constraint<'a> {
@@ -117,6 +129,20 @@ impl<'a> Listing<'a> {
 
     pub(crate) fn relations(self) -> impl Iterator<Item = &'a Relation> {
         self.catalog.relations().filter(move |relation| self.sees(relation.id()))
+    }
+
+    /// Those that may have the class that is sought. pg_dump asks once for each index and sequence.
+    pub(crate) fn sought_relations(self) -> impl Iterator<Item = &'a Relation> {
+        let has = |relation: &Relation, space| {
+            let counts = |column: &Column| column.identity.is_some_and(|it| it.counter == space);
+            relation.id() == space
+                || relation.as_table().is_some_and(|table| {
+                    table.places_of(space).is_some() || table.columns.iter().any(counts)
+                })
+        };
+        self.catalog.relations().filter(move |relation| {
+            self.sought.is_none_or(|oid| has(relation, space_of(oid))) && self.sees(relation.id())
+        })
     }
 
     pub(crate) fn tables(self) -> impl Iterator<Item = &'a Table> {
@@ -167,9 +193,9 @@ impl<'a> Listing<'a> {
     }
 
     /// The table that a foreign key points at, and the places of its columns there.
-    pub(crate) fn parent(self, foreign: &ForeignKey) -> Option<(&'a Table, &'a [usize])> {
+    pub(crate) fn parent(self, foreign: &ForeignKey) -> Option<(&'a Table, Vec<usize>)> {
         let parent = self.catalog.table_by_id(foreign.parent)?;
-        Some((parent, parent.places_of(foreign.parent_key)?))
+        Some((parent, foreign.as_declared(parent.places_of(foreign.parent_key)?)))
     }
 
     /// Whether the role may know what `other` is granted: it is a superuser, or has those grants.

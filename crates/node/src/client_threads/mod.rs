@@ -6,6 +6,9 @@
 //!
 //! Writers leave that thread first. They are answered in bursts, which cross between threads
 //! cheaply, and a lookup would wait behind one at each of its steps.
+//!
+//! Logins have threads of their own, since a handshake costs as much as dozens of requests, and
+//! thousands may come at once.
 
 mod need;
 
@@ -21,6 +24,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::need::{Need, Shares};
 use crate::descriptors::Slot;
+use crate::slice::Slice;
 
 const REVIEW_GAP: Duration = Duration::from_millis(100);
 /// Above what the limits on long statements and on transactions' memory let wait at once, so that
@@ -28,12 +32,13 @@ const REVIEW_GAP: Duration = Duration::from_millis(100);
 const MAX_WAITING_THREADS: usize = 4096;
 
 /// A runtime of one thread. A spare takes its place while it waits for a disk.
-pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
+pub(crate) fn runtime(name: &str, slice: Slice) -> io::Result<Runtime> {
     Builder::new_multi_thread()
         .worker_threads(1)
         .max_blocking_threads(MAX_WAITING_THREADS)
         .thread_name(name)
         .thread_stack_size(8 << 20)
+        .on_thread_start(move || slice.take())
         // Only the thread that runs the tasks parks, so long statements' threads keep no blocks.
         .on_thread_park(daybook_memory::recycle_here)
         .enable_all()
@@ -42,6 +47,7 @@ pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
 
 pub(crate) struct ClientThreads {
     links: Handle,
+    logins: Pool,
     writers: Pool,
     readers: Pool,
 }
@@ -50,18 +56,19 @@ impl ClientThreads {
     /// Call it on the thread that has the links, which counts toward the writers' `most`. Readers may
     /// have as many again, unless that is one. They run until the process ends.
     pub fn start(most: usize) -> io::Result<Arc<Self>> {
-        let writers = Pool::start("sql", most - 1)?;
-        let readers = Pool::start("sql-read", if most > 1 { most } else { 0 })?;
-        let this = Arc::new(Self { links: Handle::current(), writers, readers });
+        let writers = Pool::start("sql", Slice::Usual, most - 1)?;
+        let readers = Pool::start("sql-read", Slice::Short, if most > 1 { most } else { 0 })?;
+        let logins = Pool::start("sql-login", Slice::Usual, most)?;
+        let this = Arc::new(Self { links: Handle::current(), logins, writers, readers });
         tokio::spawn(Arc::clone(&this).follow_load());
         Ok(this)
     }
 
     pub fn serve(self: &Arc<Self>, server: Server, socket: TcpStream, slot: Slot) {
-        let (this, seat) = (Arc::clone(self), self.seat(Habit::Writes));
-        self.next_thread(seat).spawn(async move {
+        let this = Arc::clone(self);
+        self.logins.next_of(self.logins.threads.len()).spawn(async move {
             if let Some(client) = server.admit(socket).await {
-                this.attend(client, seat, slot).await;
+                this.pass_on(client, slot);
             }
         });
     }
@@ -83,8 +90,7 @@ impl ClientThreads {
     /// An idle connection moves only with its next request, so the active ones are dealt evenly.
     fn next_thread(&self, seat: Seat) -> &Handle {
         let Seat::InPool { habit, used } = seat else { return &self.links };
-        let pool = self.pool(habit);
-        &pool.threads[pool.turn.fetch_add(1, Relaxed) % used]
+        self.pool(habit).next_of(used)
     }
 
     /// Serves a client here for as long as it would be given the same seat, and then passes it on.
@@ -139,9 +145,15 @@ struct Pool {
 }
 
 impl Pool {
-    fn start(name: &str, most: usize) -> io::Result<Self> {
-        let threads = repeat_with(|| Ok(Box::leak(Box::new(runtime(name)?)).handle().clone()));
+    fn start(name: &str, slice: Slice, most: usize) -> io::Result<Self> {
+        let threads =
+            repeat_with(|| Ok(Box::leak(Box::new(runtime(name, slice)?)).handle().clone()));
         let threads = threads.take(most).collect::<io::Result<_>>()?;
         Ok(Self { threads, used: 0.into(), turn: 0.into() })
+    }
+
+    /// The first `used` threads take turns.
+    fn next_of(&self, used: usize) -> &Handle {
+        &self.threads[self.turn.fetch_add(1, Relaxed) % used]
     }
 }

@@ -101,7 +101,9 @@ impl Checker {
                 }
             } else if is_of_records {
                 self.records.committed(&entry);
-            } else if matches!(entry.header.kind, Kind::Transaction { .. }) {
+            } else if matches!(entry.header.kind, Kind::Transaction { .. })
+                && entry.body.label.reason != crate::archives::REASON
+            {
                 self.transactions.committed(&entry, &self.model);
             }
             self.model.apply(&entry);
