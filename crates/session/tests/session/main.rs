@@ -5,6 +5,7 @@ mod catalogs;
 mod concurrency;
 mod copy;
 mod cursors;
+mod cut_short;
 mod definitions;
 mod early_reads;
 mod gaps;

@@ -96,7 +96,7 @@ impl Client {
         for _ in 0..if has_id { MOST_TRIES } else { 1 } {
             // The person names the request in its entry and in its reads' records.
             let greeting = format!(
-                "CLOSE ALL; RESET daybook.request_id; RESET daybook.reason; \
+                "CLOSE ALL; DEALLOCATE ALL; RESET daybook.request_id; RESET daybook.reason; \
                  SET daybook.person = '{request}'"
             );
             while !self.command(&greeting).await {

@@ -79,7 +79,7 @@ impl Draw<'_> {
                 let token = When::AtLeast(self.position(self.commit));
                 vec![Step::Select(table, self.query(), pick(self.rng, &[When::Now, token]))]
             }
-            Theme::Past if self.rng.random_ratio(1, 20) => vec![Step::Checkpoint],
+            Theme::Past if self.rng.random_ratio(1, 20) => vec![Step::Prepare, Step::Execute],
             Theme::Past => vec![self.past()],
             Theme::Write => vec![self.write()],
             Theme::Transaction => block(self.several(Self::statement)),

@@ -48,8 +48,9 @@ pub enum Step {
     Select(Name, Query, When),
     /// What drivers ask of `pg_catalog` unbidden.
     LookUpType,
-    /// It waits for the log replicas, inside the statement.
-    Checkpoint,
+    Prepare,
+    /// Its argument is a checkpoint, and so waits for the log replicas.
+    Execute,
     /// Whether `daybook.reads` has a read by this request.
     WhoLooked(usize),
     LockRow(Name, i64),
@@ -191,7 +192,8 @@ impl Step {
             Self::SetLocal(name, value) => format!("SET LOCAL {name} = '{value}'"),
             Self::Select(table, query, when) => query.text(table, *when),
             Self::LookUpType => "SELECT typname FROM pg_catalog.pg_type WHERE oid = 23".into(),
-            Self::Checkpoint => "SELECT length(daybook.checkpoint()) > 0".into(),
+            Self::Prepare => "PREPARE p (TEXT) AS SELECT length($1) > 0".into(),
+            Self::Execute => "EXECUTE p (daybook.checkpoint())".into(),
             Self::WhoLooked(request) => format!(
                 "SELECT count(*) > 0 FROM daybook.reads WHERE person = '{request}' AND kind = 'read'"
             ),
