@@ -150,7 +150,10 @@ impl Client {
                 rest.drain(..end);
                 rest[0] = Step::RollbackTo;
             }
-            if !rest.is_empty() && self.rng.random() {
+            if rest
+                .front()
+                .is_some_and(|next| matches!(next, Step::CopyData(..)) || self.rng.random())
+            {
                 self.think().await;
             }
         }

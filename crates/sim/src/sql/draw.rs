@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::step::{Change, Name, Query, Role, Rule, Step, TABLES, Values, When, Write, other};
 use crate::check::before;
-use crate::profile::pick;
+use crate::profile::{pick, some_of};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Theme {
@@ -28,25 +28,18 @@ pub enum Theme {
 }
 
 impl Theme {
-    pub const ALL: &[Self] = {
+    /// With weights. Most bugs need two things to meet, so most runs cross just two.
+    pub fn mix(rng: &mut impl Rng) -> Vec<(Self, u32)> {
         use Theme::*;
-        &[
-            Query,
-            Past,
-            Write,
-            Transaction,
-            Reader,
-            Locks,
-            Cursor,
-            Copy,
-            Schema,
-            Rules,
-            Bulk,
-            Access,
-            Horizon,
-            WhoLooked,
-        ]
-    };
+        let work = [Query, Past, Transaction, Reader, Locks, Cursor, Copy, WhoLooked];
+        let upsets = [Schema, Rules, Bulk, Access, Horizon, Write];
+        let mut themes = match pick(rng, &[None, None, None, Some(0.4), Some(1.0)]) {
+            None => vec![(pick(rng, &work), 10), (pick(rng, &upsets), 10)],
+            Some(share) => some_of(rng, &[&work[..], &upsets].concat(), share),
+        };
+        themes.push((Write, 5));
+        themes
+    }
 
     fn suits(self, role: Role) -> bool {
         use Theme::*;
@@ -217,7 +210,7 @@ impl Draw<'_> {
 
     fn cursor(&mut self, table: Name) -> Vec<Step> {
         let beside = pick(self.rng, &[Self::read, Self::statement, Self::write, Self::lock]);
-        let query = pick(self.rng, &[Query::All, Query::Padded, Query::Join]);
+        let query = pick(self.rng, &[Query::All, Query::Padded, Query::Padded, Query::Join]);
         let is_held = self.rng.random_ratio(1, 3);
         let mut steps = self.perhaps_several(beside);
         steps.push(Step::Declare { table, query, is_held });

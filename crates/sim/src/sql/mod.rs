@@ -19,7 +19,7 @@ use draw::Theme;
 pub use server::{GENESIS, Server, name_of};
 use step::{Query, Role, Step, TABLES, When};
 
-use crate::profile::{Plot, Profile, micros, millis, pick, some_of};
+use crate::profile::{Plot, Profile, micros, millis, pick};
 use crate::witnesses::RECOVERY;
 use crate::world::{Event, Tasks, Weather, World};
 
@@ -60,12 +60,9 @@ pub struct Clients {
 impl Profile {
     pub fn with_sql(rng: &mut impl Rng) -> Self {
         let mut profile = Self::witnessed(rng);
-        let share = pick(rng, &[0.2, 0.3, 0.5, 1.0]);
-        let mut themes = some_of(rng, Theme::ALL, share);
-        themes.push((Theme::Write, 3));
+        let themes = Theme::mix(rng);
         // A thousand rows in tiny files would take most of a campaign's time.
-        profile.tiny = rng.random_bool(0.7);
-        themes.retain(|(theme, _)| *theme != Theme::Bulk || !profile.tiny);
+        profile.tiny &= themes.iter().all(|(theme, _)| *theme != Theme::Bulk);
         let mut sql = Sql {
             clients: pick(rng, &[3, 6, 10]),
             keys: pick(rng, &[2, 5, 12]),
@@ -79,6 +76,11 @@ impl Profile {
             wait_limit: profile.wait_limit,
             turn_gap: micros(rng, &[10, 200, 2000]),
         };
+        // About what a commit takes, so that waits run out at every step of one.
+        if rng.random_ratio(1, 4) {
+            let step = profile.weather.latency + profile.disk_time + sql.turn_gap;
+            sql.wait_limit = step * rng.random_range(4..12) + Duration::from_millis(2);
+        }
         profile.duration = sql.thought * 20 + millis(rng, &[1000, 3000]);
         // Without faults, clients get far more done, and few errors have an excuse.
         if rng.random_ratio(1, 4) {
