@@ -10,6 +10,7 @@ pub type Name = &'static str;
 pub type Values = [i64; 4];
 
 pub const TABLES: [Name; 2] = ["a", "b"];
+pub const PADDED_KEYS: i64 = 5;
 pub const CAP: i64 = 6;
 /// With these rows, an index is built in steps and `TRUNCATE` moves the table.
 pub const BALLAST: std::ops::RangeInclusive<i64> = 100..=1200;
@@ -81,7 +82,7 @@ pub enum When {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Query {
     All,
-    /// Rows so wide that a few are streamed from a thread.
+    /// The first few rows, so wide that each is a batch of a stream.
     Padded,
     Row(i64),
     /// By `n`, which may have an index.
@@ -240,8 +241,7 @@ impl Query {
         match self {
             Self::All => format!("SELECT * FROM {table}{clause} ORDER BY id"),
             Self::Padded => format!(
-                "SELECT id, n, repeat('.', 100000 + n) FROM {table}{clause} WHERE id < {} ORDER BY id",
-                BALLAST.start()
+                "SELECT id, n, repeat('.', 270000 + n) FROM {table}{clause} WHERE id < {PADDED_KEYS} ORDER BY id"
             ),
             Self::Row(id) => {
                 format!("SELECT n, x, y, _position FROM {table}{clause} WHERE id = {id}")

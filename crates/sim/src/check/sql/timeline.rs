@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use daybook_format::Position;
 
 use super::tables::{Row, Table, TableId, Tables};
-use crate::sql::step::{BALLAST, Name, Query, other};
+use crate::sql::step::{Name, PADDED_KEYS, Query, other};
 use crate::sql::{LONG, Lines, NULL};
 
 /// The tables after each client's entry, from the origin.
@@ -45,7 +45,7 @@ impl Timeline {
                 })
                 .collect(),
             Query::Padded => {
-                let few = table.rows.range(..BALLAST.start());
+                let few = table.rows.range(..PADDED_KEYS);
                 few.map(|(id, row)| format!("{id}\t{}\t{LONG}", row.n)).collect()
             }
             Query::Row(id) => Vec::from_iter(table.rows.get(&id).map(|row| {
