@@ -42,7 +42,7 @@ impl Job {
             _ => false,
         };
         if (shows_rows || quotes_value || error.is_some_and(|it| may_quote_rows(it.code.as_str())))
-            && let Some(denial) = self.denial(source, at, repeat)?
+            && let Some(denial) = self.denial(source, (at, past.is_some()), repeat)?
         {
             return Err(withheld(repeat, denial, shows_rows));
         }
@@ -104,20 +104,28 @@ impl Job {
     }
 
     /// Why the role may not read today what this statement read `at` a position, if it may not.
-    fn denial(&self, source: &Source, at: Position, repeat: &Repeat) -> Result<Option<SqlError>> {
+    /// A query that `is_past` is not checked again at the commit, so its entry vouches for no privilege.
+    fn denial(
+        &self,
+        source: &Source,
+        (at, is_past): (Position, bool),
+        repeat: &Repeat,
+    ) -> Result<Option<SqlError>> {
         let (catalogs, latest) =
             (&self.shared().catalogs, self.shared().projection.view().latest());
         let (today, role, entry) = (catalogs.of(&latest)?, self.caller.role, repeat.true_at());
-        if today.version() < entry || today.is_superuser(role) {
+        let allowed_since = if is_past { at.next() } else { entry };
+        if today.version() < allowed_since || today.is_superuser(role) {
             return Ok(None);
         }
-        let Some(then) = self.catalog_at(entry)? else {
-            let expired = Expired { at, today: &today, latest: &latest, role };
+        let expired = Expired { at, today: &today, latest: &latest, role };
+        let by_today_alone = || {
             if expired.allows_all(repeat.relations())? {
                 return Ok(None);
             }
-            return expired.denial(source, &self.path(&today, &today), changes_schema(repeat));
+            expired.denial(source, &self.path(&today, &today), changes_schema(repeat))
         };
+        let Some(then) = self.catalog_at(entry)? else { return by_today_alone() };
         // The path is as the first try had it, with any schema that the role has lost since.
         let before = self.catalog_at(entry.previous())?.filter(|_| repeat.record.read_at.is_none());
         let rights = before.as_ref().unwrap_or(&then);
@@ -133,6 +141,9 @@ impl Job {
             Some(needs) if is_clear || needs.is_nothing() => needs.beyond,
             _ => Beyond::Anything,
         };
+        if is_past && beyond != Beyond::Nothing {
+            return by_today_alone();
+        }
         let named = needs.map_or(Ok(()), |needs| needs.check((&then, &today), role));
         Ok(named.and_then(|()| check_nothing_lost((&then, &today), role, beyond)).err())
     }

@@ -1,4 +1,4 @@
-//! A try that is stopped half way is never told a false outcome.
+//! A try that is stopped half way is never told a false outcome, or shown what it has lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +51,24 @@ fn a_repeat_that_is_stopped_is_told_that_its_request_committed() {
                 assert_eq!(say(&mut admin, &advance).await, ["CALL"]);
             }
             assert_eq!(say(&mut ann, &next).await, ["error 40003"], "{next}");
+        });
+    }
+}
+
+#[test]
+fn a_repeat_gets_no_past_rows_that_were_revoked_before_its_commit() {
+    for source in ["t", "history('t')", "daybook.changes(1, 't')"] {
+        Simulated::run(0, async {
+            let cluster = Cluster::start();
+            let mut admin = cluster.session(1, "admin").await;
+            say(&mut admin, SCHEMA).await;
+            let at = admin.position().unwrap();
+            let start = format!("{BEGIN}; SELECT count(*) FROM {source} AS OF POSITION {at}");
+            let mut ann = cluster.session(0, "ann").await;
+            assert_eq!(say(&mut ann, &start).await.last().unwrap(), "| 1");
+            say(&mut admin, "REVOKE SELECT ON t FROM ann").await;
+            assert_eq!(say(&mut ann, "INSERT INTO t VALUES (2); COMMIT").await[1], "COMMIT");
+            assert_eq!(say(&mut ann, &start).await, ["error 40003"], "{source}");
         });
     }
 }

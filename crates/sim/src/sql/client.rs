@@ -138,7 +138,7 @@ impl Client {
                 let Some(end) = end.filter(|_| is_guarded && may_go_on && is_failed) else {
                     self.ledger().give_up(attempt, is_guarded);
                     if is_failed {
-                        self.try_to_go_on(attempt, &code, rest.front()).await;
+                        self.try_to_go_on(attempt, &code, steps.get(response.answers.len())).await;
                     }
                     self.command("ROLLBACK").await;
                     return match &*code {

@@ -29,6 +29,8 @@ def check() -> list[str]:
             except psycopg.Error as error:
                 if error.sqlstate != "40003":
                     return [f"the request had committed, and its repeat got {error.sqlstate}"]
+            finally:
+                ann.execute("ROLLBACK")
     return []
 
 

@@ -30,8 +30,10 @@ impl Ledger {
     /// `step` is the statement that got the error.
     pub(super) fn has_cause(&self, code: &str, step: &Step, attempt: TryId) -> bool {
         let transcript = self.transcript(attempt);
-        let may_be_withheld =
-            !transcript.is_first && self.has_revoked_since(transcript.began.access);
+        let has_past_feed =
+            transcript.has(|it| matches!(it, Step::Select(_, Query::Feed(_), When::AsOf(_))));
+        let may_be_withheld = !transcript.is_first
+            && (has_past_feed || self.has_revoked_since(transcript.began.access));
         let has_expired = transcript.began.commit < self.horizon;
         let was_cut_short = self.has_faults || transcript.is_canceled;
         match code {
