@@ -16,6 +16,7 @@ use tokio::sync::mpsc::unbounded_channel;
 
 use super::connection::serve;
 use super::step::Role;
+use crate::faults::FaultKind;
 use crate::planted::planted_here;
 use crate::profile::up_to;
 use crate::world::{Node, Work, World};
@@ -61,6 +62,10 @@ impl World {
         if self.profile.sql.is_none() {
             return;
         }
+        if self.projections[index].machine.damaged {
+            let has_lost_write = self.tally.faults.contains_key(FaultKind::SpoiledWrite.name());
+            self.lose_records(index, has_lost_write);
+        }
         let (node, bug) = (&self.projections[index], planted_here());
         let ((link, to_witnesses), (door, mut openings)) = (mpsc::channel(), unbounded_channel());
         let options = Options {
@@ -102,9 +107,6 @@ impl World {
         if let Some(server) = node.server.take() {
             node.machine.disk.crash_after(0);
             drop(server);
-            if node.machine.damaged {
-                self.lose_records(index, true);
-            }
             self.poll_clients();
         }
     }

@@ -64,9 +64,7 @@ impl Reads {
             while let Some((_, record)) = records.next().expect("a record decodes") {
                 let (projection, kind) = (batch.projection.to_owned(), record.kind.name());
                 if record.kind == Kind::Gap {
-                    self.owed.retain(|it| {
-                        it.keeper != Keeper::LostDisk || it.series.projection != projection
-                    });
+                    self.excuse(&projection);
                 } else if let Ok(request) = Actor::decode(record.actor).person.parse() {
                     let series = Series { request, projection, kind };
                     self.logged.entry(series).or_default().push(record.position);
@@ -103,14 +101,20 @@ impl Reads {
     /// is only seconds old passes for that, and so leaves no gap.
     pub fn lose_disk(&mut self, projection: usize, may_pass_unnoticed: bool) {
         let name = name_of(projection);
-        self.owed.retain_mut(|owed| {
-            let is_lost =
-                !matches!(owed.keeper, Keeper::Streams(_)) && owed.series.projection == name;
-            if is_lost {
-                owed.keeper = Keeper::LostDisk;
-            }
-            !(is_lost && may_pass_unnoticed)
-        });
+        let is_lost = |it: &&mut Owed| it.keeper == Keeper::Disk && it.series.projection == name;
+        self.owed.iter_mut().filter(is_lost).for_each(|owed| owed.keeper = Keeper::LostDisk);
+        if may_pass_unnoticed {
+            self.excuse(&name);
+        }
+    }
+
+    /// The records of this projection's lost disks count as logged, so that later ones still can be.
+    fn excuse(&mut self, projection: &str) {
+        let is_lost =
+            |it: &mut Owed| it.keeper == Keeper::LostDisk && it.series.projection == projection;
+        for Owed { series, .. } in self.owed.extract_if(.., is_lost) {
+            self.logged.entry(series).or_default().push(None);
+        }
     }
 
     pub fn first_owed(&self) -> Option<String> {

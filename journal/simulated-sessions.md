@@ -1,0 +1,45 @@
+# Sessions in the simulator
+
+**Problem.** Nearly all of 0.4.0's bugs were above the simulator's line, and most needed two things to meet: a cursor and a `REVOKE`, or a retry and a late record.
+
+## Choices
+
+| Question | Built | Not built, and why |
+|---|---|---|
+| Who gives turns? | One runtime for each projection process. The world gives it 1 to 8 turns between events, and a kill drops it | One for the whole cluster would need every task labelled with its process, for kills, pauses and clocks |
+| Where do clients live? | Outside the processes, behind channels, so that a retry outlives its projection | Inside, as the core's clients do. No retry could cross a crash |
+| What knows the answers? | A model of two tables, whose statements bind under every schema that clients can make | A replay on a second real engine would take any SQL, but share its mistakes |
+| Which entry is whose? | `daybook.person` names the request, in entries and in records of reads. The reason names the try | A request id on every write would leave out the main job's path, which has none |
+
+## What the seeds found
+
+The first 1,069 found [an unseen error that failed its request](bugs/unseen-error-fails-request.md) and [a repeat that was told of a failure](bugs/stopped-repeat-told-failure.md).
+A campaign from 1000000009000000 had time for 5,694 seeds of the 20,000 wanted. Its first 5,500 were 6.1 simulated hours, with 2.9 million answers and 102,000 faults. Seven failed:
+
+| Seed's last digits | Cause |
+|---|---|
+| 0860 | [A leak](bugs/repeat-shows-revoked-past.md), now fixed |
+| 3461 | Open. A transaction with a request id and a held cursor, which had only read, got `40001`. The manual says that a reader never does |
+| 0648, 3380 | The client took an error after its last answer for that of a `SAVEPOINT` which it had not sent |
+| 1400 | The check wanted the privileges of an unanswered `AS OF` to last until the commit |
+| 1522 | The check missed damage to a stopped projection's disk. It now sees that, and requires a gap |
+| 1879 | The check counted a record that an old disk had taken against a later one |
+
+Wrong guesses in the first checks: a request that committed twice had outlived its id, since a lone replica's clock jumped 397 days. Ids now last 1,000 days here.
+And records were counted by request, so one projection's stood in for another's.
+
+## Planted bugs
+
+Seeds needed from 1000000000700000, each counted only if it passes without the bug:
+
+| Seeds | Bugs |
+|---|---|
+| 1 to 5 | `commit-hides-lost-transaction`, `new-index-hides-history`, `old-owner-keeps-access`, `repeat-shows-rows-unrecorded`, `skipped-rows-unrecorded`, `wait-on-the-shared-thread`, `error-displaces-savepoint`, `canceled-request-keeps-error`, `error-hides-commit` |
+| 13 to 64 | `drivers-query-moves-position`, `feed-misses-altered-columns`, `fetch-reports-other-position`, `held-cursor-false-position`, `token-hides-own-write` |
+| 112 to 625 | `cursor-outlives-revoke`, `held-cursor-other-row`, `cursor-outlives-snapshot`, `copy-across-schema-change` |
+| Not in two minutes on two cores | `truncate-passes-lock`, `cancel-breaks-other-cursor`, `repeat-does-not-wait` |
+
+This is no sample of the old bugs. They were chosen as within the clients' reach, and the clients and checks were written knowing them. Each hook undoes a fix, or the part of it that one line can.
+Drawing many themes at once left several uncaught in their first hundred seeds or so. So three seeds in five now cross one kind of work with one upset, and some have a wait limit of about one commit.
+
+A hook is a constant `false` unless the feature `planted-bugs` is on. The main job was not timed again.
