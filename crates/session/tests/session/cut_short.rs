@@ -50,7 +50,7 @@ fn a_repeat_that_is_stopped_is_told_that_its_request_committed() {
                     format!("CALL daybook.advance_horizon({})", admin.position().unwrap());
                 assert_eq!(say(&mut admin, &advance).await, ["CALL"]);
             }
-            assert_eq!(say(&mut ann, &next).await, ["error 40003"], "{next}");
+            assert_eq!(say(&mut ann, next).await, ["error 40003"], "{next}");
         });
     }
 }
