@@ -30,24 +30,28 @@ impl Ledger {
     /// `step` is the statement that got the error.
     pub(super) fn has_cause(&self, code: &str, step: &Step, attempt: TryId) -> bool {
         let transcript = self.transcript(attempt);
-        let has_past_feed =
-            transcript.has(|it| matches!(it, Step::Select(_, Query::Feed(_), When::AsOf(_))));
-        let may_be_withheld = !transcript.is_first
-            && (has_past_feed || self.has_revoked_since(transcript.began.access));
+        let may_be_withheld =
+            !transcript.is_first && self.has_revoked_since(transcript.began.access);
         let has_expired = transcript.began.commit < self.horizon;
         let was_cut_short = self.has_faults || transcript.is_canceled;
+        let has_savepoint = transcript.has(|step| *step == Step::Savepoint);
+        let has_id = transcript.has(|step| matches!(step, Step::SetLocal(..)));
         match code {
             _ if *step == Step::End && transcript.has(|it| *it == Step::Commit) => code == "40003",
             // The replay judges these.
             "23503" | "23505" | "23514" | "42501" => true,
             "57014" => transcript.is_canceled,
-            // It also stands for any error that takes a command about a savepoint with it.
+            // It also stands for any error that takes a command about a savepoint with it,
+            // and for another try's reservation that could not be closed.
             "40001" => {
-                was_cut_short
-                    || may_conflict(transcript)
-                    || has_expired && transcript.has(|step| *step == Step::Savepoint)
+                may_conflict(transcript)
+                    || has_savepoint && (was_cut_short || has_expired)
+                    || !transcript.is_first && was_cut_short
             }
-            "40003" => was_cut_short || may_be_withheld || !transcript.is_first && has_expired,
+            "40003" if transcript.is_first => {
+                was_cut_short && (has_id || transcript.has(|step| step.writes() || step.locks()))
+            }
+            "40003" => was_cut_short || may_be_withheld || has_expired,
             // It has gone on from a denial that took the place of a failed request's rows.
             "22023" => may_be_withheld && self.requests[attempt.request].written.is_none(),
             "YD002" => {

@@ -99,7 +99,11 @@ impl Transcript {
         let is_local = matches!(step, Step::Select(_, _, When::AsOf(_) | When::AtLeast(_)));
         let oldest = if is_local { known.access } else { known.access.max(self.began.commit) };
         match told {
-            None if !is_local && !allows(timeline.at(at)) => Err("is not allowed"),
+            None if !matches!(step, Step::Select(_, _, When::AsOf(_)))
+                && !allows(timeline.at(at)) =>
+            {
+                Err("is not allowed")
+            }
             // A repeat is still told what its first try did.
             Some((Ok(lines), _)) if !self.is_first && (lines.is_empty() || !step.shows_rows()) => {
                 Ok(())
