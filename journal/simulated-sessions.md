@@ -19,7 +19,7 @@ A campaign from 1000000009000000 had time for 5,694 seeds of the 20,000 wanted. 
 | Seed's last digits | Cause |
 |---|---|
 | 0860 | [A leak](bugs/repeat-shows-revoked-past.md), now fixed |
-| 3461 | Open. A transaction with a request id and a held cursor, which had only read, got `40001`. The manual says that a reader never does |
+| 3461 | [A reader got `40001`](bugs/reader-error-becomes-conflict.md), now fixed |
 | 0648, 3380 | The client took an error after its last answer for that of a `SAVEPOINT` which it had not sent |
 | 1400 | The check wanted the privileges of an unanswered `AS OF` to last until the commit |
 | 1522 | The check missed damage to a stopped projection's disk. It now sees that, and requires a gap |

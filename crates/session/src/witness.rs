@@ -22,7 +22,7 @@ use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 
 pub(crate) use self::allowance::KnownAllowance;
 pub(crate) use self::unsent::Unsent;
-pub(crate) use self::writes::{Matched, is_read, meaning_of_write};
+pub(crate) use self::writes::{Matched, is_read, may_quote_value, meaning_of_write};
 use crate::caller::Caller;
 use crate::engine::Shared;
 use crate::errors::is_transient;

@@ -101,7 +101,7 @@ pub enum Part {
     Either,
     /// A driver's own query, or an error that is no outcome. A repeat need not send it.
     Aside,
-    /// The same, for a query `AS OF` this position.
+    /// The same, for the rows or the error of a query `AS OF` this position.
     Past(Position),
 }
 

@@ -21,7 +21,7 @@ pub struct Repeat {
     pub position: Position,
     /// That of the record's entry.
     person: Text,
-    /// The step that it was last given.
+    /// The step that gave its last answer, if one did.
     given: Option<usize>,
     /// The first step that it has not passed.
     next: usize,
@@ -59,6 +59,7 @@ impl Repeat {
         as_given: Fingerprint,
         (is_again, may_undo): (bool, bool),
     ) -> Option<Result<Effect>> {
+        self.given = None;
         let is_passed = |step: &Recorded| match &step.result {
             Ok(_) => !may_undo && step.part == Part::Undone,
             Err(error) => is_again && is_transient(error),
@@ -123,6 +124,11 @@ impl Repeat {
     /// What the step that it was last given read, if the record says.
     pub fn relations(&self) -> Option<&[Relied]> {
         self.record.steps[self.given?].relations.as_deref()
+    }
+
+    /// That of the step that it was last given.
+    pub fn part(&self) -> Option<Part> {
+        Some(self.record.steps[self.given?].part)
     }
 
     /// Call when a statement has failed again before it had arguments.

@@ -2,6 +2,7 @@
 
 use daybook_format::Position;
 use daybook_query::ReadPoint;
+use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 
 use super::{Session, TransactionStatus};
@@ -12,6 +13,7 @@ use crate::statement::Action;
 use crate::syntax::{self, Outline};
 use crate::table_lock::TableLock;
 use crate::transaction::Work;
+use crate::witness::may_quote_value;
 use crate::{Call, Outcome, Reply, Statement};
 
 impl Session {
@@ -59,10 +61,17 @@ impl Session {
             return Ok(Reply::Done(outcome));
         }
         let reply = self.read(call.continuing(&job), point).await;
+        let at = match &reply {
+            Ok(Reply::Done(outcome)) => outcome.at.map(|at| at.position),
+            Err(error) if may_quote_value(error) => {
+                self.snapshot(point).await.ok().map(|it| it.position())
+            }
+            _ => None,
+        };
         let work = self.work.as_mut().expect("a query ends no transaction");
         match &reply {
-            Ok(Reply::Done(outcome)) => work.note_past(&job, Ok(outcome)),
-            Err(error) if !crate::is_stale(error) => work.note_past(&job, Err(error)),
+            Ok(Reply::Done(outcome)) => work.note_past(&job, Ok(outcome), at),
+            Err(error) if !crate::is_stale(error) => work.note_past(&job, Err(error), at),
             _ => {}
         }
         reply
@@ -81,7 +90,7 @@ impl Session {
         }
         let checked = self.check_lock(lock, call).await;
         let Some(work) = &mut self.work else { return checked };
-        work.note_past(&job, checked.as_ref());
+        work.note_past(&job, checked.as_ref(), None);
         // Earlier versions of a record have no such locks.
         let is_unrecorded = work.repeat().is_some_and(Repeat::may_lack_locks);
         checked.or_else(|error| match is_unrecorded && !is_transient(&error) {

@@ -1,5 +1,6 @@
 //! Making a request's record: what its client was told, and what became of each statement.
 
+use daybook_format::Position;
 use daybook_value::{Result, SqlError};
 
 use super::run::Earlier;
@@ -82,10 +83,14 @@ impl Work {
         }
     }
 
-    /// Notes what a query of the past has given.
-    pub fn note_past(&mut self, job: &Job, result: Result<&Outcome, &SqlError>) {
-        let at = result.ok().and_then(|outcome| outcome.at);
-        let part = at.map_or(Part::Aside, |at| Part::Past(at.position));
+    /// Notes what a query of the past has given, and the position that it read, if any.
+    pub fn note_past(
+        &mut self,
+        job: &Job,
+        result: Result<&Outcome, &SqlError>,
+        at: Option<Position>,
+    ) {
+        let part = at.map_or(Part::Aside, Part::Past);
         self.request.asides.past_bytes +=
             result.map_or(0, Outcome::memory_bytes) + size_of::<Recorded>();
         if self.request.asides.past_bytes <= MAX_PAST_BYTES {

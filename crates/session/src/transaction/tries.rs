@@ -78,7 +78,25 @@ impl Work {
             return Ok(true);
         }
         self.settings = self.steps[place].order.job.settings.clone();
-        if self.has_savepoint() { self.reserve().await } else { self.record_only(place + 1).await }
+        if self.has_savepoint() {
+            return self.reserve().await;
+        }
+        if self.intent.writes() || self.run.get().txn.has_locks() || !self.has_answered() {
+            return self.record_only(place + 1).await;
+        }
+        // A reader keeps its snapshot, so what it has seen need not be true at the entry.
+        let (is_put, at) = self.record_at_snapshot(self.next_mark(), place + 1).await?;
+        match is_put {
+            true => self.request.logged = Some(Logged::AsOutcome),
+            false => self.floor = self.floor.max(at),
+        }
+        Ok(is_put)
+    }
+
+    /// Fails the request with its first `steps`, as [`Work::put_unless_overtaken`] does.
+    async fn record_at_snapshot(&mut self, next: u32, steps: usize) -> Result<(bool, Position)> {
+        let record = Record { read_at: Some(self.run.get().position()), ..self.record(steps) };
+        self.put_unless_overtaken(next, Put::Outcome(record.encode())).await
     }
 
     /// Whether a step has failed in a way that its request may end with.
@@ -116,12 +134,10 @@ impl Work {
     /// Call when its client rolls back. Straight after an error, that fails the request. Should
     /// this fail, the next try closes the id.
     pub async fn give_up(&mut self) {
-        let (Some(own), Some(run)) = (self.request.reservation, self.run.own()) else { return };
+        let Some(own) = self.request.reservation else { return };
         let Some(last) = self.steps.last().filter(|last| self.binds_request(last)) else { return };
         self.settings = last.order.job.settings.clone();
-        let record = Record { read_at: Some(run.position()), ..self.record(self.steps.len()) };
-        let outcome = Put::Outcome(record.encode());
-        if let Ok((true, at)) = self.put_unless_overtaken(own + 1, outcome).await {
+        if let Ok((true, at)) = self.record_at_snapshot(own + 1, self.steps.len()).await {
             self.report.landed = Some(at);
         }
     }

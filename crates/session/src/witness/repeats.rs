@@ -14,9 +14,12 @@ use super::writes::may_be_of_value;
 use crate::job::Job;
 use crate::permit::{Beyond, Needs, check_nothing_lost};
 use crate::plans::Source;
-use crate::request::Repeat;
+use crate::request::{Part, Repeat};
 use crate::statement::Action;
 use crate::transaction::Effect;
+
+/// How many earlier catalogs one stored answer is judged by, since each may have to be loaded.
+const MAX_CATALOGS: usize = 32;
 
 impl Job {
     /// Records a stored answer, or withholds one that the role may no longer read.
@@ -25,9 +28,12 @@ impl Job {
         if planted("sql-repeat-shows-rows-unrecorded") {
             return answer;
         }
-        let past = answer.as_ref().ok().and_then(|effect| effect.outcome.at);
-        let read_at = repeat.record.read_at.unwrap_or(repeat.position.previous());
-        let at = past.map_or(read_at, |past| past.position);
+        // An answer that was not checked again at the commit is of a position of its own.
+        let apart = match repeat.part() {
+            Some(Part::Past(position)) => Some(position),
+            _ => repeat.record.read_at,
+        };
+        let at = apart.unwrap_or(repeat.position.previous());
         let shows_rows = answer.as_ref().is_ok_and(Effect::shows_rows);
         if let Some(effect) = answer.as_mut().ok().filter(|_| shows_rows) {
             // In case a cursor keeps the rows.
@@ -41,10 +47,22 @@ impl Job {
             Some(error) if may_be_of_value(error) => !self.is_of_binding(source, at, error)?,
             _ => false,
         };
-        if (shows_rows || quotes_value || error.is_some_and(|it| may_quote_rows(it.code.as_str())))
-            && let Some(denial) = self.denial(source, (at, past.is_some()), repeat)?
-        {
-            return Err(withheld(repeat, denial, shows_rows));
+        if shows_rows || quotes_value || error.is_some_and(|it| may_quote_rows(it.code.as_str())) {
+            let is_of_rows =
+                || error.map_or(Ok(true), |it| self.is_of_binding(source, at, it).map(|it| !it));
+            let is_apart = apart.is_some() && is_of_rows()?;
+            if let Some(denial) = self.denial(source, (at, is_apart), repeat)? {
+                return Err(withheld(repeat, denial, shows_rows));
+            }
+            // Nothing says which position gave an error that is no outcome. Its code lets the client go on.
+            if let Some(error) = error.filter(|_| repeat.part() == Some(Part::Aside))
+                && is_of_rows()?
+                && !self.has_lost_nothing((Position::ORIGIN, repeat.position), Beyond::Anything)?
+            {
+                let message =
+                    "the first try's error is withheld, since this role may have lost a privilege";
+                return Err(SqlError::new(error.code, message));
+            }
         }
         // A write needs no `SELECT`, but its broken constraint shows values only to one that has it.
         if let Err(error) = &mut answer
@@ -84,6 +102,33 @@ impl Job {
             && self.catalog_at(since)?.is_none_or(has_lost))
     }
 
+    /// Whether the role can read all that it could at any position of a span. False if that is unknown.
+    fn has_lost_nothing(
+        &self,
+        (first, mut last): (Position, Position),
+        beyond: Beyond,
+    ) -> Result<bool> {
+        let today = self.shared().catalogs.of(&self.shared().projection.view().latest())?;
+        let role = self.caller.role;
+        if today.is_superuser(role) {
+            return Ok(true);
+        }
+        for _ in 0..MAX_CATALOGS {
+            let Some(then) = self.catalog_at(last)? else { break };
+            if then.role(role).is_none() {
+                return Ok(true);
+            }
+            if check_nothing_lost((&then, &today), role, beyond).is_err() {
+                break;
+            }
+            if then.version() <= first {
+                return Ok(true);
+            }
+            last = then.version().previous();
+        }
+        Ok(false)
+    }
+
     /// The catalog at a position, unless it has expired. That at the horizon may date from before it.
     fn catalog_at(&self, position: Position) -> Result<Option<Arc<Catalog>>> {
         let latest = self.shared().projection.view().latest();
@@ -104,17 +149,17 @@ impl Job {
     }
 
     /// Why the role may not read today what this statement read `at` a position, if it may not.
-    /// A query that `is_past` is not checked again at the commit, so its entry vouches for no privilege.
+    /// One that `is_apart` from the commit went by the privileges of any position up to the entry.
     fn denial(
         &self,
         source: &Source,
-        (at, is_past): (Position, bool),
+        (at, is_apart): (Position, bool),
         repeat: &Repeat,
     ) -> Result<Option<SqlError>> {
         let (catalogs, latest) =
             (&self.shared().catalogs, self.shared().projection.view().latest());
         let (today, role, entry) = (catalogs.of(&latest)?, self.caller.role, repeat.true_at());
-        let allowed_since = if is_past { at.next() } else { entry };
+        let allowed_since = if is_apart { at.next() } else { entry };
         if today.version() < allowed_since || today.is_superuser(role) {
             return Ok(None);
         }
@@ -133,7 +178,9 @@ impl Job {
             self.catalog_at(at)?.and_then(|it| source.plan(&it, &self.path(&it, rights)).ok());
         // On a longer path, even a new table or a grant may give a name another meaning.
         let may_shadow = then.version() == entry && then.schemas().nth(1).is_some();
-        let is_clear = first.is_some() && !changes_schema(repeat) && !may_shadow;
+        // The record lacks the position whose names an insert from the past used.
+        let has_past_names = source.is_write && source.names_past();
+        let is_clear = first.is_some() && !changes_schema(repeat) && !may_shadow && !has_past_names;
         // Its own transaction may have made the table.
         let planned = first.or_else(|| source.plan(&then, &self.path(&then, &then)).ok());
         let needs = planned.as_ref().map(|planned| &planned.needs);
@@ -141,7 +188,10 @@ impl Job {
             Some(needs) if is_clear || needs.is_nothing() => needs.beyond,
             _ => Beyond::Anything,
         };
-        if is_past && beyond != Beyond::Nothing {
+        if is_apart
+            && beyond != Beyond::Nothing
+            && !self.has_lost_nothing((at, repeat.position), beyond)?
+        {
             return by_today_alone();
         }
         let named = needs.map_or(Ok(()), |needs| needs.check((&then, &today), role));

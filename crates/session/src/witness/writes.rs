@@ -39,6 +39,11 @@ pub(super) fn may_be_of_value(error: &SqlError) -> bool {
         && matches!(&error.code.as_str()[..2], "42" | "54" | "XX")
 }
 
+/// Whether an error with this code may show what a row holds.
+pub fn may_quote_value(error: &SqlError) -> bool {
+    may_quote_rows(error.code.as_str()) || may_be_of_value(error)
+}
+
 /// One that skips all its rows has a count of none, and is recorded for that.
 fn skips_some(done: &Outcome) -> bool {
     done.has_skipped && done.count != Some(0) && !planted("sql-skipped-rows-unrecorded")

@@ -72,3 +72,32 @@ fn a_repeat_gets_no_past_rows_that_were_revoked_before_its_commit() {
         });
     }
 }
+
+#[test]
+fn a_reader_gets_its_own_error_though_what_it_read_has_changed() {
+    for first in
+        ["SELECT count(*) FROM t", "DECLARE c CURSOR WITH HOLD FOR SELECT * FROM t; FETCH 2 c"]
+    {
+        Simulated::run(0, async {
+            let cluster = Cluster::start();
+            let mut admin = cluster.session(1, "admin").await;
+            say(&mut admin, SCHEMA).await;
+            let mut ann = cluster.session(0, "ann").await;
+            for id in [2, 3] {
+                assert_eq!(
+                    say(&mut ann, &format!("{BEGIN}; {first}")).await.last().unwrap(),
+                    "| 1"
+                );
+                say(&mut admin, &format!("INSERT INTO t VALUES ({id})")).await;
+                assert_eq!(say(&mut ann, "SELECT id / 0 FROM t").await, ["error 22012"], "{first}");
+                say(&mut ann, "ROLLBACK").await;
+                assert_eq!(
+                    say(&mut admin, "SELECT count(*) FROM daybook.log WHERE request_id = 'r'")
+                        .await,
+                    ["| 1"]
+                );
+                assert_eq!(say(&mut ann, "SELECT daybook.request_succeeded('r')").await, ["| f"]);
+            }
+        });
+    }
+}
