@@ -13,10 +13,8 @@ Each has a script of that name under `tests/regressions/scripts`, whose opening 
 | R16 | 2 | `losing_bulk_write_ends_lock` | Fixed for writes that have lost no conflict. No fix was built for the rest |
 | H37 | 2, new | `bulk_write_with_own_lock_starves` | No fix was built |
 | R6 | 3 | `majority_survives_unserved` | No fix is possible |
-| H40 | 3 | `unopenable_vote_ends_replica` | No fix was built. A missing open segment would pass for the end of the log |
-| H15 | 3 | `disk_barely_fits_copy` | No fix was built |
 | H8, H34 | 3 | `groups_outgrow_memory`, `one_role_fills_query_memory` | The first shows only in some runs since its fix. No fix of the second was built |
-| H10 | 3 | `small_reads_grow_the_log` | Long records are paced. A bound needs a quota that all projections share |
+| Two large reports | 3 | `limit_waits_for_spilled_join`, `correlated_subquery_outgrows_memory` | No fix was built |
 
 One is a limit, and its script asserts the refusal: a retry of a request that 0.3.0 committed can get `22023`, which says that the work is saved (W69).
 
