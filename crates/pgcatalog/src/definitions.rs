@@ -3,7 +3,7 @@
 
 use daybook_catalog::{Action, Column, Constraint as KeyKind, Index, Table, Timing, View};
 use daybook_query::{Portable, shown_definition};
-use daybook_value::{Result, SqlError, Type, quote_identifier};
+use daybook_value::{Result, SqlError, quote_identifier};
 
 use crate::objects::{Constraint, included};
 use crate::{Listing, Sequence};
@@ -51,21 +51,16 @@ pub fn view(listing: Listing, view: &View) -> Result<Option<String>> {
     }
 }
 
-fn expression(listing: Listing, table: &Table, text: &str, ty: Type, zone: &str) -> Result<String> {
-    match listing.dump.and(listing.portable()) {
-        Some(portable) => portable.expression(table, text, ty, zone),
-        None => Ok(text.to_owned()),
-    }
-}
-
 /// For a serial column it is a call of `nextval`.
 pub fn default(listing: Listing, table: &Table, column: &Column) -> Result<String> {
     if let Some(serial) = Sequence::of(table, column) {
         let name = listing.spelling(&table.schema, &serial.name).replace('\'', "''");
         return Ok(format!("nextval('{name}'::regclass)"));
     }
-    let text = column.default.as_deref().unwrap_or_default();
-    expression(listing, table, text, column.ty, &column.default_zone)
+    match (&column.default, listing.dump.and(listing.portable())) {
+        (Some(text), Some(portable)) => portable.default(table, column, text),
+        (text, _) => Ok(text.clone().unwrap_or_default()),
+    }
 }
 
 /// Only the pretty form may leave out the schema.
@@ -109,7 +104,10 @@ pub fn constraint(
             )
         }
         Constraint::Check(check) => {
-            let test = expression(listing, table, &check.expression, Type::Bool, &check.zone)?;
+            let test = match listing.dump.and(listing.portable()) {
+                Some(portable) => portable.check(table, check)?,
+                None => check.expression.clone(),
+            };
             format!("CHECK ({test})")
         }
         Constraint::Foreign(foreign) => {

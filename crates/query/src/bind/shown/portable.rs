@@ -8,12 +8,12 @@ use std::convert::Infallible;
 use std::fmt::Display;
 use std::ops::{ControlFlow, Range};
 
-use daybook_catalog::{Catalog, QualifiedName, Table, View};
+use daybook_catalog::{Catalog, Check, Column, QualifiedName, Table, View};
 use daybook_format::Space;
 use daybook_value::{Result, TimeZone, Type, interrupt};
 use sqlparser::ast::{self, VisitMut, VisitorMut};
 
-use super::Trial;
+use super::{Trial, grammar};
 use crate::bind::{Binder, OpenView};
 use crate::{Extensions, parse_expr, parse_query};
 
@@ -46,15 +46,26 @@ impl Portable<'_> {
     /// `shown` is the view's [`super::shown_definition`].
     pub fn view(self, view: &View, shown: &str) -> Result<String> {
         let bind = |sql: &str| self.trial((Some(view.id), None), view.zone_name(), sql);
-        with_offsets(shown, parse_query, bind)
+        with_offsets(conforming(shown, parse_query, bind)?, parse_query, bind)
     }
 
-    /// For a check or a default, whose value has type `ty`.
-    pub fn expression(self, table: &Table, text: &str, ty: Type, zone: &str) -> Result<String> {
+    pub fn check(self, table: &Table, check: &Check) -> Result<String> {
+        self.expression(table, &check.expression, Type::Bool, &check.zone)
+    }
+
+    pub fn default(self, table: &Table, column: &Column, text: &str) -> Result<String> {
+        let text = self.expression(table, text, column.ty, &column.default_zone)?;
+        let is_whole = grammar::may_follow_default(&parse_expr(&text)?);
+        Ok(if is_whole { text } else { format!("({text})") })
+    }
+
+    /// Its value has type `ty`.
+    fn expression(self, table: &Table, text: &str, ty: Type, zone: &str) -> Result<String> {
         let from = table.qualified_name().quoted();
-        with_offsets(text, parse_expr, |text| {
+        let bind = |text: &str| {
             self.trial((None, None), zone, &format!("SELECT CAST(({text}) AS {ty}) FROM {from}"))
-        })
+        };
+        with_offsets(conforming(text, parse_expr, bind)?, parse_expr, bind)
     }
 
     fn trial(
@@ -73,14 +84,27 @@ impl Portable<'_> {
     }
 }
 
-/// The same characters may be an instant in one place and text in another. So a respelling is kept
-/// only if every constant keeps its value.
-fn with_offsets<T: VisitMut + Display>(
+/// The new spelling is used only if it is found to mean the same.
+fn conforming<T: VisitMut + Display>(
     text: &str,
     parse: impl Fn(&str) -> Result<T>,
     bind: impl Fn(&str) -> Result<Option<Trial>>,
 ) -> Result<String> {
-    let mut text = text.to_owned();
+    let Ok(mut tree) = parse(text) else { return Ok(text.to_owned()) };
+    grammar::conform(&mut tree);
+    let respelt = tree.to_string();
+    let is_same = |(old, new): (Trial, Trial)| old.lineage == new.lineage && old.names == new.names;
+    let is_better = respelt != text && bind(text)?.zip(bind(&respelt)?).is_some_and(is_same);
+    Ok(if is_better { respelt } else { text.to_owned() })
+}
+
+/// The same characters may be an instant in one place and text in another. So a respelling is kept
+/// only if every constant keeps its value.
+fn with_offsets<T: VisitMut + Display>(
+    mut text: String,
+    parse: impl Fn(&str) -> Result<T>,
+    bind: impl Fn(&str) -> Result<Option<Trial>>,
+) -> Result<String> {
     let Some(first) = bind(&text)?.filter(|it| !it.meanings.instants.is_empty()) else {
         return Ok(text);
     };

@@ -225,7 +225,10 @@ impl<'a> Respelling<'a> {
     }
 }
 
-fn alias_of<'t>(alias: &'t mut Option<ast::TableAlias>, name: &str) -> &'t mut ast::TableAlias {
+pub(super) fn alias_of<'t>(
+    alias: &'t mut Option<ast::TableAlias>,
+    name: &str,
+) -> &'t mut ast::TableAlias {
     alias.get_or_insert_with(|| ast::TableAlias {
         explicit: true,
         name: ident(name),
