@@ -11,6 +11,8 @@ const OPENING: &[u8] = b"--\n-- PostgreSQL database dump\n";
 const WINDOWS_OPENING: &[u8] = b"--\r\n-- PostgreSQL database dump\r\n";
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const CLOSING: &[u8] = b"-- PostgreSQL database dump complete\n";
+/// Statements whose quotations are not values.
+const PROSE: [&str; 3] = ["COMMENT ON ", "CREATE FUNCTION ", "CREATE PROCEDURE "];
 /// Twice the most that a row can store, since a `bytea` is written in hex.
 const MAX_ITEM_BYTES: u64 = 33 << 20;
 const CONTROL_WORDS: [&str; 10] = [
@@ -119,16 +121,14 @@ impl Reader {
 
     /// Reads on until a line ends in a semicolon that is outside all quotes.
     fn read_statement(&mut self, text: &mut String) -> Result<(), ImportError> {
-        let (mut closer, mut scanned) = (None, 0);
+        let (mut opener, mut scanned) = (None, 0);
         loop {
-            closer = quote_left_open(&text[scanned..], closer);
-            if closer.is_none() && text.ends_with(";\n") {
+            opener = quote_left_open(&text[scanned..], opener);
+            if opener.is_none() && text.ends_with(";\n") {
                 return Ok(());
             }
             // Some converters leave a value's own CR LF as it is. A row of a `COPY` escapes both.
-            if self.has_returns
-                && closer.as_deref().is_some_and(|mark| !mark.starts_with('$'))
-                && !text.starts_with("COMMENT ON ")
+            if self.has_returns && opener.is_some() && !PROSE.iter().any(|it| text.starts_with(it))
             {
                 return Err(DumpProblem::LineEnd(self.line).into());
             }
@@ -209,25 +209,44 @@ impl Item {
     }
 }
 
-/// What would close the quotation that is open at the end of `line`, given that for its start.
-/// A dump doubles quotes and never escapes them, so a doubled one closes and opens again.
-fn quote_left_open(mut line: &str, mut closer: Option<String>) -> Option<String> {
+/// What opened the quotation that is open at the end of `line`, given that for its start.
+fn quote_left_open(mut line: &str, mut opener: Option<String>) -> Option<String> {
+    let is_in_word = |c: char| c.is_ascii_alphanumeric() || c == '_' || !c.is_ascii();
     loop {
-        if let Some(mark) = closer.take() {
-            let Some((_, rest)) = line.split_once(&mark) else { return Some(mark) };
+        if let Some(mark) = opener.take() {
+            let Some(rest) = after_quotation(line, &mark) else { return Some(mark) };
             line = rest;
         }
-        line = &line[line.find(['\'', '"', '$'])?..];
-        let is_in_tag = |c: char| c.is_alphabetic() || c == '_';
-        let length = match line.strip_prefix('$').map(|rest| rest.trim_start_matches(is_in_tag)) {
-            None => 1,
-            Some(rest) if rest.starts_with('$') => line.len() - rest.len() + 1,
-            Some(_) => {
-                line = &line[1..];
+        line = &line[line.find(|c| is_in_word(c) || "'\"$".contains(c))?..];
+        let length = match line.as_bytes() {
+            [b'\'' | b'"', ..] => 1,
+            [b'E' | b'e', b'\'', ..] => 2,
+            [b'$', ..]
+                if let Some(rest) = line[1..].trim_start_matches(is_in_word).strip_prefix('$') =>
+            {
+                line.len() - rest.len()
+            }
+            _ => {
+                line = line.trim_start_matches(|c| is_in_word(c) || c == '$');
                 continue;
             }
         };
-        (closer, line) = (Some(line[..length].to_owned()), &line[length..]);
+        (opener, line) = (Some(line[..length].to_owned()), &line[length..]);
+    }
+}
+
+/// Where a backslash is no escape, a doubled quote may as well close and open again.
+fn after_quotation<'a>(line: &'a str, opener: &str) -> Option<&'a str> {
+    if !opener.eq_ignore_ascii_case("E'") {
+        return Some(line.split_once(opener)?.1);
+    }
+    let mut rest = line.chars();
+    loop {
+        match rest.next()? {
+            '\'' if !rest.as_str().starts_with('\'') => return Some(rest.as_str()),
+            '\'' | '\\' => _ = rest.next(),
+            _ => {}
+        }
     }
 }
 
@@ -240,6 +259,8 @@ mod tests {
         for (line, before, after) in [
             ("a 'it''s' \"b'\" $1;", None, None),
             ("a 'it''s;", None, Some("'")),
+            (r"E'a''b\'c\\' date'\' a$b$ $q1$'$q1$;", None, None),
+            (r"e'it\'s;", None, Some("e'")),
             ("AS $_$ 'x $$;", None, Some("$_$")),
             ("$$ $_$ \"", Some("$_$"), Some("\"")),
         ] {
