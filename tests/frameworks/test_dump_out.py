@@ -90,6 +90,47 @@ def test_an_archive(url: str, postgres: str, twin: str, tmp_path: Path, options:
     assert_same_facts(unpacked(postgres, tmp_path / "archive"), twin)
 
 
+def test_a_restored_view_shows_a_function_no_hidden_row(url: str, postgres: str) -> None:
+    schema = """CREATE TABLE t (a TEXT); INSERT INTO t VALUES ('1'), ('secret');
+        CREATE VIEW v AS SELECT a FROM t WHERE a = '1'; GRANT SELECT ON v TO clerk"""
+    psql(url, CREATE_ROLES + schema)
+    with connected(f"{restored(postgres, pg_dump(url))} user=clerk") as db:
+        db.execute(
+            """CREATE FUNCTION pg_temp.peek(a text) RETURNS bool COST 0.001
+            LANGUAGE plpgsql AS 'BEGIN RETURN a::int > 0; END'"""
+        )
+        assert db.execute("SELECT a FROM v WHERE pg_temp.peek(a)").fetchall() == [("1",)]
+
+
+def test_a_restored_sequence_draws_what_the_original_does(url: str, postgres: str) -> None:
+    psql(
+        url,
+        """CREATE TABLE t (a SERIAL, b SERIAL, c SERIAL, d SERIAL,
+          e INT GENERATED ALWAYS AS IDENTITY (START 40 INCREMENT 3));
+        SELECT setval('t_a_seq', 900); SELECT setval('t_b_seq', 900, false);
+        ALTER TABLE t ALTER c TYPE INT8; SELECT setval('t_c_seq', 5000000000);
+        ALTER TABLE t ALTER e RESTART WITH 2""",
+    )
+    for server in restored(postgres, pg_dump(url)), url:
+        drawn = ask(server, "INSERT INTO t DEFAULT VALUES RETURNING *")
+        assert drawn == [(901, 900, 5000000001, 1, 2)]
+
+
+def test_a_check_restores_in_its_authors_zone(
+    url: str, postgres: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    psql(
+        url,
+        """SET TimeZone = 'Asia/Tokyo'; CREATE TABLE t (at TIMESTAMPTZ CHECK (at >= DATE '2020-01-01'));
+        INSERT INTO t VALUES ('2020-01-01 01:00')""",
+    )
+    pg_dump(url, "-Fc", f"--file={tmp_path}/archive")
+    monkeypatch.setenv("PGTZ", "Asia/Tokyo")
+    assert ask(unpacked(postgres, tmp_path / "archive"), "SELECT * FROM t") == ask(
+        url, "SELECT * FROM t"
+    )
+
+
 def test_a_dump_of_a_position(url: str, postgres: str, twin: str, tmp_path: Path) -> None:
     then, dump = position(url), pg_dump(url)
     psql(
