@@ -129,7 +129,7 @@ impl Disk for Folder {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        reclaim::remove(&self.to_change(name)?)
+        reclaim::remove(&self.to_change(name)?, || self.free_bytes())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

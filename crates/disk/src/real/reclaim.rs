@@ -20,6 +20,10 @@ const REST: Duration = Duration::from_millis(8);
 /// With more waiting than this, the steps follow each other without a rest.
 const HURRY_BYTES: u64 = 2 << 30;
 
+/// With less free than this, a file goes in one step. Otherwise each retry of a write that found the disk
+/// full could take the little that had been given back, fail again, and join the queue.
+const SCARCE_BYTES: u64 = 1 << 30;
+
 /// Bounds the descriptors held. Files beyond twice this many are freed in one go.
 const MOST_FILES: usize = 128;
 
@@ -30,10 +34,11 @@ static REMOVED: LazyLock<SyncSender<fs::File>> = LazyLock::new(|| {
     sender
 });
 
-pub fn remove(path: &Path) -> io::Result<()> {
+pub fn remove(path: &Path, free_bytes: impl FnOnce() -> Option<u64>) -> io::Result<()> {
     let is_large = fs::symlink_metadata(path).is_ok_and(|file| file.len() > STEP_BYTES);
     let open = || fs::File::options().write(true).custom_flags(libc::O_NOFOLLOW).open(path).ok();
-    let kept = is_large.then(open).flatten();
+    let may_wait = is_large && free_bytes().is_none_or(|free| free >= SCARCE_BYTES);
+    let kept = may_wait.then(open).flatten();
     fs::remove_file(path)?;
     // A file with another name is somebody's copy.
     if let Some(file) = kept.filter(|file| file.metadata().is_ok_and(|file| file.nlink() == 0)) {
