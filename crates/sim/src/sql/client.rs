@@ -96,7 +96,7 @@ impl Client {
         for _ in 0..if has_id { MOST_TRIES } else { 1 } {
             // The person names the request in its entry and in its reads' records.
             let greeting = format!(
-                "CLOSE ALL; RESET daybook.request_id; RESET daybook.reason; \
+                "CLOSE ALL; DEALLOCATE ALL; RESET daybook.request_id; RESET daybook.reason; \
                  SET daybook.person = '{request}'"
             );
             while !self.command(&greeting).await {
@@ -138,7 +138,7 @@ impl Client {
                 let Some(end) = end.filter(|_| is_guarded && may_go_on && is_failed) else {
                     self.ledger().give_up(attempt, is_guarded);
                     if is_failed {
-                        self.try_to_go_on(attempt, &code, rest.front()).await;
+                        self.try_to_go_on(attempt, &code, steps.get(response.answers.len())).await;
                     }
                     self.command("ROLLBACK").await;
                     return match &*code {
@@ -150,7 +150,10 @@ impl Client {
                 rest.drain(..end);
                 rest[0] = Step::RollbackTo;
             }
-            if !rest.is_empty() && self.rng.random() {
+            if rest
+                .front()
+                .is_some_and(|next| matches!(next, Step::CopyData(..)) || self.rng.random())
+            {
                 self.think().await;
             }
         }

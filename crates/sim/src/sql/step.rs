@@ -10,6 +10,7 @@ pub type Name = &'static str;
 pub type Values = [i64; 4];
 
 pub const TABLES: [Name; 2] = ["a", "b"];
+pub const PADDED_KEYS: i64 = 5;
 pub const CAP: i64 = 6;
 /// With these rows, an index is built in steps and `TRUNCATE` moves the table.
 pub const BALLAST: std::ops::RangeInclusive<i64> = 100..=1200;
@@ -48,8 +49,9 @@ pub enum Step {
     Select(Name, Query, When),
     /// What drivers ask of `pg_catalog` unbidden.
     LookUpType,
-    /// It waits for the log replicas, inside the statement.
-    Checkpoint,
+    Prepare,
+    /// Its argument is a checkpoint, and so waits for the log replicas.
+    Execute,
     /// Whether `daybook.reads` has a read by this request.
     WhoLooked(usize),
     LockRow(Name, i64),
@@ -80,7 +82,7 @@ pub enum When {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Query {
     All,
-    /// Rows so wide that a few are streamed from a thread.
+    /// The first few rows, so wide that each is a batch of a stream.
     Padded,
     Row(i64),
     /// By `n`, which may have an index.
@@ -191,7 +193,8 @@ impl Step {
             Self::SetLocal(name, value) => format!("SET LOCAL {name} = '{value}'"),
             Self::Select(table, query, when) => query.text(table, *when),
             Self::LookUpType => "SELECT typname FROM pg_catalog.pg_type WHERE oid = 23".into(),
-            Self::Checkpoint => "SELECT length(daybook.checkpoint()) > 0".into(),
+            Self::Prepare => "PREPARE p (TEXT) AS SELECT length($1) > 0".into(),
+            Self::Execute => "EXECUTE p (daybook.checkpoint())".into(),
             Self::WhoLooked(request) => format!(
                 "SELECT count(*) > 0 FROM daybook.reads WHERE person = '{request}' AND kind = 'read'"
             ),
@@ -238,8 +241,7 @@ impl Query {
         match self {
             Self::All => format!("SELECT * FROM {table}{clause} ORDER BY id"),
             Self::Padded => format!(
-                "SELECT id, n, repeat('.', 100000 + n) FROM {table}{clause} WHERE id < {} ORDER BY id",
-                BALLAST.start()
+                "SELECT id, n, repeat('.', 270000 + n) FROM {table}{clause} WHERE id < {PADDED_KEYS} ORDER BY id"
             ),
             Self::Row(id) => {
                 format!("SELECT n, x, y, _position FROM {table}{clause} WHERE id = {id}")
