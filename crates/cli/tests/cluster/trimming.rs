@@ -1,7 +1,7 @@
 //! Log replicas that keep a tail.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use daybook_node::report::NodeState;
 
@@ -226,12 +226,16 @@ async fn a_restore_may_leave_the_log_in_the_archive_until_it_has_two_of_its_own(
     let record = ledger.stop().await;
     let early = cluster.survey().await.commit_position().unwrap();
     let answers = answers_at(&cluster, "proj1", early).await;
-    // Each new start of archiving ends a part.
-    for _ in 0..4 {
+    // A new start of archiving ends a part, if the projections have noticed the stop.
+    let is_part = |path: &Path| path.to_string_lossy().contains("/part-");
+    until("four parts", async || {
         cluster.run("archive stop").await;
         cluster.run("archive set one").await;
         await_archived(&cluster).await;
-    }
+        let saved = fs::read_dir(cluster.scratch().join("one")).unwrap();
+        (saved.filter(|it| is_part(&it.as_ref().unwrap().path())).count() >= 4).then_some(())
+    })
+    .await;
     cluster.run("archive snapshot").await;
     keep_keys(&cluster, "old");
     cluster.kill_everything().await;
@@ -239,7 +243,7 @@ async fn a_restore_may_leave_the_log_in_the_archive_until_it_has_two_of_its_own(
 
     // It does not read the second part.
     let saved = files(&cluster.scratch().join("one"));
-    let mut parts = saved.iter().filter(|(path, _)| path.to_string_lossy().contains("/part-"));
+    let mut parts = saved.iter().filter(|(path, _)| is_part(path));
     let (second, bytes) = parts.nth(1).unwrap();
     fs::remove_file(second).unwrap();
     let restore = format!(
