@@ -14,6 +14,7 @@ Each has a script of that name under `tests/regressions/scripts`, whose opening 
 | H37 | 2, new | `bulk_write_with_own_lock_starves` | No fix was built |
 | R6 | 3 | `majority_survives_unserved` | No fix is possible |
 | H8, H34 | 3 | `groups_outgrow_memory`, `one_role_fills_query_memory` | The first shows only in some runs since its fix. No fix of the second was built |
+| Two odd sequences | 3 | `dump_of_odd_sequence_refused` | No fix was built |
 | Two large reports | 3 | `limit_waits_for_spilled_join`, `correlated_subquery_outgrows_memory` | No fix was built |
 
 One is a limit, and its script asserts the refusal: a retry of a request that 0.3.0 committed can get `22023`, which says that the work is saved (W69).

@@ -198,8 +198,7 @@ impl Editor<'_, '_> {
 
     /// A schema's owner may drop whatever is in it.
     fn require_right_to_drop(&self, id: Space, name: &str) -> Result<()> {
-        let owns_schema =
-            self.catalog.schema_of(id).is_some_and(|it| self.catalog.owns(self.run.role, it.id));
+        let owns_schema = self.catalog.schema_of(id).is_some_and(|it| self.owns_schema(it));
         if owns_schema { Ok(()) } else { self.require_owner(id, name) }
     }
 

@@ -1,6 +1,6 @@
 //! `CREATE`, `ALTER` and `DROP SCHEMA`, and moving a relation to another.
 
-use daybook_catalog::{Privileges, Relation, SYSTEM_SCHEMAS, Schema, spaces};
+use daybook_catalog::{Privileges, Relation, RoleId, SYSTEM_SCHEMAS, Schema, spaces};
 use daybook_pgcatalog::classes_of;
 use daybook_query::{Carried, Edition, identifier};
 use daybook_value::{Result, SqlError, SqlState};
@@ -189,9 +189,19 @@ impl Editor<'_, '_> {
         self.require_schemas().map(|()| self.catalog.put_schema(schema))
     }
 
+    /// `public` is the administrator's by nobody's choice, so that role's members gain nothing by it.
+    pub(super) fn owns_schema(&self, schema: &Schema) -> bool {
+        match (schema.id, self.catalog.owner(schema.id)) {
+            (spaces::PUBLIC_SCHEMA, RoleId::ADMINISTRATOR) => {
+                self.catalog.is_superuser(self.run.role)
+            }
+            _ => self.catalog.owns(self.run.role, schema.id),
+        }
+    }
+
     pub(super) fn own_schema(&self, name: &str) -> Result<Schema> {
         let schema = names::schema(&self.catalog, name)?;
-        if !self.catalog.owns(self.run.role, schema.id) {
+        if !self.owns_schema(schema) {
             return Err(denied(format!("must be owner of schema {name}")));
         }
         Ok(schema.clone())

@@ -39,7 +39,7 @@ const ROLES: [&str; 13] = [
 ];
 
 /// Who may do each, besides the administrator.
-const OPERATIONS: [(&str, &str); 38] = [
+const OPERATIONS: [(&str, &str); 39] = [
     ("SELECT * FROM t", "owner reader editor"),
     ("SELECT count(*) FROM history('t')", "owner reader editor"),
     ("SELECT count(*) FROM diff('t', 1, 2)", "owner reader editor"),
@@ -69,6 +69,7 @@ const OPERATIONS: [(&str, &str); 38] = [
     ("ALTER TABLE t OWNER TO nobody", ""),
     ("DROP VIEW v", "owner"),
     ("DROP TABLE t CASCADE", "owner"),
+    ("DROP SCHEMA public CASCADE", ""),
     ("GRANT SELECT ON t TO nobody", "owner"),
     ("REVOKE SELECT ON t FROM reader", "owner"),
     ("GRANT SELECT ON daybook.log TO nobody", "deputy"),
