@@ -35,8 +35,12 @@ const MAX_WAITING_THREADS: usize = 4096;
 
 /// A runtime of one thread. A spare takes its place while it waits for a disk.
 pub(crate) fn runtime(name: &str, slice: Slice) -> io::Result<Runtime> {
+    runtime_of(1, name, slice)
+}
+
+fn runtime_of(threads: usize, name: &str, slice: Slice) -> io::Result<Runtime> {
     Builder::new_multi_thread()
-        .worker_threads(1)
+        .worker_threads(threads)
         .max_blocking_threads(MAX_WAITING_THREADS)
         .thread_name(name)
         .thread_stack_size(8 << 20)
@@ -47,9 +51,14 @@ pub(crate) fn runtime(name: &str, slice: Slice) -> io::Result<Runtime> {
         .build()
 }
 
+fn keep_running(runtime: Runtime) -> Handle {
+    Box::leak(Box::new(runtime)).handle().clone()
+}
+
 pub(crate) struct ClientThreads {
     links: Handle,
-    logins: Pool,
+    /// Its threads share a runtime, since each runtime takes descriptors from the clients.
+    logins: Handle,
     writers: Pool,
     readers: Pool,
 }
@@ -60,7 +69,7 @@ impl ClientThreads {
     pub fn start(most: usize) -> io::Result<Arc<Self>> {
         let writers = Pool::start("sql", Slice::Usual, most - 1)?;
         let readers = Pool::start("sql-read", Slice::Short, if most > 1 { most } else { 0 })?;
-        let logins = Pool::start("sql-login", Slice::Usual, most)?;
+        let logins = keep_running(runtime_of(most, "sql-login", Slice::Usual)?);
         let this = Arc::new(Self { links: Handle::current(), logins, writers, readers });
         tokio::spawn(Arc::clone(&this).follow_load());
         Ok(this)
@@ -68,7 +77,7 @@ impl ClientThreads {
 
     pub fn serve(self: &Arc<Self>, server: Server, socket: TcpStream, slot: Slot) {
         let this = Arc::clone(self);
-        self.logins.next_of(self.logins.threads.len()).spawn(async move {
+        self.logins.spawn(async move {
             if let Some(client) = server.admit(socket).await {
                 this.pass_on(client, slot);
             }
@@ -152,8 +161,7 @@ struct Pool {
 
 impl Pool {
     fn start(name: &str, slice: Slice, most: usize) -> io::Result<Self> {
-        let threads =
-            repeat_with(|| Ok(Box::leak(Box::new(runtime(name, slice)?)).handle().clone()));
+        let threads = repeat_with(|| runtime(name, slice).map(keep_running));
         let threads = threads.take(most).collect::<io::Result<_>>()?;
         Ok(Self { threads, used: 0.into(), turn: 0.into() })
     }
