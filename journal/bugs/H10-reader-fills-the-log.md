@@ -14,5 +14,11 @@ after 64 MiB (`read-log/src/pace.rs`). It is slowed and never refused, and a rea
 **Cost.** A read whose parameters were cut is `possible` for its tables, and one whose text was cut for all. Short records are not paced, since a limit low enough to matter would slow ordinary lookups.
 So a role can still grow the log steadily, and an operator must watch the disks.
 
-**Still open.** The script `read_log/small_reads_grow_the_log` shows it: 61 MB in 6 s. Pacing every byte of a role that has no privilege was considered, and not built. One grant escapes it, a monitoring role would be slowed,
-and pacing delays only the answer, so a client that reconnects or cancels is not held. A real bound needs a quota for each role that all projections share, and that refuses before the record is made.
+**Small reads,** in 0.5.0. These still added 61 MB in 6 s. Every byte of a role with no privileges now counts, and its queries are refused past a small allowance, since a client that reconnects or cancels
+is not held by a delay. The script is `read_log/small_reads_grow_the_log`.
+
+**Writes.** That fix took for granted that such a role only reads. But it may change its password, and any error under a request id is stored: 30 requests added 10 MB in a second.
+Its entries now count against the same allowance. One that does not fit is refused, or it could hold the role back for an hour. `CREATE` counts as a privilege, so that a role's first table may be large.
+The script is `read_log/ungranted_writes_grow_the_log`.
+
+**What is left.** One grant escapes the bound, and each projection counts for itself.

@@ -222,6 +222,11 @@ impl ReadLog {
         self.queue.lock().pace.turn_of(role, allowance)
     }
 
+    /// Counts an entry against [`Allowance::Ungranted`]. Returns false if that has no room for it.
+    pub fn admit_entry(&self, role: &str, bytes: usize) -> bool {
+        self.queue.lock().pace.charge_if_room(role, Allowance::Ungranted, bytes)
+    }
+
     /// Whether an answer may leave with its record only in the folder. Ask once that has been added.
     pub fn may_rely_on_folder(&self) -> bool {
         *self.custody.borrow() == Custody::Held

@@ -53,6 +53,17 @@ impl Pace {
         }
     }
 
+    /// Charges nothing, and returns false, if that would put the role past its allowance.
+    pub fn charge_if_room(&mut self, role: &str, allowance: Allowance, bytes: usize) -> bool {
+        let now = Instant::now();
+        let paid = self.0[allowance as usize].get(role).map_or(now, |&paid| now.max(paid));
+        let has_room = paid + allowance.time_for(bytes) <= now + allowance.burst();
+        if has_room {
+            self.charge(role, allowance, bytes);
+        }
+        has_room
+    }
+
     pub fn turn_of(&self, role: &str, allowance: Allowance) -> Option<Instant> {
         let paid = self.0[allowance as usize].get(role)?;
         paid.checked_sub(allowance.burst()).filter(|&turn| turn > Instant::now())
@@ -72,6 +83,13 @@ mod tests {
         (0..100_000).for_each(|_| pace.charge("many", Usual, 128 << 10));
         assert_eq!((pace.turn_of("short", Usual), pace.turn_of("few", Usual)), (None, None));
         assert!(pace.turn_of("many", Usual).unwrap() > Instant::now() + Duration::from_secs(2000));
+    }
+
+    #[test]
+    fn what_has_no_room_costs_nothing() {
+        let mut pace = Pace::default();
+        let taken = [9, 5, 5, 2].map(|mib| pace.charge_if_room("guest", Ungranted, mib << 20));
+        assert_eq!((taken, pace.turn_of("guest", Ungranted)), ([false, true, false, true], None));
     }
 
     #[test]

@@ -59,13 +59,14 @@ impl Work {
         if let Some((key, record)) = record {
             run.txn.put(key, record.encode()).map_err(write_error)?;
         }
+        let settings = &self.settings;
+        let (actor, reason) = (&self.caller.actor(&settings.person), &settings.reason);
+        let label = Label { actor, request_id: &self.request.id, reason };
+        self.caller.admit_writes(&run.txn, label, &run.committed)?;
         *self.attempts.wait_left() = self.caller.waits.left();
         let finish = if run.txn.written_bytes() > LARGE_BYTES {
             Box::pin(self.propose_large()).await
         } else {
-            let settings = &self.settings;
-            let (actor, reason) = (&self.caller.actor(&settings.person), &settings.reason);
-            let label = Label { actor, request_id: &self.request.id, reason };
             self.attempts.finish(&run.txn, label).await.map_err(commit_error)
         };
         // They have left the cache during the wait, and all of both is about to be read or dropped.

@@ -1,13 +1,17 @@
-//! Which allowance a session's records count against, and what happens past it.
+//! Which allowance a session's records and writes count against, and what happens past it.
 
 use daybook_catalog::{Catalog, Privileges};
 use daybook_evidence::read_log::Record;
-use daybook_format::Position;
+use daybook_format::{Label, Position};
 use daybook_lock::Mutex;
+use daybook_projection::Transaction;
 use daybook_read_log::Allowance;
 use daybook_value::{Result, SqlError};
 
 use crate::caller::Caller;
+
+/// About what an entry takes beside its label and its writes.
+const ENTRY_BYTES: usize = 64;
 
 /// With the version of the catalog that decided it.
 #[derive(Default)]
@@ -29,9 +33,22 @@ impl Caller {
         {
             return Ok(());
         }
-        let message = "a role with no privileges has used up its share of the record of reads";
-        Err(SqlError::limit(message)
-            .with_hint("Retry more slowly, or grant the role a privilege on any table or view."))
+        Err(used_up())
+    }
+
+    /// Call before a commit. Even a role with no privileges writes its password and its requests' outcomes.
+    pub fn admit_writes(
+        &self,
+        txn: &Transaction,
+        Label { actor, request_id, reason }: Label<'_>,
+        committed: &Catalog,
+    ) -> Result<()> {
+        let bytes =
+            ENTRY_BYTES + actor.len() + request_id.len() + reason.len() + txn.written_bytes();
+        let is_admitted = !txn.has_writes()
+            || self.allowance_by(committed) == Allowance::Usual
+            || self.read_log().admit_entry(&self.name, bytes);
+        if is_admitted { Ok(()) } else { Err(used_up()) }
     }
 
     pub(super) fn check_local_allowance(&self) -> Result<()> {
@@ -41,8 +58,9 @@ impl Caller {
     fn allowance_by(&self, today: &Catalog) -> Allowance {
         let (version, allowance) = &mut *self.allowance.0.lock();
         if version.replace(today.version()) != Some(today.version()) {
-            let may_use = |(relation, _)| {
-                Privileges::ON_TABLE.iter().any(|it| today.allows(self.role, relation, it))
+            let may_use = |(object, _)| {
+                today.holds(self.role, object, Privileges::CREATE)
+                    || Privileges::ON_TABLE.iter().any(|it| today.allows(self.role, object, it))
             };
             let is_granted = today.is_superuser(self.role) || today.accesses().any(may_use);
             *allowance = if is_granted { Allowance::Usual } else { Allowance::Ungranted };
@@ -59,4 +77,9 @@ impl Caller {
         }
         allowance
     }
+}
+
+fn used_up() -> SqlError {
+    SqlError::limit("this would take a role with no privileges past its share of the log")
+        .with_hint("Send less, or grant the role a privilege on any table or view.")
 }
