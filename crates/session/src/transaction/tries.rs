@@ -199,14 +199,20 @@ impl Work {
     async fn transact(
         &self,
         is_outcome: bool,
-        work: impl FnMut(&mut Transaction) -> Result<bool>,
+        mut work: impl FnMut(&mut Transaction) -> Result<bool>,
     ) -> Result<(bool, Position)> {
         let (caller, actor) = (&self.caller, &self.caller.actor(&self.settings.person));
         let label = match is_outcome {
             true => Label { actor, request_id: &self.request.id, reason: &self.settings.reason },
             false => Label { actor, ..Label::default() },
         };
-        let projection = &caller.engine.0.projection;
+        let (projection, committed) =
+            (&caller.engine.0.projection, caller.engine.0.local_catalog()?);
+        let work = |txn: &mut Transaction| {
+            let result = work(txn)?;
+            caller.admit_writes(txn, label, &committed).inspect_err(|_| txn.discard_writes())?;
+            Ok::<_, SqlError>(result)
+        };
         let done =
             caller.waits.spend(|left| projection.transact((Position::ORIGIN, label, left), work));
         match done.await {
