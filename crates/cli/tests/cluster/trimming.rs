@@ -226,10 +226,11 @@ async fn a_restore_may_leave_the_log_in_the_archive_until_it_has_two_of_its_own(
     let record = ledger.stop().await;
     let early = cluster.survey().await.commit_position().unwrap();
     let answers = answers_at(&cluster, "proj1", early).await;
-    // A new start of archiving ends a part, if the projections have noticed the stop.
+    // Each new uploader ends a part.
     let is_part = |path: &Path| path.to_string_lossy().contains("/part-");
     until("four parts", async || {
-        cluster.run("archive stop").await;
+        cluster.kill_everything().await;
+        cluster.start_up("").await;
         cluster.run("archive set one").await;
         await_archived(&cluster).await;
         let saved = fs::read_dir(cluster.scratch().join("one")).unwrap();
