@@ -322,6 +322,27 @@ def test_passing_faults_are_ridden_out(
     server.succeed("verify", "--data", url, "--keys", old)
 
 
+def test_a_large_file_whose_reply_is_lost_is_found(server: Server, tmp_path: Path) -> None:
+    """SeaweedFS hangs up on a large write to a taken name, so sending it again tells nothing."""
+    old, url, taken = tmp_path / "old", "s3://records/unanswered", set[str]()
+
+    def hang_up(request: BaseHTTPRequestHandler) -> None:
+        body = body_of(request)
+        if len(body) < 500_000:
+            return pass_on(server, request, body)()
+        if request.path not in taken:
+            taken.add(request.path)
+            pass_on(server, request, body)
+        reset(request)
+
+    with running(old) as db, mock(hang_up) as endpoint:
+        db.execute("CREATE TABLE scans (image BYTEA)")
+        add_rows(db, 4, 500_000)
+        done = server.daybook("backup", "--config", old, "--to", url, AWS_ENDPOINT_URL=endpoint)
+        assert taken and (done.returncode, done.stderr) == (0, "")
+    server.succeed("verify", "--data", old / "log1", "--log", url)
+
+
 @pytest.mark.parametrize("cold", [1, 3])
 def test_cold_parts_stop_no_backup(server: Server, tmp_path: Path, cold: int) -> None:
     old, url = tmp_path / "old", f"s3://records/cold{cold}"

@@ -17,8 +17,8 @@ pub(crate) const READ_GAP: Duration = Duration::from_millis(200);
 /// S3 may call a name taken while another write to it is under way, and that write may fail.
 const PUT_TRIES: usize = 10;
 /// A server may refuse a taken name before it has read a file this large, and hang up. The writer
-/// then sees only a reset, at every try. So it looks first.
-const LARGE_BYTES: usize = 128 << 10;
+/// then sees only a reset, at every try. So it looks first, and while it tries.
+pub(crate) const LARGE_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Listed {

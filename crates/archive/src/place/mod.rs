@@ -7,11 +7,13 @@ mod s3;
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::{Duration, SystemTime};
 use std::{fmt, fs, future};
 
 use bytes::Bytes;
 use daybook_disk::RealDisk;
+use futures_util::future::{Either, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
@@ -20,6 +22,7 @@ use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::file::{HEAD, part_after};
+use crate::objects::LARGE_BYTES;
 use crate::{ArchiveError, Damage, Listed, Objects};
 use draft::Draft;
 
@@ -28,6 +31,8 @@ const MAX_FILE_BYTES: u64 = 256 << 20;
 /// Writers that displace each other try again, each after a random pause.
 const UPDATE_TRIES: usize = 50;
 const UPDATE_GAP: Duration = Duration::from_millis(400);
+/// How often a large file is looked for while its upload has no answer.
+const LOOK_GAP: Duration = Duration::from_secs(2);
 
 pub struct Place {
     name: String,
@@ -120,9 +125,29 @@ impl Place {
             fs::metadata(folder.join(HEAD)).map_err(self.failed("find", HEAD))?;
         }
         let key = Key::from(file);
-        match self.runtime.block_on(self.store.put_opts(&key, bytes.into(), mode.into())) {
+        // If a try is stored and its reply lost, no later try may get one: see `LARGE_BYTES`.
+        let is_watched =
+            self.folder.is_none() && mode == PutMode::Create && bytes.len() >= LARGE_BYTES;
+        let taken = pin!(async {
+            if is_watched { self.appearance(&key).await } else { future::pending().await }
+        });
+        let upload = pin!(self.store.put_opts(&key, bytes.into(), mode.into()));
+        let Either::Left((outcome, _)) = self.runtime.block_on(select(upload, taken)) else {
+            return Ok(false);
+        };
+        match outcome {
             Err(AlreadyExists { .. } | Precondition { .. }) => Ok(false),
             outcome => outcome.map(|_| true).map_err(self.failed("write", file)),
+        }
+    }
+
+    /// Ends once a file has this name, which may be never.
+    async fn appearance(&self, key: &Key) {
+        loop {
+            tokio::time::sleep(LOOK_GAP).await;
+            if self.store.get(key).await.is_ok() {
+                return;
+            }
         }
     }
 
