@@ -108,5 +108,5 @@ Its load has reports, an export and an import too, but their speed in that build
 
 - **Freeing a transaction before it waits.** Most of the leader's refusals need the run. By the profile, it would save about 3% beyond the changes above.
 - **Cheaper flushing and comparing.** No comparing at all gains 4%. A flush's profile has no part above a quarter, and that one is already tuned.
-- **Fewer messages for a witnessed read,** which is the largest lead left: about 3.5 of the 26 cores, by estimate.
+- **Fewer messages for a witnessed read.** I put them at 3.5 of the 26 cores. [Measured](gathering.md), they take about 2.
 - **Lookups first within one thread.** One thread for all was the cheapest, and a scheduler of its own could keep the lookups out of its queue.

@@ -85,6 +85,25 @@ One projection, 100,000 prescriptions, three runs of 2 s, before the two changes
 | 1 client | 726, 707, 730 | 1,265, 1,084, 1,392 |
 | 64 | 24,896, 25,512, 26,804 | 39,158, 39,903, 39,174 |
 
+## A whole minute
+
+`42e573c` in turn with 0.4.0, each run on a new cluster with 10 million prescriptions, and with its own build's load tool. No request failed, and no answer was wrong.
+
+```sh
+scripts/benchmark --preload 10000000 --seconds 60 --flags '--warmup 5' --rates 60000 ladder
+```
+
+| At 60,000: median / slowest 1% / longest | Cores stolen | Writes | Lookups | Limits |
+|---|--:|---|---|---|
+| 0.4.0 | 0.12 | 5.1 / 10.2 / 35 | 7.6 / 14.6 / 35 | Missed |
+| Witnesses | 1.04 | 6.6 / 18.3 / 56 | 3.8 / 10.5 / 29 | Missed |
+| 0.4.0 | 0.77 | 5.9 / 12.3 / 37 | 8.8 / 18.1 / 45 | Missed |
+| Witnesses | 0.30 | 6.5 / 12.7 / 41 | 3.7 / 7.9 / 33 | Met |
+| 0.4.0 | 0.07 | 5.2 / 10.2 / 39 | 7.8 / 14.6 / 39 | Missed |
+| Witnesses | 0.05 | 5.5 / 10.4 / 51 | 3.2 / 6.7 / 36 | Met |
+
+So 60,000 holds in the median. [gathering.md](gathering.md) has higher rates.
+
 ## The sync itself
 
 On a like machine, in a program of its own, with other work on the disk. A synced append of 200 bytes to a filled file took 0.3 ms alone, 0.4 as one of five, and 0.55 as one of ten.
