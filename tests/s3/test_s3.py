@@ -459,7 +459,7 @@ def test_a_site_is_lost_under_load_after_an_outage_and_comes_back(
     """Every 20th request fails, and the locked bucket refuses every deletion too."""
     old, new, url = tmp_path / "old", tmp_path / "new", f"s3://{bucket}/continuous"
     is_out, deletions, leaks, saved = Event(), list[bytes](), list[str](), list[int]()
-    secret, chance = b"warfarin 5 mg, for Ada", random.Random(1)
+    secret, chance, has_small_part = b"warfarin 5 mg, for Ada", random.Random(1), Event()
 
     def unsteady(request: BaseHTTPRequestHandler) -> None:
         body = body_of(request)
@@ -477,6 +477,8 @@ def test_a_site_is_lost_under_load_after_an_outage_and_comes_back(
                 refuse_with(request, 503, "SlowDown")
             case _:
                 pass_on(server, request, body)()
+                if request.command == "PUT" and "/recent/" in request.path:
+                    has_small_part.set()
 
     def load(address: str) -> None:
         with psycopg.connect(address, autocommit=True) as db, suppress(psycopg.OperationalError):
@@ -493,6 +495,8 @@ def test_a_site_is_lost_under_load_after_an_outage_and_comes_back(
             writers = [pool.submit(load, address) for _ in range(3)]
             until(lambda: saved)
             positions = [await_archived(server, old)]
+            # Without one, the next join leaves nothing to delete.
+            until(has_small_part.is_set)
             is_out.set()
             until(lambda: "403" in str(archive_status(server, old)["advice"]))
             count = len(saved)
