@@ -6,6 +6,7 @@ Each has a script of that name under `tests/regressions/scripts`, whose opening 
 | Bug | Rank | Script | What was tried |
 |---|---|---|---|
 | W11 | 1 | `lone_stale_cluster_folder` | After a reboot no fix is possible. `status` and `up` say so |
+| Bare names | 1, new in 0.5.0 | `bare_name_feed_skips_changes`, `bare_name_diff_disagrees`, `reused_schema_name_changes_past` | No fix was built |
 | A batch's reason | 2 | `batch_loses_local_reason` | The rule for local ids would refuse programs that follow the manual, and other clients of a pooler |
 | Trimming | 2, new in 0.5.0 | `trimming_counts_one_archive_twice`, `trimmed_cluster_loses_its_key` | No fix was built. The README lists three more, with no script |
 | H11 | 2 | `large_write_fails_others` | No fix was built. It needs a large entry's body to travel ahead of its position |
@@ -15,6 +16,7 @@ Each has a script of that name under `tests/regressions/scripts`, whose opening 
 | H37 | 2, new | `bulk_write_with_own_lock_starves` | No fix was built |
 | R6 | 3 | `majority_survives_unserved` | No fix is possible |
 | H8, H34 | 3 | `groups_outgrow_memory`, `one_role_fills_query_memory` | The first shows only in some runs since its fix. No fix of the second was built |
+| A schema's owner | 3 | `schema_owner_cannot_drop_sequence` | No fix was built |
 | Two odd sequences | 3 | `dump_of_odd_sequence_refused` | No fix was built |
 | Two large reports | 3 | `limit_waits_for_spilled_join`, `correlated_subquery_outgrows_memory` | No fix was built |
 
