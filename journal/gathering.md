@@ -44,6 +44,9 @@ A fifth run ended with no figures when the disk filled. In these four no request
 
 Naps took about a seventh off both tails, in two runs, and still missed the limits. Before they are kept, time what they may slow: a rebuild, a large entry and a leader's failure.
 
+Three minutes at 80,000, on `ec33016` and another machine, all **missed**. The host took 6.1, 8.1 and 3.8 cores. They acknowledged 63,000, 57,000 and 81,000 a second,
+and writes waited for seconds. No request failed, and no answer was wrong. That rate has not had a minute on a calm host.
+
 ## What is left
 
 Without witnesses, the 162 µs are 61 on the writers' threads, 22 in the load tool, 21 on the projections' links, 18 in flushing, 13 on the log's links and 11 in applying.
