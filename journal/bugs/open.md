@@ -27,5 +27,6 @@ With no script:
 - Promise 5's bound was missed twice in six healings of a saturated link, on a very busy machine. The cause was not found: see the `promises5` tester in [the leads](../leads.md).
 - [Two seeds that missed the catch-up bound](two-seeds-missed-catch-up.md) are traced. That file says what each leaves.
 - At `e7c45b58`, `daybook sim --seed 1000000021000933` gives a reader under a request id `40001`, when its refusal's record is late or canceled.
+- A `daybook.` function in an argument of `EXECUTE` reads the projection's own state, which may be stale. The simulator found it.
 - One seed of 2,000 failed beside the fixes of R50 to R53, and its number was not kept. The next 9,000 passed.
 - [R8](R8-old-leads.md) lists small faults that were seen once, and each bug's own file says what its fix leaves.
