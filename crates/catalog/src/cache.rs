@@ -10,8 +10,8 @@ use daybook_lock::RwLock;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::Result;
 
-use crate::Catalog;
 use crate::record::{Scope, relations_range};
+use crate::{Catalog, RoleId, SearchPath};
 
 /// Few but today's are wanted.
 const WHOLE_CAPACITY: usize = 16;
@@ -69,6 +69,25 @@ impl CatalogCache {
             Some(version) => self.find(snapshot, version, Scope::Definitions),
             None => self.of(snapshot),
         }
+    }
+
+    /// The same, with all that [`SearchPath::in_effect`] needs. Only a whole catalog tells whether a
+    /// name that the path would skip was then that of a schema which the role may use.
+    pub fn definitions_under(
+        &self,
+        snapshot: &Snapshot,
+        path: &SearchPath,
+        role: RoleId,
+    ) -> Result<Arc<Catalog>> {
+        let then = self.definitions(snapshot)?;
+        if then.is_whole() {
+            return Ok(then);
+        }
+        let today = self.of(&snapshot.view().latest())?;
+        let kept = path.in_effect(role, &then, &today);
+        let is_skipped =
+            |name: &str| then.relation_names.contains_key(name) && kept.iter().all(|it| it != name);
+        if path.names(role, &today).any(is_skipped) { self.of(snapshot) } else { Ok(then) }
     }
 
     /// The catalog that any reader sees, with a transaction's own changes. It may read all of it.

@@ -24,6 +24,14 @@ impl QualifiedName {
         Self { schema: schema.into(), name: name.into() }
     }
 
+    /// Refuses its bare form in a question about a span, in which that also fits a table of `schema`.
+    pub fn rivalled_in(&self, schema: &str) -> SqlError {
+        let (own, other) = (self.quoted(), Self::new(schema, &self.name).quoted());
+        let message = format!("in this span, \"{}\" could mean {own} or {other}", self.name);
+        SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_hint("Write the name with its schema.")
+    }
+
     /// As SQL that means it under any path.
     pub fn quoted(&self) -> String {
         format!("{}.{}", quote_identifier(&self.schema), quote_identifier(&self.name))

@@ -7,7 +7,7 @@ use daybook_value::{Result, SqlError, quote_identifier};
 use serde::{Deserialize, Serialize};
 
 use crate::schema::is_public;
-use crate::{Catalog, PUBLIC, Privileges, RoleId};
+use crate::{Catalog, PUBLIC, Privileges, RoleId, Schema};
 
 /// Stands for the schema that has the role's name.
 const USER: &str = "$user";
@@ -67,24 +67,30 @@ impl SearchPath {
             && if catalog.is_whole() { catalog.schemas.is_empty() } else { has_only_public() }
     }
 
+    /// With the role's name in the place of `$user`.
+    pub fn names<'a>(&'a self, role: RoleId, today: &'a Catalog) -> impl Iterator<Item = &'a str> {
+        let user = move || today.role(role).map_or("", |role| &role.name);
+        self.iter().map(move |it| if it == USER { user() } else { it })
+    }
+
     /// For a statement that reads `catalog`. It leaves out repeats, the schemas that exist neither there
     /// nor `today`, and those that the role may not use today. It never has `daybook`, whose names must always be qualified.
     pub fn in_effect(&self, role: RoleId, catalog: &Catalog, today: &Catalog) -> Self {
         if self.is_plain_in(catalog) && self.is_plain_in(today) {
             return Self::default();
         }
-        let user = || today.role(role).map_or("", |role| &role.name);
+        let may_use = |it: &Schema| today.holds(role, it.id, Privileges::USAGE);
         let existed = |name: &str| {
             catalog.relation_names.contains_key(name) || catalog.schema(name).is_some()
         };
         let is_usable = |name: &&str| {
             matches!(*name, "pg_catalog" | "information_schema")
-                || today
-                    .schema(name)
-                    .map_or_else(|| existed(name), |it| today.holds(role, it.id, Privileges::USAGE))
+                || today.schema(name).map_or_else(|| existed(name), may_use)
+                // The name may have been another schema's then.
+                || catalog.is_whole() && catalog.schema(name).is_some_and(may_use)
         };
         let mut names = Vec::new();
-        for name in self.iter().map(|it| if it == USER { user() } else { it }).filter(is_usable) {
+        for name in self.names(role, today).filter(is_usable) {
             if !names.contains(&name) {
                 names.push(name);
             }

@@ -60,6 +60,8 @@ pub(crate) struct Scan {
     pub table: Arc<Table>,
     /// The same table under its own names, where a view knows it by others.
     pub undisguised: Arc<Table>,
+    /// The path, if a statement's own `history()` or `diff()` found it by a bare name.
+    pub found_on: Option<daybook_catalog::SearchPath>,
     pub slots: TableSlots,
     pub versions: Versions,
 }

@@ -91,7 +91,8 @@ fn start(snapshot: &Snapshot, after: &Value) -> Result<Position> {
 
 /// The table of that name at the position read.
 pub(crate) fn table_called(system: &System<'_>, name: &Value) -> Result<Arc<Table>> {
-    let catalog = system.catalogs.definitions(system.snapshot)?;
+    let catalog =
+        system.catalogs.definitions_under(system.snapshot, system.search_path, system.role)?;
     let path = system.search_path.in_effect(system.role, &catalog, system.today);
     catalog.table_given(&path, name).cloned()
 }

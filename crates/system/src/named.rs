@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, QualifiedName, Table, meant_since, name_in_text, tables_since};
+use daybook_catalog::{
+    Catalog, QualifiedName, Table, bearers, meant_since, name_in_text, tables_since,
+};
 use daybook_format::{Position, Space};
 use daybook_query::Edition;
 use daybook_value::{Result, Value};
@@ -35,6 +37,9 @@ impl Named {
         let mut all = Vec::new();
         for (today, written) in today.iter().zip(written) {
             let table = table_called(system, today)?;
+            if today.as_str() == Some(&table.name) {
+                check_has_no_rival(system, &table, after)?;
+            }
             all.push(Self::new(system, table, view.zip(written.as_str()), after)?);
         }
         all.sort_by_key(|named| named.table.id);
@@ -82,4 +87,21 @@ impl Named {
             .or_else(next)
             .unwrap_or(&self.table)
     }
+}
+
+/// A bare name must fit one schema only. Those that the role may not use count, since it may have
+/// had the use of them for the feed's last part.
+fn check_has_no_rival(system: &System<'_>, table: &Table, after: Position) -> Result<()> {
+    let (snapshot, name) = (system.snapshot, &table.name);
+    let catalog = system.catalogs.definitions(snapshot)?;
+    let path = system.search_path.names(system.role, system.today);
+    for schema in path.filter(|&it| it != table.schema) {
+        if catalog.relation_in(schema, name).is_some()
+            || snapshot.view().schema_changed() > after
+                && bearers(snapshot, Some(schema), name)?.iter().any(|(_, span)| span.end > after)
+        {
+            return Err(table.qualified_name().rivalled_in(schema));
+        }
+    }
+    Ok(())
 }

@@ -283,7 +283,7 @@ impl Binder<'_> {
         self.reads_versions |= changes;
         self.live_tables.extend((!changes).then_some(table.id));
         let undisguised = Arc::clone(self.catalog.table_by_id(table.id).unwrap_or(table));
-        let scan = Scan { table: Arc::clone(table), undisguised, slots, versions };
+        let scan = Scan { table: Arc::clone(table), undisguised, found_on: None, slots, versions };
         self.note_history(&scan);
         Ok((scan, scope))
     }
@@ -300,9 +300,13 @@ impl Binder<'_> {
         self.start_mention(Some(written));
         if matches!((schema, name.as_str()), (None | Some("daybook"), "history" | "diff")) {
             refuse([(ordinality, "WITH ORDINALITY on history() or diff()")])?;
-            let (table, versions) =
+            let (table, versions, is_bare) =
                 self.laterally(|binder| binder.changes(written, &name, args))?;
-            return self.aliased_scan(&table, &name, versions, alias);
+            let (mut node, scope) = self.aliased_scan(&table, &name, versions, alias)?;
+            if let Node::Scan(scan) = &mut node {
+                scan.found_on = (is_bare && self.views.is_empty()).then(|| self.path().clone());
+            }
+            return Ok((node, scope));
         }
         let mut query = self.laterally(|binder| binder.function_rows(schema, &name, args))?;
         if let ([only], Some(alias)) = (query.columns.as_mut_slice(), alias)
@@ -318,13 +322,14 @@ impl Binder<'_> {
         self.derived(query, &name, alias)
     }
 
-    /// The arguments of `history(table [, start])` or `diff(table, from, to)`.
+    /// The arguments of `history(table [, start])` or `diff(table, from, to)`, and whether the
+    /// table's name is bare.
     fn changes(
         &mut self,
         written: &ast::ObjectName,
         function: &str,
         args: &[&ast::Expr],
-    ) -> Result<(Arc<Table>, Versions)> {
+    ) -> Result<(Arc<Table>, Versions, bool)> {
         let (table, versions) = match (function, args) {
             ("history", [table]) => (table, Versions::History(None)),
             ("history", [table, start]) => {
@@ -351,7 +356,7 @@ impl Binder<'_> {
         // A diff names its own positions.
         self.start_mention(versions.is_history().then_some(written));
         match self.relation(schema.as_deref(), &name) {
-            Some(Relation::Table(table)) => Ok((table, versions)),
+            Some(Relation::Table(table)) => Ok((table, versions, schema.is_none())),
             Some(_) => Err(SqlError::new(
                 SqlState::WRONG_OBJECT_TYPE,
                 format!("\"{name}\" is not a table, and has no history of its own"),

@@ -6,9 +6,9 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use daybook_catalog::{Column, Lineage, Table, namesakes};
+use daybook_catalog::{Column, Lineage, SearchPath, Table, bearers, namesakes};
 use daybook_format::probe::planted;
-use daybook_format::{KeyRange, Position};
+use daybook_format::{KeyRange, Position, Space};
 use daybook_store::{Cursor, Snapshot, StoreError, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
@@ -31,6 +31,14 @@ pub(crate) struct Past {
     pub(super) index_age: IndexAge,
     /// For the statement's name of it, and for its own.
     namesakes: [OnceLock<Result<Vec<Range<Position>>>>; 2],
+    /// All that have had its name on the statement's path, in the path's order.
+    on_path: OnceLock<Result<Vec<Bearer>>>,
+}
+
+struct Bearer {
+    schema: String,
+    id: Space,
+    span: Range<Position>,
 }
 
 /// What is read through this is no part of a transaction's reads.
@@ -49,8 +57,8 @@ impl Past {
         let columns = table.columns.iter().enumerate();
         let defaulted = columns.filter(|(_, column)| column.missing.is_some());
         let defaulted = defaulted.map(|(place, column)| Added::new(place, added(column))).collect();
-        let (table, (index_age, namesakes)) = (Arc::clone(table), Default::default());
-        Ok(&all[all.push(Self { table, lineage, defaulted, index_age, namesakes })])
+        let (table, (index_age, namesakes, on_path)) = (Arc::clone(table), Default::default());
+        Ok(&all[all.push(Self { table, lineage, defaulted, index_age, namesakes, on_path })])
     }
 
     /// Those that have begun by `through`, each with a definition that has committed: the reading
@@ -84,6 +92,26 @@ impl Past {
             }
         }
         Ok(())
+    }
+
+    /// Refuses a bare name by which `AS OF` would find another schema's table at `end`.
+    fn check_path(&self, path: &SearchPath, end: Position, env: &Env) -> Result<()> {
+        let table = &self.table;
+        if path.iter().all(|it| it == table.schema) {
+            return Ok(());
+        }
+        let all = self.on_path.get_or_init(|| {
+            let mut all = Vec::new();
+            for schema in path.iter() {
+                for (id, span) in bearers(&committed(env)?, Some(schema), &table.name)? {
+                    all.push(Bearer { schema: schema.to_owned(), id, span });
+                }
+            }
+            Ok(all)
+        });
+        let first = all.as_ref().map_err(Clone::clone)?.iter().find(|it| it.span.contains(&end));
+        let rival = first.filter(|it| it.id != table.id && it.schema != table.schema);
+        rival.map_or(Ok(()), |it| Err(table.qualified_name().rivalled_in(&it.schema)))
     }
 
     /// Refuses a diff whose rows, in the columns read, could not tell the two states apart.
@@ -131,6 +159,7 @@ impl Past {
         };
         // A view follows renames, so its names of the table are as good as today's.
         for end in [to, from] {
+            scan.found_on.iter().try_for_each(|path| self.check_path(path, end, env))?;
             misnamed(end, &self.table, &self.namesakes[0])
                 .or_else(|_| misnamed(end, &scan.undisguised, &self.namesakes[1]))?;
         }

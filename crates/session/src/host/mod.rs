@@ -287,7 +287,9 @@ impl Host for SessionHost<'_> {
             // Later reads, its own among them, come after the transaction. So do their batches.
             self.view.depend_on(keys_before(self.job.now.into()));
             let snapshot = &self.snapshot_of_records()?;
-            let path = &self.job.path(&*catalogs.definitions(snapshot)?, self.today);
+            let (set, role) = (&self.job.settings.search_path, self.job.caller.role);
+            let path =
+                &self.job.path(&*catalogs.definitions_under(snapshot, set, role)?, self.today);
             let rows = ReadLogRows { snapshot, catalogs, path, check };
             return rows.rows(self.view.edition()?, id, args, bounds, emit);
         }

@@ -124,7 +124,7 @@ impl Session {
         let (as_of, today) = (self.settings().as_of, self.catalog(false).await?);
         let catalog = match as_of.map(ReadPoint::AsOf) {
             None => Arc::clone(&today),
-            past => self.shared().catalogs.definitions(&self.snapshot(past).await?)?,
+            past => self.definitions_at(past).await?,
         };
         let (role, lock) = (self.caller().role, lock.clone());
         let path = self.settings().search_path.clone();

@@ -246,7 +246,7 @@ impl Session {
     ) -> Result<Arc<Planned>> {
         match point {
             Some(_) => {
-                let past = self.shared().catalogs.definitions(&self.snapshot(point).await?)?;
+                let past = self.definitions_at(point).await?;
                 self.plan_under(source, self.path(&past, &*self.shared().local_catalog()?), past)
                     .await
             }
@@ -260,6 +260,11 @@ impl Session {
         catalog: Arc<Catalog>,
     ) -> Result<Arc<Planned>> {
         self.plan_under(source, self.path(&catalog, &catalog), catalog).await
+    }
+
+    pub(super) async fn definitions_at(&self, point: Option<ReadPoint>) -> Result<Arc<Catalog>> {
+        let (snapshot, path) = (self.snapshot(point).await?, &self.settings().search_path);
+        self.shared().catalogs.definitions_under(&snapshot, path, self.caller().role)
     }
 
     fn path(&self, catalog: &Catalog, today: &Catalog) -> SearchPath {
@@ -365,7 +370,7 @@ impl Session {
             matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_))),
         );
         let catalog = match (point, self.snapshot_catalog().filter(|_| !source.is_write)) {
-            (Some(_), _) => self.shared().catalogs.definitions(&self.snapshot(point).await?)?,
+            (Some(_), _) => self.definitions_at(point).await?,
             (None, Some(older)) => older,
             (None, None) => self.catalog(false).await?,
         };

@@ -164,7 +164,8 @@ impl Session {
         let Action::Planned(source) = job.call.action() else { unreachable!("a query has a plan") };
         let (source, catalogs, view) =
             (Arc::clone(source), &self.shared().catalogs, snapshot.view());
-        let catalog = catalogs.definitions(&snapshot)?;
+        let catalog =
+            catalogs.definitions_under(&snapshot, &job.settings.search_path, job.caller.role)?;
         let is_current = snapshot.position() >= view.schema_changed();
         let later = if is_current { None } else { Some(catalogs.of(&view.latest())?) };
         let path = job.path(&catalog, later.as_ref().unwrap_or(&catalog));

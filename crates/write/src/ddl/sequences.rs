@@ -238,7 +238,8 @@ impl Editor<'_, '_> {
         cascade: bool,
     ) -> Result<()> {
         let name = self.existing(name, if_exists)?;
-        match self.own_sequence(&name) {
+        let may_drop = |(id, found)| self.require_right_to_drop(id, &name.name).map(|()| found);
+        match self.sequence_named(&name).and_then(may_drop) {
             Ok(Found::Unused(sequence)) => self.catalog.remove_relation(sequence.id),
             Ok(Found::InUse(mut table, place)) => {
                 let column = &mut table.columns[place];
@@ -405,13 +406,18 @@ impl Editor<'_, '_> {
     }
 
     fn own_sequence(&self, name: &QualifiedName) -> Result<Found> {
-        let (id, found) = match (self.catalog.relation_named(name), self.sequence_in_use(name)) {
+        let (id, found) = self.sequence_named(name)?;
+        self.require_owner(id, &name.name).map(|()| found)
+    }
+
+    /// With the relation whose owner owns it.
+    fn sequence_named(&self, name: &QualifiedName) -> Result<(Space, Found)> {
+        Ok(match (self.catalog.relation_named(name), self.sequence_in_use(name)) {
             (Some(Relation::Sequence(it)), _) => (it.id, Found::Unused(Sequence::clone(it))),
             (_, Some((table, place))) => (table.id, Found::InUse(Box::new(table.clone()), place)),
             (Some(_), None) => return Err(names::wrong_kind(&name.name, "a sequence")),
             (None, None) => return Err(names::no_relation(name)),
-        };
-        self.require_owner(id, &name.name).map(|()| found)
+        })
     }
 
     pub(super) fn sequence_in_use(&self, name: &QualifiedName) -> Option<(&Table, usize)> {
