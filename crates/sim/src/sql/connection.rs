@@ -1,6 +1,7 @@
 //! A projection's end of one client's connection. It calls its session as the wire protocol does.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::future::pending;
 use std::time::Duration;
 
@@ -71,23 +72,30 @@ pub async fn serve(engine: Engine, Opening { role, wait_limit, prepares, mut mes
         copy: None,
         answers: Vec::new(),
     };
-    while let Some(Message { texts, cancel_after, respond }) = messages.recv().await {
+    let mut next = messages.recv().await;
+    while let Some(Message { texts, cancel_after, respond }) = next {
         if cancel_after == Some(Duration::ZERO) {
             engine.cancel(key);
         }
-        let cancel = async {
+        let mut cancel = Box::pin(async {
             if let Some(delay) = cancel_after {
                 sleep(delay).await;
                 engine.cancel(key);
             }
-            pending().await
-        };
-        let response = first(Box::pin(connection.respond(&texts)), cancel).await;
+            pending::<Infallible>().await
+        });
+        let response = beside(&mut cancel, Box::pin(connection.respond(&texts))).await;
         let has_ended = response.status.is_none();
         if respond.send(response).is_err() || has_ended {
             return;
         }
+        // A cancel may come too late for its statement, and find the session idle.
+        next = beside(&mut cancel, messages.recv()).await;
     }
+}
+
+async fn beside<T>(other: impl Future<Output = Infallible>, work: impl Future<Output = T>) -> T {
+    first(work, async { match other.await {} }).await
 }
 
 impl Connection {

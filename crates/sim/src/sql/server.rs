@@ -1,22 +1,24 @@
 //! The engine in one projection process, on a runtime whose turns and clocks the world gives.
 
+use std::pin::pin;
 use std::sync::{Arc, LazyLock, mpsc};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use daybook_catalog::ClusterKey;
 use daybook_format::protocol::ToLog;
 use daybook_format::witness::{FromWitness, ToWitness};
-use daybook_format::{LogId, Time, probe};
-use daybook_projection::Effect;
+use daybook_format::{LogId, Position, Time, probe};
+use daybook_projection::{Effect, ReadAt};
 use daybook_read_log::Witnesses;
 use daybook_runtime::{Driven, Simulated, spawn};
 use daybook_session::{Engine, Options};
+use daybook_store::View;
 use rand::Rng;
 use tokio::sync::mpsc::unbounded_channel;
 
 use super::connection::serve;
 use super::step::Role;
-use crate::faults::FaultKind;
 use crate::planted::planted_here;
 use crate::profile::up_to;
 use crate::world::{Node, Work, World};
@@ -63,8 +65,7 @@ impl World {
             return;
         }
         if self.projections[index].machine.damaged {
-            let has_lost_write = self.tally.faults.contains_key(FaultKind::SpoiledWrite.name());
-            self.lose_records(index, has_lost_write);
+            self.lose_records(index, self.projections[index].machine.has_lost_write);
         }
         let (node, bug) = (&self.projections[index], planted_here());
         let ((link, to_witnesses), (door, mut openings)) = (mpsc::channel(), unbounded_channel());
@@ -154,8 +155,31 @@ impl World {
         self.set_clocks(index, &server.runtime);
         server.runtime.give_turns(self.rng.random_range(1..=8));
         effects.extend(server.to_witnesses.try_iter());
+        self.check_is_not_outdated(index);
         self.set_alarm(index);
         self.poll_clients();
+    }
+
+    /// A projection that lacks a `REVOKE` or a horizon that has returned must refuse even a read
+    /// that needs no other node. Clients seldom ask at just that moment.
+    fn check_is_not_outdated(&self, index: usize) {
+        let node = &self.projections[index];
+        let Some((server, projection)) = node.server.as_ref().zip(node.projection()) else {
+            return;
+        };
+        let missed = |view: &View| self.checker.borrow().sql.as_ref()?.missed_by(view);
+        if missed(&projection.view()).is_none() {
+            return;
+        }
+        let read = server.runtime.enter(|| {
+            let read = pin!(projection.read(ReadAt::AtLeast(Position::ORIGIN), Duration::ZERO));
+            read.poll(&mut Context::from_waker(Waker::noop()))
+        });
+        if let Poll::Ready(Ok(snapshot)) = read
+            && let Some(missed) = missed(snapshot.view())
+        {
+            panic!("{} would answer without {missed} that has returned", name_of(index));
+        }
     }
 
     pub fn clear_alarm(&mut self, index: usize) {

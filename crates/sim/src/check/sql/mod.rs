@@ -14,6 +14,7 @@ use std::fmt;
 
 use daybook_catalog::spaces;
 use daybook_format::{Actor, Entry, Position, key};
+use daybook_store::View;
 
 pub use answers::{Exchange, Seen};
 use refusals::is_modelled;
@@ -93,6 +94,19 @@ impl Ledger {
 
     pub fn oldest_retained(&self) -> Position {
         self.first.max(self.horizon)
+    }
+
+    /// What clients have been told holds everywhere, and does not hold in this view.
+    pub fn missed_by(&self, view: &View) -> Option<&'static str> {
+        let access = self.known.access;
+        let (its, told) =
+            (self.timeline.at(view.tip().position.min(access)), self.timeline.at(access));
+        if view.tip().position >= self.first
+            && (0..2).any(|id| its.with_id(id).clerk_may_read && !told.with_id(id).clerk_may_read)
+        {
+            return Some("a REVOKE");
+        }
+        (view.horizon() < self.known.horizon).then_some("a horizon")
     }
 
     pub fn last_reader(&self) -> Option<usize> {
@@ -216,9 +230,21 @@ impl Ledger {
         let at = position.previous();
         let tables = transcript.replay(&self.timeline, at)?;
         transcript.check_meanings(&self.timeline, at)?;
-        transcript.check_locks(&self.timeline, at)?;
+        transcript.check_locks(Step::locks, &self.timeline, at)?;
         self.timeline.push(position, tables);
         self.requests[attempt.request].written = Some((position, attempt.number));
-        Ok(())
+        self.check_table_locks(attempt.request, position)
+    }
+
+    /// Without faults, a table's lock outlasts any pause of its client. So no other request writes
+    /// that table meanwhile, whether or not the holder goes on to commit.
+    fn check_table_locks(&self, writer: usize, position: Position) -> Result<(), String> {
+        let others =
+            self.requests.iter().enumerate().filter(|it| it.0 != writer && !self.has_faults);
+        let mut idle =
+            others.flat_map(|(_, request)| request.tries.first()).filter(|it| it.is_idle());
+        idle.try_for_each(|holder| {
+            holder.check_locks(|step| matches!(step, Step::LockTable(_)), &self.timeline, position)
+        })
     }
 }

@@ -57,6 +57,11 @@ impl Transcript {
         }
     }
 
+    /// Whether its transaction is open, and all that it has sent has succeeded.
+    pub fn is_idle(&self) -> bool {
+        self.ending().is_none() && self.sent.iter().all(|it| matches!(it.told, Some((Ok(_), _))))
+    }
+
     /// The tables that it leaves if it runs alone at `at`, or else why it cannot have run there.
     pub fn replay(&self, timeline: &Timeline, at: Position) -> Result<Tables, String> {
         self.replay_only(|_| true, timeline, at)
@@ -141,8 +146,13 @@ impl Transcript {
     }
 
     /// Likewise. Nobody else may have written what it was told that it had locked.
-    pub fn check_locks(&self, timeline: &Timeline, at: Position) -> Result<(), String> {
-        for Sent { step, told, .. } in self.before_own_changes() {
+    pub fn check_locks(
+        &self,
+        is_wanted: impl Fn(&Step) -> bool,
+        timeline: &Timeline,
+        at: Position,
+    ) -> Result<(), String> {
+        for Sent { step, told, .. } in self.before_own_changes().filter(|it| is_wanted(&it.step)) {
             let (name, keys, then) = match (step, told) {
                 (Step::LockTable(name), Some((Ok(_), then))) => (name, 0..=i64::MAX, *then),
                 (Step::LockRow(name, id), Some((Ok(rows), then))) if !rows.is_empty() => {
