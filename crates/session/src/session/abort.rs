@@ -74,8 +74,7 @@ impl Session {
         // A `ROLLBACK` would now fail the request for good, with an error that its client never got.
         if was_final
             && is_transient(&error)
-            && self.work.is_some()
-            && !self.settings().request_id.is_empty()
+            && self.work.as_ref().is_some_and(Work::has_reserved_id)
         {
             error = doom(&error);
             (self.work, self.doom) = (None, Some(error.clone()));

@@ -68,6 +68,10 @@ impl Work {
         fingerprint
     }
 
+    pub fn has_reserved_id(&self) -> bool {
+        self.request.reservation.is_some()
+    }
+
     pub(super) fn request_key(&self) -> Vec<u8> {
         request::key(self.caller.role, &self.request.id)
     }

@@ -32,6 +32,20 @@ fn an_error_that_never_left_does_not_fail_its_request() {
 }
 
 #[test]
+fn a_late_record_of_a_readers_error_is_no_conflict() {
+    Simulated::run(0, async {
+        let options = Options { disk: Some(Arc::new(SimDisk::new(0))), ..Options::default() };
+        let cluster = Cluster::with_each([options, Options::default()], Duration::ZERO);
+        let mut admin = cluster.session(1, "admin").await;
+        say(&mut admin, SCHEMA).await;
+        let past = format!("SELECT absent FROM t AS OF POSITION {}", admin.position().unwrap());
+        let mut late = cluster.session(0, "admin").await;
+        say(&mut late, &format!("SET daybook.wait_limit = '1s'; {BEGIN}")).await;
+        assert_eq!(say(&mut late, &past).await, ["error YD003"]);
+    });
+}
+
+#[test]
 fn a_repeat_that_is_stopped_is_told_that_its_request_committed() {
     for (next, moves_horizon) in [("FETCH c", false), ("SELECT 1", true)] {
         Simulated::run(0, async {
