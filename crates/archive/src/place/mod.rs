@@ -266,6 +266,20 @@ mod tests {
     }
 
     #[test]
+    fn nothing_is_written_to_the_folder_that_a_lost_mount_leaves() {
+        let folder = tempfile::tempdir().unwrap();
+        let mount = folder.path().join("mount");
+        let place = Place::create(&mount).unwrap();
+        raise(&place, 1, || {});
+        assert!(blocking(place.create("first", "part".into())).unwrap());
+        fs::rename(&mount, folder.path().join("away")).unwrap();
+        fs::create_dir(&mount).unwrap();
+        assert!(blocking(place.create("second", "part".into())).is_err());
+        assert!(blocking(place.overwrite("first", "part".into())).is_err());
+        assert_eq!(fs::read_dir(&mount).unwrap().count(), 0);
+    }
+
+    #[test]
     fn a_writer_that_stalls_after_its_test_neither_blocks_nor_undoes_another() {
         let folder = tempfile::tempdir().unwrap();
         let store = Box::new(InMemory::new());

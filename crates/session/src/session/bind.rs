@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use daybook_catalog::SearchPath;
-use daybook_query::{Binder, Env, ast};
+use daybook_projection::ReadAt;
+use daybook_query::{Binder, Env, Expr, ast};
+use daybook_runtime::block_on;
 use daybook_value::{Context, Dependence, Result, SqlError, Type, Value, binary, text};
 
 use super::{Freshness, Session, Then};
@@ -175,7 +177,7 @@ fn decode(
 /// `None` if the arguments may take too long for this pace.
 fn evaluate(job: &Job, texts: &[String], pace: Pace) -> Option<Result<Arguments>> {
     // With an empty catalog, an argument cannot read a table.
-    let (snapshot, nothing) = (job.shared().projection.view().latest(), Default::default());
+    let nothing = Default::default();
     let bind = |(place, text): (usize, &String)| {
         let names = HostNames(SearchPath::default());
         let mut binder = Binder::new(&nothing, &names, Vec::new());
@@ -197,8 +199,16 @@ fn evaluate(job: &Job, texts: &[String], pace: Pace) -> Option<Result<Arguments>
         if exprs.iter().any(|expr| expr.may_be_slow() || expr.is_volatile()) {
             budget.may_block()?;
         }
+        // A function of the host's may read the database, and so must see every acknowledged write.
+        let is_of_host = |term: &Expr| matches!(term, Expr::Host { .. } | Expr::Horizon);
+        let snapshot = if exprs.iter().any(|expr| expr.any(is_of_host)) {
+            budget.may_block()?;
+            block_on(job.caller.snapshot(ReadAt::Fresh))?
+        } else {
+            job.shared().projection.view().latest()
+        };
         let values = job.within_budget(&budget, (&snapshot, &nothing), None, |context| {
-            daybook_query::Expr::eval_all(&exprs, &[], &Env::new(&snapshot, &[], context))
+            Expr::eval_all(&exprs, &[], &Env::new(&snapshot, &[], context))
         })?;
         let clocked = (0..exprs.len()).filter(|&it| exprs[it].dependence() == Dependence::Clock);
         let clocked = clocked.map(|place| (place, Value::text(&texts[place]))).collect();

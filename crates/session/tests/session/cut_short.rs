@@ -115,3 +115,25 @@ fn a_reader_gets_its_own_error_though_what_it_read_has_changed() {
         });
     }
 }
+
+#[test]
+fn an_error_with_no_position_loses_its_text_once_a_privilege_has_gone() {
+    for revokes in [false, true] {
+        Simulated::run(0, async {
+            let cluster = Cluster::start();
+            let mut admin = cluster.session(1, "admin").await;
+            say(&mut admin, SCHEMA).await;
+            let mut ann = cluster.session(0, "ann").await;
+            let start = format!("{BEGIN}; SAVEPOINT s; SELECT repeat('x', id * 2000000000) FROM t");
+            let first = ann.query(&start).await.err().unwrap();
+            if revokes {
+                say(&mut admin, "REVOKE SELECT ON t FROM ann").await;
+            }
+            let rest = "ROLLBACK TO s; INSERT INTO t VALUES (2); COMMIT";
+            assert_eq!(say(&mut ann, rest).await[2], "COMMIT");
+            let repeated = ann.query(&start).await.err().unwrap();
+            assert_eq!((repeated.code, repeated.message == first.message), (first.code, !revokes));
+            assert_eq!(say(&mut ann, rest).await[2], "COMMIT");
+        });
+    }
+}

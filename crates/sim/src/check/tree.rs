@@ -34,6 +34,7 @@ impl TrueTree {
     }
 
     pub fn root(&self, size: Position) -> Hash {
+        assert_ne!(size.get(), 0, "a projection asked about the log as it was before its genesis");
         self.subtree(0, size.get())
     }
 
