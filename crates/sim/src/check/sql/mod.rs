@@ -182,7 +182,11 @@ impl Ledger {
         transcript.is_refused = true;
         *has_failed |= is_modelled(&code) && !is_in_savepoint;
         if let Some((position, by)) = *written {
-            let is_true = by != attempt.number && is_transient(&code) && code != "YD004";
+            // `YD002` is no outcome, so it does not stop a stalled try that was still under way.
+            let was_overtaken =
+                code == "YD002" && transcript.sent.iter().all(|it| it.known.commit < position);
+            let is_true =
+                by != attempt.number && (is_transient(&code) && code != "YD004" || was_overtaken);
             assert!(is_true, "{attempt} got {code}, but try {by} had committed at {position}");
         }
         self.check_id_is_free(attempt.request);
