@@ -43,3 +43,32 @@ This is no sample of the old bugs. They were chosen as within the clients' reach
 Drawing many themes at once left several uncaught in their first hundred seeds or so. So three seeds in five now cross one kind of work with one upset, and some have a wait limit of about one commit.
 
 A hook is a constant `false` unless the feature `planted-bugs` is on. The main job was not timed again.
+
+## A second look at the checks
+
+| Check | Finding |
+|---|---|
+| The correction for 1400 | It also spared a query with a token. Narrowed to `AS OF` |
+| That for 1522 | One lost write anywhere excused every projection's gap. Now only its own machine's, which is still more than the manual allows |
+| That for 1879 | Right, though an excused record that commits after all counts twice |
+| Ids of 1,000 days | They hide no second commit, but no seed tests an id's expiry |
+| `40001` and `40003` | Any fault excused them, even for a plain reader, and a feed's repeat could always get `40003`. Both narrowed |
+| Still loose | `40001` needs no result to have changed. Any fault excuses `YD003`, `58030`, `XX001` and a writer's `40003`, on every node and for the whole run |
+
+5,283 more fresh seeds ran, over four builds. Three failed, and a fourth ended its run with what looked like the same overflow, on a build without that fix:
+
+| Seed | Cause |
+|---|---|
+| 1000000021000933 | [A reader got `40001` for a late record](bugs/unseen-error-fails-request.md). Only the narrower check sees it |
+| 1000000021001668 | [A stale argument of `EXECUTE`](bugs/execute-argument-is-stale.md) |
+| 1000000022001755 | The check was wrong. `YD002` is no outcome, so a stalled try may overtake it. I first blamed a stale snapshot, but a test of that passed with no fix |
+
+The three planted bugs that were missed each needed a client to ask at one moment:
+
+| Bug | What was added | Seeds |
+|---|---|---|
+| `repeat-does-not-wait` | The world itself tries a read on a projection that lacks a `REVOKE` which has returned | 83 |
+| `cancel-breaks-other-cursor` | A cancel that is too late for its statement now reaches the idle session | 234 |
+| `truncate-passes-lock` | Each commit is checked against the tables that idle clients have locked | 691 |
+
+The earlier hunts were short, so they may have needed only more seeds. That was not measured.

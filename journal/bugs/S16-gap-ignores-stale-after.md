@@ -8,6 +8,6 @@
 
 **Fix.** The fix of S7 lets the setting only shorten that time, so the gap covers every answer. The read log did not change.
 
-**Test.** The script `read_log/gap_ignores_stale_after`.
+**Test.** The scripts `read_log/gap_ignores_stale_after` and `read_log/high_stale_after_prolongs_answers`.
 
 **Cost.** None beyond that fix's.

@@ -20,4 +20,4 @@ An error with no position (one that 0.4.0 stored, or of the classes `54` and `XX
 
 **Rejected.** Running the query again needs no position, but a repeat would then fail once the horizon had passed it.
 
-**Tests.** `a_repeat_gets_no_past_rows_that_were_revoked_before_its_commit` in `crates/session/tests/session/cut_short.rs`, and the scripts `repeat_shows_revoked_past` and `repeat_quotes_revoked_value`.
+**Tests.** `a_repeat_gets_no_past_rows_that_were_revoked_before_its_commit` and `an_error_with_no_position_loses_its_text_once_a_privilege_has_gone` in `crates/session/tests/session/cut_short.rs`, and the scripts `repeat_shows_revoked_past` and `repeat_quotes_revoked_value`.
