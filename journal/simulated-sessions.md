@@ -55,7 +55,7 @@ A hook is a constant `false` unless the feature `planted-bugs` is on. The main j
 | `40001` and `40003` | Any fault excused them, even for a plain reader, and a feed's repeat could always get `40003`. Both narrowed |
 | Still loose | `40001` needs no result to have changed. Any fault excuses `YD003`, `58030`, `XX001` and a writer's `40003`, on every node and for the whole run |
 
-5,283 more fresh seeds ran, over four builds. Three failed, and a fourth ended its run with what looked like the same overflow, on a build without that fix:
+About 6,500 more fresh seeds ran, over four builds. Three failed, and a fourth ended its run with what looked like the same overflow, on a build without that fix:
 
 | Seed | Cause |
 |---|---|
