@@ -32,6 +32,20 @@ fn an_error_that_never_left_does_not_fail_its_request() {
 }
 
 #[test]
+fn a_late_record_of_a_readers_error_is_no_conflict() {
+    Simulated::run(0, async {
+        let options = Options { disk: Some(Arc::new(SimDisk::new(0))), ..Options::default() };
+        let cluster = Cluster::with_each([options, Options::default()], Duration::ZERO);
+        let mut admin = cluster.session(1, "admin").await;
+        say(&mut admin, SCHEMA).await;
+        let past = format!("SELECT absent FROM t AS OF POSITION {}", admin.position().unwrap());
+        let mut late = cluster.session(0, "admin").await;
+        say(&mut late, &format!("SET daybook.wait_limit = '1s'; {BEGIN}")).await;
+        assert_eq!(say(&mut late, &past).await, ["error YD003"]);
+    });
+}
+
+#[test]
 fn a_repeat_that_is_stopped_is_told_that_its_request_committed() {
     for (next, moves_horizon) in [("FETCH c", false), ("SELECT 1", true)] {
         Simulated::run(0, async {
@@ -98,6 +112,28 @@ fn a_reader_gets_its_own_error_though_what_it_read_has_changed() {
                 );
                 assert_eq!(say(&mut ann, "SELECT daybook.request_succeeded('r')").await, ["| f"]);
             }
+        });
+    }
+}
+
+#[test]
+fn an_error_with_no_position_loses_its_text_once_a_privilege_has_gone() {
+    for revokes in [false, true] {
+        Simulated::run(0, async {
+            let cluster = Cluster::start();
+            let mut admin = cluster.session(1, "admin").await;
+            say(&mut admin, SCHEMA).await;
+            let mut ann = cluster.session(0, "ann").await;
+            let start = format!("{BEGIN}; SAVEPOINT s; SELECT repeat('x', id * 2000000000) FROM t");
+            let first = ann.query(&start).await.err().unwrap();
+            if revokes {
+                say(&mut admin, "REVOKE SELECT ON t FROM ann").await;
+            }
+            let rest = "ROLLBACK TO s; INSERT INTO t VALUES (2); COMMIT";
+            assert_eq!(say(&mut ann, rest).await[2], "COMMIT");
+            let repeated = ann.query(&start).await.err().unwrap();
+            assert_eq!((repeated.code, repeated.message == first.message), (first.code, !revokes));
+            assert_eq!(say(&mut ann, rest).await[2], "COMMIT");
         });
     }
 }
