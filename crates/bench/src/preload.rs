@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, is_transient};
 use crate::engine::Ack;
 use crate::error::{Error, Result, code};
 use crate::load::sql::{self, Dialect, PRESCRIPTION_TYPES};
@@ -14,7 +14,6 @@ use crate::pg::{Connection, Reply};
 
 const BATCH_ROWS: u32 = 500;
 const CONNECTIONS: usize = 24;
-const ATTEMPTS: u32 = 20;
 /// How many rows one connection may be ahead of another.
 const MOST_AHEAD: u32 = 200 * BATCH_ROWS;
 
@@ -98,30 +97,50 @@ fn load_batches(
     turn: usize,
     dealer: &Dealer,
 ) -> Result<Vec<(Range<u32>, Position)>> {
-    let mut connection = cluster.admin(turn)?;
-    let mut prepared = None;
-    let mut loaded = Vec::new();
+    let (mut kept, mut loaded) = (None, Vec::new());
     loop {
         let batch = dealer.deal(turn);
         if batch.is_empty() {
             return Ok(loaded);
         }
-        if prepared.replace(batch.len()) != Some(batch.len()) {
-            prepare_batch(&mut connection, batch.len(), "")?;
-        }
-        let mut attempts = 0..ATTEMPTS;
-        while let Err(error) = insert_batch(&mut connection, rows, batch.clone()) {
-            let wrote_nothing =
-                matches!(error.code(), Some(code::WAITED_TOO_LONG | code::CONFLICT));
-            if !wrote_nothing || attempts.next().is_none() {
-                return Err(error);
+        let mut first_try = || {
+            let (mut connection, prepared) = match kept.take() {
+                Some(kept) => kept,
+                None => (cluster.admin(turn)?, 0),
+            };
+            if prepared != batch.len() {
+                prepare_batch(&mut connection, batch.len(), "")?;
             }
-        }
+            insert_batch(&mut connection, rows, batch.clone())?;
+            Ok(kept.insert((connection, batch.len())).0.position())
+        };
+        let position = match first_try() {
+            Err(error) if is_transient(&error) => load_again(cluster, rows, &batch)?,
+            outcome => outcome?,
+        };
         loaded.push(match cluster.dialect {
-            Dialect::Daybook => (batch, connection.position()),
+            Dialect::Daybook => (batch, position),
             Dialect::Postgres => (batch, Position(1)),
         });
     }
+}
+
+/// Through any host that will, since a slow one sends its clients away. An earlier try may have committed.
+fn load_again(cluster: &Cluster, rows: &Rows, batch: &Range<u32>) -> Result<Position> {
+    let first = rows.prescription(Rx(batch.start), 0, Serial::ORIGINAL);
+    cluster.persistently(|connection| {
+        prepare_batch(connection, batch.len(), " ON CONFLICT DO NOTHING")?;
+        let (sent, affected) =
+            (batch.len() as u64, send_batch(connection, rows, batch.clone())?.affected);
+        if ![0, sent].contains(&affected) {
+            return Err(miscounted(sent, affected));
+        }
+        if cluster.dialect == Dialect::Postgres {
+            return Ok(Position(1));
+        }
+        let sql = "SELECT _position FROM prescriptions WHERE rx_id = $1";
+        Ok(Position(connection.query(sql, &first.cells()[..1])?.integer()?))
+    })
 }
 
 /// Prepares what [`insert_batch`] runs for batches of `length` rows.
@@ -131,15 +150,22 @@ pub fn prepare_batch(connection: &mut Connection, length: usize, suffix: &str) -
 }
 
 pub fn insert_batch(connection: &mut Connection, rows: &Rows, batch: Range<u32>) -> Result<Reply> {
+    let (sent, reply) = (batch.len() as u64, send_batch(connection, rows, batch)?);
+    if reply.affected != sent {
+        return Err(miscounted(sent, reply.affected));
+    }
+    Ok(reply)
+}
+
+fn send_batch(connection: &mut Connection, rows: &Rows, batch: Range<u32>) -> Result<Reply> {
     let prescriptions: Vec<_> =
         batch.map(|rx| rows.prescription(Rx(rx), 0, Serial::ORIGINAL)).collect();
     let cells: Vec<_> = prescriptions.iter().flat_map(Prescription::cells).collect();
-    let reply = connection.call(&batch_name(prescriptions.len()), &cells)?;
-    if reply.affected != prescriptions.len() as u64 {
-        let (sent, affected) = (prescriptions.len(), reply.affected);
-        return Err(Error::Protocol(format!("an INSERT of {sent} rows reported {affected}")));
-    }
-    Ok(reply)
+    connection.call(&batch_name(prescriptions.len()), &cells)
+}
+
+fn miscounted(sent: u64, affected: u64) -> Error {
+    Error::Protocol(format!("an INSERT of {sent} rows reported {affected}"))
 }
 
 pub fn prescribed(rx: Rx, position: Position) -> Ack {
