@@ -70,6 +70,34 @@ Four runs of a debug build at a load above 90, with a snapshot of about 125 MB a
 | `up` after that, until it is ready | 0.4 to 1.0 |
 | `restore` with the whole log | 1.1 to 3.3 |
 
+## Names, keys and the saved tree
+
+Tests on real processes found three things that trimming assumed and did not check. Each has a regression script.
+
+**Two names were taken for two copies.** With one folder replaced by a link to the other, the floor went on rising.
+
+| Option | Verdict |
+|---|---|
+| Compare resolved paths | Misses bind mounts |
+| A mark stored in each archive | Would also see through a folder that shows a bucket. But it misses one archive inside another, and is a new file to mend, which a copied folder shares. |
+| Compare the device and inode of each folder and of those above it | Chosen. It is done after every reading of all the archives, so no caller can leave it out. |
+
+**The key could be lost to every member.** Only a projection can wrap it for a new log replica, and an empty projection needs a log replica that has it.
+
+| Option | Verdict |
+|---|---|
+| Wrap it for the checkpoint key, which every log replica has | `member replace` does not change that key, so a stolen replica could open each rotated key |
+| `member replace` commits new settings | Needs a serving projection, just when there may be none |
+| `member replace` puts the file among the replica's keys | Chosen. The signing key beside it already opened the same secret. Copying the file there is also a way out of any other such state. |
+
+My first version did nothing: `adopt_new_keys` has its own list of files, and the script still failed.
+
+**The floor could pass the saved tree,** which is saved every ten seconds. After a crash the replica then needed an archive to sign anything.
+Keeping the tree's edge in the floor would also serve new replicas. But it adds up to 8 KiB for each level to a file that must not grow on a full disk, and all replicas would take the leader's edge.
+So the trimmer waits for the save. A save that fails holds nothing back, or a full disk could stay full.
+
+The simulator now judges each parcel as it is made, against the floor when its job was given out. It had used the floor at the replica's start, and looked only at a client's first parcel.
+
 ## Left
 
 - An old entry costs its whole part, and nothing is read ahead. That probably explains the replay, which I did not profile.

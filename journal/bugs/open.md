@@ -7,7 +7,6 @@ Each has a script of that name under `tests/regressions/scripts`, whose opening 
 |---|---|---|---|
 | W11 | 1 | `lone_stale_cluster_folder` | After a reboot no fix is possible. `status` and `up` say so |
 | A batch's reason | 2 | `batch_loses_local_reason` | The rule for local ids would refuse programs that follow the manual, and other clients of a pooler |
-| Trimming | 2, new in 0.5.0 | `trimming_counts_one_archive_twice`, `trimmed_cluster_loses_its_key` | No fix was built. The README lists three more, with no script |
 | H11 | 2 | `large_write_fails_others` | No fix was built. It needs a large entry's body to travel ahead of its position |
 | H14 | 2 | `reboot_beside_full_disks` | One fix lost more than it gained. What is left changes the rule of quorums |
 | R1 | 2 | `catch_up_bound_large_entry`, `large_entry_crosses_many_times` | No program can meet the first. A fix of the second took 50 s in place of 69, where 40 are allowed |

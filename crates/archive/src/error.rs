@@ -31,6 +31,12 @@ pub enum ArchiveError {
     )]
     Overwrites(String),
 
+    #[error(
+        "{0} and {1} are the same place, or one lies in the other, so they are one copy; give each \
+         archive a place of its own with `daybook archive set`"
+    )]
+    NotApart(String, String),
+
     #[error("{0} holds no backup or archive")]
     Empty(String),
 

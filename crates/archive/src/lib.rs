@@ -39,7 +39,7 @@ pub use head::{claim, reached};
 pub use keys::{KeyId, Keyring};
 pub use objects::{Listed, Objects, blocking};
 pub use part::Part;
-pub use place::Place;
+pub use place::{Place, Site};
 pub use read::Archive;
 pub use scrub::{Checked, Scrub};
 pub use settings::Settings;

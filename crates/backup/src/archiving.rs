@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use daybook_archive::{
-    Archive, ArchiveError, Keyring, Place, ReadBack, Settings, Unsafe, blocking, claim,
+    Archive, ArchiveError, Keyring, Place, ReadBack, Settings, Site, Unsafe, blocking, claim,
 };
 use daybook_cluster::{Home, KeyFile, Membership, Peer};
 use daybook_format::{ClusterVersion, Position};
@@ -40,11 +40,11 @@ pub struct Archiving {
     pub(crate) runtime: Runtime,
 }
 
-/// The name of the archive at `url`, if log replicas have left entries to it.
-fn relied_on(settings: &Settings, url: &Path) -> Option<String> {
+/// The archive that `url` names, if it is listed. It keeps that name, wherever that has come to lead.
+fn listed_name(settings: &Settings, url: &Path) -> Option<String> {
     let full = std::path::absolute(url).ok()?;
     let is_it = |name: &&String| [url, &full].contains(&Path::new(name));
-    settings.keep_bytes.and(settings.places.iter().find(is_it).cloned())
+    settings.places.iter().find(is_it).cloned()
 }
 
 impl Archiving {
@@ -60,7 +60,7 @@ impl Archiving {
         if urls.len() > MAX_ARCHIVES {
             return Err(BackupError::ManyArchives(MAX_ARCHIVES));
         }
-        let (home, mut names) = (self.operator.home(), Vec::new());
+        let home = self.operator.home();
         let backups = backup_keys(home, self.operator.first_config())?;
         self.ask_in_turn(async |control| {
             let version = control.cluster_version();
@@ -73,21 +73,7 @@ impl Archiving {
         let saved = archive_keys(home)?;
         let own = saved.clone().unwrap_or_else(Keyring::generate);
         let keys = own.clone().and(backups);
-        let mut failing = Vec::new();
-        for url in urls {
-            let name = match self.claim(url, &keys) {
-                // One that has failed cannot be left until its successor has been added.
-                Err(error) if let Some(name) = old.as_ref().and_then(|old| relied_on(old, url)) => {
-                    failing.push((name.clone(), error));
-                    name
-                }
-                claimed => claimed?,
-            };
-            if names.contains(&name) {
-                return Err(BackupError::SameArchive(name));
-            }
-            names.push(name);
-        }
+        let (names, chosen) = self.choose(urls, old.as_ref(), &keys)?;
         // A second key would be refused, and then pass for the right one in a copy of this folder.
         if saved.is_none() && old.as_ref().is_some_and(|old| !old.places.is_empty()) {
             return Err(BackupError::KeyElsewhere(home.key_path(Peer::Operator, KeyFile::Archive)));
@@ -96,14 +82,54 @@ impl Archiving {
         if saved.is_none() {
             home.save_key(Peer::Operator, KeyFile::Archive, &own.expose())?;
         }
-        let new = wrapped_for(&self.operator, names.clone(), keep_bytes, &keys);
+        let new = wrapped_for(&self.operator, names, keep_bytes, &keys);
         let read_back = match old.as_ref().filter(|old| old.is_left_by(&new)) {
             Some(old) => self.read_back((old, commit), &new, &keys)?,
             None => ReadBack::default(),
         };
         self.commit(Change { old, new, read_back })?;
-        names.retain(|name| failing.iter().all(|it| it.0 != *name));
-        Ok(Chosen { working: names, failing })
+        Ok(chosen)
+    }
+
+    /// Claims each place. Returns all their names too, in order.
+    ///
+    /// An archive that log replicas have left entries to may stay whatever is wrong with it, since
+    /// it cannot be left until its successor has been added.
+    fn choose(
+        &self,
+        urls: &[PathBuf],
+        old: Option<&Settings>,
+        keys: &Keyring,
+    ) -> Result<(Vec<String>, Chosen), BackupError> {
+        let is_relied_on = |name: &String| {
+            old.is_some_and(|it| it.keep_bytes.is_some() && it.places.contains(name))
+        };
+        let (mut names, mut working, mut failing) = (Vec::new(), Vec::new(), Vec::new());
+        for url in urls {
+            let (name, mut problem) =
+                match (old.and_then(|old| listed_name(old, url)), self.claim(url, keys)) {
+                    (Some(name), Err(error)) if is_relied_on(&name) => (name, Some(error)),
+                    (listed, claimed) => (listed.unwrap_or(claimed?), None),
+                };
+            if names.contains(&name) {
+                return Err(BackupError::SameArchive(name));
+            }
+            let is_claimed = problem.is_none();
+            for other in working.iter().filter(|_| is_claimed) {
+                match Site::check_apart(&[other, &name]) {
+                    Err(error) if is_relied_on(other) && is_relied_on(&name) => {
+                        problem = Some(error.into());
+                    }
+                    checked => checked?,
+                }
+            }
+            names.push(name.clone());
+            match problem {
+                Some(error) => failing.push((name, error)),
+                None => working.push(name),
+            }
+        }
+        Ok((names, Chosen { working, failing }))
     }
 
     /// Returns the place's full name.

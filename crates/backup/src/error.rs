@@ -72,6 +72,15 @@ pub enum BackupError {
     NoCopy(PathBuf),
 
     #[error(
+        "{0} lies in the archive {1}, so it would be lost or read with that; keep the copy of the \
+         keys apart from every archive"
+    )]
+    CopyInArchive(PathBuf, String),
+
+    #[error("their cluster.toml is of another cluster, {0}")]
+    CopyOfOther(ClusterId),
+
+    #[error(
         "the keys in {0} would not restore the archives: {1}. Copy cluster.toml and keys/operator/ \
          there again"
     )]

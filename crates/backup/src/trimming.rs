@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use daybook_archive::{
-    Archive, ArchiveError, Keyring, Log, Place, ReadBack, Settings, Unsafe, blocking,
+    Archive, ArchiveError, Keyring, Log, Place, ReadBack, Settings, Site, Unsafe, blocking,
 };
 use daybook_cluster::{Home, KeyFile, Peer};
 use daybook_format::Position;
@@ -22,6 +22,7 @@ impl Archiving {
         let (old, commit) = self.settings()?;
         let old = old.filter(|it| it.places.len() >= Settings::COPIES).ok_or(Unsafe::TooFew)?;
         self.check_copy(copy, &old)?;
+        Site::check_apart(&old.places)?;
         self.prove_shared(&old.places, commit)?;
         let mut new = old.clone();
         new.keep_bytes = Some(keep_bytes);
@@ -51,14 +52,22 @@ impl Archiving {
     fn check_copy(&self, copy: &Home, settings: &Settings) -> Result<(), BackupError> {
         let unfit = |cause| BackupError::UnfitCopy(copy.folder().into(), Box::new(cause));
         let key = copy.key_path(Peer::Operator, KeyFile::Archive);
-        if let (Ok(key), Ok(own)) =
-            (key.canonicalize(), self.operator.home().folder().canonicalize())
-            && key.starts_with(own)
-        {
+        // What cannot be found is refused below, in better words.
+        let lies_in = |place: &Path| {
+            Site::of(&key).is_ok_and(|key| Site::of(place).is_ok_and(|it| key.is_within(&it)))
+        };
+        if lies_in(self.operator.home().folder()) {
             return Err(BackupError::NoCopy(copy.folder().into()));
+        }
+        if let Some(url) = settings.places.iter().find(|url| lies_in(Path::new(url))) {
+            return Err(BackupError::CopyInArchive(copy.folder().into(), url.clone()));
         }
         if !copy.config_path().exists() {
             return Err(BackupError::NoKeys(copy.config_path().into()));
+        }
+        let cluster = copy.config().map_err(|cause| unfit(cause.into()))?.cluster;
+        if cluster != self.operator.cluster() {
+            return Err(unfit(BackupError::CopyOfOther(cluster)));
         }
         let held: Vec<_> = operators_keys(copy).map_err(unfit)?.ids().collect();
         if let Some(&key) = settings.key_ids.iter().find(|key| !held.contains(key)) {

@@ -105,6 +105,10 @@ impl Authority {
         let shared = if name.is_log() { KeyFile::Checkpoint } else { KeyFile::Cluster };
         let (tls_key, signing, mut keys) = self.make_keys(name, Some(&address))?;
         keys.files.push((shared, self.home.key_text(Peer::Operator, shared)?));
+        if name.is_log() && self.home.key_path(Peer::Operator, KeyFile::Archive).exists() {
+            let keyring = self.home.key_text(Peer::Operator, KeyFile::Archive)?;
+            keys.files.push((KeyFile::Archive, keyring));
+        }
         Ok((Member { name, address, tls_key, signing_key: signing.public_key() }, keys))
     }
 

@@ -42,7 +42,8 @@ pub enum KeyFile {
     Authority,
     /// The administrator's first password. Only the operator holds it.
     AdminPassword,
-    /// Encrypts the archives. The operator holds it, once there is one. Nodes get it from the log.
+    /// Encrypts the archives. The operator holds it, once there is one. Nodes get it from the log,
+    /// and a log replica that joins later is also given a copy.
     Archive,
 }
 
@@ -115,8 +116,8 @@ impl Home {
         if signing.is_none_or(|key| key.public_key() != member.signing_key) {
             return Ok(());
         }
-        use KeyFile::{Certificate, Checkpoint, Cluster, Signing, Tls};
-        for file in [Certificate, Tls, Signing, Cluster, Checkpoint] {
+        use KeyFile::{Archive, Certificate, Checkpoint, Cluster, Signing, Tls};
+        for file in [Certificate, Tls, Signing, Cluster, Checkpoint, Archive] {
             read(file).map(|text| self.save_key(member.name, file, &text)).transpose()?;
         }
         // Whoever else has adopted them may have removed it.

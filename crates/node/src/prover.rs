@@ -113,6 +113,7 @@ impl Worker {
                 save_at = now + SAVE_GAP;
             }
             *self.gauges.status.lock() = self.keeper.status();
+            self.log.1.spare(self.keeper.spared());
         }
     }
 }

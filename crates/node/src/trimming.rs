@@ -42,6 +42,21 @@ pub struct TrimReport {
 pub(crate) struct Places {
     /// Of this member's signing key, and of the checkpoint key, for which a restore wraps.
     seeds: [[u8; 32]; 2],
+    /// Those that it joined with. Wrapping them for it takes a projection, which may be waiting for
+    /// the very entries that they open.
+    issued: Keyring,
+}
+
+impl Places {
+    fn new(membership: &Membership) -> Result<Self, NodeError> {
+        let (home, me) = (membership.home(), membership.me());
+        let seed = |file| home.secret(me, file).map(|it| it.expose());
+        let (signing, checkpoint) = (seed(KeyFile::Signing)?, seed(KeyFile::Checkpoint)?);
+        // Most replicas have no such file. One that needs it says so.
+        let saved = home.key_text(me, KeyFile::Archive).ok().and_then(|it| Keyring::parse(&it));
+        let issued = saved.unwrap_or_default().and(Keyring::of_backups(checkpoint));
+        Ok(Self { seeds: [signing, checkpoint], issued })
+    }
 }
 
 impl Access for Places {
@@ -52,7 +67,9 @@ impl Access for Places {
     }
 
     fn keys(&self, settings: &Settings) -> Option<Keyring> {
-        self.seeds.iter().find_map(|&seed| settings.keys_for(seed))
+        let has_all = settings.key_ids.iter().all(|&id| self.issued.ids().any(|it| it == id));
+        let wrapped = self.seeds.iter().find_map(|&seed| settings.keys_for(seed));
+        wrapped.or_else(|| has_all.then(|| self.issued.clone()))
     }
 }
 
@@ -62,6 +79,8 @@ pub(crate) struct Trimming {
     version: watch::Receiver<ClusterVersion>,
     /// The replica's floor and commit point.
     standing: Mutex<(Option<Arc<Floor>>, Position)>,
+    /// See [`daybook_proof::Keeper::spared`].
+    spared: Mutex<Position>,
     problem: Mutex<Option<String>>,
 }
 
@@ -71,13 +90,12 @@ impl Trimming {
         membership: &Membership,
         disk: Arc<dyn Disk>,
     ) -> Result<Arc<Self>, NodeError> {
-        let seed = |file| membership.home().secret(membership.me(), file).map(|it| it.expose());
-        let places = Places { seeds: [seed(KeyFile::Signing)?, seed(KeyFile::Checkpoint)?] };
+        let places = Places::new(membership)?;
         let key = Some(membership.first_config().checkpoint_key.0);
         let shelves = Arc::new(Shelves::new(places, membership.cluster(), key, id.index()));
         let (trimmer, version) = (Trimmer::new(shelves.clone(), disk), membership.watch_version());
-        let (standing, problem) = Default::default();
-        Ok(Arc::new(Self { shelves, trimmer, version, standing, problem }))
+        let (standing, spared, problem) = Default::default();
+        Ok(Arc::new(Self { shelves, trimmer, version, standing, spared, problem }))
     }
 
     pub fn start(
@@ -110,8 +128,8 @@ impl Trimming {
             std::thread::sleep(LOOK_GAP);
         }
         loop {
-            let floor = self.floor();
-            let outcome = self.trimmer.next(log, floor).map(|trim| trim.map(&order));
+            let (floor, spared) = (self.floor(), *self.spared.lock());
+            let outcome = self.trimmer.next(log, floor, spared).map(|trim| trim.map(&order));
             let problem = outcome.err().map(|error| error.to_string());
             let before = std::mem::replace(&mut *self.problem.lock(), problem.clone());
             if let (None, Some(problem)) = (before, problem) {
@@ -126,6 +144,10 @@ impl Trimming {
 
     pub fn heard(&self, floor: Option<Arc<Floor>>, commit: Position) {
         *self.standing.lock() = (floor, commit);
+    }
+
+    pub fn spare(&self, position: Position) {
+        *self.spared.lock() = position;
     }
 
     fn floor(&self) -> Tip {

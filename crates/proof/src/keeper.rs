@@ -39,6 +39,7 @@ pub struct Keeper {
     key: NoteKey,
     agreed_size: Position,
     wrong_size: Option<Position>,
+    has_failed_to_save: bool,
 }
 
 impl Keeper {
@@ -57,6 +58,7 @@ impl Keeper {
             key,
             agreed_size: Position::ORIGIN,
             wrong_size: None,
+            has_failed_to_save: false,
         }
     }
 
@@ -85,7 +87,19 @@ impl Keeper {
     /// shows lost entries.
     pub fn save(&mut self, durable: Position) -> Result<(), TreeFileError> {
         let may_save = |tree: &&mut Tree| (Position::new(1)..=durable).contains(&tree.size());
-        self.trees().filter(may_save).try_for_each(Tree::save)
+        let outcome = self.trees().filter(may_save).try_for_each(Tree::save);
+        self.has_failed_to_save = outcome.is_err();
+        outcome
+    }
+
+    /// How far the log may be trimmed, so that a restart needs no archive to sign. A tree that
+    /// cannot be saved holds nothing back, since only trimming may give it the room.
+    pub fn spared(&self) -> Position {
+        if self.has_failed_to_save {
+            return Position::UNCOMMITTED;
+        }
+        let lasting_twin = self.twin.iter().filter(|_| self.is_lone);
+        lasting_twin.map(Tree::saved).fold(self.tree.saved(), Position::min)
     }
 
     pub fn answer(&mut self, log: &dyn Entries, query: &Query) -> Result<Answer, TreeError> {

@@ -115,6 +115,11 @@ impl Tree {
         self.tip.position
     }
 
+    /// The size that a restart would find.
+    pub(crate) fn saved(&self) -> Position {
+        self.saved
+    }
+
     /// How many times it has found damage and computed hashes again.
     pub fn mended(&self) -> u64 {
         self.mended

@@ -68,6 +68,10 @@ impl TreeNode {
         if power_lost { self.disk.lose_power() } else { self.disk.restart() }
     }
 
+    pub fn spared(&self) -> Position {
+        self.keeper.as_ref().map_or(Position::ORIGIN, Keeper::spared)
+    }
+
     fn keeper(&mut self, replicas: u8) -> &mut Keeper {
         self.keeper.get_or_insert_with(|| {
             let key = NoteKey::new(Name::of_log(ClusterId([0; 16])), [7; 32]);

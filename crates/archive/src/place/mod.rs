@@ -4,6 +4,7 @@
 
 mod draft;
 mod s3;
+mod site;
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -25,6 +26,7 @@ use crate::file::{HEAD, part_after};
 use crate::objects::LARGE_BYTES;
 use crate::{ArchiveError, Damage, Listed, Objects};
 use draft::Draft;
+pub use site::Site;
 
 /// Above any file that an archive has.
 const MAX_FILE_BYTES: u64 = 256 << 20;

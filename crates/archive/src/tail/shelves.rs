@@ -76,17 +76,20 @@ impl<A: Access> Shelves<A> {
     }
 
     /// Opens anew each of its own archives that `is_meant`, and stops at the first with which `check` finds fault.
+    /// They must also be apart, since a name can come to lead anywhere.
     pub(super) fn check_each(
         &self,
         is_meant: impl Fn(&String) -> bool,
         mut check: impl FnMut(&Shelf<A::Objects>) -> Result<(), ArchiveError>,
     ) -> Result<(), TrimError> {
         let sources = self.sources.lock().clone();
-        let mut meant = sources.iter().filter(|it| it.cluster == self.cluster && is_meant(&it.url));
-        meant.try_for_each(|it| {
+        let meant = sources.iter().filter(|it| it.cluster == self.cluster && is_meant(&it.url));
+        meant.clone().try_for_each(|it| {
             let outcome = check(&self.open(it)?).map_err(TrimError::at(&it.url));
             outcome.inspect_err(|_| it.has_failed.store(true, Relaxed))
-        })
+        })?;
+        let urls: Vec<_> = meant.map(|it| it.url.as_str()).collect();
+        self.access.check_apart(&urls).map_err(TrimError::NotApart)
     }
 
     fn open(&self, source: &Source<A::Objects>) -> Result<Shelf<A::Objects>, TrimError> {

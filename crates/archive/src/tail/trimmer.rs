@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::shelf::join;
 use super::{Shelves, Watch};
-use crate::{ArchiveError, Keyring, Objects, Settings};
+use crate::{ArchiveError, Keyring, Objects, Settings, Site};
 
 /// A step searches this much at most. The watch is saved each time that as much has been searched.
 const SEARCH_BYTES: usize = 256 << 20;
@@ -27,7 +27,12 @@ pub trait Access: Send + Sync {
 
     fn open(&self, url: &str) -> Result<Self::Objects, ArchiveError>;
 
-    /// `None` unless the settings give this node the keys.
+    /// See [`Site::check_apart`].
+    fn check_apart(&self, urls: &[&str]) -> Result<(), ArchiveError> {
+        Site::check_apart(urls)
+    }
+
+    /// `None` unless this node has every key that the settings name.
     fn keys(&self, settings: &Settings) -> Option<Keyring>;
 }
 
@@ -36,7 +41,13 @@ pub enum TrimError {
     #[error("the archive {url} cannot be read back: {cause}")]
     Archive { url: String, cause: ArchiveError },
 
-    #[error("the archives' key has not been wrapped for it")]
+    #[error(transparent)]
+    NotApart(ArchiveError),
+
+    #[error(
+        "it lacks the archives' key; if this lasts, copy keys/operator/archive.key to its own keys, \
+         and restart it"
+    )]
     NoKey,
 
     #[error("it has not yet found these archives in its log")]
@@ -160,7 +171,13 @@ impl<A: Access> Trimmer<A> {
     }
 
     /// The next order for the replica, if it has too much and the archives have joined that.
-    pub fn next(&self, log: &dyn Entries, floor: Tip) -> Result<Option<Trim>, TrimError> {
+    /// Its tree can do without the entries up to `spared`.
+    pub fn next(
+        &self,
+        log: &dyn Entries,
+        floor: Tip,
+        spared: Position,
+    ) -> Result<Option<Trim>, TrimError> {
         let watch = self.watch();
         let Some(keep_bytes) = watch.trims_to() else {
             return Ok(None);
@@ -174,8 +191,8 @@ impl<A: Access> Trimmer<A> {
             Some(_) => Some(Surplus { after: Position::ORIGIN, tip: floor }),
             None => Surplus::find(&*self.disk, self.shelves.cluster, floor, keep_bytes)?,
         };
-        let Some(surplus) = surplus.filter(|it| it.tip.position <= joined.min(watch.searched))
-        else {
+        let limit = joined.min(watch.searched).min(spared.max(floor.position));
+        let Some(surplus) = surplus.filter(|it| it.tip.position <= limit) else {
             return Ok(None);
         };
         let mut is_proved = planted("trim-trusts-the-head");

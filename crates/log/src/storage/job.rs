@@ -68,7 +68,19 @@ pub enum Lane {
     Archive,
 }
 
+impl Done {
+    /// The parcel that it has made, if its job [lends](Job::lends).
+    pub fn parcel(&self) -> Option<&[u8]> {
+        if let Outcome::Lent(lent) = &*self.0 { Some(&lent.parcel) } else { None }
+    }
+}
+
 impl Job {
+    /// What another node wants, if this makes a parcel for it.
+    pub fn lends(&self) -> Option<WantedEntries> {
+        if let Work::Lend(job) = &*self.0 { Some(job.wanted) } else { None }
+    }
+
     pub fn lane(&self) -> Lane {
         match *self.0 {
             Work::Write(_) => Lane::Write,

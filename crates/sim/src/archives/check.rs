@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_archive::{Archive, Settings};
 use daybook_fetch::Found;
-use daybook_format::protocol::FromLog;
+use daybook_format::pull::WantedEntries;
 use daybook_format::{Position, Tip};
 use daybook_log::{Effect, LogReader, Surplus};
 use daybook_proof::Walk;
@@ -38,7 +38,7 @@ impl World {
         let (Some(replica), Some(node)) = (&log.replica, &mut log.trim) else { return };
         let floor = replica.floor().map_or(Tip::ORIGIN, |floor| floor.tip());
         let (id, position) = (log.id, floor.position);
-        let (_, last) = node.floors.get_or_insert((position, Position::ORIGIN));
+        let last = node.floor.get_or_insert(Position::ORIGIN);
         if std::mem::replace(last, position) == position {
             return;
         }
@@ -70,26 +70,33 @@ impl World {
         assert!(is_held, "entries up to {trimmed} are trimmed, and not in two of {listed:?}");
     }
 
-    /// A replica calls nothing below its floor absent, or unreadable.
+    /// A replica calls nothing below its floor unreadable.
     pub fn check_word_on_archived(&self, index: usize, effect: &Effect) {
         let log = &self.logs[index];
-        let Some((first_floor, floor)) = log.trim.as_ref().and_then(|it| it.floors) else { return };
-        match effect {
-            Effect::SendPeer { message, .. } if let Some(at) = message.calls_unreadable() => {
-                assert!(at > floor, "{} calls the archived entry {at} unreadable", log.id);
-            }
-            // The parcel may have been made before the floor last rose.
-            Effect::SendClient { message: FromLog::Piece(piece), .. }
-                if piece.offset == 0
-                    && let Ok(Found::Absent { last, .. }) = postcard::from_bytes(&piece.bytes) =>
-            {
-                assert!(
-                    last >= first_floor,
-                    "{} calls the archived entries after {last} absent",
-                    log.id
-                );
-            }
-            _ => {}
+        if let Some(floor) = log.trim.as_ref().and_then(|it| it.floor)
+            && let Effect::SendPeer { message, .. } = effect
+            && let Some(at) = message.calls_unreadable()
+        {
+            assert!(at > floor, "{} calls the archived entry {at} unreadable", log.id);
+        }
+    }
+
+    /// Nor does it call any of that absent. It had `floor` when it began to make this parcel.
+    pub fn check_parcel(
+        &self,
+        index: usize,
+        floor: Option<Position>,
+        wanted: WantedEntries,
+        parcel: &[u8],
+    ) {
+        if let Some(floor) = floor
+            && let Ok(Found::Absent { last, .. }) = postcard::from_bytes(parcel)
+        {
+            let (id, after) = (self.logs[index].id, wanted.after);
+            assert!(
+                last >= floor && after >= floor.min(wanted.last),
+                "{id} calls the entries after {after} absent, and {last} its last, with the floor {floor}"
+            );
         }
     }
 }

@@ -24,8 +24,8 @@ use crate::world::{CLUSTER, Node, Work, World};
 pub struct TrimNode {
     pub shelves: Arc<Shelves<Links>>,
     trimmer: Trimmer<Links>,
-    /// The floor when it was first and last looked at.
-    pub(super) floors: Option<(Position, Position)>,
+    /// The floor when it was last looked at.
+    pub(super) floor: Option<Position>,
 }
 
 pub struct Links(Vec<Link>);
@@ -39,6 +39,10 @@ impl Access for Links {
     fn open(&self, url: &str) -> Result<Link, ArchiveError> {
         let Link(bucket, outage) = &self.0[url.parse::<usize>().expect("it is a number")];
         Ok(Link(bucket.link(false, true), outage.clone()))
+    }
+
+    fn check_apart(&self, _: &[&str]) -> Result<(), ArchiveError> {
+        Ok(())
     }
 
     fn keys(&self, _: &Settings) -> Option<Keyring> {
@@ -118,7 +122,7 @@ impl World {
         let shelves = Arc::new(Shelves::new(links, CLUSTER, Some(note_key().public_key()), index));
         let log = &mut self.logs[index];
         let trimmer = Trimmer::new(shelves.clone(), Arc::new(log.machine.disk.clone()));
-        log.trim = Some(TrimNode { shelves: shelves.clone(), trimmer, floors: None });
+        log.trim = Some(TrimNode { shelves: shelves.clone(), trimmer, floor: None });
         Some(shelves)
     }
 
@@ -144,7 +148,8 @@ impl World {
             _ = trimmer.search(&own, floor.as_deref(), replica.commit().position);
         }
         if self.rng.random_ratio(1, 8) {
-            order = trimmer.next(&own, floor.map_or(Tip::ORIGIN, |it| it.tip())).ok().flatten();
+            let floor = floor.map_or(Tip::ORIGIN, |it| it.tip());
+            order = trimmer.next(&own, floor, log.tree.spared()).ok().flatten();
         }
         let searched = trimmer.watch().searched;
         let Some(trim) = order else { return };

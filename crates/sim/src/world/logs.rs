@@ -186,10 +186,14 @@ impl World {
                     self.schedule_own(node, gap, Work::LogStep);
                 }
             }
-            Work::LogJob(job) => {
-                let done = Input::Done(self.in_background(node, || job.run()));
+            Work::LogJob(job, floor) => {
+                let wanted = job.lends();
+                let done = self.in_background(node, || job.run());
+                if let Some((wanted, parcel)) = wanted.zip(done.parcel()) {
+                    self.check_parcel(index, floor, wanted, parcel);
+                }
                 let delay = self.disk_time(node) / 8;
-                self.schedule_own(node, delay, Work::Log(done));
+                self.schedule_own(node, delay, Work::Log(Input::Done(done)));
             }
             _ => unreachable!("a projection's work reached a log replica"),
         }
@@ -254,7 +258,9 @@ impl World {
                 }
                 Effect::Run(job) => {
                     let delay = self.disk_time(node) + self.archive_time(&job);
-                    self.schedule_own(node, delay, Work::LogJob(job));
+                    let floor = self.logs[index].replica.as_ref().and_then(|it| it.floor());
+                    let floor = floor.map(|it| it.tip().position);
+                    self.schedule_own(node, delay, Work::LogJob(job, floor));
                 }
             }
         }

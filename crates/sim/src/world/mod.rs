@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use daybook_format::{LogId, ProjectionId, Time};
+use daybook_format::{LogId, Position, ProjectionId, Time};
 use daybook_projection as projection;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -47,7 +47,8 @@ pub enum Work {
     Log(daybook_log::Input),
     /// Takes the inputs that have gathered.
     LogStep,
-    LogJob(daybook_log::Job),
+    /// With the replica's floor when it asked for it.
+    LogJob(daybook_log::Job, Option<Position>),
     WitnessJob(daybook_witness::Job),
     WitnessDone(daybook_witness::Done),
     Projection(projection::Input),

@@ -6,11 +6,10 @@ Expected (docs/archive.md): `archive set` gives the key back. With CONTROL=1 pro
 import os
 import shutil
 
-from rig import Cluster, daybook, run, wait_for
+from rig import Cluster, daybook, run
+from trimming import Archives
 
 CONTROL = os.environ.get("CONTROL") == "1"
-FILL = """INSERT INTO filler SELECT gen_random_uuid(), string_agg(gen_random_uuid()::text, '')
-          FROM generate_series(1, 15000)"""
 
 
 def empty(c: Cluster, name: str) -> None:
@@ -21,24 +20,15 @@ def empty(c: Cluster, name: str) -> None:
 
 def check() -> list[str]:
     with Cluster(logs=3) as c:
-        one, two, safe = (c.scratch / name for name in ("one", "two", "safe"))
-        config = ("--config", c.config)
-        with c.connect() as admin:
-            admin.execute("CREATE TABLE filler (id UUID PRIMARY KEY, text TEXT)")
-            for _ in range(32):
-                admin.execute(FILL)
-        daybook("archive", "set", one, two, *config).check_returncode()
-        shutil.copytree(c.dir / "keys", safe / "keys")
-        shutil.copy(c.config, safe)
-        daybook("archive", "trim", "--keep-mib", 0, "--keys", safe, *config).check_returncode()
-        wait_for("floors", lambda: all(c.status()[it]["trim"]["floor_position"] for it in c.logs))
+        archives, config = Archives(c), ("--config", c.config)
+        archives.trim()
         for name in c.logs if CONTROL else ["proj1", *c.logs]:
             address = f"127.0.0.1:{c.ports[name]}"
             daybook("member", "replace", name, address, *config).check_returncode()
             empty(c, name)
             c.settle()
         empty(c, "proj1")
-        done = daybook("archive", "set", one, two, *config)
+        done = archives.run("set", archives.one, archives.two)
         return [f"archive set says {done.stderr!r}"] if done.returncode else []
 
 
