@@ -48,6 +48,9 @@ pub struct Settings {
     /// What they may spill to its disk together. The default is not written, so 0.4.0 can read the file.
     #[serde(skip_serializing_if = "is_usual_query_disk")]
     pub query_disk_mib: u64,
+    /// How much of the records of reads each store keeps. Its default is not written either.
+    #[serde(skip_serializing_if = "is_usual_read_window")]
+    pub read_window_mib: u64,
     /// The longest that a statement may run.
     pub query_limit_seconds: u64,
     /// SQL sessions on one projection.
@@ -62,6 +65,7 @@ impl Default for Settings {
             compare_percent: 3,
             query_memory_mib: 2048,
             query_disk_mib: 65_536,
+            read_window_mib: 1024,
             query_limit_seconds: 900,
             max_connections: 10_000,
         }
@@ -70,6 +74,10 @@ impl Default for Settings {
 
 fn is_usual_query_disk(mib: &u64) -> bool {
     *mib == Settings::default().query_disk_mib
+}
+
+fn is_usual_read_window(mib: &u64) -> bool {
+    *mib == Settings::default().read_window_mib
 }
 
 impl Settings {
@@ -84,6 +92,7 @@ impl Settings {
         within("store_memory_mib", self.store_memory_mib as u64, 64, 1 << 22)?;
         within("query_memory_mib", self.query_memory_mib as u64, 16, 1 << 22)?;
         within("query_disk_mib", self.query_disk_mib, 0, 1 << 30)?;
+        within("read_window_mib", self.read_window_mib, 1, 1 << 30)?;
         within("query_limit_seconds", self.query_limit_seconds, 1, 7 * 86_400)?;
         within("max_connections", self.max_connections as u64, 1, 1_000_000)
     }

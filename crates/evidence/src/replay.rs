@@ -9,6 +9,7 @@ use daybook_proof::{EntriesError, Frontier, Walk};
 use daybook_store::{Options, Progress, Store, StoreError, View};
 
 use crate::LogCopy;
+use crate::read_log::BlockAudit;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReplayError {
@@ -20,6 +21,12 @@ pub enum ReplayError {
          cluster may have discarded what it holds at position {wanted}; use a later copy"
     )]
     Uncommitted { committed: Position, wanted: Position },
+
+    #[error(
+        "entry {0} has a block that misstates its records of reads, so daybook.reads and \
+         readers() may leave some out"
+    )]
+    FalseBlock(Position),
 
     #[error(transparent)]
     Log(#[from] EntriesError),
@@ -44,6 +51,8 @@ pub struct Replay {
     pub view: View,
     /// Of the Merkle tree over those entries.
     pub root: Hash,
+    /// The first [`ReplayError::FalseBlock`]. It casts no doubt on any table.
+    pub false_block: Option<ReplayError>,
 }
 
 impl Replay {
@@ -82,9 +91,10 @@ impl Replay {
         }
         let store = Store::open(scratch, options)?;
         let (mut walk, mut tree) = (Walk::new(log, Tip::ORIGIN), Frontier::default());
-        let mut now = Time::default();
+        let (mut now, mut audit) = (Time::default(), BlockAudit::default());
         while let Some(stretch) = walk.next(position)? {
             store.apply(&stretch.entries, stretch.after)?;
+            audit.take(&stretch.entries, &store.view().latest())?;
             walk.leaves().iter().for_each(|&leaf| tree.push(leaf, |_, _| {}));
             if store.is_full() {
                 store.flush()?;
@@ -92,6 +102,7 @@ impl Replay {
                 while store.merge_step(now)? == Progress::Worked {}
             }
         }
-        Ok(Self { view: store.view(), root: tree.root() })
+        let false_block = audit.first_false.map(ReplayError::FalseBlock);
+        Ok(Self { view: store.view(), root: tree.root(), false_block })
     }
 }

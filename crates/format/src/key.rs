@@ -11,7 +11,7 @@ pub struct Space(pub u32);
 impl Space {
     pub const PREFIX_BYTES: usize = 4;
 
-    /// Holds [`HORIZON`], [`SCHEMA`] and [`VERSION`], the only keys with a meaning below SQL.
+    /// Holds [`HORIZON`], [`SCHEMA`] and [`VERSION`], which have a meaning below SQL.
     pub const CLUSTER: Self = Self(0);
 
     /// The record of who read what. Only projections write it, on their own account.

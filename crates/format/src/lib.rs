@@ -20,6 +20,7 @@ mod proposals;
 pub mod protocol;
 pub mod pull;
 pub mod queue;
+pub mod reads;
 mod rebase;
 pub mod row;
 mod time;

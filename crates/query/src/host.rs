@@ -89,9 +89,13 @@ pub trait Host: Sync {
         emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
     ) -> Result<()>;
 
-    /// The bytes of a committed entry. It may wait for the log.
-    fn entry(&self, _position: Position) -> Result<Vec<u8>> {
+    /// The bytes of each of these committed entries. It may wait for the log.
+    fn entries(&self, _positions: &[Position]) -> Result<Vec<Vec<u8>>> {
         Err(SqlError::unsupported("reading the log here"))
+    }
+
+    fn entry(&self, position: Position) -> Result<Vec<u8>> {
+        Ok(self.entries(&[position])?.remove(0))
     }
 
     /// The same throughout one execution. It may read the store, so it is not for every row.

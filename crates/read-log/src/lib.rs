@@ -8,6 +8,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
+mod blocks;
 mod committer;
 mod custody;
 mod entries;
@@ -38,6 +39,7 @@ use daybook_projection::Projection;
 use daybook_runtime::{Instant, random, since_1970, spawn_blocking};
 use tokio::sync::{Notify, watch};
 
+pub use self::blocks::{keep_making_blocks, make_blocks};
 use self::custody::Custody;
 pub use self::custody::{adopt_folder, claim_earlier_folders};
 use self::entries::{Start, insert, transact};

@@ -60,6 +60,8 @@ pub struct Options {
     pub projections: Vec<String>,
     /// Reads wait once this much of the read log has not committed.
     pub read_log_bytes: usize,
+    /// How much of it the stores keep. Older records are read from the log.
+    pub read_window_bytes: u64,
     /// Where the read log keeps what has not committed, in case the process ends or the power
     /// fails. Without it nothing is kept, and only a role that is set to `strict` waits.
     /// Statements spill there too.
@@ -94,6 +96,7 @@ impl Default for Options {
             name: String::new(),
             projections: Vec::new(),
             read_log_bytes: 64 << 20,
+            read_window_bytes: 1 << 30,
             disk: None,
             memory: None,
             before_sync: || {},

@@ -1,5 +1,5 @@
-//! What a projection does unasked: committing its read log, moving the retention horizon, and
-//! deleting old request ids and the keys of dropped tables.
+//! What a projection does unasked: committing its read log and its blocks, moving the retention
+//! horizon, and deleting old request ids and the keys of dropped tables.
 //!
 //! Every projection does each. The work is in ordinary transactions, so two at once is harmless.
 
@@ -10,7 +10,7 @@ use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{KeyRange, Label, Position};
 use daybook_projection::{Finish, State, Transaction};
 use daybook_query::Scratch;
-use daybook_read_log::wall_clock;
+use daybook_read_log::{keep_making_blocks, wall_clock};
 use daybook_runtime::{Random, block_on, sleep, spawn_blocking};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
@@ -60,7 +60,17 @@ impl Engine {
         };
         let read_log = self.0.read_log.deliver(&self.0.projection, &self.0.catalogs);
         let (lockouts, pins) = (self.end_locked_out_sessions(), self.limit_pins());
-        tokio::join!(read_log, retention, leftovers, sweeps, lockouts, pins, self.guard_disk());
+        let blocks = keep_making_blocks(&self.0.projection, self.0.options.read_window_bytes);
+        tokio::join!(
+            read_log,
+            blocks,
+            retention,
+            leftovers,
+            sweeps,
+            lockouts,
+            pins,
+            self.guard_disk()
+        );
     }
 
     /// Takes back the room that statements have spilled to, if the disk comes to need it.

@@ -1,10 +1,11 @@
 //! The ways to read a range: each key's last version, history and differences.
 
-use daybook_format::{Op, Position};
+use daybook_format::{KeyRange, Op, Position, reads};
 
 use crate::heap::{Heap, Mark};
 use crate::source::{Held, Source, Window};
 use crate::table::Trail;
+use crate::view::end_of;
 use crate::{Cursor, Result, SameRow, VersionRef, View};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -189,18 +190,26 @@ pub struct History {
     /// Whether the top source's version was returned by the last call.
     top_is_spent: bool,
     at_horizon: Held,
+    reads_floor: Position,
 }
 
 impl History {
-    /// Takes sources oldest first.
-    pub fn new(sources: Vec<Box<dyn Source>>, end: &[u8], window: Window) -> Self {
-        let heap = Heap::below(sources, end);
-        Self { heap, window, shows_start: true, top_is_spent: false, at_horizon: Held::default() }
+    /// Starts with the rows that were live at the window's start.
+    pub fn with_start(view: &View, range: &KeyRange, window: Window) -> Result<Self> {
+        let whole = Self::within(view, range, Window::through(window.through))?;
+        Ok(Self { window, shows_start: true, ..whole })
     }
 
     /// Gives only the versions inside its window.
-    pub fn without_start(self) -> Self {
-        Self { shows_start: false, ..self }
+    pub fn within(view: &View, range: &KeyRange, window: Window) -> Result<Self> {
+        Ok(Self {
+            heap: Heap::below(view.sources(range, window)?, end_of(range)),
+            window,
+            shows_start: false,
+            top_is_spent: false,
+            at_horizon: Held::default(),
+            reads_floor: view.reads_floor(),
+        })
     }
 
     /// Passes the top key's versions up to the horizon, and keeps the last.
@@ -228,9 +237,12 @@ impl Cursor for History {
             self.heap.move_top(Source::advance)?;
         }
         loop {
-            let Some(position) = self.heap.top().map(|top| top.position()) else { return Ok(None) };
+            let Some(top) = self.heap.top() else { return Ok(None) };
+            let position = top.position();
             if position > self.window.through {
                 self.heap.move_top(Source::skip_key)?;
+            } else if position <= self.reads_floor && reads::may_leave(top.key()) {
+                self.heap.move_top(Source::advance)?;
             } else if position > self.window.after {
                 self.top_is_spent = true;
                 return self.heap.top().map(Source::version).transpose();

@@ -18,6 +18,9 @@ pub enum StoreError {
     #[error("a difference runs from an earlier position to a later one, not from {from} to {to}")]
     Backward { from: Position, to: Position },
 
+    #[error("the records of reads up to position {floor} have left the store meanwhile; try again")]
+    ReadsLeft { floor: Position },
+
     /// The batch was not applied, and the store is unchanged.
     #[error("the store needs entry {expected} next, not {found}")]
     OutOfOrder { expected: Position, found: Position },

@@ -27,6 +27,9 @@ pub struct Head {
     pub horizon: Position,
     pub time: Timestamp,
     pub schema_changed: Position,
+    /// See [`daybook_format::reads::FLOOR`]. A manifest has it last.
+    #[serde(skip)]
+    pub reads_floor: Position,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +39,8 @@ struct Manifest {
     runs: Vec<(RunMeta, Vec<Arc<TableMeta>>)>,
     /// An earlier release's manifest ends before this.
     gaps: Vec<Gap>,
+    /// Or before this.
+    reads_floor: Position,
 }
 
 impl Manifest {
@@ -48,7 +53,7 @@ impl Manifest {
             && tables
                 .all(|it| it.blocks > 0 && it.blocks_per_page > 0 && it.root.start <= it.root.end)
             && self.gaps.iter().all(|gap| gap.position <= self.head.tip.position)
-            && self.head.horizon <= self.head.tip.position
+            && self.head.horizon.max(self.reads_floor) <= self.head.tip.position
     }
 }
 
@@ -71,7 +76,8 @@ impl Layout {
         let metas = |run: &Run| run.tables.iter().map(|table| table.meta.clone()).collect();
         let runs = self.runs.iter().map(|run| (run.meta.clone(), metas(run))).collect();
         let gaps = self.gaps.widest(self.head.tip.position);
-        let manifest = Manifest { head: self.head, cleaned: self.cleaned, runs, gaps };
+        let (head, reads_floor) = (self.head, self.head.reads_floor);
+        let manifest = Manifest { head, cleaned: self.cleaned, runs, gaps, reads_floor };
         let bytes = postcard::to_extend(&manifest, [MAGIC, &[FORMAT_VERSION]].concat());
         let mut bytes = bytes.expect("a manifest can be encoded");
         bytes.extend_from_slice(&xxh3_64(&bytes).to_le_bytes());
@@ -89,7 +95,7 @@ impl Layout {
         }
         let manifest: Manifest = match content.strip_prefix(MAGIC) {
             Some([1..=FORMAT_VERSION, body @ ..]) => {
-                let body = [body, &[0]].concat();
+                let body = [body, &[0, 0]].concat();
                 postcard::from_bytes(&body).map_err(|cause| damaged(&cause.to_string()))?
             }
             Some(&[found, ..]) => return Err(StoreError::NewerFormat { found }),
@@ -111,7 +117,7 @@ impl Layout {
             Arc::new(Run::new(meta, tables.into_iter().map(&mut table).collect()))
         });
         let layout = Self {
-            head: manifest.head,
+            head: Head { reads_floor: manifest.reads_floor, ..manifest.head },
             cleaned: manifest.cleaned,
             runs: runs.collect(),
             directory: Directory::default(),

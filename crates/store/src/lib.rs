@@ -24,6 +24,7 @@ mod live;
 mod load;
 mod memory;
 mod merge;
+mod old_reads;
 mod options;
 mod outdated;
 mod policy;

@@ -53,7 +53,8 @@ impl Loader {
             assert_eq!(earlier.tip.position.next(), run.meta.span.first, "runs must be adjacent");
             let horizon = head.horizon.max(earlier.horizon);
             let schema_changed = head.schema_changed.max(earlier.schema_changed);
-            layout.head = Head { horizon, schema_changed, ..head };
+            let reads_floor = head.reads_floor.max(earlier.reads_floor);
+            layout.head = Head { horizon, schema_changed, reads_floor, ..head };
             layout.runs.push(Arc::new(run));
         })
     }

@@ -7,13 +7,15 @@
 //! Values that are coded with the output's dictionary, as nearly all are, are copied undecoded.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use daybook_format::{KeyHash, Op, Position, Space, Time, probe};
+use daybook_format::{KeyHash, Op, Position, Space, Time, probe, reads};
 
 use crate::heap::Heap;
 use crate::layout::Layout;
+use crate::old_reads::Finder;
 use crate::run::{Merging, Run, RunMeta, Span};
 use crate::run_cursor::RunCursor;
 use crate::source::{Held, Keyed, Source};
@@ -45,6 +47,7 @@ pub struct Merger {
     dirty_since: Option<Time>,
     /// [`policy::end_of_burst`], and since when it has been there.
     burst: Option<(Position, Time)>,
+    old_reads: Finder,
 }
 
 impl Merger {
@@ -59,6 +62,7 @@ impl Merger {
         self.too_large.retain(|&(_, until)| now < until);
         if now >= self.resume_at {
             let plan = self.plan(store, now);
+            let plan = plan.inspect_err(|_| self.resume_at = now + store.options.flush_interval)?;
             self.jobs
                 .extend(plan.map(|plan| Job { plan, phase: Phase::Sampling(Sampler::default()) }));
         }
@@ -82,7 +86,7 @@ impl Merger {
         unfinished.map(|_| Progress::Worked)
     }
 
-    fn plan(&mut self, store: &Shared, now: Time) -> Option<Plan> {
+    fn plan(&mut self, store: &Shared, now: Time) -> Result<Option<Plan>> {
         let (layout, jobs) = (store.layout(), self.jobs.iter().map(|job| job.plan.span));
         let taken = jobs.chain(self.too_large.iter().map(|&(span, _)| span));
         let busy = |run: &Run| taken.clone().any(|span| span.contains(run.meta.span));
@@ -90,7 +94,7 @@ impl Merger {
             layout.runs.iter().filter(|run| !busy(run)).find_map(|run| Plan::resume(run))
         {
             probe::reached("store-merge-resumed");
-            return Some(plan);
+            return Ok(Some(plan));
         }
         let dirty = layout.head.horizon > layout.cleaned;
         self.dirty_since = dirty.then(|| self.dirty_since.unwrap_or(now));
@@ -103,8 +107,10 @@ impl Merger {
         self.burst = policy::end_of_burst(&layout, &store.options)
             .map(|end| self.burst.filter(|(known, _)| *known == end).unwrap_or((end, now)));
         let in_lull = self.burst.is_some_and(|(_, since)| now.since(since) >= store.options.lull);
-        let inputs = cleanup.or_else(|| policy::tiers(&layout, busy, in_lull, &store.options))?;
-        Some(Plan::new(&layout, inputs))
+        Ok(match cleanup.or_else(|| policy::tiers(&layout, busy, in_lull, &store.options)) {
+            Some(inputs) => Some(Plan::new(&layout, inputs)),
+            None => self.old_reads.next(&layout, busy)?.map(|part| Plan::of_part(&layout, part)),
+        })
     }
 }
 
@@ -112,6 +118,8 @@ impl Merger {
 struct Plan {
     span: Span,
     merging: Merging,
+    /// If set, it only writes these tables of one run again, and hands them over together.
+    part: Option<Range<usize>>,
 }
 
 impl Plan {
@@ -125,11 +133,21 @@ impl Plan {
         Self {
             span,
             merging: Merging { horizon: layout.head.horizon, inputs, dropped: Tally::default() },
+            part: None,
         }
     }
 
+    fn of_part(layout: &Layout, (span, tables): (Span, Range<usize>)) -> Self {
+        probe::reached("store-old-reads-dropped");
+        let (inputs, dropped) = Default::default();
+        let merging = Merging { horizon: layout.cleaned, inputs, dropped };
+        let mut plan = Self { span, merging, part: Some(tables) };
+        plan.merging.inputs = plan.inputs(layout).map(|run| run.tally).sum();
+        plan
+    }
+
     fn resume(output: &Run) -> Option<Self> {
-        output.meta.merging.map(|merging| Self { span: output.meta.span, merging })
+        output.meta.merging.map(|merging| Self { span: output.meta.span, merging, part: None })
     }
 
     /// Whether nothing older than the inputs exists.
@@ -137,13 +155,31 @@ impl Plan {
         self.span.first == Position::ORIGIN.next()
     }
 
-    fn inputs<'l>(&self, layout: &'l Layout) -> impl Iterator<Item = &'l Arc<Run>> {
+    fn inputs(&self, layout: &Layout) -> impl Iterator<Item = Arc<Run>> {
         let runs = layout.runs.iter();
         runs.filter(|run| self.span.contains(run.meta.span) && run.meta.merging.is_none())
+            .map(|run| self.part.clone().map_or_else(|| run.clone(), |it| Arc::new(run.part(it))))
+    }
+
+    fn check_count(&self, output: Tally) {
+        let Merging { inputs, dropped, .. } = self.merging;
+        assert_eq!(output + dropped, inputs, "the merge of {:?} lost count", self.span);
+    }
+
+    fn replace_part(&self, layout: &mut Layout, part: Range<usize>, output: Vec<Table>) {
+        self.check_count(output.iter().map(|table| table.meta.tally).sum());
+        let run = layout.runs.iter_mut().find(|run| run.meta.span == self.span);
+        let run = run.expect("no other job takes a busy run");
+        let mut tables = run.tables.clone();
+        tables.splice(part, output);
+        *run = Arc::new(Run::new(run.meta.clone(), tables));
     }
 
     /// Gives the output `tables`, and with them every key below `next_key`: all, if that is `None`.
     fn hand_over(&self, layout: &mut Layout, tables: Vec<Table>, next_key: Option<&[u8]>) {
+        if let Some(part) = self.part.clone() {
+            return self.replace_part(layout, part, tables);
+        }
         let start = layout.runs.partition_point(|run| run.meta.span.first < self.span.first);
         let end = layout.runs.partition_point(|run| run.meta.span.first <= self.span.last);
         let earlier = Some(&layout.runs[start]).filter(|run| run.meta.merging.is_some());
@@ -157,10 +193,9 @@ impl Plan {
                 Arc::new(Run::new(meta, needed.cloned().collect()))
             }));
         } else {
-            let Merging { horizon, inputs, dropped } = self.merging;
-            assert_eq!(runs[0].tally + dropped, inputs, "the merge of {:?} lost count", self.span);
+            self.check_count(runs[0].tally);
             if self.reaches_origin() {
-                layout.cleaned = layout.cleaned.max(horizon.min(self.span.last));
+                layout.cleaned = layout.cleaned.max(self.merging.horizon.min(self.span.last));
             }
         }
         layout.runs.splice(start..end, runs);
@@ -183,9 +218,8 @@ impl Job {
         match &mut self.phase {
             Phase::Writing(writing) => writing.step(store, &mut self.plan),
             Phase::Sampling(sampler) => {
-                let layout = store.layout();
-                let tables: Vec<_> =
-                    self.plan.inputs(&layout).flat_map(|run| &run.tables).collect();
+                let inputs = Vec::from_iter(self.plan.inputs(&store.layout()));
+                let tables = Vec::from_iter(inputs.iter().flat_map(|run| &run.tables));
                 if !sampler.step(&tables, store.options.step_versions)? {
                     let usual = Trained::load(usual_dictionary(&tables))?;
                     let dictionary =
@@ -318,14 +352,18 @@ struct Writing {
     /// The current key's latest version so far at or below the horizon, if `held_tally` is set.
     held: Held,
     held_tally: Option<Tally>,
+    /// A manifest's, as the horizon is.
+    reads_floor: Position,
 }
 
 impl Writing {
     fn new(store: &Shared, plan: &Plan, dictionary: Trained) -> Result<Self> {
         let layout = store.layout();
-        let inputs = plan.inputs(&layout).filter_map(|run| Input::open(run).transpose());
+        let inputs = plan.inputs(&layout).filter_map(|run| Input::open(&run).transpose());
         let inputs = Heap::new(inputs.map(|input| input.map(Box::new)).collect::<Result<_>>()?);
-        let versions = plan.merging.inputs.versions;
+        // A part is packed as its run is.
+        let whole = layout.runs.iter().find(|run| run.meta.span == plan.span);
+        let versions = plan.merging.inputs.versions.max(whole.map_or(0, |run| run.tally.versions));
         let writer = RunWriter::new(
             store.folder.clone(),
             &store.options,
@@ -346,6 +384,7 @@ impl Writing {
             hash: KeyHash([0; 8]),
             held: Held::default(),
             held_tally: None,
+            reads_floor: layout.head.reads_floor,
         })
     }
 
@@ -386,7 +425,7 @@ impl Writing {
                 self.release_held(plan, shadowed)?;
             }
             let Some(top) = self.inputs.top() else { return Ok(true) };
-            if top.hash != self.hash && self.writer.is_due_for_cut() {
+            if top.hash != self.hash && self.writer.is_due_for_cut() && plan.part.is_none() {
                 return Ok(true);
             }
             self.hash = top.hash;
@@ -399,7 +438,9 @@ impl Writing {
                 plan.merging.inputs.replace(top.tally, tally);
                 (coded, tally)
             };
-            if version.position <= horizon && Space::of(version.key) != Some(stamps::SPACE) {
+            if reads::has_left(version.key, version.position, self.reads_floor) {
+                plan.merging.dropped += tally;
+            } else if version.position <= horizon && Space::of(version.key) != Some(stamps::SPACE) {
                 self.held.set(version);
                 self.held_tally = Some(tally);
             } else {

@@ -37,10 +37,11 @@ impl View {
 
 impl Snapshot {
     /// The same state with the same tip, read from the files and the tail of `newest`, under its
-    /// horizon. `None` if that view does not have it.
+    /// horizon and its floor of reads. `None` if that view does not have it.
     pub fn renewed(&self, newest: &View) -> Option<Self> {
         let (own, horizon) = (self.view().head, self.horizon().max(newest.horizon()));
-        let view = View { parts: Arc::clone(&newest.parts), head: Head { horizon, ..own } };
+        let head = Head { horizon, reads_floor: own.reads_floor.max(newest.reads_floor()), ..own };
+        let view = View { parts: Arc::clone(&newest.parts), head };
         let has_it = horizon <= self.position() && own.tip.position <= newest.tip().position;
         has_it.then(|| Self::new(view, self.position()))
     }

@@ -63,6 +63,11 @@ impl Run {
         Self { meta, tables, tally, supersedes, leads }
     }
 
+    /// Some of its tables, as a run.
+    pub fn part(&self, tables: std::ops::Range<usize>) -> Self {
+        Self::new(self.meta.clone(), self.tables[tables].to_vec())
+    }
+
     /// The last table that starts at or before the key and position. `lead` is the key's.
     #[inline]
     pub fn find_table(&self, key: &[u8], lead: u128, at: Position) -> Option<usize> {

@@ -25,6 +25,18 @@ impl Snapshot {
         &self.view
     }
 
+    /// The keys that were written between two positions, even below the horizon. For keys that are
+    /// written once.
+    pub fn scan_within(
+        &self,
+        range: &KeyRange,
+        after: Position,
+        through: Position,
+    ) -> Result<Box<dyn Cursor>> {
+        let window = Window { after, through: through.min(self.position) };
+        Ok(Box::new(Live::new(&self.view, range, window)?))
+    }
+
     fn window(&self) -> Window {
         Window::through(self.position)
     }
@@ -86,11 +98,11 @@ impl Reader for Snapshot {
     ) -> Result<Box<dyn Cursor>> {
         // Only the versions up to the horizon can tell which of them was live at it.
         let (horizon, through) = (self.horizon(), through.clamp(self.horizon(), self.position));
-        let (window, end) = (Window { after: after.max(horizon), through }, end_of(range));
+        let window = Window { after: after.max(horizon), through };
         Ok(Box::new(if after < horizon {
-            History::new(self.view.sources(range, Window::through(through))?, end, window)
+            History::with_start(&self.view, range, window)?
         } else {
-            History::new(self.view.sources(range, window)?, end, window).without_start()
+            History::within(&self.view, range, window)?
         }))
     }
 

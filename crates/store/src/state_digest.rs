@@ -5,7 +5,6 @@ use sha2::{Digest, Sha256};
 
 use crate::cursors::History;
 use crate::source::Window;
-use crate::view::end_of;
 use crate::{Cursor, Result, View};
 
 /// Versions or stamps hashed by one step.
@@ -36,8 +35,7 @@ impl StateDigest {
 
     pub(crate) fn new(view: View, retained: Window) -> Result<Self> {
         let (all, through) = (KeyRange::all(), retained.through);
-        let sources = view.sources(&all, Window::through(through))?;
-        let history = Some(History::new(sources, end_of(&all), retained));
+        let history = Some(History::with_start(&view, &all, retained)?);
         let mut hasher = Sha256::new();
         hasher.update(retained.after.get().to_le_bytes());
         hasher.update(through.get().to_le_bytes());

@@ -17,7 +17,6 @@ use crate::scrub::FileCheck;
 use crate::source::Window;
 use crate::stamps::StampRef;
 use crate::store::Shared;
-use crate::view::end_of;
 use crate::{Cursor, Options, Progress, Reader, Stamp, StoreError, View};
 
 /// Versions that one step compares.
@@ -38,7 +37,7 @@ pub enum VettingError {
 
 use VettingError::{Differs, Own, Theirs};
 
-/// What it passes holds from the horizon of the view that it was given.
+/// What it passes holds from the horizon, and the floor of reads, of the view that it was given.
 pub struct Vetting {
     theirs: Shared,
     own: View,
@@ -88,11 +87,10 @@ impl Vetting {
         // Below the horizon, either may have dropped versions. Only the rows there can be compared.
         let is_whole = stamped < own.horizon();
         let window = Window { after: stamped.max(own.horizon()), through };
+        let open = if is_whole { History::with_start } else { History::within };
         let history = |view: &View| {
-            let (all, read) =
-                (KeyRange::all(), if is_whole { Window::through(through) } else { window });
-            let history = History::new(view.sources(&all, read)?, end_of(&all), window);
-            Ok(if is_whole { history } else { history.without_start() })
+            let head = Head { reads_floor: own.reads_floor(), ..view.head };
+            open(&View { head, ..view.clone() }, &KeyRange::all(), window)
         };
         let versions =
             [history(&theirs.durable_view()).map_err(Theirs)?, history(&own).map_err(Own)?];
@@ -169,6 +167,7 @@ fn head_at(own: &View, tip: Tip) -> Result<Head, StoreError> {
     Ok(Head {
         tip,
         horizon: horizon.unwrap_or_default(),
+        reads_floor: own.reads_floor_at(tip.position)?,
         time: rows.stamp(tip.position)?.time,
         schema_changed: rows.get(key::SCHEMA)?.map_or(Position::ORIGIN, |it| it.position),
     })

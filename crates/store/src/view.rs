@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use daybook_format::{KeyRange, Op, Position, Timestamp, Tip, probe};
+use daybook_format::{KeyRange, Op, Position, Timestamp, Tip, probe, reads};
 
 use crate::cursors::{Deletes, Latest};
 use crate::directory::Sought;
@@ -160,9 +160,13 @@ impl View {
     }
 
     /// The last write to `key`, if it is later than `after`.
-    /// Refused if `after` is below the horizon, because the evidence may be gone.
+    /// Refused if `after` is below the horizon, because the evidence may be gone. A batch of
+    /// records that may have come and left since counts as written.
     pub fn written_since(&self, after: Position, key: &[u8]) -> Result<Option<Position>> {
         self.check(after, Position::UNCOMMITTED)?;
+        if after < self.reads_floor() && reads::may_leave(key) {
+            return Ok(Some(self.reads_floor()));
+        }
         let window = Window { after, through: self.head.tip.position };
         let found = if is_ordinary(key) { self.find(key, window, None)? } else { None };
         Ok(found.map(|version| version.position))
@@ -189,6 +193,9 @@ impl View {
         mut matters: impl FnMut(&[u8]) -> Result<bool>,
     ) -> Result<Option<Position>> {
         self.check(after, Position::UNCOMMITTED)?;
+        if after < self.reads_floor() && reads::meets_batches(&range.start, &range.end) {
+            return Ok(Some(self.reads_floor()));
+        }
         let window = Window { after, through: self.head.tip.position };
         for segment in self.parts.segments.iter().rev() {
             for id in segment.ids(window).rev() {

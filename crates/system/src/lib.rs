@@ -13,6 +13,7 @@ mod waits;
 
 use daybook_catalog::{Catalog, CatalogCache, RoleId, SearchPath};
 use daybook_format::Position;
+use daybook_format::protocol::Stretch;
 use daybook_projection::Projection;
 use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
 use daybook_store::Snapshot;
@@ -111,8 +112,12 @@ impl Host for System<'_> {
         (TABLES[(id - FIRST_ID) as usize].rows)(self, args, bounds, emit)
     }
 
-    fn entry(&self, position: Position) -> Result<Vec<u8>> {
-        let stretch = self.fetch(position.previous(), position)?;
-        Ok(stretch.entries.entries().next().expect("a checked stretch is not empty")?.to_vec())
+    fn entries(&self, positions: &[Position]) -> Result<Vec<Vec<u8>>> {
+        let stretches =
+            self.fetch_all(&Vec::from_iter(positions.iter().map(|&it| (it.previous(), it))))?;
+        let only = |stretch: &Stretch| {
+            Ok(stretch.entries.entries().next().expect("a checked stretch is not empty")?.to_vec())
+        };
+        stretches.iter().map(only).collect()
     }
 }

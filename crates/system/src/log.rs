@@ -8,6 +8,7 @@ use daybook_format::{Actor, Entry, Position, Tip};
 use daybook_query::Bounds;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
+use futures_util::future::try_join_all;
 
 use crate::{Emit, System, SystemTable};
 
@@ -103,9 +104,22 @@ impl System<'_> {
     /// Some of the entries after `after`, up to `last`, checked against their hashes, and against
     /// this projection's own if they come that far.
     pub fn fetch(&self, after: Position, last: Position) -> Result<Stretch> {
-        let ask = |left| self.projection.ask_log(Query::Entries { after, last }, left);
+        Ok(self.fetch_all(&[(after, last)])?.remove(0))
+    }
+
+    /// The same for several spans, which are asked for together.
+    pub(crate) fn fetch_all(&self, spans: &[(Position, Position)]) -> Result<Vec<Stretch>> {
+        let answers = self.waits.ask(|left| {
+            let ask =
+                |&(after, last)| self.projection.ask_log(Query::Entries { after, last }, left);
+            try_join_all(spans.iter().map(ask))
+        })?;
+        spans.iter().zip(answers).map(|(&span, answer)| self.checked(span, answer)).collect()
+    }
+
+    fn checked(&self, (after, last): (Position, Position), answer: Answer) -> Result<Stretch> {
         let own = self.snapshot.view().tip();
-        match self.waits.ask(ask)? {
+        match answer {
             Answer::Entries(stretch)
                 if stretch.before.position == after
                     && stretch.after.position <= last

@@ -11,6 +11,7 @@ impl From<StoreError> for SqlError {
             StoreError::BeforeHorizon { .. } => SqlState::BEFORE_HORIZON,
             StoreError::BeyondTip { .. } => SqlState::BEYOND_COMMIT,
             StoreError::Backward { .. } => SqlState::INVALID_PARAMETER_VALUE,
+            StoreError::ReadsLeft { .. } => SqlState::SERIALIZATION_FAILURE,
             StoreError::Damaged { .. } => SqlState::DATA_CORRUPTED,
             StoreError::DiskFull { .. } => SqlState::DISK_FULL,
             _ => SqlState::IO_ERROR,

@@ -268,9 +268,10 @@ impl Comparer {
         if self.pass.is_none() && around.now >= self.next_pass_at {
             self.pass = Some(self.start_pass(around, view)?);
         }
+        let least = view.horizon().max(view.reads_floor_moved()?);
         let old = self.pass.as_ref().map(|Pass { position, after, .. }| {
             let (horizon, after) = (view.horizon(), after.clone());
-            Slice { position: horizon.max(*position), horizon, is_recent: false, after }
+            Slice { position: least.max(*position), horizon, is_recent: false, after }
         });
         self.turns += 1;
         Ok(if self.turns.is_multiple_of(PASS_EVERY) { old.or(new) } else { new.or(old) })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use daybook_format::{Position, Time, Timestamp};
+use daybook_format::{Position, Time, Timestamp, reads};
 use daybook_store::{Reader, Result, View};
 
 use super::slice::{Place, Slice};
@@ -56,6 +56,11 @@ impl Recent {
                 if self.was_overtaken { durable.max(view.horizon()) } else { view.horizon() };
             *self = Self { was_overtaken: true, ..Self::after(start, now) };
         }
+        // A window that has lost records of reads must reach to the entry that let them go.
+        let has_lost_reads = view.reads_floor() > self.through;
+        let least = if has_lost_reads { view.reads_floor_moved()? } else { Position::ORIGIN };
+        let past_reads = Place::before(reads::batches().end);
+        self.under_way.take_if(|(slice, _)| slice.position < least && slice.after < past_reads);
         if durable <= self.through {
             self.level_at = now;
         } else if self.under_way.is_none() {
@@ -66,7 +71,7 @@ impl Recent {
                 if closed > self.through { Some(closed) } else { is_quiet.then_some(durable) };
             let (horizon, after) = (self.through, Place::before(Vec::new()));
             let slice = |position| Slice { position, horizon, is_recent: true, after };
-            self.under_way = end.map(|end| (slice(end), now));
+            self.under_way = end.map(|end| (slice(end.max(least)), now));
         }
         Ok(self.under_way.as_ref().map(|(slice, _)| slice.clone()))
     }

@@ -6,7 +6,7 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use daybook_format::{Hash, KeyRange, Position};
+use daybook_format::{Hash, KeyRange, Position, reads};
 use daybook_store::{Reader, Result, View};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -35,7 +35,8 @@ impl Place {
     }
 }
 
-/// The items that follow `after`, in the state at `position` with this horizon.
+/// The items that follow `after`, in the state at `position` with this horizon. It lacks the
+/// records of reads that had left by then, and a store that has let more go refuses it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slice {
     pub position: Position,
@@ -126,6 +127,10 @@ impl Slice {
         view.with_horizon(self.horizon)?.at(self.position)?;
         let mut stamped = self.after.position();
         if let Place::Version { key, position } = &self.after {
+            if *key < reads::batches().end {
+                let after = if self.is_recent { self.horizon } else { Position::ORIGIN };
+                view.check_reads_kept(after, self.position)?;
+            }
             let rest = KeyRange { start: KeyRange::single(key).end, ..KeyRange::all() };
             // Raising the horizon jumps over the versions already done, however many they are.
             for (range, done) in [(KeyRange::single(key), *position), (rest, Position::ORIGIN)] {

@@ -1,8 +1,8 @@
 //! Asking the log whether this store is right about one disputed item.
 
-use daybook_format::{Entry, KeyRange, Op, Position, Tip};
+use daybook_format::{Entry, KeyRange, Op, Position, Tip, reads};
 use daybook_proof::{Entries, EntriesError, Walk};
-use daybook_store::{Reader, Result, Stamp, Version, View};
+use daybook_store::{Reader, Result, Stamp, StoreError, Version, View};
 
 use super::slice::Place;
 
@@ -34,8 +34,12 @@ pub struct Trial {
 impl Trial {
     pub fn open(view: &View, place: Place, horizon: Position) -> Result<Self> {
         let snapshot = view.with_horizon(horizon)?.at(place.position().max(horizon))?;
+        let floor = view.reads_floor();
         let ours = match &place {
             Place::Stamp(position) => Claim::Stamp(snapshot.stamp(*position)?),
+            Place::Version { key, position } if reads::has_left(key, *position, floor) => {
+                return Err(StoreError::ReadsLeft { floor });
+            }
             Place::Version { key, position } => {
                 let mut history = snapshot.history(&KeyRange::single(key))?;
                 let mut found = None;

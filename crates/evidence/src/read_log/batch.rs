@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 
 use daybook_catalog::spaces;
 use daybook_format::codec::{Decoder, put_bytes, put_varint};
+use daybook_format::reads::KEY_BYTES;
 use daybook_format::{DecodeError, KeyRange, Position, Space, Timestamp};
 use daybook_value::Type;
 use foldhash::HashMap;
@@ -25,7 +26,6 @@ pub const COMPRESSED_FROM_BYTES: usize = 4 << 10;
 /// Above any batch's records.
 const MAX_RECORDS_BYTES: u64 = daybook_format::MAX_BODY_BYTES as u64;
 const BAD_FRAME: DecodeError = DecodeError::Invalid("compressed records");
-pub const KEY_BYTES: usize = Space::PREFIX_BYTES + 3 * 8;
 /// Invariant: a record's time is not before its batch's, and less than this after it.
 const SPAN_MICROS: i64 = 10_000_000;
 
@@ -48,7 +48,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    fn of(byte: u8) -> Option<Self> {
+    pub(super) fn of(byte: u8) -> Option<Self> {
         use Kind::*;
         let all =
             [Read, Refusal, Login, FailedLogin, UnexplainedRead, Gap, GapInLogins, CommittedRead];
@@ -220,9 +220,21 @@ fn key_at(micros: i64) -> Vec<u8> {
     [&spaces::READ_LOG.prefix()[..], &micros.max(0).to_be_bytes()].concat()
 }
 
-/// The batches that may have a record from these microseconds since 1970.
+/// The time of a batch's first record.
+pub fn time_of(key: &[u8]) -> Result<Timestamp, DecodeError> {
+    let mut key = Decoder(key);
+    key.take(Space::PREFIX_BYTES)?;
+    Ok(Timestamp(i64::from_be_bytes(key.array()?)))
+}
+
+/// The times of the batches that may have a record from these microseconds since 1970.
+pub fn starts_during(micros: &RangeInclusive<i64>) -> RangeInclusive<i64> {
+    micros.start().saturating_sub(SPAN_MICROS)..=*micros.end()
+}
+
+/// Their keys.
 pub fn keys_during(micros: &RangeInclusive<i64>) -> KeyRange {
-    let start = key_at(micros.start().saturating_sub(SPAN_MICROS));
+    let start = key_at(*starts_during(micros).start());
     KeyRange { start, end: key_at(micros.end().saturating_add(1)) }
 }
 
@@ -251,9 +263,7 @@ pub struct Scratch {
 
 impl<'a> Stored<'a> {
     pub fn new(key: &[u8], value: &'a [u8]) -> Result<Self, DecodeError> {
-        let (mut key, mut input) = (Decoder(key), Decoder(value));
-        key.take(Space::PREFIX_BYTES)?;
-        let first = Timestamp(i64::from_be_bytes(key.array()?));
+        let (first, mut input) = (time_of(key)?, Decoder(value));
         let (is_compressed, is_early) = match input.byte()? {
             EARLY_PLAIN => (false, true),
             EARLY_COMPRESSED => (true, true),
@@ -287,6 +297,12 @@ impl<'a> Stored<'a> {
         Ok(Unpacker { first, is_early, texts: Vec::new(), input: Decoder(records) })
     }
 
+    /// For when many must be unpacked at once.
+    pub(super) fn plain(&self, scratch: &'a mut Scratch) -> Result<Plain, DecodeError> {
+        let Unpacker { first, is_early, input, .. } = self.unpack(scratch)?;
+        Ok(Plain { first, is_early, records: input.0.to_vec() })
+    }
+
     /// The value of a piece: the same batch, in which the records within the first `bytes` are
     /// void. They keep their texts, which later records use, but their parameters become zeros.
     pub fn without_first(&self, bytes: usize) -> Result<Vec<u8>, DecodeError> {
@@ -306,6 +322,19 @@ impl<'a> Stored<'a> {
         }
         let name = Name { projection: self.projection, process: 0, sequence: 0 };
         Ok(piece.finish(name, &mut Compressor::default()).split_off(KEY_BYTES))
+    }
+}
+
+pub(super) struct Plain {
+    first: Timestamp,
+    is_early: bool,
+    records: Vec<u8>,
+}
+
+impl Plain {
+    pub fn records(&self) -> Unpacker<'_> {
+        let Self { first, is_early, .. } = *self;
+        Unpacker { first, is_early, texts: Vec::new(), input: Decoder(&self.records) }
     }
 }
 

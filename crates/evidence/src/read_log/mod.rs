@@ -1,31 +1,36 @@
 //! The read log as evidence: its format, `daybook.reads` and `daybook.readers()`.
 //!
-//! Both tables depend on the store alone, so a receipt may ask them, and a replay gives the same.
+//! Both tables depend on the entries alone, so a receipt may ask them, and a replay gives the same.
 
 mod batch;
+mod batches;
+mod blocks;
 mod corrected;
 mod excerpt;
+mod held;
 mod kin;
 mod meaning;
 mod passwords;
+mod past;
 mod reach;
 mod readers;
 mod refusals;
 mod settling;
 
-use std::ops::RangeInclusive;
-
 use daybook_catalog::{CatalogCache, SearchPath};
 use daybook_format::{Actor, Position, Timestamp};
 use daybook_query::{Bounds, Edition, Extensions, HostFunction, VirtualTable};
-use daybook_store::{Reader, Snapshot};
+use daybook_store::Snapshot;
 use daybook_value::{Result, Type, Value};
 
-use batch::keys_during;
 pub use batch::{
-    COMPRESSED_FROM_BYTES, KEY_BYTES, Kind, Name, Packer, Record, Scratch, Stored, VOID,
-    keys_before, put_parameter, type_names,
+    COMPRESSED_FROM_BYTES, Kind, Name, Packer, Record, Scratch, Stored, VOID, keys_before,
+    put_parameter, type_names,
 };
+use batches::Batches;
+pub(crate) use blocks::BlockAudit;
+pub use blocks::{Round, records_bytes_of_left};
+pub use daybook_format::reads::KEY_BYTES;
 pub use meaning::meaning;
 pub use passwords::{BLANK, CUT, sets_password};
 use readers::{Certainty, Sieve};
@@ -106,12 +111,17 @@ impl Extensions for ReadLogNames {
     }
 }
 
+/// Gives the bytes of committed entries, in the order asked.
+pub type EntriesAt<'a> = dyn Fn(&[Position]) -> Result<Vec<Vec<u8>>> + Sync + 'a;
+
 /// The rows. The caller checks the privilege.
 pub struct ReadLogRows<'a> {
     pub snapshot: &'a Snapshot,
     pub catalogs: &'a CatalogCache,
     /// The one in effect, for the table that `readers()` is given.
     pub path: &'a SearchPath,
+    /// For the batches that have left the store.
+    pub entries: &'a EntriesAt<'a>,
     /// Fails once the statement should stop.
     pub check: &'a (dyn Fn() -> Result<()> + Sync),
 }
@@ -134,42 +144,23 @@ impl ReadLogRows<'_> {
         bounds: &Bounds,
         emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
     ) -> Result<()> {
+        let new_sieve = || Sieve::new(self.snapshot, self.catalogs, edition, (self.path, args));
+        let mut sieve = (id == READERS).then(new_sieve).transpose()?;
         let bounds = (bounds.of(TIME), bounds.of(POSITION));
-        if id == READS {
-            return self.for_each(bounds, |found| emit(&found.row(READS_COLUMNS, "")?));
-        }
-        let mut sieve = Sieve::new(self.snapshot, self.catalogs, edition, (self.path, args))?;
-        self.for_each(bounds, |mut found| {
-            let Some(certainty) = sieve.judge(&found.record, found.entry)? else { return Ok(true) };
-            if certainty == Certainty::Possible && sieve.would_mislead(&found.record)? {
-                found.record.position = None;
-            }
-            emit(&found.row(READERS_COLUMNS, certainty.name())?)
-        })
-    }
-
-    /// Visits at least the records of these times and positions, until `visit` returns false.
-    fn for_each(
-        &self,
-        (times, wanted): (RangeInclusive<i64>, RangeInclusive<i64>),
-        mut visit: impl FnMut(Found<'_>) -> Result<bool>,
-    ) -> Result<()> {
-        let is_any_position = wanted == Bounds::ALL;
-        let (least, most) = ((*wanted.start()).max(0) as u64, (*wanted.end()).max(0) as u64);
-        let mut scratch = Scratch::default();
-        let mut batches = self.snapshot.scan(&keys_during(&times))?;
-        while let Some(stored) = batches.next()? {
-            (self.check)()?;
-            let batch = Stored::new(stored.key, stored.value)?;
-            let is_apart = *batch.positions.end() < least || *batch.positions.start() > most;
-            if is_apart && !is_any_position {
-                continue;
-            }
-            let (projection, entry) = (batch.projection, stored.position);
-            let mut records = batch.unpack(&mut scratch)?;
+        let (mut batches, mut scratch) =
+            (Batches::new(self, bounds, sieve.is_some())?, Scratch::default());
+        while let Some(batch) = batches.next(sieve.as_mut())? {
+            let stored = Stored::new(&batch.key, &batch.value)?;
+            let (projection, entry) = (stored.projection, batch.entry);
+            let mut records = stored.unpack(&mut scratch)?;
             while let Some((time, record)) = records.next()? {
                 (self.check)()?;
-                if !visit(Found { time, record, projection, entry })? {
+                let found = Found { time, record, projection, entry };
+                let row = match &mut sieve {
+                    Some(sieve) => found.judged(sieve)?,
+                    None => Some(found.row(READS_COLUMNS, "")?),
+                };
+                if !row.map_or(Ok(true), |row| emit(&row))? {
                     return Ok(());
                 }
             }
@@ -179,6 +170,15 @@ impl ReadLogRows<'_> {
 }
 
 impl Found<'_> {
+    /// Its row in `readers()`, if it has one.
+    fn judged(mut self, sieve: &mut Sieve<'_>) -> Result<Option<Vec<Value>>> {
+        let Some(certainty) = sieve.judge(&self.record, self.entry)? else { return Ok(None) };
+        if certainty == Certainty::Possible && sieve.would_mislead(&self.record)? {
+            self.record.position = None;
+        }
+        self.row(READERS_COLUMNS, certainty.name()).map(Some)
+    }
+
     fn row(&self, columns: &[(&str, Type)], certainty: &str) -> Result<Vec<Value>> {
         // Releases up to 0.3.0 stored some.
         self.record.without_passwords(|record| self.row_of(record, columns, certainty))

@@ -3,6 +3,7 @@
 //! Every doubt goes toward [`Reach::Any`], so a reader may be listed in vain but is never left out.
 //! It does not bind the statement, which may be a write, or name what only a session knows.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use daybook_catalog::{Column, Relation, SYSTEM_SCHEMAS};
@@ -10,7 +11,7 @@ use daybook_format::Space;
 use daybook_query::ast::{self, BinaryOperator, Expr, Visit, Visitor};
 use daybook_query::sqlparser::tokenizer::Token;
 use daybook_query::{Parsed, identifier, parse, type_from};
-use daybook_value::Type;
+use daybook_value::{Context, Type, Value, text};
 
 use super::meaning::Names;
 use crate::words::{name_in, tokens, views_in};
@@ -19,17 +20,76 @@ use crate::words::{name_in, tokens, views_in};
 pub enum Reach {
     None,
     Any,
-    /// For each column of the key, the values that a condition allows it, if one does.
-    Keys(Vec<Option<Vec<Operand>>>),
+    Keys(Asked),
 }
 
+/// What a statement's own `WHERE` requires of a row.
 #[derive(Debug, PartialEq, Eq)]
+pub struct Asked {
+    /// For each column of the key, the values that a condition allows it, if one does.
+    pub key: Vec<Option<Vec<Operand>>>,
+    /// In a query, the same for other columns, by their places.
+    pub others: Vec<(usize, Vec<Operand>)>,
+    /// Whether it reads the table through `history()` or `diff()`.
+    pub reads_versions: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Operand {
     Literal(String),
     /// From 0.
     Parameter(usize),
     /// Each item of a parameter that is an array.
     Items(usize),
+}
+
+impl Operand {
+    /// Gives each value but NULL. Returns false if they cannot be told.
+    pub fn for_each_value(&self, parameters: &[Option<&str>], mut take: impl FnMut(&str)) -> bool {
+        let mut visit = || match *self {
+            Self::Literal(ref text) => {
+                take(text);
+                Some(())
+            }
+            Self::Parameter(index) => parameters.get(index).map(|it| it.map_or((), &mut take)),
+            Self::Items(index) => {
+                let given = (*parameters.get(index)?)?;
+                let array = text::parse(Type::TEXT_ARRAY, given, &Context::default()).ok()?;
+                array.as_array().map(|it| it.iter().filter_map(Value::as_str).for_each(&mut take))
+            }
+        };
+        visit().is_some()
+    }
+}
+
+/// The parameters that may be operands under some catalog, each with whether it is for its items.
+/// To miss one only costs time.
+pub fn compared_parameters(sql: &str) -> BTreeSet<(usize, bool)> {
+    fn parameter(expr: &Expr) -> Option<usize> {
+        match (expr, operand(expr, Type::Text)) {
+            (_, Some(Operand::Parameter(index))) => Some(index),
+            (Expr::Nested(inner) | Expr::Cast { expr: inner, .. }, _) => parameter(inner),
+            _ => None,
+        }
+    }
+    let mut found = BTreeSet::new();
+    for Parsed { statement, .. } in parse(sql).unwrap_or_default() {
+        _ = ast::visit_expressions(&statement, |test| {
+            let mut add = |expr, is_array| found.extend(parameter(expr).map(|it| (it, is_array)));
+            match test {
+                Expr::BinaryOp { left, op: BinaryOperator::Eq, right } => {
+                    [left, right].into_iter().for_each(|side| add(side, false));
+                }
+                Expr::In { target: ast::InTarget::List(list), negated: false, .. } => {
+                    list.iter().for_each(|item| add(item, false));
+                }
+                Expr::AnyOp { compare_op: BinaryOperator::Eq, right, .. } => add(right, true),
+                _ => {}
+            }
+            ControlFlow::<()>::Continue(())
+        });
+    }
+    found
 }
 
 /// A table as one catalog has it.
@@ -39,6 +99,8 @@ pub struct Subject<'a> {
     pub ids: Vec<Space>,
     /// Empty if it had no such key then.
     pub key: Vec<&'a Column>,
+    /// Empty if another table stood for it.
+    pub columns: &'a [Column],
 }
 
 impl Subject<'_> {
@@ -83,7 +145,7 @@ impl Subject<'_> {
 
     /// For a statement that names the table once: what its own `WHERE` requires of the key, and
     /// what it makes of that key.
-    fn keys_asked(&self, statement: &ast::Statement) -> Option<Vec<Option<Vec<Operand>>>> {
+    fn keys_asked(&self, statement: &ast::Statement) -> Option<Asked> {
         let mut assignments = &[][..];
         let (from, condition) = match statement {
             ast::Statement::Query(query) => {
@@ -104,7 +166,7 @@ impl Subject<'_> {
         let mut factors = from.iter().flat_map(|from| {
             std::iter::once(&from.relation).chain(from.joins.iter().map(|join| &join.relation))
         });
-        let alias = factors.find_map(|factor| self.alias_in(factor))?;
+        let (alias, reads_versions) = factors.find_map(|factor| self.alias_in(factor))?;
         let tests = conjuncts(condition.as_ref()?);
         let allowed = |column: &&Column| {
             let mut values = tests.iter().find_map(|it| operands(it, &alias, column))?;
@@ -115,21 +177,30 @@ impl Subject<'_> {
             }
             Some(values)
         };
-        Some(self.key.iter().map(allowed).collect())
+        // A write could move another row to this key.
+        let is_query = matches!(statement, ast::Statement::Query(_));
+        let others = self.columns.iter().enumerate();
+        let others = others.filter(|(_, column)| is_query && !self.key.contains(column));
+        let others =
+            others.filter_map(|(place, column)| Some((place, allowed(&column)?))).collect();
+        Some(Asked { key: self.key.iter().map(allowed).collect(), others, reads_versions })
     }
 
-    /// The name that the table goes by, if this item of `FROM` is the table with its own columns.
-    fn alias_in(&self, factor: &ast::TableFactor) -> Option<String> {
+    /// The name that the table goes by, if this item of `FROM` is the table with its own columns,
+    /// and whether it is the table's versions.
+    fn alias_in(&self, factor: &ast::TableFactor) -> Option<(String, bool)> {
         let ast::TableFactor::Table { name, alias, .. } = factor else { return None };
         let mut named = names(&factor.to_string())?.into_iter();
         let own = identifier(name.0.last()?.as_ident()?);
         let table = if is_versions(&own) { named.nth(1)? } else { own.clone() };
         let mut meant = self.names.called(&table);
         meant.next().filter(|only| self.is_it(only) && meant.next().is_none())?;
-        match alias {
-            Some(alias) => alias.columns.is_empty().then(|| identifier(&alias.name)),
-            None => Some(own),
-        }
+        let reads_versions = is_versions(&own);
+        let name = match alias {
+            Some(alias) => alias.columns.is_empty().then(|| identifier(&alias.name))?,
+            None => own,
+        };
+        Some((name, reads_versions))
     }
 }
 

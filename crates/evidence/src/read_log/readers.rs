@@ -3,17 +3,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, CatalogCache, Column, SearchPath, Table};
+use daybook_catalog::{Catalog, CatalogCache, SearchPath, Table};
 use daybook_format::Position;
 use daybook_query::Edition;
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Context, Result, SqlError, Type, Value, key, mentions_clock, text};
+use daybook_value::{Result, SqlError, Value, mentions_clock};
 use foldhash::HashMap;
 
+use super::blocks::{Filter, Groups, Shape};
 use super::corrected::{corrected_at, was_corrected};
+use super::held::{Held, all};
 use super::kin::Kin;
 use super::meaning::{Names, ids_in};
-use super::reach::{Operand, Reach, Subject, is_like};
+use super::past::Past;
+use super::reach::{Asked, Operand, Reach, Subject, is_like};
 use super::refusals::may_have_shown;
 use super::settling::can_be_settled;
 use super::{Kind, Record, may_quote_rows};
@@ -44,7 +47,8 @@ pub struct Sieve<'a> {
     snapshot: &'a Snapshot,
     catalogs: &'a CatalogCache,
     table: Arc<Table>,
-    key: Vec<KeyPart>,
+    key: Vec<Held>,
+    past: Option<Past>,
     kin: Kin,
     /// The catalog at the horizon has been in force since here.
     first_known: Position,
@@ -52,6 +56,13 @@ pub struct Sieve<'a> {
     /// By the catalog's version.
     eras: BTreeMap<Position, Era>,
     judged_bytes: usize,
+}
+
+/// What can be said of a record without its parameters.
+enum Outline<'a> {
+    Settled(Option<Certainty>),
+    /// What it allows each column of the key, and the rest of its judgment.
+    Asks(&'a [Option<Vec<Operand>>], &'a Judged),
 }
 
 /// The positions that have one catalog.
@@ -64,15 +75,18 @@ struct Era {
 
 struct Judged {
     reach: Reach,
+    tests: Vec<Test>,
     can_be_settled: bool,
     was_corrected: bool,
 }
 
-struct KeyPart {
-    column: Column,
-    /// As the type writes it.
-    text: String,
-    encoded: Vec<u8>,
+/// A query's test for equality of a column outside the key.
+struct Test {
+    /// All that the record has had there.
+    values: Vec<Held>,
+    operands: Vec<Operand>,
+    /// An earlier read may have met a version that has expired.
+    known_from: Position,
 }
 
 impl<'a> Sieve<'a> {
@@ -96,13 +110,14 @@ impl<'a> Sieve<'a> {
             );
             return Err(SqlError::invalid_parameter(message));
         }
-        let part = |(&place, text): (&usize, &&str)| KeyPart::new(&table.columns[place], text);
-        let key = places.iter().zip(&given).map(part).collect::<Result<_>>()?;
+        let part = |(&place, text): (&usize, &&str)| Held::parse(&table.columns[place], text);
+        let key = places.iter().zip(&given).map(part).collect::<Result<Vec<_>>>()?;
         let first_known = catalogs.of(&snapshot.snapshot_at(snapshot.horizon())?)?.version();
         Ok(Self {
             snapshot,
             catalogs,
             kin: Kin::of(snapshot, table.id)?,
+            past: Past::of(snapshot, &table, &key)?,
             table,
             key,
             first_known,
@@ -114,34 +129,105 @@ impl<'a> Sieve<'a> {
 
     /// `None` if it cannot have shown the record. `entry` is the one that holds it.
     pub fn judge(&mut self, record: &Record<'_>, entry: Position) -> Result<Option<Certainty>> {
-        let version = match (record.kind, record.position) {
-            (Kind::Read | Kind::CommittedRead, Some(position)) => self.version_at(position)?,
-            (Kind::Read | Kind::CommittedRead | Kind::UnexplainedRead, _) => None,
-            (Kind::Gap, _) => return Ok(Some(Certainty::Gap)),
+        let version = self.prepare(record)?;
+        let (allowed, judged) = match self.outline(record, entry, version) {
+            Outline::Settled(certainty) => return Ok(certainty),
+            Outline::Asks(allowed, judged) => (allowed, judged),
+        };
+        let parameters = record.parameters()?;
+        let parts = self.key.iter().zip(allowed);
+        let fails = |Test { values, operands, .. }: &Test| {
+            values.iter().all(|value| value.is_among(operands, &parameters) == Some(false))
+        };
+        Ok(match all(parts.map(|(part, it)| part.is_among(it.as_ref()?, &parameters))) {
+            Some(false) => None,
+            Some(true) => Some(Certainty::Certain),
+            None => (!judged.tests_for(record).any(fails)).then_some(Certainty::Possible),
+        })
+    }
+
+    /// Outside these groups of a block, [`Self::judge`] lists no record.
+    pub fn groups(&mut self, filter: &Filter<'_>) -> Result<Groups> {
+        let mut groups = filter.unfiltered;
+        for (number, shape @ Shape { positions, .. }) in filter.shapes.iter().enumerate() {
+            // Under one catalog, the earliest read is the hardest to clear.
+            let mut rest = *positions;
+            loop {
+                let mut earliest = None;
+                if let Some((least, most)) = rest {
+                    let since = self.version_at(most)?.unwrap_or(least).max(least).min(most);
+                    earliest = Some(since);
+                    rest = (least < since).then(|| (least, since.previous()));
+                }
+                groups |=
+                    shape.groups & self.groups_of(&shape.record(earliest)?, filter, number)?;
+                if rest.is_none() {
+                    break;
+                }
+            }
+        }
+        Ok(groups)
+    }
+
+    fn groups_of(
+        &mut self,
+        like: &Record<'_>,
+        filter: &Filter<'_>,
+        shape: usize,
+    ) -> Result<Groups> {
+        let version = self.prepare(like)?;
+        let (allowed, judged) = match self.outline(like, filter.first_entry, version) {
+            Outline::Settled(certainty) => return Ok(certainty.map_or(0, |_| Groups::MAX)),
+            Outline::Asks(allowed, judged) => (allowed, judged),
+        };
+        let parts = self.key.iter().zip(allowed);
+        let by_key = parts.filter_map(|(part, it)| Some(part.groups(it.as_ref()?, filter, shape)));
+        // Whoever asked for the whole key is listed, whatever else they asked.
+        let tests = judged.tests_for(like).filter(|_| allowed.contains(&None));
+        let by_test = tests.map(|Test { values, operands, .. }| {
+            values.iter().fold(0, |all, value| all | value.groups(operands, filter, shape))
+        });
+        Ok(by_key.chain(by_test).fold(Groups::MAX, |all, groups| all & groups))
+    }
+
+    /// Judges a read's statement, and returns its catalog's version, if it has one that is known.
+    fn prepare(&mut self, record: &Record<'_>) -> Result<Option<Position>> {
+        let (Kind::Read | Kind::CommittedRead, Some(position)) = (record.kind, record.position)
+        else {
+            return Ok(None);
+        };
+        let version = self.version_at(position)?;
+        version.map_or(Ok(()), |version| self.judge_statement(version, record)).map(|()| version)
+    }
+
+    fn outline(
+        &self,
+        record: &Record<'_>,
+        entry: Position,
+        version: Option<Position>,
+    ) -> Outline<'_> {
+        Outline::Settled(match (record.kind, version) {
+            (_, Some(version)) => {
+                let judged = &self.eras[&version].judged[record.statement][ids_of(record)];
+                match &judged.reach {
+                    Reach::None => None,
+                    Reach::Keys(asked) if !record.is_cut() => {
+                        return Outline::Asks(&asked.key, judged);
+                    }
+                    _ => Some(Certainty::Possible),
+                }
+            }
+            // Without the catalog that it was read under, its names could mean anything.
+            (Kind::Read | Kind::CommittedRead | Kind::UnexplainedRead, _) => {
+                Some(Certainty::Possible)
+            }
+            (Kind::Gap, _) => Some(Certainty::Gap),
             (Kind::Refusal, _) if may_quote_rows(record.sqlstate) => {
                 let has_expired = entry < self.first_known && !record.statement.is_empty();
                 let is_listed = has_expired || may_have_shown(record, &self.kin.names);
-                return Ok(is_listed.then_some(Certainty::Possible));
+                is_listed.then_some(Certainty::Possible)
             }
-            _ => return Ok(None),
-        };
-        // Without the catalog that it was read under, its names could mean anything.
-        let Some(version) = version else { return Ok(Some(Certainty::Possible)) };
-        self.judge_statement(version, record)?;
-        Ok(match &self.eras[&version].judged[record.statement][ids_of(record)].reach {
-            Reach::None => None,
-            Reach::Any => Some(Certainty::Possible),
-            Reach::Keys(_) if record.is_cut() => Some(Certainty::Possible),
-            Reach::Keys(allowed) => {
-                let parameters = record.parameters()?;
-                let parts = self.key.iter().zip(allowed);
-                let answers = parts.map(|(part, it)| part.is_among(it.as_ref()?, &parameters));
-                match answers.min_by_key(truth).flatten() {
-                    Some(false) => None,
-                    Some(true) => Some(Certainty::Certain),
-                    None => Some(Certainty::Possible),
-                }
-            }
+            _ => None,
         })
     }
 
@@ -196,7 +282,7 @@ impl<'a> Sieve<'a> {
         let tables: Vec<_> = kin.filter_map(|(&id, _)| catalog.table_by_id(id)).collect();
         let ids = tables.iter().map(|table| table.id).collect();
         // A table that was replaced by a copy has the same records, under the same names.
-        let column_then = |KeyPart { column, .. }: &KeyPart| {
+        let column_then = |Held { column, .. }: &Held| {
             let [table] = tables[..] else { return None };
             let place = match table.id == self.table.id {
                 true => table.place_of_cell(column.cell),
@@ -206,10 +292,20 @@ impl<'a> Sieve<'a> {
         };
         let key = self.key.iter().map(column_then).collect::<Option<_>>().unwrap_or_default();
         let names = &Names { catalog, recorded: record.relations().map(|it| ids_in(it).collect()) };
-        let reach = Subject { names, ids, key }.reach(sql);
+        let own = Some(&tables[..]).and_then(|tables| match tables {
+            [only] if only.id == self.table.id => Some(&***only),
+            _ => None,
+        });
+        let columns = own.map_or(&[][..], |table| &table.columns);
+        let reach = Subject { names, ids, key, columns }.reach(sql);
+        let tests = match (&reach, own, &self.past) {
+            (Reach::Keys(asked), Some(table), Some(past)) => tests_of(asked, table, past),
+            _ => Vec::new(),
+        };
         let has_horizon = self.snapshot.horizon() > Position::ORIGIN;
         let judged = Judged {
             reach,
+            tests,
             can_be_settled: can_be_settled(sql, names, has_horizon),
             was_corrected: was_corrected(sql, names),
         };
@@ -225,68 +321,23 @@ impl<'a> Sieve<'a> {
     }
 }
 
+fn tests_of(asked: &Asked, table: &Table, past: &Past) -> Vec<Test> {
+    let known_from =
+        if asked.reads_versions { past.versions_known_from } else { past.rows_known_from };
+    let test = |(place, operands): &(usize, Vec<Operand>)| {
+        Some(Test { values: past.values(table, *place)?, operands: operands.clone(), known_from })
+    };
+    asked.others.iter().filter_map(test).collect()
+}
+
+impl Judged {
+    /// Those that can clear this read. One that saw its own writes may have met any value.
+    fn tests_for(&self, record: &Record<'_>) -> impl Iterator<Item = &Test> {
+        let position = record.position.filter(|_| record.kind == Kind::CommittedRead);
+        self.tests.iter().filter(move |test| Some(test.known_from) <= position)
+    }
+}
+
 fn ids_of<'a>(record: &Record<'a>) -> &'a str {
     record.relations().unwrap_or("unknown")
-}
-
-fn encoded(value: &Value) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    key::put(&mut bytes, value);
-    bytes
-}
-
-impl KeyPart {
-    fn new(column: &Column, given: &str) -> Result<Self> {
-        let (ty, context) = (column.ty.base(), Context::default());
-        let value = text::parse(ty, given, &context)?;
-        let text = text::to_string(ty, &value, &context);
-        Ok(Self { column: column.clone(), text, encoded: encoded(&value) })
-    }
-
-    /// `None` if that cannot be told.
-    fn is_among(&self, operands: &[Operand], parameters: &[Option<&str>]) -> Option<bool> {
-        any(operands.iter().map(|operand| match *operand {
-            Operand::Literal(ref text) => self.is(text),
-            Operand::Parameter(index) => {
-                parameters.get(index)?.map_or(Some(false), |it| self.is(it))
-            }
-            Operand::Items(index) => {
-                let array =
-                    text::parse(Type::TEXT_ARRAY, (*parameters.get(index)?)?, &Context::default());
-                any(array.ok()?.as_array()?.iter().filter_map(Value::as_str).map(|it| self.is(it)))
-            }
-        }))
-    }
-
-    /// An early record has neither its parameters' types nor its time zone. So this says no only
-    /// where none of them could have made `given` equal to the key.
-    fn is(&self, given: &str) -> Option<bool> {
-        if given == self.text {
-            return Some(true);
-        }
-        let (ty, context) = (self.column.ty.base(), Context::default());
-        let value = text::parse(ty, given, &context).ok()?;
-        let is_equal = encoded(&value) == self.encoded;
-        let is_sure = match ty {
-            Type::Int2 | Type::Int4 | Type::Int8 | Type::Uuid | Type::Bool | Type::Bytea => true,
-            // A CHAR(n) is compared without its padding, and a boolean is recorded as one letter.
-            Type::Text | Type::Varchar(_) | Type::Bpchar(_) => {
-                let is_boolean = matches!((given, &*self.text), ("t", "true") | ("f", "false"));
-                is_equal || (given.trim_end() != self.text.trim_end() && !is_boolean)
-            }
-            Type::Numeric(_) => is_equal || given.parse::<f64>().ok() != self.text.parse().ok(),
-            Type::Date | Type::Timestamp(_) => text::to_string(ty, &value, &context) == given,
-            _ => false,
-        };
-        is_sure.then_some(is_equal)
-    }
-}
-
-/// Puts unknown between false and true, so that `AND` is the least and `OR` the greatest.
-fn truth(answer: &Option<bool>) -> u8 {
-    answer.map_or(1, |is| 2 * u8::from(is))
-}
-
-fn any(answers: impl Iterator<Item = Option<bool>>) -> Option<bool> {
-    answers.max_by_key(truth).unwrap_or(Some(false))
 }

@@ -7,9 +7,6 @@ use daybook_value::{Result, Value};
 
 use crate::read_log::{ReadLogNames, ReadLogRows};
 
-/// Gives the bytes of a committed entry.
-pub type EntryAt<'a> = dyn Fn(Position) -> Result<Vec<u8>> + Sync + 'a;
-
 pub(super) struct ReceiptNames<'a>(pub &'a SearchPath);
 
 impl Extensions for ReceiptNames<'_> {
@@ -28,7 +25,6 @@ impl Extensions for ReceiptNames<'_> {
 
 pub(super) struct ReceiptHost<'a> {
     pub reads: ReadLogRows<'a>,
-    pub entry: &'a EntryAt<'a>,
     pub edition: Edition,
 }
 
@@ -47,8 +43,8 @@ impl Host for ReceiptHost<'_> {
         self.reads.rows(self.edition, id, args, bounds, emit)
     }
 
-    fn entry(&self, position: Position) -> Result<Vec<u8>> {
-        (self.entry)(position)
+    fn entries(&self, positions: &[Position]) -> Result<Vec<Vec<u8>>> {
+        (self.reads.entries)(positions)
     }
 
     fn edition(&self) -> Result<Edition> {

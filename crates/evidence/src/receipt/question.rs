@@ -12,8 +12,8 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{self as value, Result, SqlError, Type, Value, text};
 use serde::{Deserialize, Serialize};
 
-use super::host::{EntryAt, ReceiptHost, ReceiptNames};
-use crate::read_log::ReadLogRows;
+use super::host::{ReceiptHost, ReceiptNames};
+use crate::read_log::{EntriesAt, ReadLogRows};
 
 /// The most text in an answer.
 pub const MAX_ANSWER_BYTES: usize = 16 << 20;
@@ -144,14 +144,19 @@ impl Question {
 impl Prepared<'_> {
     /// Only the limits, the disk, the deadline, the way to cancel and the log are taken from `within`.
     pub fn answer(&self, within: &Context<'_>) -> Result<Answer> {
-        self.answer_from(&|position| within.host.entry(position), within)
+        self.answer_from(&|positions| within.host.entries(positions), within)
     }
 
-    pub(super) fn answer_from(&self, entry: &EntryAt<'_>, within: &Context<'_>) -> Result<Answer> {
+    pub(super) fn answer_from(
+        &self,
+        entries: &EntriesAt<'_>,
+        within: &Context<'_>,
+    ) -> Result<Answer> {
         let (catalogs, watch) = (&CatalogCache::default(), Env::new(self.snapshot, &[], within));
         let check = &|| watch.check();
-        let reads = ReadLogRows { snapshot: self.snapshot, catalogs, path: &self.path, check };
-        let host = &ReceiptHost { reads, entry, edition: self.edition };
+        let reads =
+            ReadLogRows { snapshot: self.snapshot, catalogs, path: &self.path, entries, check };
+        let host = &ReceiptHost { reads, edition: self.edition };
         let context = Context { settings: &self.settings, host, ..*within };
         let (columns, mut rows, mut bytes) = (self.plan.columns(), Vec::new(), 0);
         let env = &Env::new(self.snapshot, &self.arguments, &context);

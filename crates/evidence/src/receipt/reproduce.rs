@@ -38,7 +38,7 @@ impl Receipt {
         log: &dyn LogCopy,
         scratch: Arc<dyn Disk>,
     ) -> Result<Reproduced, ReceiptError> {
-        let Replay { view, root } = Replay::run(log, self.position, scratch.clone())?;
+        let Replay { view, root, false_block } = Replay::run(log, self.position, scratch.clone())?;
         if view.tip().hash.to_string() != self.chain_hash {
             ReplayError::require_committed(log, self.position)?;
             return Err(Refuted("chain_hash"));
@@ -55,6 +55,13 @@ impl Receipt {
         require(edition.is_corrected() || !has_risen, Refuted("version"))?;
         let proved = self.proved_horizon(log, &view)?;
         let catalog = CatalogCache::default().of(&snapshot)?;
+        if let Some(cause) = false_block {
+            let prepared =
+                self.question().prepare(&snapshot, (&catalog, &self.search_path), edition);
+            if prepared.is_ok_and(|it| !it.bound.virtual_tables.is_empty()) {
+                return Err(cause.into());
+            }
+        }
         let may_be_corrected = !edition.is_corrected() && !is_corrected(&snapshot);
         let explained = |cause| match cause {
             Refuted("answer") | Statement(_) if may_be_corrected => {
@@ -115,10 +122,11 @@ impl Receipt {
     }
 
     fn is_answer_of(&self, prepared: &Prepared<'_>, log: &dyn LogCopy) -> Result<bool, SqlError> {
-        let entry = |position| {
+        let entry = |&position: &Position| {
             entry_at(log, position).map_err(|cause| SqlError::internal(cause.to_string()))
         };
-        let answer = prepared.answer_from(&entry, &Context::new(&prepared.settings))?;
+        let entries = |positions: &[Position]| positions.iter().map(entry).collect();
+        let answer = prepared.answer_from(&entries, &Context::new(&prepared.settings))?;
         let may_lack_length = self.version == FIRST_VERSION
             && !is_corrected(prepared.snapshot)
             && prepared.bound.reads_versions;

@@ -56,26 +56,27 @@ impl StoredRows {
     /// Compares all that a query could see with a replay. Returns how many versions there are.
     pub fn compare(&self, log: &dyn LogCopy, scratch: Arc<dyn Disk>) -> Result<u64, Fault> {
         let (ours, position) = (&self.view, self.view.tip().position);
-        let truth = &Replay::run(log, position, scratch)?.view;
+        let Replay { view: ref truth, false_block, .. } = Replay::run(log, position, scratch)?;
         if ours.tip() != truth.tip() {
             ReplayError::require_committed(log, position)?;
         }
         let differing = [
             (ours.tip() != truth.tip(), "chain hash"),
             (ours.horizon() != truth.horizon(), "retention horizon"),
+            (ours.reads_floor() != truth.reads_floor(), "floor of the records of reads"),
             (ours.time() != truth.time(), "time"),
             (ours.schema_changed() != truth.schema_changed(), "schema version"),
         ];
         let mut earliest = Earliest::default();
         let mut versions = 0;
-        if ours.horizon() == truth.horizon() {
+        if (ours.horizon(), ours.reads_floor()) == (truth.horizon(), truth.reads_floor()) {
             versions = compare_versions(ours, truth, &mut earliest)?;
         }
         compare_stamps(ours, truth, &mut earliest)?;
         match (earliest.0, differing.into_iter().find(|(differs, _)| *differs)) {
             (Some((position, what)), _) => Err(Fault::Rows { position, what }),
             (None, Some((_, what))) => Err(Fault::Head { what, position }),
-            (None, None) => Ok(versions),
+            (None, None) => false_block.map_or(Ok(versions), |cause| Err(cause.into())),
         }
     }
 }

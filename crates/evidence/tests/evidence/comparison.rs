@@ -5,6 +5,7 @@ use daybook_evidence::compare::{Comparer, Finding, Message, Place, Surroundings}
 use daybook_format::{Position, ProjectionId, Time};
 use daybook_store::{Options, Store};
 
+use crate::blocks::with_blocks;
 use crate::forge::{History, at, row_forgeries, row_key, settle};
 
 /// Projections on one virtual clock. One that is found wrong stops serving.
@@ -212,4 +213,38 @@ fn a_horizon_that_keeps_overtaking_a_backlog_does_not_hold_up_new_entries() {
         matches!(finding, Finding::Comparing { position, .. } if *position > at(101_000)),
         "{finding:?}"
     );
+}
+
+#[test]
+fn stores_agree_whether_or_not_old_reads_have_left_and_a_kept_one_is_still_compared() {
+    let truth = with_blocks(400);
+    let agreed = Finding::Agreed { position: at(truth.0.len() as u64) };
+    assert_eq!(Peers::new(&truth, &[&truth, &truth]).run(30), [agreed.clone(), agreed.clone()]);
+
+    let last = truth.0.iter().rposition(|deed| deed.writes.len() == 1).unwrap();
+    let forged = truth.edited(|deeds| deeds[last].writes.clear());
+    let findings = Peers::new(&truth, &[&truth, &forged, &truth]).run(30);
+    assert_eq!(
+        findings,
+        [agreed.clone(), Finding::Wrong { position: at(last as u64 + 1) }, agreed]
+    );
+}
+
+#[test]
+fn a_peer_that_has_let_more_reads_go_disputes_nothing() {
+    let truth = with_blocks(400);
+    let (start, tips) = (truth.edited(|deeds| deeds.truncate(100)), truth.tips());
+    let mut peers = Peers::new(&truth, &[&start, &start]);
+    for first in (100..truth.0.len()).step_by(80) {
+        let end = truth.0.len().min(first + 80);
+        for me in 0..2 {
+            peers.stores[me].apply(&truth.batch(first..end), tips[end]).unwrap();
+            peers.stores[me].flush().unwrap();
+            settle(&peers.stores[me]);
+            for finding in (0..10).flat_map(|_| peers.run(1)) {
+                assert!(!matches!(finding, Finding::Wrong { .. } | Finding::Disputed { .. }));
+            }
+        }
+    }
+    assert_eq!(peers.run(60), vec![Finding::Agreed { position: at(truth.0.len() as u64) }; 2]);
 }

@@ -1,5 +1,6 @@
 //! Tampering of every kind, by a forger who computes all checksums again.
 
+mod blocks;
 mod comparison;
 mod forge;
 mod logs;

@@ -303,6 +303,7 @@ fn session_options(settings: &Settings) -> daybook_session::Options {
     options.limits.memory_bytes = options.limits.process_memory_bytes / 4 * 3;
     options.scratch.bytes = settings.query_disk_mib << 20;
     options.scratch.files = Descriptors::of_process().spill_files;
+    options.read_window_bytes = settings.read_window_mib << 20;
     options.limits.time = Duration::from_secs(settings.query_limit_seconds);
     options
 }

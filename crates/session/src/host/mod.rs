@@ -288,7 +288,8 @@ impl Host for SessionHost<'_> {
             self.view.depend_on(keys_before(self.job.now.into()));
             let snapshot = &self.snapshot_of_records()?;
             let path = &self.job.path(&*catalogs.definitions(snapshot)?, self.today);
-            let rows = ReadLogRows { snapshot, catalogs, path, check };
+            let entries = &|positions: &[Position]| self.entries(positions);
+            let rows = ReadLogRows { snapshot, catalogs, path, entries, check };
             return rows.rows(self.view.edition()?, id, args, bounds, emit);
         }
         if SystemNames::has(id) {
@@ -297,8 +298,8 @@ impl Host for SessionHost<'_> {
         (TABLES[id as usize].rows)(self, args, bounds, emit)
     }
 
-    fn entry(&self, position: Position) -> Result<Vec<u8>> {
-        self.with_log(|log| log.entry(position))
+    fn entries(&self, positions: &[Position]) -> Result<Vec<Vec<u8>>> {
+        self.with_log(|log| log.entries(positions))
     }
 
     fn edition(&self) -> Result<Edition> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use daybook_format::{
-    Batch, DecodeError, Entry, KeyHash, Label, Position, Space, Timestamp, Tip, Write, key,
+    Batch, DecodeError, Entry, KeyHash, Label, Position, Space, Timestamp, Tip, Write, key, reads,
 };
 
 use super::segment::{Room, Segment, SegmentWriter};
@@ -84,6 +84,10 @@ impl<'a> Decoded<'a> {
             Some(Space::CLUSTER) if key == key::HORIZON => {
                 let horizon = key::horizon_from(value).ok_or(DecodeError::Invalid("horizon"))?;
                 self.head.horizon = self.head.horizon.max(horizon.min(position));
+            }
+            Some(Space::READ_LOG) if key == reads::FLOOR => {
+                let floor = key::horizon_from(value).ok_or(DecodeError::Invalid("floor"))?;
+                self.head.reads_floor = self.head.reads_floor.max(floor.min(position));
             }
             _ => {}
         }

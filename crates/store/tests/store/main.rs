@@ -12,5 +12,6 @@ mod load;
 mod long_keys;
 mod lull;
 mod model;
+mod old_reads;
 mod transfer;
 mod vetting;

@@ -11,7 +11,7 @@ use daybook_store::{Export, Progress, StoreError, Vetting, VettingError};
 use crate::harness::Node;
 use crate::model::Model;
 
-fn vet(
+pub fn vet(
     from: &Node,
     export: &Export,
     passed: Option<&Export>,
