@@ -43,12 +43,12 @@ pub async fn make_blocks(projection: &Projection, window_bytes: u64) -> Result<(
         let next = next.await.map_err(|error| SqlError::internal(error.to_string()))?;
         let Some(round) = next? else { return Ok(()) };
         let written = transact(projection, Start::Fresh, |txn| {
-            let writes = if round.is_next(txn)? { &round.writes[..] } else { &[] };
-            writes
-                .iter()
-                .cloned()
-                .try_for_each(|(key, value)| txn.put(key, value))
-                .map_err(write_error)
+            if round.is_next(txn)? {
+                for (key, value) in &round.writes {
+                    txn.put(key.clone(), value.clone()).map_err(write_error)?;
+                }
+            }
+            Ok(())
         });
         let Some(position) = written.await else { return Ok(()) };
         projection.read(ReadAt::AtLeast(position), OWN_WAIT_LIMIT).await.map_err(read_error)?;

@@ -249,7 +249,7 @@ impl Job {
             &store.options,
             dictionary.file,
             first,
-            order.len() as u64,
+            (order.len() as u64, &store.layout().head),
         );
         Self {
             versions,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use daybook_format::{Position, Timestamp, Tip};
+use daybook_format::{ClusterVersion, Position, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,9 +27,17 @@ pub struct Head {
     pub horizon: Position,
     pub time: Timestamp,
     pub schema_changed: Position,
-    /// See [`daybook_format::reads::FLOOR`]. A manifest has it last.
+    /// See [`daybook_format::reads::FLOOR`]. A manifest has this and the next field last.
     #[serde(skip)]
     pub reads_floor: Position,
+    /// From cluster version 6.
+    #[serde(skip)]
+    pub allows_timelines: bool,
+}
+
+/// Takes the value of [`daybook_format::key::VERSION`].
+pub fn allows_timelines(version: &[u8]) -> bool {
+    ClusterVersion::decode(version).is_ok_and(|version| version >= ClusterVersion::SIXTH)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +49,7 @@ struct Manifest {
     gaps: Vec<Gap>,
     /// Or before this.
     reads_floor: Position,
+    allows_timelines: bool,
 }
 
 impl Manifest {
@@ -76,8 +85,9 @@ impl Layout {
         let metas = |run: &Run| run.tables.iter().map(|table| table.meta.clone()).collect();
         let runs = self.runs.iter().map(|run| (run.meta.clone(), metas(run))).collect();
         let gaps = self.gaps.widest(self.head.tip.position);
-        let (head, reads_floor) = (self.head, self.head.reads_floor);
-        let manifest = Manifest { head, cleaned: self.cleaned, runs, gaps, reads_floor };
+        let head @ Head { reads_floor, allows_timelines, .. } = self.head;
+        let manifest =
+            Manifest { head, cleaned: self.cleaned, runs, gaps, reads_floor, allows_timelines };
         let bytes = postcard::to_extend(&manifest, [MAGIC, &[FORMAT_VERSION]].concat());
         let mut bytes = bytes.expect("a manifest can be encoded");
         bytes.extend_from_slice(&xxh3_64(&bytes).to_le_bytes());
@@ -95,7 +105,7 @@ impl Layout {
         }
         let manifest: Manifest = match content.strip_prefix(MAGIC) {
             Some([1..=FORMAT_VERSION, body @ ..]) => {
-                let body = [body, &[0, 0]].concat();
+                let body = [body, &[0; 3]].concat();
                 postcard::from_bytes(&body).map_err(|cause| damaged(&cause.to_string()))?
             }
             Some(&[found, ..]) => return Err(StoreError::NewerFormat { found }),
@@ -117,7 +127,11 @@ impl Layout {
             Arc::new(Run::new(meta, tables.into_iter().map(&mut table).collect()))
         });
         let layout = Self {
-            head: Head { reads_floor: manifest.reads_floor, ..manifest.head },
+            head: Head {
+                reads_floor: manifest.reads_floor,
+                allows_timelines: manifest.allows_timelines,
+                ..manifest.head
+            },
             cleaned: manifest.cleaned,
             runs: runs.collect(),
             directory: Directory::default(),

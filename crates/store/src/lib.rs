@@ -32,6 +32,7 @@ mod reader;
 mod run;
 mod run_cursor;
 mod scrub;
+mod skipper;
 mod snapshot;
 mod source;
 mod stamps;

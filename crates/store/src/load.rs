@@ -54,7 +54,8 @@ impl Loader {
             let horizon = head.horizon.max(earlier.horizon);
             let schema_changed = head.schema_changed.max(earlier.schema_changed);
             let reads_floor = head.reads_floor.max(earlier.reads_floor);
-            layout.head = Head { horizon, schema_changed, reads_floor, ..head };
+            let allows_timelines = head.allows_timelines || earlier.allows_timelines;
+            layout.head = Head { horizon, schema_changed, reads_floor, allows_timelines, ..head };
             layout.runs.push(Arc::new(run));
         })
     }

@@ -369,7 +369,7 @@ impl Writing {
             &store.options,
             dictionary.file.clone(),
             plan.span.first,
-            versions,
+            (versions, &layout.head),
         )
         .cleaned_to(if plan.reaches_origin() {
             plan.merging.horizon

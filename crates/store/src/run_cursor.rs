@@ -5,6 +5,7 @@ use std::sync::Arc;
 use daybook_format::{DecodeError, Op, Position};
 
 use crate::run::{Run, RunMeta, Span};
+use crate::skipper::Skipper;
 use crate::source::{Keyed, Source, Window};
 use crate::table::{BlockPlace, BlockReader, Table, Visit};
 use crate::{Result, VersionRef, keys};
@@ -20,8 +21,10 @@ const STEPS_BEFORE_LOOKING: usize = 2;
 
 pub struct RunCursor {
     run: Arc<Run>,
-    /// Tables with nothing in this window may be passed over.
+    /// Blocks with nothing in this window may be passed over.
     window: Window,
+    /// Only for a window that starts after the origin.
+    skipper: Option<Skipper>,
     table: usize,
     place: BlockPlace,
     reader: BlockReader,
@@ -45,6 +48,7 @@ impl RunCursor {
         let mut cursor = Self {
             run: run.clone(),
             window,
+            skipper: (window.after > Position::ORIGIN).then(|| Skipper::new(end)),
             table,
             place,
             reader,
@@ -112,11 +116,16 @@ impl RunCursor {
 
     fn next_block(&mut self) -> Result<bool> {
         let (meta, number) = (&self.run.tables[self.table].meta, self.place.number + 1);
+        let mut next = Some((self.table, number));
         if number == meta.blocks {
-            let Some(table) = Self::next_table(&self.run, self.table + 1, self.window) else {
-                return Ok(false);
-            };
-            (self.table, self.place) = (table, self.run.tables[table].block(0)?);
+            next = Self::next_table(&self.run, self.table + 1, self.window).map(|it| (it, 0));
+        }
+        if let Some((skipper, from)) = self.skipper.as_mut().zip(next) {
+            next = skipper.next(&self.run, self.window, from)?;
+        }
+        let Some((table, block)) = next else { return Ok(false) };
+        if (table, block) != (self.table, number) {
+            (self.table, self.place) = (table, self.run.tables[table].block(block)?);
             self.ahead.clear();
         } else if number.is_multiple_of(meta.blocks_per_page) {
             self.place = self.run.tables[self.table].block(number)?;

@@ -11,7 +11,7 @@ use daybook_format::{KeyRange, Position, Tip, key};
 use crate::audit::Audit;
 use crate::cursors::History;
 use crate::folder::{Folder, StoredFile};
-use crate::layout::{Head, Layout};
+use crate::layout::{Head, Layout, allows_timelines};
 use crate::run::Run;
 use crate::scrub::FileCheck;
 use crate::source::Window;
@@ -168,6 +168,7 @@ fn head_at(own: &View, tip: Tip) -> Result<Head, StoreError> {
         tip,
         horizon: horizon.unwrap_or_default(),
         reads_floor: own.reads_floor_at(tip.position)?,
+        allows_timelines: rows.get(key::VERSION)?.is_some_and(|it| allows_timelines(&it.value)),
         time: rows.stamp(tip.position)?.time,
         schema_changed: rows.get(key::SCHEMA)?.map_or(Position::ORIGIN, |it| it.position),
     })

@@ -17,6 +17,7 @@ mod logins;
 mod members;
 mod mended;
 mod monitoring;
+mod old_reads;
 mod output;
 mod questions;
 mod read_log;

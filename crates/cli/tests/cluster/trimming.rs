@@ -9,11 +9,11 @@ use crate::archives::{await_advice, await_archived, files, keep_keys, status};
 use crate::backups::answers_at;
 use crate::harness::{Cluster, Ledger, Signal, until};
 
-const LOGS: [&str; 3] = ["log1", "log2", "log3"];
-const PROJECTIONS: [&str; 3] = ["proj1", "proj2", "proj3"];
+pub const LOGS: [&str; 3] = ["log1", "log2", "log3"];
+pub const PROJECTIONS: [&str; 3] = ["proj1", "proj2", "proj3"];
 const TRIM: &str = "archive trim --keep-mib 0 --keys safe";
 
-async fn begin(logs: usize, projections: usize) -> Cluster {
+pub async fn begin(logs: usize, projections: usize) -> Cluster {
     let cluster = Cluster::up(logs, projections).await;
     cluster.sql("proj1", "CREATE TABLE rx (id TEXT PRIMARY KEY, drug TEXT)").await;
     cluster.sql("proj1", "INSERT INTO rx VALUES ('88-4410', 'warfarin')").await;
@@ -22,7 +22,7 @@ async fn begin(logs: usize, projections: usize) -> Cluster {
 }
 
 /// Writes about that much, in few entries. Segments take 1, 4, 16 and then 64 MiB.
-async fn fill(cluster: &Cluster, mib: usize) -> u64 {
+pub async fn fill(cluster: &Cluster, mib: usize) -> u64 {
     let sql = "INSERT INTO filler SELECT gen_random_uuid(), string_agg(gen_random_uuid()::text, '') \
                FROM generate_series(1, 15000)";
     for _ in 0..mib * 4 {
@@ -35,7 +35,7 @@ async fn floor(cluster: &Cluster, name: &str) -> u64 {
     cluster.counter(name, "daybook_log_floor_position").await
 }
 
-async fn await_floors(cluster: &Cluster, names: &[&str], least: u64) {
+pub async fn await_floors(cluster: &Cluster, names: &[&str], least: u64) {
     for name in names {
         until("a floor to rise", async || (floor(cluster, name).await >= least).then_some(()))
             .await;
@@ -55,11 +55,11 @@ fn has_first_entry(cluster: &Cluster, name: &str) -> bool {
     files.any(|path| path.to_string_lossy().contains("/0000000000000001-"))
 }
 
-fn move_folder(cluster: &Cluster, from: &str, to: &str) {
+pub fn move_folder(cluster: &Cluster, from: &str, to: &str) {
     fs::rename(cluster.scratch().join(from), cluster.scratch().join(to)).unwrap();
 }
 
-async fn come_back_empty(cluster: &mut Cluster, names: &[&str]) {
+pub async fn come_back_empty(cluster: &mut Cluster, names: &[&str]) {
     for name in names {
         cluster.signal(name, Signal::KILL).await;
         fs::remove_dir_all(cluster.dir().join(name)).unwrap();

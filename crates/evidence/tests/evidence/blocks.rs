@@ -159,7 +159,7 @@ fn a_replay_finds_each_block_that_could_hide_a_record() {
         truth.edited(|deeds| deeds[0].writes.clear()),
         truth.edited(|deeds| deeds.swap(0, 1)).renumbered(),
         truth.edited(|deeds| deeds[91].writes.retain(|it| it.1[4] != 0xfd)),
-        truth.edited(|deeds| deeds[91].writes.push(floor)),
+        truth.edited(|deeds| deeds[91].writes.insert(0, floor)),
     ] {
         let found = Replay::run(&forged.log(), at(100), Arc::new(SimDisk::new(3))).unwrap();
         assert!(matches!(found.false_block, Some(ReplayError::FalseBlock(it)) if it == at(92)));

@@ -380,3 +380,22 @@ async fn by_default_a_lost_disk_takes_no_read_and_casts_no_doubt() {
     let gaps = "SELECT count(*) FROM daybook.reads WHERE kind = 'gap'";
     assert_eq!(say(&mut scene.admin, gaps).await, ["| 2"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_whose_records_have_left_the_stores_is_not_committed_again() {
+    let (mut scene, disk) = (Scene::new("synced").await, SimDisk::new(1));
+    let engine = scene.read_on(&disk).await;
+    let with_one = disk.copy(0);
+    ann(&engine, "1min").await.query(LOOKUP).await.unwrap();
+    let with_two = disk.copy(0);
+    scene.cluster.deliver();
+    let count = "SELECT count(*) FROM daybook.readers('rx', '1') WHERE role = 'ann'";
+    for (found, reads) in [(&with_one, 1), (&with_one, 1), (&with_two, 2), (&with_two, 2)] {
+        scene.restart(&found.copy(0), 1).await;
+        scene.cluster.let_reads_go().await;
+        assert_eq!(say(&mut scene.admin, count).await, [format!("| {reads}")]);
+    }
+    scene.restart(&SimDisk::new(2), 1).await;
+    scene.cluster.let_reads_go().await;
+    assert_eq!(scene.readers().await, [READ, GAP]);
+}

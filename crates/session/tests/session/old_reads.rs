@@ -1,9 +1,11 @@
 //! Records that have left the stores, and the filters that find them.
 
-use daybook_evidence::read_log::Round;
-use daybook_format::Position;
+use std::time::Duration;
+
+use daybook_projection::ReadAt;
 use daybook_read_log::make_blocks;
 use daybook_session::Session;
+use daybook_store::Reader;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -31,13 +33,15 @@ async fn start() -> (Cluster, Session, Session) {
 impl Cluster {
     /// Every record so far leaves the stores.
     pub async fn let_reads_go(&self) {
-        self.flush().await;
         let projection = &self.running.projection(0);
-        let wait = std::time::Duration::from_secs(60);
-        projection.read(daybook_projection::ReadAt::Fresh, wait).await.unwrap();
-        make_blocks(projection, 16_000).await.unwrap();
-        make_blocks(projection, 0).await.unwrap();
-        assert!(Round::next(&projection.view().latest(), 0).unwrap().is_none());
+        for window_bytes in [16_000, 0] {
+            // The floor moves only with a new block, so there must be a new record.
+            self.session(0, "admin").await;
+            self.flush().await;
+            let fresh = projection.read(ReadAt::Fresh, Duration::from_secs(60)).await.unwrap();
+            make_blocks(projection, window_bytes).await.unwrap();
+            assert!(window_bytes > 0 || projection.view().reads_floor() >= fresh.position());
+        }
     }
 }
 
@@ -89,17 +93,22 @@ async fn blocks_change_no_answer() {
         let middle = say(&mut officer, middle).await.concat().replace("| ", "");
         let records = ["'rx', '1'", "'rx', '2'", "'rx', 'true'", "'rx', '4'", "'fills', '1', '1'"];
         let tables = records.map(|it| format!("readers({it})")).into_iter().chain(["reads".into()]);
-        let ends =
-            ["", "AS OF POSITION 120", "WHERE position = 60", &format!("WHERE time >= '{middle}'")];
+        let tip = officer.position().unwrap().get();
+        let ends = [
+            "",
+            &format!("AS OF POSITION {}", tip * 3 / 4),
+            &format!("WHERE position = {}", tip / 2),
+            &format!("WHERE time >= '{middle}'"),
+        ];
         let questions =
             tables.flat_map(|it| ends.map(|end| format!("SELECT * FROM daybook.{it} {end}")));
         let (questions, mut before) = (Vec::from_iter(questions), Vec::new());
         for question in &questions {
             before.push(say(&mut officer, question).await);
         }
-        assert!(before.iter().flatten().all(|line| line.starts_with('|')) && before[0].len() > 10);
+        assert_eq!(before.iter().flatten().find(|line| !line.starts_with('|')), None);
+        assert!(before[0].len() > 10);
         cluster.let_reads_go().await;
-        assert!(cluster.running.projection(0).view().reads_floor() > Position::new(50));
         for (question, expected) in questions.iter().zip(before) {
             assert_eq!(say(&mut officer, question).await, expected, "seed {seed}: {question}");
         }

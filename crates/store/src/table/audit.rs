@@ -6,11 +6,13 @@ use daybook_format::{KeyHash, Position};
 
 use super::filter::{Filter, LINES_PER_PAGE, Probe, STEM_BYTES};
 use super::index::{DeadFrom, Fence};
+use super::timeline::{Marks, blocks_in_group};
 use super::{BlockPlace, BlockReader, Table, TableMeta, Visit};
 use crate::Result;
 
 pub struct TableAudit {
     filter: Filter,
+    marks: Marks,
     next_block: u32,
     /// The last version so far, and whether its block said that its key goes on.
     last: Fence,
@@ -32,7 +34,8 @@ impl TableAudit {
         let pages = (meta.filter_lines as usize).div_ceil(LINES_PER_PAGE);
         table.require(pages > 0 && root.filter_checksums.len() == pages, "filter")?;
         let filter = table.read_filter()?;
-        Ok(Self { filter, next_block: 0, last: Fence::default(), key_continues: false })
+        let (marks, last) = Default::default();
+        Ok(Self { filter, marks, next_block: 0, last, key_continues: false })
     }
 
     /// Checks about `bytes` more, and returns whether it is done. `next` follows `table` in its run.
@@ -49,6 +52,7 @@ impl TableAudit {
             read += place.extent().len();
             self.next_block += 1;
         }
+        table.require(table.has_marks(std::mem::take(&mut self.marks))?, "timeline")?;
         let is_followed_rightly = next.map_or(!self.key_continues, |next| {
             self.is_passed_by(&Fence { key: next.first_key.clone(), position: next.first_fence })
         });
@@ -87,6 +91,7 @@ impl TableAudit {
         }
 
         let (mut dead_from, mut key_dead_from) = (DeadFrom::default(), DeadFrom::default());
+        let group = place.number / blocks_in_group(meta.blocks_per_page);
         loop {
             if reader.key != self.last.key {
                 table.require(self.is_in_filter(&reader.key), "filter")?;
@@ -95,6 +100,7 @@ impl TableAudit {
             }
             let is_in_range = (meta.oldest..=meta.newest).contains(&reader.position);
             table.require(is_in_range, "range of positions")?;
+            self.marks.add(reader.position, group);
             self.last.position = reader.position;
             key_dead_from = DeadFrom::after(reader.op, reader.position);
             if !step(reader, false)? {

@@ -1,7 +1,8 @@
 //! Tables: one file of a run, holding a range of its keys.
 //!
-//! The file has blocks, index pages that list the blocks, filter pages, and a root that lists the
-//! pages. The manifest has the root's checksum, the root the pages', and the pages the blocks'.
+//! The file has blocks, index pages that list the blocks, filter pages, perhaps a timeline, and a
+//! root that lists the pages. The manifest has the root's checksum, the root the pages', and the
+//! pages the blocks'.
 
 mod audit;
 mod block;
@@ -11,6 +12,7 @@ mod dictionary;
 mod filter;
 mod index;
 mod marks;
+mod timeline;
 mod trail;
 mod trainer;
 mod value;
@@ -31,6 +33,7 @@ pub use cache::PageCache;
 pub use dictionary::{DictionaryFile, Lexicon, Trained};
 pub use filter::{Filter, Probe, STEM_BYTES};
 pub use index::Index;
+pub use timeline::blocks_in_group;
 pub use trail::Trail;
 pub use trainer::{FULL_SAMPLE_ROWS, Trainer};
 pub use value::Encoder;
@@ -71,6 +74,8 @@ pub struct Root {
     filter_checksums: Vec<u64>,
     /// Whether the filter has them. A root of format 1 ends before this.
     has_stems: bool,
+    /// Its directory, if the table has one. An earlier release's root ends before this.
+    timeline: Option<Extent>,
 }
 
 /// Why a block is read. Only one that is sought can enter the cache, or is looked for there.
@@ -149,7 +154,7 @@ impl Table {
 
     fn read_root(&self) -> Result<Arc<Root>> {
         let mut bytes = self.stored.read(self.meta.root)?;
-        bytes.push(false.into());
+        bytes.extend([0, 0]);
         postcard::from_bytes(&bytes).map_err(|cause| self.stored.damaged(cause))
     }
 

@@ -8,9 +8,11 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 use super::block::{BlockWriter, Packer};
 use super::filter::{self, Filter, LINES_PER_PAGE, STEM_BYTES};
 use super::index::{DeadFrom, Fence, Index, Listed};
+use super::timeline::{Marks, blocks_in_group};
 use super::{DictionaryFile, Root, Table, TableMeta};
 use crate::folder::{Draft, Extent, FileId, FileRef, Folder};
 use crate::keys::common_prefix;
+use crate::layout::Head;
 use crate::tally::Tally;
 use crate::{FORMAT_VERSION, Options, Result, StoreError, VersionRef};
 
@@ -24,6 +26,10 @@ const OLD_FILTER_BITS: usize = 12;
 
 /// Of a stretch of blocks that hold only deleted keys, one in this many is offered to the survey.
 const SURVEYED_BLOCKS: usize = 8;
+
+/// A run has timelines if it is this many times too large to count as small. A lesser one is read
+/// whole in some milliseconds, and is soon merged.
+const TIMELINE_SMALL_RUNS: u64 = 16;
 
 /// A file that is appended to, and hashed on the way.
 struct Output {
@@ -72,6 +78,9 @@ struct OpenTable {
     /// Of the last key so far.
     key_dead_from: DeadFrom,
     hashes: Vec<KeyHash>,
+    marks: Marks,
+    /// Of the block being written.
+    group: u32,
     spaces: Vec<Option<Space>>,
     oldest: Position,
     newest: Position,
@@ -101,6 +110,7 @@ pub struct RunWriter {
     options: Options,
     dictionary: Option<Arc<DictionaryFile>>,
     old: bool,
+    has_timelines: bool,
     /// Versions up to here have already displaced what they supersede.
     cleaned: Position,
     packer: Packer,
@@ -112,13 +122,13 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    /// For a run that starts at `first`, and will have about `versions`.
+    /// For a run that starts at `first`, and will have about `versions`, in a store at `head`.
     pub fn new(
         folder: Arc<Folder>,
         options: &Options,
         dictionary: Option<Arc<DictionaryFile>>,
         first: Position,
-        versions: u64,
+        (versions, head): (u64, &Head),
     ) -> Self {
         let block = BlockWriter::new(first);
         let old = versions >= options.old_run_versions;
@@ -127,6 +137,8 @@ impl RunWriter {
             options: options.clone(),
             dictionary,
             old,
+            has_timelines: head.allows_timelines
+                && versions / TIMELINE_SMALL_RUNS >= options.small_run_versions,
             cleaned: Position::ORIGIN,
             packer: Packer::new(old),
             block,
@@ -146,11 +158,13 @@ impl RunWriter {
         !self.finished.is_empty() || self.table_bytes() >= self.options.file_bytes
     }
 
-    /// With the index and the filter, which wait in memory until the table ends.
+    /// With the index, the filter and the timeline, which wait in memory until the table ends.
     #[inline]
     fn table_bytes(&self) -> usize {
         let filter_bytes = |table: &OpenTable| table.hashes.len() * YOUNG_FILTER_BITS / 8;
-        self.table.as_ref().map_or(0, |it| it.output.len() + it.index_bytes + filter_bytes(it))
+        self.table
+            .as_ref()
+            .map_or(0, |it| it.output.len() + it.index_bytes + filter_bytes(it) + it.marks.bytes())
     }
 
     /// Adds the next version in key then position order, with its key's hash and its tally.
@@ -184,6 +198,9 @@ impl RunWriter {
         table.key_dead_from = DeadFrom::after(version.op, version.position);
         table.oldest = table.oldest.min(version.position);
         table.newest = table.newest.max(version.position);
+        if self.has_timelines {
+            table.marks.add(version.position, table.group);
+        }
         table.tally += tally;
         if version.position > self.cleaned {
             table.supersedes +=
@@ -208,6 +225,8 @@ impl RunWriter {
             table.end_block(&mut self.block, &mut self.packer, same_key)?;
             let key = version.key[..version.key.len().min(shared + 1)].to_vec();
             table.fence = Fence { key, position };
+            table.group =
+                table.blocks.len() as u32 / blocks_in_group(self.options.blocks_per_page as u32);
             return Ok(());
         }
         let (draft, limit) = (self.folder.draft()?, self.options.max_file_bytes);
@@ -225,6 +244,8 @@ impl RunWriter {
             dead_from: DeadFrom::default(),
             key_dead_from: DeadFrom::default(),
             hashes: Vec::new(),
+            marks: Marks::default(),
+            group: 0,
             spaces: Vec::new(),
             oldest: version.position,
             newest: version.position,
@@ -258,7 +279,11 @@ impl RunWriter {
             .chunks(LINES_PER_PAGE)
             .map(|page| Ok(output.append(|out| filter::encode(page, out))?.checksum))
             .collect::<Result<_>>()?;
-        let root = Root { pages: Index::new(&pages), filter_checksums, has_stems: true };
+        let sizes @ (groups, _) = (table.group + 1, self.options.blocks_per_page);
+        let timeline = (self.has_timelines && Marks::can_hold(table.newest, groups))
+            .then(|| table.marks.write(sizes, |bytes| output.append(|out| out.extend(bytes))))
+            .transpose()?;
+        let root = Root { pages: Index::new(&pages), filter_checksums, has_stems: true, timeline };
         let root = postcard::to_stdvec(&root).expect("a root can be encoded");
         let root = output.append(|out| out.extend_from_slice(&root))?;
         output.write()?;

@@ -7,7 +7,7 @@ use daybook_format::{
 };
 
 use super::segment::{Room, Segment, SegmentWriter};
-use crate::layout::Head;
+use crate::layout::{Head, allows_timelines};
 use crate::tally::Tally;
 use crate::{Options, Result, StoreError, VersionRef};
 
@@ -84,6 +84,9 @@ impl<'a> Decoded<'a> {
             Some(Space::CLUSTER) if key == key::HORIZON => {
                 let horizon = key::horizon_from(value).ok_or(DecodeError::Invalid("horizon"))?;
                 self.head.horizon = self.head.horizon.max(horizon.min(position));
+            }
+            Some(Space::CLUSTER) if key == key::VERSION => {
+                self.head.allows_timelines = allows_timelines(value);
             }
             Some(Space::READ_LOG) if key == reads::FLOOR => {
                 let floor = key::horizon_from(value).ok_or(DecodeError::Invalid("floor"))?;

@@ -13,5 +13,6 @@ mod long_keys;
 mod lull;
 mod model;
 mod old_reads;
+mod timelines;
 mod transfer;
 mod vetting;

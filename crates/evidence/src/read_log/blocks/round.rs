@@ -1,5 +1,7 @@
 //! One entry's worth of new blocks, with the move of the floor that they allow.
 
+use std::collections::BTreeMap;
+
 use daybook_format::{DecodeError, Position, key, reads};
 use daybook_store::{Reader, Snapshot};
 
@@ -15,7 +17,7 @@ const ROUND_BATCHES: usize = 1024;
 
 pub struct Round {
     before: Ledger,
-    pub writes: Vec<(Vec<u8>, Vec<u8>)>,
+    pub writes: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 /// A batch, a piece or a gap, with its value.
@@ -31,7 +33,7 @@ impl Round {
         };
         let times =
             batches.iter().map(|(it, _)| time_of(&it.key)).collect::<Result<Vec<_>, _>>()?;
-        let (mut ledger, mut writes, mut start) = (before.clone(), Vec::new(), 0);
+        let (mut ledger, mut writes, mut start) = (before.clone(), BTreeMap::new(), 0);
         while let Some(first) = times.get(start) {
             let end = times.partition_point(|time| time.0 - first.0 < SPAN_MICROS);
             let name = [first.0.to_be_bytes(), ledger.blocks.to_be_bytes()].concat();
@@ -43,7 +45,7 @@ impl Round {
         let latest = *times.last().expect("a round has a batch");
         let floor = ledger.add(Step { through, bytes, latest }, window_bytes);
         writes.extend(floor.map(|it| (reads::FLOOR.to_vec(), key::horizon_value(it).to_vec())));
-        writes.push((Ledger::KEY.to_vec(), super::encode(&ledger)));
+        writes.insert(Ledger::KEY.to_vec(), super::encode(&ledger));
         Ok(Some(Self { before, writes }))
     }
 

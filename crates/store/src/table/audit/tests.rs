@@ -14,6 +14,7 @@ use crate::layout::{Layout, MANIFEST};
 use crate::run::Run;
 use crate::table::filter::{self, Filter, LINES_PER_PAGE, STEM_BYTES};
 use crate::table::index::{DeadFrom, Listed};
+use crate::table::timeline::Marks;
 use crate::table::{Index, Root, Table, TableMeta};
 use crate::{Options, Progress, Result, Store, StoreError};
 
@@ -52,6 +53,7 @@ struct Parts {
     meta: TableMeta,
     blocks: Vec<(Listed, Vec<u8>)>,
     filter: Filter,
+    marks: Option<Marks>,
     edit_page: fn(&mut Vec<u8>),
     edit_root: fn(&mut Listed),
 }
@@ -68,6 +70,7 @@ impl Parts {
             meta: postcard::from_bytes(&postcard::to_stdvec(&*table.meta).unwrap()).unwrap(),
             blocks: (0..table.meta.blocks).map(block).collect(),
             filter: table.read_filter().unwrap(),
+            marks: None,
             edit_page: |_| {},
             edit_root: |_| {},
         }
@@ -99,7 +102,9 @@ impl Parts {
                 filter::encode(lines, &mut page);
                 append(&page).checksum
             }));
-        let root = Root { pages: Index::new(&pages), filter_checksums, has_stems: true };
+        let sizes = (self.meta.blocks, self.meta.blocks_per_page as usize);
+        let timeline = self.marks.map(|it| it.write(sizes, |bytes| Ok(append(bytes))).unwrap());
+        let root = Root { pages: Index::new(&pages), filter_checksums, has_stems: true, timeline };
         self.meta.root = append(&postcard::to_stdvec(&root).unwrap());
         self.meta.filter_lines = self.filter.lines.len() as u32;
         self.meta.file = FileRef { id: FileId::new(xxh3_128(&file)), bytes: file.len() as u64 };
@@ -139,7 +144,8 @@ fn assert_caught(outcome: Result<()>, hint: &str) {
 #[test]
 fn every_false_hint_of_a_table_is_damage() {
     scrub_with_table(|_| {}).unwrap();
-    let forgeries: [(_, fn(&mut Parts)); 14] = [
+    let forgeries: [(_, fn(&mut Parts)); 15] = [
+        ("timeline", |it| it.marks.insert(Marks::default()).add(it.meta.oldest, 0)),
         ("range of positions", |it| it.meta.oldest = it.meta.oldest.next()),
         ("range of positions", |it| it.meta.newest = it.meta.newest.previous()),
         ("range of keys", |it| it.meta.first_key = key(1)),
