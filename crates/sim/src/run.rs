@@ -9,7 +9,7 @@ use daybook_format::probe;
 use crate::archives::FIRST_ARCHIVED_SEED;
 use crate::check::count_to;
 use crate::profile::{Plot, Profile};
-use crate::sql::FIRST_SQL_SEED;
+use crate::sql::{FIRST_SQL_SEED, OLD_READS_SEEDS};
 use crate::witnesses::FIRST_WITNESSED_SEED;
 use crate::world::World;
 
@@ -63,6 +63,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         ..FIRST_WITNESSED_SEED => Profile::draw,
         FIRST_WITNESSED_SEED..FIRST_ARCHIVED_SEED => Profile::witnessed,
         FIRST_ARCHIVED_SEED..FIRST_SQL_SEED => Profile::archived,
+        _ if OLD_READS_SEEDS.contains(&seed) => Profile::with_old_reads,
         FIRST_SQL_SEED.. => Profile::with_sql,
     };
     observe(World::new(seed, draw, verbose), |world| {

@@ -2,7 +2,8 @@
 
 use daybook_format::Position;
 use daybook_sim::{
-    FIRST_SQL_SEED, FIRST_WITNESSED_SEED, SCENARIOS, Tally, campaign, run, run_script,
+    FIRST_SQL_SEED, FIRST_WITNESSED_SEED, OLD_READS_SEEDS, SCENARIOS, Tally, campaign, run,
+    run_script,
 };
 
 const FIXED_SEEDS: std::ops::Range<u64> = 0..300;
@@ -74,6 +75,23 @@ fn sql_sessions_keep_every_promise() {
     ];
     for ending in endings.map(|ending| format!("sql-{ending}")) {
         assert!(tally.work.get(&*ending) > Some(&10), "{ending} is rare: {:?}", tally.work);
+    }
+}
+
+#[test]
+fn sql_sessions_keep_every_promise_while_records_of_reads_leave() {
+    let mut tally = Tally::default();
+    campaign(
+        OLD_READS_SEEDS.start..OLD_READS_SEEDS.start + SQL_SEEDS / 2,
+        |seed| run(seed, false),
+        |seed, report| {
+            assert_eq!(report.violation, None, "replay: daybook sim --seed {seed} --verbose");
+            tally.add(&report.tally);
+            true
+        },
+    );
+    for path in ["reads-dropped-from-table", "reads-fetched-from-log"] {
+        assert!(tally.reached.contains_key(path), "{path} was never reached");
     }
 }
 

@@ -138,7 +138,7 @@ impl Plan {
     }
 
     fn of_part(layout: &Layout, (span, tables): (Span, Range<usize>)) -> Self {
-        probe::reached("store-old-reads-dropped");
+        probe::reached("reads-dropped-from-table");
         let (inputs, dropped) = Default::default();
         let merging = Merging { horizon: layout.cleaned, inputs, dropped };
         let mut plan = Self { span, merging, part: Some(tables) };

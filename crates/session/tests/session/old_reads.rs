@@ -74,7 +74,7 @@ async fn blocks_change_no_answer() {
         "TRUNCATE fills",
         "CALL daybook.advance_horizon(HALF)",
     ];
-    for seed in 0..8 {
+    for seed in 0..24 {
         let (cluster, mut officer, mut ann) = start().await;
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         for _ in 0..150 {
@@ -82,6 +82,7 @@ async fn blocks_change_no_answer() {
             let value =
                 if sql.contains("ANY") { format!("{{9,{value}}}") } else { (*value).into() };
             _ = ann.query_with(sql, &[random.random_bool(0.95).then_some(&value)]).await;
+            cluster.flush().await;
             if random.random_bool(0.04) {
                 let half = cluster.running.projection(0).view().tip().position.get() / 2;
                 let change = CHANGES.choose(random).unwrap().replace("HALF", &half.to_string());
@@ -95,10 +96,10 @@ async fn blocks_change_no_answer() {
         let tables = records.map(|it| format!("readers({it})")).into_iter().chain(["reads".into()]);
         let tip = officer.position().unwrap().get();
         let ends = [
-            "",
+            &format!("WHERE entry <= {tip}"),
             &format!("AS OF POSITION {}", tip * 3 / 4),
             &format!("WHERE position = {}", tip / 2),
-            &format!("WHERE time >= '{middle}'"),
+            &format!("WHERE time >= '{middle}' AND entry <= {tip}"),
         ];
         let questions =
             tables.flat_map(|it| ends.map(|end| format!("SELECT * FROM daybook.{it} {end}")));
@@ -143,6 +144,7 @@ async fn a_search_by_another_column_is_listed_only_if_it_may_have_found_the_reco
     for (number, (is_listed, _, sql)) in reads.iter().enumerate() {
         ann.query(&format!("SET daybook.person = '{number}'")).await.unwrap();
         let shown = say(&mut ann, sql).await;
+        cluster.flush().await;
         assert!(!shown.concat().contains("error"), "{sql}");
         assert!(*is_listed || shown.iter().all(|row| !row.starts_with("| 1 |")), "{sql}");
     }

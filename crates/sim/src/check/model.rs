@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use daybook_format::{Entry, KeyRange, Op, Position, Timestamp, key};
+use daybook_format::{Entry, KeyRange, Op, Position, Timestamp, key, reads};
 
 use super::count_to;
 
@@ -79,6 +79,10 @@ impl Model {
     /// The last position whose time is not after `time`.
     pub fn position_at(&self, time: Timestamp) -> Position {
         Position::ORIGIN.plus(self.stamps.partition_point(|stamp| stamp.0 <= time) as u64)
+    }
+
+    pub fn reads_floor(&self, at: Position) -> Position {
+        self.get(reads::FLOOR, at).and_then(|row| key::horizon_from(&row.value)).unwrap_or_default()
     }
 
     pub fn horizon(&self, at: Position) -> Position {

@@ -7,6 +7,7 @@ mod server;
 pub mod step;
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ use crate::world::{Event, Tasks, Weather, World};
 
 /// This seed and later ones have SQL.
 pub const FIRST_SQL_SEED: u64 = 1_000_000_000_000_000;
+/// In these, the stores keep so little of the records of reads that most of them leave.
+pub const OLD_READS_SEEDS: Range<u64> = 2 * FIRST_SQL_SEED..3 * FIRST_SQL_SEED;
 /// How long clients may take to finish where nothing is broken.
 const FINISH: Duration = Duration::from_secs(120);
 
@@ -42,6 +45,8 @@ pub struct Sql {
     prepares: f64,
     /// Its reads are then answered by a projection that is cut off, and a lost disk leaves a gap.
     pub is_clerk_synced: bool,
+    /// In place of the default, which no run fills.
+    read_window_bytes: Option<u64>,
     /// The usual pause between two messages, at most.
     thought: Duration,
     /// How long a client waits for an answer before it hangs up.
@@ -58,6 +63,12 @@ pub struct Clients {
 }
 
 impl Profile {
+    pub fn with_old_reads(rng: &mut impl Rng) -> Self {
+        let (profile, read_window_bytes) =
+            (Self::with_sql(rng), Some(pick(rng, &[0, 2000, 20_000])));
+        Self { sql: profile.sql.map(|sql| Sql { read_window_bytes, ..sql }), ..profile }
+    }
+
     pub fn with_sql(rng: &mut impl Rng) -> Self {
         let mut profile = Self::witnessed(rng);
         let themes = Theme::mix(rng);
@@ -71,6 +82,7 @@ impl Profile {
             cancels: pick(rng, &[0.0, 0.02, 0.2]),
             prepares: pick(rng, &[0.0, 0.5]),
             is_clerk_synced: rng.random_ratio(1, 3),
+            read_window_bytes: None,
             thought: millis(rng, &[10, 30, 100]),
             patience: millis(rng, &[300, 3000, 30_000]),
             wait_limit: profile.wait_limit,

@@ -68,12 +68,14 @@ impl World {
         }
         let (node, bug) = (&self.projections[index], planted_here());
         let ((link, to_witnesses), (door, mut openings)) = (mpsc::channel(), unbounded_channel());
+        let window = self.profile.sql.as_ref().and_then(|sql| sql.read_window_bytes);
         let options = Options {
             name: name_of(index),
             projections: self.members().into_iter().map(name_of).collect(),
             disk: Some(Arc::new(node.machine.disk.clone())),
             boot: node.machine.boot,
             witnesses: Some(Arc::new(Link(self.profile.logs, link))),
+            read_window_bytes: window.unwrap_or(Options::default().read_window_bytes),
             request_id_lifetime: ID_LIFETIME,
             ..Options::default()
         };

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use daybook_format::protocol::{Answer, Query};
-use daybook_format::{KeyRange, Position, Timestamp};
+use daybook_format::{KeyRange, Position, Timestamp, reads};
 use daybook_projection::{EarlyRead, Freshness, Projection, ReadAt, ReadError};
 use daybook_store::{Cursor, Reader, Snapshot, StoreError, VersionRef};
 use rand::{Rng, SeedableRng};
@@ -316,8 +316,13 @@ pub(super) fn all_rows(mut cursor: Box<dyn Cursor>) -> Result<Vec<Row>, StoreErr
 pub fn check_whole_state(snapshot: &Snapshot, checker: &Checker) -> Result<(), StoreError> {
     let (range, at, model) = (KeyRange::all(), snapshot.position(), &checker.model);
     checker.log.expect(snapshot.view().tip(), || "a store's position".to_owned());
-    assert!(all_rows(snapshot.scan(&range)?)? == model.scan(&range, at), "wrong rows at {at}");
-    let expected = model.history(&range, model.horizon(at), at);
+    let kept = |mut rows: Vec<Row>| {
+        rows.retain(|row| !reads::has_left(&row.key, row.position, model.reads_floor(at)));
+        rows
+    };
+    let rows = kept(all_rows(snapshot.scan(&range)?)?);
+    assert!(rows == kept(model.scan(&range, at)), "wrong rows at {at}");
+    let expected = kept(model.history(&range, model.horizon(at), at));
     assert!(all_rows(snapshot.history(&range)?)? == expected, "a wrong history at {at}");
     Ok(())
 }

@@ -11,15 +11,14 @@ use crate::Result;
 use crate::folder::Extent;
 use crate::source::Window;
 
-/// Positions are told apart in slots of this many, so keys that are written in order take few marks.
-const SLOT_POSITIONS: u64 = 8;
 /// Blocks are told apart in groups, of which an index page has this many.
 const GROUPS_IN_PAGE: u32 = 4;
-/// A mark is a slot and then a group, in this many bits.
+/// A mark is a position and then a group, in this many bits.
 const GROUP_BITS: u32 = 20;
+/// A page of marks is about as large as an index page.
 const MARKS_FOR_BLOCK_IN_PAGE: usize = 16;
 /// A window with more pages of marks has written to nearly every group.
-const MOST_PAGES_READ: usize = 3;
+const MOST_PAGES_READ: usize = 16;
 
 pub fn blocks_in_group(blocks_per_page: u32) -> u32 {
     blocks_per_page.div_ceil(GROUPS_IN_PAGE)
@@ -35,23 +34,23 @@ pub struct Marks(Vec<u64>);
 impl Marks {
     #[inline]
     pub fn add(&mut self, position: Position, group: u32) {
-        let mark = (position.get() / SLOT_POSITIONS) << GROUP_BITS | u64::from(group);
+        let mark = position.get() << GROUP_BITS | u64::from(group);
         if self.0.last() != Some(&mark) {
             self.0.push(mark);
         }
     }
 
-    /// About what they will take in the file.
+    /// About the most that they will take in the file.
     pub fn bytes(&self) -> usize {
         2 * self.0.len()
     }
 
-    /// Whether a mark has room for every slot and group of such a table.
+    /// Whether a mark has room for every position and group of such a table.
     pub fn can_hold(newest: Position, groups: u32) -> bool {
-        groups <= 1 << GROUP_BITS && (newest.get() / SLOT_POSITIONS).leading_zeros() >= GROUP_BITS
+        groups <= 1 << GROUP_BITS && newest.get().leading_zeros() >= GROUP_BITS
     }
 
-    /// Each as `slot * groups + group`, rising.
+    /// Each as `position * groups + group`, rising.
     fn numbers(mut self, groups: u32) -> Vec<u64> {
         self.0.sort_unstable();
         self.0.dedup();
@@ -74,8 +73,10 @@ impl Marks {
     }
 }
 
+/// Keys that were written in order give equal steps, which compress to nearly nothing.
 fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("numbers can be encoded")
+    let plain = postcard::to_stdvec(value).expect("numbers can be encoded");
+    zstd::bulk::compress(&plain, 1).expect("any bytes can be compressed")
 }
 
 impl Table {
@@ -84,7 +85,9 @@ impl Table {
     }
 
     fn read_decoded<T: for<'a> Deserialize<'a>>(&self, extent: Extent) -> Result<T> {
-        postcard::from_bytes(&self.stored.read(extent)?).map_err(|cause| self.stored.damaged(cause))
+        let plain = zstd::decode_all(&*self.stored.read(extent)?);
+        let plain = plain.map_err(|cause| self.stored.damaged(cause))?;
+        postcard::from_bytes(&plain).map_err(|cause| self.stored.damaged(cause))
     }
 
     fn directory(&self) -> Result<Option<Directory>> {
@@ -110,8 +113,7 @@ impl Table {
         }
         let Some(Directory(pages)) = self.directory()? else { return Ok(None) };
         let groups = u64::from(self.groups());
-        let [first, last] =
-            [window.after.next(), window.through].map(|it| it.get() / SLOT_POSITIONS);
+        let [first, last] = [window.after.next(), window.through].map(Position::get);
         let start = pages.partition_point(|page| page.0 / groups < first).saturating_sub(1);
         let count = pages[start..].partition_point(|page| page.0 / groups <= last);
         if count > MOST_PAGES_READ {

@@ -76,7 +76,7 @@ fn batches_leave_runs_that_merge_no_more_and_every_store_agrees() {
         while node.store.scrub_step().unwrap() == Progress::Worked {}
         node.assert_tidy();
     }
-    assert!(probe::take_reached().contains_key("store-old-reads-dropped"));
+    assert!(probe::take_reached().contains_key("reads-dropped-from-table"));
 }
 
 #[test]
@@ -96,7 +96,7 @@ fn a_power_cut_at_any_step_loses_only_what_the_durable_floor_has_passed() {
         check(&node.store.view(), &model);
         node.assert_tidy();
     }
-    assert!(probe::take_reached().contains_key("store-old-reads-dropped"));
+    assert!(probe::take_reached().contains_key("reads-dropped-from-table"));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_evidence::read_log::{Kind, Scratch, Stored, keys_before};
 use daybook_format::witness::Epoch;
-use daybook_format::{Actor, Entry, Position, Timestamp};
+use daybook_format::{Actor, Entry, Position, Timestamp, reads};
 use daybook_witness::Stream;
 
 use crate::sql::name_of;
@@ -18,6 +18,8 @@ pub struct Reads {
     logged: BTreeMap<Series, Vec<Option<Position>>>,
     answered: BTreeMap<Series, usize>,
     owed: Vec<Owed>,
+    /// The keys of the batches and pieces so far.
+    batches: BTreeSet<Vec<u8>>,
     /// With their projections.
     open_streams: BTreeMap<Epoch, String>,
     /// The last request whose read a barrier must show.
@@ -59,6 +61,8 @@ impl Reads {
     pub fn committed<'a>(&mut self, entry: &Entry<'_>, open: impl Iterator<Item = &'a Stream>) {
         let (batches, mut scratch) = (keys_before(Timestamp(i64::MAX)), Scratch::default());
         for write in entry.body.writes().filter(|write| batches.contains(write.key)) {
+            let is_new = !reads::may_leave(write.key) || self.batches.insert(write.key.to_vec());
+            assert!(is_new, "entry {} repeats a batch of records", entry.header.position);
             let batch = Stored::new(write.key, write.value).expect("a batch decodes");
             let mut records = batch.unpack(&mut scratch).expect("a batch unpacks");
             while let Some((_, record)) = records.next().expect("a record decodes") {
