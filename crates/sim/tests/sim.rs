@@ -91,7 +91,7 @@ fn sql_sessions_keep_every_promise_while_records_of_reads_leave() {
         },
     );
     for path in ["reads-dropped-from-table", "reads-fetched-from-log"] {
-        assert!(tally.reached.contains_key(path), "{path} was never reached");
+        assert!(tally.rare_paths.contains_key(path), "{path} was never reached");
     }
 }
 

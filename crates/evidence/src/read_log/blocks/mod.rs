@@ -16,7 +16,7 @@ mod round;
 use std::ops::RangeInclusive;
 
 use daybook_catalog::spaces;
-use daybook_format::{DecodeError, KeyRange, Timestamp, probe};
+use daybook_format::{DecodeError, KeyRange, Timestamp};
 use daybook_store::{Reader, StoreError, View};
 use daybook_value::SqlError;
 use serde::{Deserialize, Serialize};
@@ -95,7 +95,7 @@ pub(super) const INVALID: DecodeError = DecodeError::Invalid("block of records")
 /// has committed and left.
 pub fn records_bytes_of_left(view: &View, key: &[u8]) -> Result<Option<usize>> {
     let time = time_of(key)?;
-    if Some(time) > Ledger::of(view)?.latest_left || probe::planted("reads-left-is-uncommitted") {
+    if Some(time) > Ledger::of(view)?.latest_left {
         return Ok(None);
     }
     let mut lists = view.latest().scan(&Half::List.during(&(time.0..=time.0)))?;
