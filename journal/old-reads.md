@@ -1,0 +1,58 @@
+# Letting records of reads leave the stores
+
+## The problem
+
+Every projection kept every record, at about 40 bytes. At 10,000 reads a second they outweigh seven years of writes in 26 days. `readers()` unpacked them all, at 2 to 3 million a second,
+and for one prescription it listed 5 certain readers and 30,853 possible ones, nearly all of them lookups of other patients.
+
+## How they leave
+
+| Option | Verdict |
+|---|---|
+| Logged deletes | A delete carries its old value, so the log doubles. Nothing is freed until the horizon passes, in seven years |
+| A floor by age, and a scan of the log below it | Not bounded in bytes. A batch may commit any time after its key's, so no stretch of the log is sure to have a period's records, or to give them in key order |
+| Each batch's key stays, with a stub | Simple, but about 35 bytes a batch in each store by my count, and the store must know the format |
+| **A floor by position, and logged lists** | Taken. About ten bytes a batch |
+
+The list also closes the trap that I feared most. A batch is committed once because its committer looks its key up, and an old folder can offer one after any time. A key that is not found is now sought in the lists.
+I found a second way in while reading: a paused committer's reads are checked against its own store, where the batch may have come and gone. So below the floor a batch's key counts as written.
+A third: a long transaction's snapshot is moved onto newer files, and keeps its old tip. Those files may lack batches whose lists are past that tip, which would have been a short answer. It is refused.
+
+Cleanup rewrites every old run, which is far too much for a floor that moves every ten minutes. The batches lie together in key order, so only their tables are written again.
+
+## Where the filters are
+
+In the archive's parts they would cost no store anything, but 100 million reads lie in some 70 parts or, beside the main job's writes, over a thousand, each at 60 ms or more. So they stay in the stores, and are paid for twelve times.
+
+| Filter, for 100 million lookups (calculated) | Bits a lookup | Batches fetched in vain |
+|---|---|---|
+| Bloom, for each 4,096 records | 16 | 270 |
+| One for each block of 65,000, which names no batch | 18 | 400 for each true reader |
+| **Ten bits of hash and a group, in buckets** | 18 | 9, and 5 for each true reader |
+
+A filter holds texts and hashes, and no verdict. A verdict would freeze one release's judgment into the log, and it changes when a table is renamed or the horizon moves.
+The hash takes in the statement and the parameter's place. Without that, prescription 1234 would match pharmacy 1234 in every block. The price is one search for each statement that reads the table.
+
+`readers()` says "possible" for a parameter that it cannot read as the column's type, and a filter knows no types. So it notes in which of seven types every value was spelt as that type writes it.
+
+With 2 million of the auditors' lookups at 20,000 a second on three projections, a record took 23.5 bytes in an archive and 3.0 in a store, of which the window of 1 MiB is about 0.5.
+That is 28 for each of two archives. With twelve projections it would be 38.5 to 41.5 by arithmetic, and more since batches would be smaller. A shorter mark, or filters on only some projections, is the next step.
+
+## Other patients
+
+The review proposed testing the row at the read's position. I test against every value that the record has had, which is one lookup for the whole query, holds for `history()` and `diff()` too, and gives the filter a fixed set to seek.
+It lists a search for the record's earlier patient in vain. A read that may have met an expired version stays listed, so once the horizon moves, every earlier `history()` by patient is "possible" again.
+Even a record whose first version is an insert may have had an earlier life under its key, and nothing in the store says that it did not.
+
+## A short diff
+
+| Option | Verdict |
+|---|---|
+| A range of positions for each block | Keys that come in no order put nearly a run's whole span in every block |
+| The span's keys from the log | Costs no space, but a query of tables would need the log, and an archive once it is trimmed. Other tables' entries are read too |
+| **For each table, the blocks that each position wrote to** | Taken. At most about 2 bytes a version, only in large runs |
+
+I first rounded positions to multiples of eight, so that keys written in order would share a mark. The experiment's ten rows lie between entries of 100,000, which then shared their marks, and it ruled out nothing.
+Positions are now exact, and zstd takes care of keys in order.
+
+No time was taken on a quiet machine, for this or for `readers()`. `scripts/benchmark old-reads short-diff` takes them.
