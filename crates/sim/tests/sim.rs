@@ -90,9 +90,8 @@ fn sql_sessions_keep_every_promise_while_records_of_reads_leave() {
             true
         },
     );
-    for path in ["reads-dropped-from-table", "reads-fetched-from-log"] {
-        assert!(tally.rare_paths.contains_key(path), "{path} was never reached");
-    }
+    assert!(tally.rare_paths.contains_key("reads-dropped-from-table"));
+    assert!(tally.work.contains_key("sql-old-reads-searched"), "{:?}", tally.work);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use daybook_format::{Entry, KeyRange, Position, Timestamp, probe, reads};
+use daybook_format::{Entry, KeyRange, Position, Timestamp, reads};
 use daybook_query::Bounds;
 use daybook_store::{Cursor, Reader, Snapshot, VersionRef};
 use daybook_value::{Result, SqlError, SqlState};
@@ -179,7 +179,6 @@ impl Batch {
 }
 
 fn written_by(entry: &[u8], key: &[u8]) -> Result<Option<Batch>> {
-    probe::reached("reads-fetched-from-log");
     let Entry { header, body } = Entry::decode(entry)?;
     let (write, position) = (body.writes().find(|write| write.key == key), header.position);
     Ok(write.map(|write| VersionRef { key, position, op: write.op, value: write.value }.into()))

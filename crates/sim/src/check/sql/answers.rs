@@ -63,6 +63,10 @@ impl Ledger {
         for (sent, lines) in waiting.zip(&exchange.response.answers) {
             sent.told = Some((Ok(lines.clone()), self.known.commit));
             *self.counts.entry("sql-answer").or_default() += 1;
+            let has_left = self.reads.first_left.is_some_and(|it| it <= sent.known.commit);
+            if has_left && is_alone && matches!(sent.step, Step::WhoLooked(_)) {
+                *self.counts.entry("sql-old-reads-searched").or_default() += 1;
+            }
             if number == 0 && oldest_named(&sent.step).is_some_and(|it| it < sent.known.horizon) {
                 return Err(format!("`{}` was answered below the horizon", sent.step.text()));
             }

@@ -20,6 +20,8 @@ pub struct Reads {
     owed: Vec<Owed>,
     /// The keys of the batches and pieces so far.
     batches: BTreeSet<Vec<u8>>,
+    /// The first entry that let any leave the stores.
+    pub first_left: Option<Position>,
     /// With their projections.
     open_streams: BTreeMap<Epoch, String>,
     /// The last request whose read a barrier must show.
@@ -74,6 +76,9 @@ impl Reads {
                     self.logged.entry(series).or_default().push(record.position);
                 }
             }
+        }
+        if entry.body.writes().any(|write| write.key == reads::FLOOR) {
+            self.first_left.get_or_insert(entry.header.position);
         }
         self.open_streams = open.map(|it| (it.epoch, it.opening.projection.clone())).collect();
         self.check();
