@@ -389,11 +389,14 @@ async fn a_file_whose_records_have_left_the_stores_is_not_committed_again() {
     ann(&engine, "1min").await.query(LOOKUP).await.unwrap();
     let with_two = disk.copy(0);
     scene.cluster.deliver();
-    let count = "SELECT count(*) FROM daybook.readers('rx', '1') WHERE role = 'ann'";
+    let entries = "SELECT entry FROM daybook.readers('rx', '1') WHERE role = 'ann'";
+    let mut earlier = Vec::new();
     for (found, reads) in [(&with_one, 1), (&with_one, 1), (&with_two, 2), (&with_two, 2)] {
         scene.restart(&found.copy(0), 1).await;
         scene.cluster.let_reads_go().await;
-        assert_eq!(say(&mut scene.admin, count).await, [format!("| {reads}")]);
+        let listed = say(&mut scene.admin, entries).await;
+        assert!(listed.len() == reads && listed.starts_with(&earlier), "{earlier:?} {listed:?}");
+        earlier = listed;
     }
     scene.restart(&SimDisk::new(2), 1).await;
     scene.cluster.let_reads_go().await;
