@@ -290,7 +290,8 @@ impl Host for SessionHost<'_> {
             let (set, role) = (&self.job.settings.search_path, self.job.caller.role);
             let path =
                 &self.job.path(&*catalogs.definitions_under(snapshot, set, role)?, self.today);
-            let rows = ReadLogRows { snapshot, catalogs, path, check };
+            let entries = &|positions: &[Position]| self.entries(positions);
+            let rows = ReadLogRows { snapshot, catalogs, path, entries, check };
             return rows.rows(self.view.edition()?, id, args, bounds, emit);
         }
         if SystemNames::has(id) {
@@ -299,8 +300,8 @@ impl Host for SessionHost<'_> {
         (TABLES[id as usize].rows)(self, args, bounds, emit)
     }
 
-    fn entry(&self, position: Position) -> Result<Vec<u8>> {
-        self.with_log(|log| log.entry(position))
+    fn entries(&self, positions: &[Position]) -> Result<Vec<Vec<u8>>> {
+        self.with_log(|log| log.entries(positions))
     }
 
     fn edition(&self) -> Result<Edition> {

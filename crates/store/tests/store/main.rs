@@ -12,5 +12,7 @@ mod load;
 mod long_keys;
 mod lull;
 mod model;
+mod old_reads;
+mod timelines;
 mod transfer;
 mod vetting;
