@@ -34,8 +34,9 @@ fn main() -> io::Result<()> {
     fs::write(out.join("rare_paths.rs"), format!("{:?}", arguments(&source, "reached(")))?;
     // The fetch's bugs cost only time, which its own tests measure. A ring's lose a record only if a
     // restart falls within one recovery, which seeds seldom draw, so its own tests plant those.
+    // The store's tests plant those of caching.
     let mut bugs = arguments(&source, "planted(");
-    bugs.retain(|bug| !bug.starts_with("fetch-") && !bug.starts_with("ring-"));
+    bugs.retain(|bug| !["fetch-", "ring-", "cache-"].iter().any(|it| bug.starts_with(it)));
     fs::write(out.join("planted_bugs.rs"), format!("{bugs:?}"))?;
     fs::write(out.join("scenarios.rs"), format!("{scenarios:?}"))
 }

@@ -86,6 +86,12 @@ fn mend(bytes: &[u8]) -> Option<Bytes> {
         .or_else(|| as_it_is().filter(|it| it[..CONTENT_FROM] == bytes[..CONTENT_FROM]))
 }
 
+/// The header at the start of a file that has not been checked, and where its body begins.
+pub fn peek<H: DeserializeOwned>(start: &[u8], kind: Kind) -> Option<(H, usize)> {
+    let content = start.get(SUMMED_FROM..)?.strip_prefix(&[VERSION, kind as u8])?;
+    postcard::take_from_bytes(content).ok().map(|(header, body)| (header, start.len() - body.len()))
+}
+
 /// A file that has passed its checksum.
 #[derive(Clone, Debug)]
 pub struct File {

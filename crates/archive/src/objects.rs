@@ -1,6 +1,7 @@
 //! What an archive needs of its storage, and how far an answer from there is believed.
 
 use std::fmt::Display;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,6 +33,19 @@ pub struct Listed {
 /// any later time.
 pub trait Objects: Display {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, ArchiveError>;
+
+    /// As much of `range` as the file has. It may fail if that is nothing.
+    async fn get_range(
+        &self,
+        name: &str,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>, ArchiveError> {
+        let within = |bytes: &Bytes, offset| bytes.len().min(offset as usize);
+        Ok(self
+            .get(name)
+            .await?
+            .map(|it| it.slice(within(&it, range.start)..within(&it, range.end))))
+    }
 
     /// Returns false if the name is taken, which may be by an earlier try of this very call.
     async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError>;

@@ -121,6 +121,9 @@ impl Archiving {
         if old.as_ref().is_some_and(|old| old.keep_bytes.is_some()) {
             return Err(Unsafe::LosesEntries.into());
         }
+        if self.operator.roster().has_caches() {
+            return Err(BackupError::HasCaches);
+        }
         let commit = LiveLog::open(self.operator.home())?.commit_point()?;
         let has_all = |it: &ArchiveState| it.whole.archived_position >= commit.get();
         let archives = self.watch(PATIENCE, |archives| archives.iter().all(has_all));

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::fs::File;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use daybook_cluster::{Address, Authority, Config, Home, Member, Membership, Peer, Roster};
 use daybook_node::{Control, ControlError, Survey, bundle};
 use futures_util::future::join_all;
@@ -32,6 +32,10 @@ enum Action {
     Add {
         #[arg(value_name = "HOST:PORT")]
         address: Address,
+        /// Keep only this much of the published store on its disk, and fetch the rest when it is
+        /// needed. The cluster needs an archive, and three projections that keep everything
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(Member::CACHE_MIB))]
+        cache_mib: Option<u32>,
     },
     /// Remove a projection, and revoke its key
     Remove { name: Peer },
@@ -54,10 +58,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let home = args.config.home()?;
     match args.action {
         Action::List => list(&home.config()?),
-        Action::Add { address } => block_on(async {
+        Action::Add { address, cache_mib } => block_on(async {
             let change = Change::begin(home, None).await?;
             let name = Peer::Projection(change.config.roster.next_projection());
-            change.admit(name, address, Needs::NoMajority).await
+            change.admit(name, (address, cache_mib), Needs::NoMajority).await
         })?,
         Action::Join => block_on(async { Change::begin(home, None).await?.confirm().await })?,
         Action::Remove { name } => {
@@ -65,24 +69,28 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Action::Replace { name, address, disk_is_lost } => block_on(async {
             let mut change = Change::begin(home, disk_is_lost.then_some(name)).await?;
-            change.config.member(name)?;
+            let cache_mib = change.config.member(name)?.cache_mib;
             if name.is_log() && !disk_is_lost {
                 change.require_majority_without(name).await?;
             }
             let needs = if disk_is_lost { Needs::NoMajority } else { Needs::Majority };
-            change.admit(name, address, needs).await
+            change.admit(name, (address, cache_mib), needs).await
         })?,
     }
     Ok(())
 }
 
 fn list(config: &Config) {
-    let heading = ["NODE", "ADDRESS", "KEY", "SIGNING KEY"].map(String::from).to_vec();
+    let heading = ["NODE", "ADDRESS", "KEY", "SIGNING KEY"].into_iter();
+    let heading = heading.chain(config.roster.has_caches().then_some("CACHE"));
+    let heading: Vec<_> = heading.map(String::from).collect();
+    let columns = heading.len();
     let current = config.roster.node.iter().map(|member| (member, "current"));
     let retired = config.roster.retired.iter().map(|member| (member, "revoked"));
     let rows = current.chain(retired).map(|(member, state)| {
         let (name, address) = (member.name.to_string(), member.address.to_string());
-        vec![name, address, state.into(), member.signing_key.to_string()]
+        let cache = member.cache_mib.map(|mib| format!("{mib} MiB")).unwrap_or_default();
+        [name, address, state.into(), member.signing_key.to_string(), cache][..columns].to_vec()
     });
     let rows: Vec<_> = [heading].into_iter().chain(rows).collect();
     say!("{}generation {}", crate::table::render(&rows), config.roster.generation);
@@ -250,7 +258,28 @@ impl Change {
         }
     }
 
-    async fn admit(mut self, name: Peer, address: Address, needs: Needs) -> anyhow::Result<()> {
+    /// A new cache replays all that follows the last snapshot. That one can be asked for also shows
+    /// that there is an archive, and so that every member's build knows of caches.
+    async fn request_snapshot(&self) -> anyhow::Result<()> {
+        let mut outcome = Err(anyhow!("no projection is serving"));
+        for node in self.survey.nodes.iter().filter(|it| !it.name.is_log() && it.is_serving()) {
+            let ask = async {
+                Control::connect(&self.operator, node.name).await?.request_snapshot().await
+            };
+            outcome = ask.await.map(drop).context(node.name);
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome.context("a caching projection needs a snapshot")
+    }
+
+    async fn admit(
+        mut self,
+        name: Peer,
+        (address, cache_mib): (Address, Option<u32>),
+        needs: Needs,
+    ) -> anyhow::Result<()> {
         let mut layout = self.config.clone();
         layout.roster.retire(name);
         let mut layout = layout.layout();
@@ -260,9 +289,17 @@ impl Change {
 
         let is_replaced = self.config.roster.member(name).is_some();
         let (member, keys) = self.authority.draft(name, address.clone())?;
+        self.config.roster.admit(Member { cache_mib, ..member });
+        if cache_mib.is_some() && !is_replaced {
+            ensure!(
+                !self.config.roster.lacks_full_projections(),
+                "a caching projection needs {} that keep everything; add those first, without --cache-mib",
+                Roster::FULL_FOR_CACHES
+            );
+            self.request_snapshot().await?;
+        }
         // The node may run from this folder, and its old keys are good until the list is saved.
         keys.set_aside(&self.home)?;
-        self.config.roster.admit(member);
         if !self.publish(name, needs).await? && is_replaced && !name.is_log() {
             say!(
                 "Its old data folder may hold records of reads. Copy the read-log-* files from it"
@@ -289,7 +326,14 @@ impl Change {
             self.config.member(name)?;
         }
         ensure!(!name.is_log(), "the number of log replicas is fixed; use `member replace {name}`");
+        let is_full = roster.member(name).is_some_and(|it| it.cache_mib.is_none());
         self.config.roster.retire(name);
+        ensure!(
+            !is_full || !self.config.roster.lacks_full_projections(),
+            "the caching projections need {} that keep everything; add another first, or use \
+             `member replace {name}`",
+            Roster::FULL_FOR_CACHES
+        );
         let is_saved = self.config.roster == self.operator.first_config().roster;
         let has_left = match is_repeat && is_saved {
             true => self.spread(name, Needs::Majority).await.map(|()| false)?,

@@ -108,6 +108,12 @@ fn progress(node: &Report) -> (Option<u64>, String) {
                     format!("rows from {} to {position} agree; older ones next", since.next())
                 }
                 Some(Finding::Behind { position }) => format!("rows after {position} unchecked"),
+                None if let Some(cache) = &projection.cache => format!(
+                    "caches {} of {} MiB, from snapshot {}",
+                    cache.kept_bytes >> 20,
+                    cache.limit_bytes >> 20,
+                    cache.snapshot_position
+                ),
                 Some(Finding::Comparing { .. }) | None => "rows not yet compared".into(),
             };
             let note = hash.map_or(String::new(), |hash| format!("hash {hash:.12}, {rows}"));

@@ -105,7 +105,10 @@ impl Authority {
         let shared = if name.is_log() { KeyFile::Checkpoint } else { KeyFile::Cluster };
         let (tls_key, signing, mut keys) = self.make_keys(name, Some(&address))?;
         keys.files.push((shared, self.home.key_text(Peer::Operator, shared)?));
-        Ok((Member { name, address, tls_key, signing_key: signing.public_key() }, keys))
+        Ok((
+            Member { name, address, tls_key, signing_key: signing.public_key(), cache_mib: None },
+            keys,
+        ))
     }
 
     /// Signs a changed roster as the next generation.

@@ -118,6 +118,15 @@ impl Config {
                 && self.roster.logs().enumerate().all(|(index, id)| id.index() == index),
             "nodes must be listed once each and in order: log1, log2... and then projections",
         )?;
+        let fits =
+            |it: &Member, mib: u32| !it.name.is_log() && Member::CACHE_MIB.contains(&mib.into());
+        require(
+            nodes.iter().all(|it| it.cache_mib.is_none_or(|mib| fits(it, mib))),
+            format_args!(
+                "cache_mib is for projections, and must be 1 to {}",
+                Member::CACHE_MIB.end()
+            ),
+        )?;
         self.settings.check()?;
         require(
             (1..=100).contains(&self.settings.compare_percent),

@@ -10,7 +10,7 @@
 use daybook_format::{ClusterId, LogId, ProjectionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Peer, PublicKey, Secret};
+use crate::{Member, Peer, PublicKey, Secret};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,19 +26,10 @@ pub struct Roster {
     pub retired: Vec<Member>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Member {
-    pub name: Peer,
-    /// Its one port, for other nodes, SQL and HTTP.
-    pub address: Address,
-    /// The DER `SubjectPublicKeyInfo` of its certificate. A renewal keeps it.
-    #[serde(with = "hex")]
-    pub tls_key: Vec<u8>,
-    pub signing_key: PublicKey,
-}
-
 impl Roster {
+    /// Caching projections need this many that do not: one to publish, one to confirm, and a spare.
+    pub const FULL_FOR_CACHES: usize = 3;
+
     pub fn member(&self, name: Peer) -> Option<&Member> {
         self.node.iter().find(|member| member.name == name)
     }
@@ -55,6 +46,20 @@ impl Roster {
             Peer::Projection(id) => Some(id),
             _ => None,
         })
+    }
+
+    pub fn caches(&self, id: ProjectionId) -> bool {
+        self.member(Peer::Projection(id)).is_some_and(|member| member.cache_mib.is_some())
+    }
+
+    pub fn has_caches(&self) -> bool {
+        self.node.iter().any(|member| member.cache_mib.is_some())
+    }
+
+    /// Whether it has caching projections, and too few others.
+    pub fn lacks_full_projections(&self) -> bool {
+        let full = self.projections().filter(|&id| !self.caches(id));
+        self.has_caches() && full.count() < Self::FULL_FOR_CACHES
     }
 
     pub fn retired_projections(&self) -> usize {

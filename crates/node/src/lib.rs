@@ -6,6 +6,7 @@
 pub mod advice;
 mod archiver;
 pub mod bundle;
+mod caching;
 mod client_threads;
 pub mod clock;
 mod console;

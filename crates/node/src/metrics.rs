@@ -12,7 +12,7 @@ use daybook_wire::{WAIT_BUCKETS_MS, Waits};
 use crate::Node;
 use crate::node::Role;
 use crate::projection_driver::ProjectionHandle;
-use crate::report::{ArchiveReport, NodeState};
+use crate::report::{ArchiveReport, CacheReport, NodeState};
 
 #[derive(Default)]
 struct Page(String);
@@ -64,8 +64,12 @@ pub(crate) fn render(node: &Node) -> String {
         Role::Projection(handle) => {
             projection(&mut page, handle);
             store(&mut page, handle);
-            comparison(&mut page, handle);
-            archives(&mut page, &handle.archiver.reports(), node.process().clock);
+            if let Some(cache) = &handle.cache {
+                caching(&mut page, &cache.report(handle.projection.store()));
+            } else {
+                comparison(&mut page, handle);
+                archives(&mut page, &handle.archiver.reports(), node.process().clock);
+            }
             clients(&mut page, handle.engine.stats());
             witnesses::of_projection(&mut page, handle.engine.read_log().witness_figures());
         }
@@ -180,6 +184,18 @@ fn archives(page: &mut Page, reports: &[ArchiveReport], clock: u64) {
     let since = reports.iter().filter_map(|it| it.checked_since).min();
     let age = since.map(|since| clock.saturating_sub(since));
     page.add("archive_unchecked_seconds", age.unwrap_or(0), "The longest that a part may have gone unread, if it is the projection that checks them.");
+}
+
+#[rustfmt::skip]
+fn caching(page: &mut Page, cache: &CacheReport) {
+    page.add("cache_snapshot_position", cache.snapshot_position, "The position of the snapshot that it rests on.");
+    page.add("cache_limit_bytes", cache.limit_bytes, "The most that it keeps of that on its disk.");
+    page.add("cache_kept_bytes", cache.kept_bytes, "What it keeps of that now.");
+    page.add("cache_peer_fetches_total", cache.peer_fetches, "Misses that a peer answered.");
+    page.add("cache_archive_fetches_total", cache.archive_fetches, "Misses that the archive answered.");
+    page.add("cache_failed_fetches_total", cache.failed_fetches, "Misses that nothing answered.");
+    page.add("cache_wrong_reads_total", cache.wrong_reads, "Fetched or kept bytes that failed their checksum.");
+    page.flag("cache_failing", cache.problem.is_some(), "Whether it cannot read its snapshot, or move to the next.");
 }
 
 #[rustfmt::skip]

@@ -8,6 +8,7 @@ use daybook_proof::TreeStatus;
 use serde::{Deserialize, Serialize};
 
 pub use crate::archiver::state::{ArchiveReport, ArchiveState};
+pub use crate::caching::CacheReport;
 pub use crate::trimming::TrimReport;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -157,9 +158,11 @@ pub struct ProjectionReport {
     pub comparison: Option<Finding>,
     #[serde(default)]
     pub archives: Vec<ArchiveReport>,
-    /// Whether it has just started, and has yet to read which archives there are.
+    /// Whether it cannot say which archives there are, because it has just started or it caches.
     #[serde(default)]
     pub archives_unread: bool,
+    #[serde(default)]
+    pub cache: Option<CacheReport>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

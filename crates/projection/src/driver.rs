@@ -8,7 +8,7 @@ use daybook_fetch::Block;
 use daybook_format::protocol::{Answer, FromLog, Stretch};
 use daybook_format::{LogId, Position, Time, Tip};
 use daybook_lock::Mutex;
-use daybook_store::{Store, View};
+use daybook_store::{Store, StoreError, View};
 
 use crate::desk::Desk;
 use crate::feed::{CatchUp, Feed};
@@ -194,6 +194,18 @@ impl Projection {
     /// it from a thread of its own.
     pub fn step_peers(&self, input: PeerInput, effects: &mut Vec<Effect>) {
         self.0.peers.lock().step(&self.0, input, effects);
+    }
+
+    /// Has a caching store rest on a published manifest, which the log must have named. It may write
+    /// files. If the store's label has not changed after a while, call it again.
+    pub fn adopt(
+        &self,
+        manifest: &[u8],
+        label: Vec<u8>,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), StoreError> {
+        let published = self.0.store.published(manifest, label)?;
+        self.0.peers.lock().adopt(&self.0, published, effects)
     }
 
     /// Collects the messages that clients have left. Call it after [`Host::wake`].

@@ -33,6 +33,6 @@ pub use client::{
 pub use config::{Ack, Config, FeedFrom, Host, TICK};
 pub use driver::{Input, Projection};
 pub use error::{Awaited, CommitError, Failure, ReadError, TooLarge, WriteError};
-pub use message::{Effect, PeerMessage, PeerStatus, Strain};
+pub use message::{Effect, PeerMessage, PeerStatus, Strain, Wanted};
 pub use peers::PeerInput;
 pub use status::{RebuildProgress, State, Status};

@@ -47,6 +47,23 @@ pub enum PeerMessage {
     /// These two belong to the node too, which decides when to send its clients elsewhere.
     AskStrain,
     Strain(Strain),
+    /// And these, which only a cluster with caching projections uses.
+    Borrow {
+        ask: u64,
+        wanted: Wanted,
+    },
+    Lent {
+        ask: u64,
+        bytes: Option<Bytes>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wanted {
+    /// Of a published file.
+    Bytes(Chunk),
+    /// The positions of the entries that say which snapshots there are.
+    Namings,
 }
 
 impl PeerMessage {

@@ -42,7 +42,7 @@ impl Audit {
     pub fn begin(&mut self, layout: &Layout) {
         self.failed.clear();
         self.passed.retain(|_, meta| meta.strong_count() > 0);
-        let tables = layout.runs.iter().flat_map(|run| &run.tables);
+        let tables = layout.own_runs().iter().flat_map(|run| &run.tables);
         let metas = tables.map(|table| (table.meta.file.id, Arc::downgrade(&table.meta)));
         let new = metas.filter(|(id, meta)| self.passed.get(id).is_none_or(|it| !it.ptr_eq(meta)));
         self.waiting = new.map(|(_, meta)| meta).collect();

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use daybook_format::{DecodeError, Position};
 
+use crate::FileId;
+
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -55,4 +57,14 @@ pub enum StoreError {
     /// A sync failed, so what the disk holds is unknown. The store never writes again.
     #[error("cannot make {file} durable: {cause}; check the disk and restart this node")]
     Fatal { file: String, cause: Arc<io::Error> },
+
+    /// A caching store did not get the right bytes. It is not damaged, and the call may be repeated.
+    #[error(
+        "this projection caches, and could not fetch a part of store file {file} ({problem}); \
+         retry, or use another projection"
+    )]
+    Unfetched { file: FileId, problem: String },
+
+    #[error("this store is a caching projection's, and lacks the older files; use a full one's")]
+    Caching,
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use daybook_format::{KeyHash, Op, Position, Time};
+use daybook_format::{KeyHash, Op, Position, Time, probe};
 use daybook_lock::Mutex;
 
 use crate::keys::SortItem;
@@ -131,7 +131,10 @@ impl Flusher {
         } else {
             self.dictionary_life = 0;
             let layout = store.layout();
-            let newest = layout.runs.iter().rev().find_map(|run| run.tables.last());
+            // A base's dictionary is deleted with its snapshot, which these runs will outlive.
+            let is_careless = probe::planted("cache-borrows-dictionary");
+            let runs = if is_careless { &layout.runs } else { layout.own_runs() };
+            let newest = runs.iter().rev().find_map(|run| run.tables.last());
             // A damaged dictionary has been reported, and need not stop the flushes too.
             Trained::load(newest.and_then(|table| table.dictionary.clone()))
                 .or_else(|_| Trained::load(None))?
@@ -211,19 +214,25 @@ struct Job {
     output: Output,
 }
 
-struct Output {
-    encoder: Encoder,
-    writer: RunWriter,
+pub struct Output {
+    pub encoder: Encoder,
+    pub writer: RunWriter,
 }
 
 impl Output {
     #[inline]
-    fn add(&mut self, group: &[(KeyHash, VersionRef<'_>)]) -> Result<()> {
+    pub fn add(&mut self, group: &[(KeyHash, VersionRef<'_>)]) -> Result<()> {
         let write = |&(hash, version): &(KeyHash, VersionRef<'_>), value: &[u8]| {
             let coded = VersionRef { value, ..version };
             self.writer.add(hash, coded, Tally::of(hash, coded))
         };
         self.encoder.encode_all(group, |(_, version)| version.value, write)
+    }
+
+    /// Adds a pack whose first entry is at `position`.
+    pub fn add_stamps(&mut self, position: Position, value: &[u8]) -> Result<()> {
+        let key = &stamps::key(position);
+        self.add(&[(KeyHash::of(key), VersionRef { key, position, op: Op::Insert, value })])
     }
 }
 
@@ -303,9 +312,7 @@ impl Job {
         let (first, last) = (self.unstamped, stamps::pack_end(self.unstamped).min(self.span.last));
         let positions = (first.get()..=last.get()).map(Position::new);
         let value = stamps::encode(positions.map(|at| self.versions.segment_at(at).stamp(at)));
-        let key = stamps::key(first);
-        let version = VersionRef { key: &key, position: first, op: Op::Insert, value: &value };
         self.unstamped = last.next();
-        self.output.add(&[(KeyHash::of(&key), version)])
+        self.output.add_stamps(first, &value)
     }
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::{fmt, io};
 
+use bytes::Bytes;
 use daybook_disk::{Disk, File};
 use daybook_format::{Position, Timestamp, probe};
 use daybook_lock::Mutex;
@@ -16,10 +17,11 @@ use foldhash::fast::FixedState;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::caching::{Base, Borrowed};
 use crate::table::PageCache;
-use crate::{Options, Result, StoreError};
+use crate::{Chunk, Options, Result, StoreError};
 
 const FINISHED: &str = ".run";
 const UNFINISHED: &str = ".part";
@@ -31,6 +33,10 @@ pub struct FileId([u8; 16]);
 impl FileId {
     pub(crate) fn new(hash: u128) -> Self {
         Self(hash.to_be_bytes())
+    }
+
+    pub(crate) fn hash_with(self, seed: u64) -> u64 {
+        xxh3_64_with_seed(&self.0, seed)
     }
 
     fn parse(name: &str) -> Option<Self> {
@@ -89,6 +95,8 @@ pub struct Folder {
     fatal: OnceLock<StoreError>,
     next_draft: AtomicU64,
     pub reads: AtomicU64,
+    /// Set as a caching store opens.
+    pub borrowed: OnceLock<Borrowed>,
 }
 
 /// A cache that behaves alike on every machine.
@@ -150,6 +158,7 @@ impl Folder {
             fatal: OnceLock::new(),
             next_draft: AtomicU64::new(next_draft),
             reads: AtomicU64::new(0),
+            borrowed: OnceLock::new(),
         });
         // The last process may have died between renaming a manifest and syncing. Removing the
         // files of the manifest before it is safe only once that rename is durable.
@@ -171,10 +180,25 @@ impl Folder {
     pub fn hold(self: &Arc<Self>, file: FileRef) -> Arc<StoredFile> {
         let mut held = self.held.lock();
         held.get(&file.id).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let stored = Arc::new(StoredFile { folder: self.clone(), file });
+            let stored = Arc::new(StoredFile { folder: self.clone(), file, base: None });
             held.insert(file.id, Arc::downgrade(&stored));
             stored
         })
+    }
+
+    /// Unchecked bytes of a file that is held. It may not have arrived yet, so a failure is no damage.
+    pub fn lend(&self, chunk: Chunk) -> Option<Bytes> {
+        let _held = self.held.lock().get(&chunk.file)?.upgrade()?;
+        let mut bytes = vec![0; chunk.length as usize];
+        self.handle(chunk.file).and_then(|it| it.read_at(chunk.offset, &mut bytes)).ok()?;
+        Some(bytes.into())
+    }
+
+    fn handle(&self, id: FileId) -> io::Result<Arc<dyn File>> {
+        if let Some(handle) = self.handles.get(&id) {
+            return Ok(handle);
+        }
+        self.disk.open(&id.to_string()).inspect(|handle| self.handles.insert(id, handle.clone()))
     }
 
     /// Removes one file that nothing needs. Returns whether there was one. One that cannot be
@@ -323,12 +347,22 @@ impl Drop for Draft {
 pub struct StoredFile {
     pub folder: Arc<Folder>,
     pub file: FileRef,
+    /// Set if it is a published file, which is not in the folder.
+    pub base: Option<Arc<Base>>,
+}
+
+pub enum Handle {
+    Own(Arc<dyn File>),
+    Published(Arc<Base>),
 }
 
 impl StoredFile {
-    /// Records and describes damage in this file.
+    /// Records and describes damage in this file. Of a published one, it has only had wrong bytes.
     #[cold]
     pub fn damaged(&self, problem: impl fmt::Display) -> StoreError {
+        if self.base.is_some() && !probe::planted("cache-miss-is-damage") {
+            return StoreError::Unfetched { file: self.file.id, problem: problem.to_string() };
+        }
         probe::reached("store-damage-found");
         let error =
             StoreError::Damaged { file: self.file.id.to_string(), problem: problem.to_string() };
@@ -348,27 +382,50 @@ impl StoredFile {
 
     /// Reads bytes that the caller must check.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.read_through(&*self.handle()?, offset, buffer)
+        self.read_through(&self.handle()?, offset, buffer)
     }
 
-    pub fn handle(&self) -> Result<Arc<dyn File>> {
-        let (folder, id) = (&*self.folder, self.file.id);
-        if let Some(handle) = folder.handles.get(&id) {
-            return Ok(handle);
+    pub fn handle(&self) -> Result<Handle> {
+        match &self.base {
+            Some(base) => Ok(Handle::Published(base.clone())),
+            None => self.folder.handle(self.file.id).map(Handle::Own).map_err(|it| self.failed(it)),
         }
-        let handle = folder.disk.open(&id.to_string()).map_err(|cause| self.failed(cause))?;
-        folder.handles.insert(id, handle.clone());
-        Ok(handle)
+    }
+
+    fn borrowed(&self) -> &Borrowed {
+        self.folder.borrowed.get().expect("only a caching store has a base")
     }
 
     /// [`Self::read_at`], for a caller that has kept the handle.
-    pub fn read_through(&self, handle: &dyn File, offset: u64, buffer: &mut [u8]) -> Result<()> {
+    pub fn read_through(&self, handle: &Handle, offset: u64, buffer: &mut [u8]) -> Result<()> {
         self.folder.reads.fetch_add(1, Ordering::Relaxed);
-        handle.read_at(offset, buffer).map_err(|cause| self.failed(cause))
+        match handle {
+            Handle::Own(file) => file.read_at(offset, buffer).map_err(|cause| self.failed(cause)),
+            Handle::Published(base) => self.borrowed().read(base, self.file, offset, buffer),
+        }
     }
 
-    pub fn check(&self, extent: Extent, bytes: &[u8]) -> Result<()> {
-        if xxh3_64(bytes) == extent.checksum {
+    /// Whether the bytes that were read from `offset` pass `test`. If a published file's do not,
+    /// they are fetched once more.
+    #[inline]
+    pub fn passes(
+        &self,
+        offset: u64,
+        bytes: &mut [u8],
+        test: impl Fn(&[u8]) -> bool,
+    ) -> Result<bool> {
+        match &self.base {
+            _ if test(bytes) => Ok(true),
+            None => Ok(false),
+            Some(_) if probe::planted("cache-trusts-fetch") => Ok(true),
+            Some(base) => {
+                self.borrowed().read_again(base, self.file, offset, bytes).map(|()| test(bytes))
+            }
+        }
+    }
+
+    pub fn check(&self, extent: Extent, bytes: &mut [u8]) -> Result<()> {
+        if self.passes(extent.start.into(), bytes, |it| xxh3_64(it) == extent.checksum)? {
             return Ok(());
         }
         Err(self
@@ -378,13 +435,15 @@ impl StoredFile {
     pub fn read(&self, extent: Extent) -> Result<Vec<u8>> {
         let mut bytes = vec![0; extent.len()];
         self.read_at(extent.start.into(), &mut bytes)?;
-        self.check(extent, &bytes)?;
+        self.check(extent, &mut bytes)?;
         Ok(bytes)
     }
 }
 
 impl Drop for StoredFile {
     fn drop(&mut self) {
-        self.folder.litter.lock().push(Litter::Finished(self.file.id));
+        if self.base.is_none() {
+            self.folder.litter.lock().push(Litter::Finished(self.file.id));
+        }
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::audit::are_runs_in_order;
+use crate::caching::Base;
 use crate::directory::Directory;
 use crate::folder::{FileId, Folder, StoredFile};
 use crate::gaps::{Gap, Gaps};
@@ -36,6 +37,9 @@ struct Manifest {
     runs: Vec<(RunMeta, Vec<Arc<TableMeta>>)>,
     /// An earlier release's manifest ends before this.
     gaps: Vec<Gap>,
+    /// Only a caching store's has this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    base: Option<Arc<Base>>,
 }
 
 impl Manifest {
@@ -64,6 +68,8 @@ pub struct Layout {
     pub directory: Directory,
     /// Shared with the layouts before and after it, so some may be from past the head.
     pub gaps: Arc<Gaps>,
+    /// In a caching store. Invariant: a run ends at its position.
+    pub base: Option<Arc<Base>>,
 }
 
 impl Layout {
@@ -71,7 +77,8 @@ impl Layout {
         let metas = |run: &Run| run.tables.iter().map(|table| table.meta.clone()).collect();
         let runs = self.runs.iter().map(|run| (run.meta.clone(), metas(run))).collect();
         let gaps = self.gaps.widest(self.head.tip.position);
-        let manifest = Manifest { head: self.head, cleaned: self.cleaned, runs, gaps };
+        let base = self.base.clone();
+        let manifest = Manifest { head: self.head, cleaned: self.cleaned, runs, gaps, base };
         let bytes = postcard::to_extend(&manifest, [MAGIC, &[FORMAT_VERSION]].concat());
         let mut bytes = bytes.expect("a manifest can be encoded");
         bytes.extend_from_slice(&xxh3_64(&bytes).to_le_bytes());
@@ -80,6 +87,11 @@ impl Layout {
 
     /// Reads a manifest and holds its files, which need not exist yet. It does no I/O.
     pub fn decode(bytes: &[u8], folder: &Arc<Folder>) -> Result<Self> {
+        Self::decode_as(bytes, folder, None)
+    }
+
+    /// With a `label`, all that the manifest names becomes a base.
+    pub fn decode_as(bytes: &[u8], folder: &Arc<Folder>, label: Option<Vec<u8>>) -> Result<Self> {
         let damaged =
             |problem: &str| StoreError::Damaged { file: MANIFEST.into(), problem: problem.into() };
         let (content, checksum) =
@@ -89,7 +101,7 @@ impl Layout {
         }
         let manifest: Manifest = match content.strip_prefix(MAGIC) {
             Some([1..=FORMAT_VERSION, body @ ..]) => {
-                let body = [body, &[0]].concat();
+                let body = [body, &[0, 0]].concat();
                 postcard::from_bytes(&body).map_err(|cause| damaged(&cause.to_string()))?
             }
             Some(&[found, ..]) => return Err(StoreError::NewerFormat { found }),
@@ -98,13 +110,28 @@ impl Layout {
         if !manifest.is_possible() {
             return Err(damaged("its figures are impossible"));
         }
+        let base = match (manifest.base, label) {
+            (base, None) => base,
+            (None, Some(label)) => {
+                Some(Base { position: manifest.head.tip.position, label }.into())
+            }
+            (Some(_), Some(_)) => return Err(StoreError::Caching),
+        };
+        if let Some(base) = &base {
+            folder.borrowed.get().ok_or(StoreError::Caching)?.note(base);
+        }
         let mut dictionaries = BTreeMap::new();
         let mut table = |meta: Arc<TableMeta>| {
+            let base = base.as_ref().filter(|base| meta.newest <= base.position);
+            let hold = |file| match base.cloned() {
+                None => folder.hold(file),
+                base => Arc::new(StoredFile { folder: folder.clone(), file, base }),
+            };
             let dictionary = meta.dictionary.map(|file| {
-                let open = || DictionaryFile::new(folder.hold(file));
-                dictionaries.entry(file.id).or_insert_with(open).clone()
+                let open = || DictionaryFile::new(hold(file));
+                dictionaries.entry((file.id, base.is_some())).or_insert_with(open).clone()
             });
-            let stored = folder.hold(meta.file);
+            let stored = hold(meta.file);
             Table { stored, meta, dictionary, filter: None, index: None, spaces: None }
         };
         let runs = manifest.runs.into_iter().map(|(meta, tables)| {
@@ -116,14 +143,36 @@ impl Layout {
             runs: runs.collect(),
             directory: Directory::default(),
             gaps: Arc::new(Gaps::new(manifest.gaps)),
+            base,
         };
         are_runs_in_order(&layout)
             .then_some(layout)
             .ok_or_else(|| damaged("its runs are out of order"))
     }
 
+    /// Where the base ends, or the origin.
+    pub fn published(&self) -> Position {
+        self.base.as_ref().map_or(Position::ORIGIN, |base| base.position)
+    }
+
+    /// Those after the base.
+    pub fn own_runs(&self) -> &[Arc<Run>] {
+        &self.runs[self.runs.partition_point(|run| run.meta.span.first <= self.published())..]
+    }
+
+    /// With only the own runs that start after `position`.
+    pub fn own_after(self: Arc<Self>, position: Position) -> Arc<Self> {
+        if self.base.is_none() {
+            return self;
+        }
+        let runs = self.own_runs().iter().filter(|run| run.meta.span.first > position);
+        let (head, cleaned, runs) = (self.head, self.cleaned, runs.cloned().collect());
+        Arc::new(Self { head, cleaned, runs, ..Self::default() })
+    }
+
+    /// Those in its folder, and so none of a base's.
     pub fn files(&self) -> BTreeMap<FileId, Arc<StoredFile>> {
-        let tables = self.runs.iter().flat_map(|run| &run.tables);
+        let tables = self.own_runs().iter().flat_map(|run| &run.tables);
         let files = tables.flat_map(|table| {
             table.dictionary.iter().map(|dictionary| &dictionary.stored).chain([&table.stored])
         });

@@ -11,6 +11,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
 mod audit;
+mod caching;
 mod cursors;
 mod directory;
 mod error;
@@ -44,6 +45,7 @@ mod transfer;
 mod vetting;
 mod view;
 
+pub use caching::{CacheStats, Caching, Care, Published, Supplier};
 pub use error::{Result, StoreError};
 pub use folder::FileId;
 pub use load::{Loaded, Loader};

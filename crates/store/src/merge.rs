@@ -35,6 +35,8 @@ const TOO_LARGE_INTERVALS: u32 = 600;
 #[derive(Default)]
 pub struct Merger {
     jobs: Vec<Job>,
+    /// In a caching store, the runs up to here are about to be replaced, and are left alone.
+    aside: Position,
     /// No job starts before this, because one failed.
     resume_at: Time,
     /// No file is removed before this, because one could not be. Merges go on.
@@ -48,6 +50,19 @@ pub struct Merger {
 }
 
 impl Merger {
+    /// Stops merging the runs that start at or before `position`, in place of any that were set aside
+    /// before. Returns where they end.
+    pub fn set_aside(&mut self, store: &Shared, position: Position) -> Position {
+        let layout = store.layout();
+        let spans = layout.runs.iter().map(|run| run.meta.span).filter(|it| it.first <= position);
+        let end = spans.map(|span| span.last).max().unwrap_or(position);
+        if !probe::planted("cache-merges-under-adoption") {
+            self.jobs.retain(|job| job.plan.span.first > end);
+            self.aside = end;
+        }
+        end
+    }
+
     pub fn step(&mut self, store: &Shared, now: Time) -> Result<Progress> {
         store.folder.check_writable()?;
         if now >= self.sweep_at {
@@ -84,6 +99,7 @@ impl Merger {
 
     fn plan(&mut self, store: &Shared, now: Time) -> Option<Plan> {
         let (layout, jobs) = (store.layout(), self.jobs.iter().map(|job| job.plan.span));
+        let layout = layout.own_after(self.aside);
         let taken = jobs.chain(self.too_large.iter().map(|&(span, _)| span));
         let busy = |run: &Run| taken.clone().any(|span| span.contains(run.meta.span));
         if let Some(plan) =

@@ -8,6 +8,7 @@ use daybook_disk::Disk;
 use daybook_format::{Batch, Position, Time, Tip, probe};
 use daybook_lock::Mutex;
 
+use crate::caching::{Adopter, Borrowed};
 use crate::flush::Flusher;
 use crate::folder::{self, Folder};
 use crate::layout::{Layout, MANIFEST};
@@ -17,7 +18,7 @@ use crate::survey::Survey;
 use crate::tail::Applier;
 use crate::transfer::{self, Export, Importer};
 use crate::view::Parts;
-use crate::{Options, Result, StoreError, View};
+use crate::{Caching, Options, Result, StoreError, View};
 
 /// An empty file that is there from before damage takes the durable position away until it is back.
 const REPAIR: &str = "repair";
@@ -61,7 +62,8 @@ pub(crate) struct Counters {
 /// on a reader's path, and nobody holds it during I/O.
 pub(crate) struct Shared {
     flusher: Mutex<Flusher>,
-    merger: Mutex<Merger>,
+    pub adopter: Mutex<Adopter>,
+    pub merger: Mutex<Merger>,
     scrubber: Mutex<Scrubber>,
     survey: Mutex<Survey>,
     pub applier: Mutex<Applier>,
@@ -83,6 +85,7 @@ impl Shared {
         let layout = layout.ready_for_reads(&options);
         Self {
             flusher: Mutex::default(),
+            adopter: Mutex::default(),
             merger: Mutex::default(),
             scrubber: Mutex::default(),
             survey: Mutex::default(),
@@ -112,9 +115,10 @@ impl Shared {
         view_of(self.layout())
     }
 
-    /// Has the [`Survey`] look for gaps at these keys. A follower lacks the rows to tell.
+    /// Has the [`Survey`] look for gaps at these keys. A follower lacks the rows to tell, and a
+    /// caching store's flushes would wait for fetches.
     pub fn survey(&self, starts: impl IntoIterator<Item = Vec<u8>>) {
-        if !self.is_follower {
+        if !self.is_follower && self.folder.borrowed.get().is_none() {
             self.survey.lock().add(starts);
         }
     }
@@ -173,10 +177,11 @@ impl Shared {
                 layout.runs.extend(view.parts.layout.runs.iter().cloned());
             }
         }
-        let (mut flusher, mut merger) = (self.flusher.lock(), self.merger.lock());
+        let (mut flusher, mut adopter) = (self.flusher.lock(), self.adopter.lock());
+        let mut merger = self.merger.lock();
         let (mut applier, _committing) = (self.applier.lock(), self.committing.lock());
         let layout = self.write_manifest(layout)?;
-        (*flusher, *merger) = Default::default();
+        (*flusher, *adopter, *merger) = Default::default();
         *applier = Applier::new(layout.head, &self.options);
         let mut view = view_of(layout.clone());
         if let Some((its_flusher, its_applier, View { head, parts })) = &mut later {
@@ -209,10 +214,22 @@ impl Store {
     ///
     /// It reads only the manifest and the folder's list. A missing file does not stop it, and is
     /// reported by [`Store::damage`]. It uses only the names `manifest`, `import`, `repair`,
-    /// `*.run` and `*.part`, so the folder may hold other files.
+    /// `cache`, `*.run` and `*.part`, so the folder may hold other files.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        Self::open_as(disk, options, None)
+    }
+
+    /// The same, and with `caching` a store that takes its older runs from another.
+    pub fn open_as(
+        disk: Arc<dyn Disk>,
+        options: Options,
+        caching: Option<Caching>,
+    ) -> Result<Self> {
         options.check()?;
-        let folder = Folder::open(disk, &options)?;
+        let folder = Folder::open(disk.clone(), &options)?;
+        if let Some(caching) = caching {
+            _ = folder.borrowed.set(Borrowed::new(&*disk, caching)?);
+        }
         let manifest = folder.read_small(MANIFEST)?;
         let layout = manifest.as_ref().map(|bytes| Layout::decode(bytes, &folder)).transpose()?;
         let layout = layout.unwrap_or_default();
@@ -274,10 +291,12 @@ impl Store {
         self.0.layout().runs.len()
     }
 
-    /// Whether to pause applying until flushes and merges catch up.
+    /// Whether to pause applying until flushes and merges catch up, or a caching store has a base.
     pub fn is_full(&self) -> bool {
-        let options = &self.0.options;
-        self.0.tail_bytes() >= options.tail_bytes || self.runs() >= options.max_runs
+        let (options, layout) = (&self.0.options, self.0.layout());
+        self.0.tail_bytes() >= options.tail_bytes
+            || layout.own_runs().len() >= options.max_runs
+            || self.is_caching() && layout.base.is_none()
     }
 
     /// The share of the tail's bound that is in use.
@@ -311,10 +330,14 @@ impl Store {
         self.0.flusher.lock().finish(&self.0)
     }
 
-    /// Does a bounded piece of merging, of cleanup, or of removing files that nothing needs.
+    /// Does a bounded piece of merging, of cleanup, of adopting, or of removing files that nothing needs.
     /// Errors are as for [`Store::flush_step`].
     pub fn merge_step(&self, now: Time) -> Result<Progress> {
-        let own = self.0.merger.lock().step(&self.0, now)?;
+        // Each goes on if the other fails, since either may free the room that both need.
+        let adopted = self.0.adopter.lock().step(&self.0);
+        let merged = self.0.merger.lock().step(&self.0, now);
+        let own =
+            if adopted? == Progress::Worked { merged.map(|_| Progress::Worked) } else { merged }?;
         self.or_import(own, |it| it.started_follower().map_or(Ok(own), |it| it.merge_step(now)))
     }
 

@@ -13,6 +13,7 @@ impl From<StoreError> for SqlError {
             StoreError::Backward { .. } => SqlState::INVALID_PARAMETER_VALUE,
             StoreError::Damaged { .. } => SqlState::DATA_CORRUPTED,
             StoreError::DiskFull { .. } => SqlState::DISK_FULL,
+            StoreError::Unfetched { .. } => SqlState::WAIT_LIMIT,
             _ => SqlState::IO_ERROR,
         };
         Self::new(code, error.to_string())

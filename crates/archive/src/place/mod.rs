@@ -6,6 +6,7 @@ mod draft;
 mod s3;
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fmt, fs, future};
@@ -15,7 +16,7 @@ use daybook_disk::RealDisk;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, PutMode, UpdateVersion};
 use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -95,8 +96,16 @@ impl Place {
     }
 
     fn get_tagged(&self, file: &str) -> Result<Option<(Bytes, UpdateVersion)>, ArchiveError> {
+        self.get_with(file, GetOptions::default())
+    }
+
+    fn get_with(
+        &self,
+        file: &str,
+        options: GetOptions,
+    ) -> Result<Option<(Bytes, UpdateVersion)>, ArchiveError> {
         self.runtime.block_on(async {
-            let found = match self.store.get(&Key::from(file)).await {
+            let found = match self.store.get_opts(&Key::from(file), options).await {
                 Err(object_store::Error::NotFound { .. }) => return Ok(None),
                 Err(error) if error.to_string().contains(">InvalidObjectState<") => {
                     return Err(ArchiveError::Cold(self.path(file)));
@@ -169,6 +178,14 @@ fn list_folder(root: &Path, prefix: &str, after: &str, limit: usize) -> io::Resu
 impl Objects for Place {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, ArchiveError> {
         Ok(self.get_tagged(name)?.map(|(bytes, _)| bytes))
+    }
+
+    async fn get_range(
+        &self,
+        name: &str,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>, ArchiveError> {
+        Ok(self.get_with(name, GetOptions::new().with_range(Some(range)))?.map(|it| it.0))
     }
 
     async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError> {

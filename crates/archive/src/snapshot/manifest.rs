@@ -143,13 +143,17 @@ impl Manifest {
         self.open_piece(self.fetch_piece(objects, file, offset).await?, keys, file, offset)
     }
 
+    pub(super) fn piece_at(&self, file: &Listing, offset: u64) -> Piece {
+        file.pieces[(offset / u64::from(self.piece_bytes)) as usize]
+    }
+
     pub(super) async fn fetch_piece(
         &self,
         objects: &impl Objects,
         file: &Listing,
         offset: u64,
     ) -> Result<File, ArchiveError> {
-        let piece = file.pieces[(offset / u64::from(self.piece_bytes)) as usize];
+        let piece = self.piece_at(file, offset);
         piece::fetch(objects, &piece.name(self.series), piece.hash).await
     }
 

@@ -8,8 +8,10 @@
 //! A snapshot can always be made again. So a doubt about one costs time, and never an entry.
 
 mod confirm;
+mod excerpts;
 mod find;
 mod lease;
+mod loan;
 mod manifest;
 mod mounted;
 mod piece;
@@ -25,8 +27,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use daybook_format::{Position, Tip};
 
+pub use excerpts::Excerpts;
 pub use find::{Found, Namings};
 pub use lease::Lease;
+pub use loan::{Loan, hold};
 pub use manifest::{Listing, Manifest};
 pub use mounted::Mounted;
 pub use piece::PIECE_BYTES;

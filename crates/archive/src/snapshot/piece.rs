@@ -1,12 +1,14 @@
 //! A snapshot's files as they are stored: encrypted, and named by the SHA-256 of what is stored.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use daybook_format::Hash;
 use ring::digest::{SHA256, digest};
 
 use super::register::Series;
 use crate::file::{self, File, Kind};
-use crate::keys::{Lock, TAG_BYTES};
+use crate::keys::{Cipher, Lock, TAG_BYTES};
 use crate::{ArchiveError, Damage, Keyring, Objects, objects};
 
 /// A store's files are cut at this size.
@@ -15,6 +17,11 @@ pub const PIECE_BYTES: u32 = 4 << 20;
 const SECTION_BYTES: usize = 128 << 10;
 /// Stands where a part has the hash of its header, so that no piece shares a part's cipher.
 const PURPOSE: &[u8; 32] = b"daybook archive: snapshot piece.";
+
+/// The lock, the length of the body, the series and the generation.
+type Header = (Lock, usize, Series, u64);
+/// More than comes before the body.
+const START_BYTES: u64 = 128;
 
 fn sha256(bytes: &[u8]) -> Hash {
     Hash(digest(&SHA256, bytes).as_ref().try_into().expect("it has 32 bytes"))
@@ -59,13 +66,55 @@ pub async fn fetch(objects: &impl Objects, name: &str, hash: Hash) -> Result<Fil
 
 /// Takes what [`fetch`] gave, whose hash shows that no section is missing.
 pub fn open(file: &File, keys: &Keyring) -> Result<Bytes, ArchiveError> {
-    let ((lock, length, ..), padded): ((Lock, usize, Series, u64), _) = file.decode(Kind::Piece)?;
+    let ((lock, length, ..), padded): (Header, _) = file.decode(Kind::Piece)?;
     let body = padded.get(..length).ok_or_else(|| Damage::Unreadable.of(&file.name))?;
     let no_key = || ArchiveError::NoKey { file: file.name.clone(), key: lock.key };
-    let (cipher, mut plain) = (keys.unlock(&lock).ok_or_else(no_key)?, Vec::new());
-    for (at, section) in body.chunks(SECTION_BYTES + TAG_BYTES).enumerate() {
-        let opened = cipher.decrypt(at, PURPOSE, section);
-        plain.extend(opened.ok_or_else(|| Damage::Altered.of(&file.name))?);
+    let cipher = keys.unlock(&lock).ok_or_else(no_key)?;
+    decrypt(&cipher, 0, body).ok_or_else(|| Damage::Altered.of(&file.name))
+}
+
+fn decrypt(cipher: &Cipher, first: usize, sections: &[u8]) -> Option<Bytes> {
+    let sections = (first..).zip(sections.chunks(SECTION_BYTES + TAG_BYTES));
+    let mut opened = sections.map(|(at, section)| cipher.decrypt(at, PURPOSE, section));
+    let mut plain = opened.next().unwrap_or(Some(Vec::new()))?;
+    opened.try_for_each(|more| more.map(|it| plain.extend(it)))?;
+    Some(plain.into())
+}
+
+/// Where a stored piece's sections are, and what opens them. It is unchecked until one has opened.
+#[derive(Clone, Copy)]
+pub struct Sections {
+    lock: Lock,
+    start: usize,
+    length: usize,
+}
+
+impl Sections {
+    /// `None` if the answer was wrong.
+    pub async fn find(objects: &impl Objects, name: &str) -> Result<Option<Self>, ArchiveError> {
+        let bytes = objects.get_range(name, 0..START_BYTES).await?;
+        let found = bytes.and_then(|it| file::peek::<Header>(&it, Kind::Piece));
+        Ok(found.map(|((lock, length, ..), start)| Self { lock, start, length }))
     }
-    Ok(plain.into())
+
+    /// Some of the plain bytes. `None` likewise.
+    pub async fn read(
+        &self,
+        objects: &impl Objects,
+        keys: &Keyring,
+        name: &str,
+        wanted: Range<usize>,
+    ) -> Result<Option<Bytes>, ArchiveError> {
+        let (first, within) = (wanted.start / SECTION_BYTES, wanted.start % SECTION_BYTES);
+        let at =
+            |section| (self.start + self.length.min(section * (SECTION_BYTES + TAG_BYTES))) as u64;
+        let stored = at(first)..at(wanted.end.div_ceil(SECTION_BYTES));
+        let Some(cipher) = keys.unlock(&self.lock).filter(|_| !stored.is_empty()) else {
+            return Ok(None);
+        };
+        let plain =
+            objects.get_range(name, stored).await?.and_then(|it| decrypt(&cipher, first, &it));
+        let end = within + wanted.len();
+        Ok(plain.filter(|it| end <= it.len()).map(|it| it.slice(within..end)))
+    }
 }

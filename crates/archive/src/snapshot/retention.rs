@@ -9,7 +9,7 @@ use daybook_format::ProjectionId;
 use daybook_format::probe::planted;
 use serde::{Deserialize, Serialize};
 
-use super::register::{Named, Register, TERM};
+use super::register::{Named, RENEWAL_GAP, Register, TERM};
 
 /// A restore cannot take a lease, since it only reads the archive. So a retired snapshot stays for as
 /// long as copying it takes at this rate, within these bounds.
@@ -31,6 +31,12 @@ pub(super) struct Leased {
     heard_at: Duration,
 }
 
+impl Leased {
+    fn is_of(&self, named: Named, holder: ProjectionId) -> bool {
+        (self.generation, self.holder) == (named.generation, holder)
+    }
+}
+
 impl Register {
     /// The snapshots whose files must stay: the retired ones, and then the kept.
     pub(super) fn held(&self) -> impl Iterator<Item = Named> {
@@ -44,21 +50,28 @@ impl Register {
                 && self.attempt.is_none_or(|it| it.generation != generation)
     }
 
-    /// Takes a lease on a kept snapshot, or renews one on a retired snapshot too.
+    /// Whether it is retired, and this reader of it has no lease that is fresh.
+    pub(super) fn needs_lease(&self, named: Named, holder: ProjectionId, now: Duration) -> bool {
+        let is_fresh =
+            |it: &Leased| it.is_of(named, holder) && now.abs_diff(it.heard_at) < RENEWAL_GAP;
+        self.retired.iter().any(|it| it.named == named) && !self.leases.iter().any(is_fresh)
+    }
+
+    /// Takes or renews a lease, unless the snapshot has been discarded.
     pub(super) fn lease(
         &mut self,
         named: Named,
         holder: ProjectionId,
         now: Duration,
     ) -> Option<()> {
-        let is_held = self.release(named, holder).is_some();
-        (is_held || self.kept().any(|it| it == named)).then_some(())?;
+        self.held().any(|it| it == named).then_some(())?;
+        self.release(named, holder);
         self.leases.push(Leased { generation: named.generation, holder, heard_at: now });
         Some(())
     }
 
     pub(super) fn release(&mut self, named: Named, holder: ProjectionId) -> Option<()> {
-        let is_own = |it: &Leased| (it.generation, it.holder) == (named.generation, holder);
+        let is_own = |it: &Leased| it.is_of(named, holder);
         self.leases.iter().position(is_own).map(|at| _ = self.leases.remove(at))
     }
 

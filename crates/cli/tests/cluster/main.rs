@@ -3,6 +3,7 @@
 mod archives;
 mod backups;
 mod busy_rows;
+mod caches;
 mod commands;
 mod cosigning;
 mod crashes;

@@ -18,7 +18,7 @@ async fn position(cluster: &Cluster) -> u64 {
 }
 
 /// Returns its position, which covers every earlier write.
-async fn take_snapshot(cluster: &Cluster) -> u64 {
+pub async fn take_snapshot(cluster: &Cluster) -> u64 {
     let commit = cluster.survey().await.commit_position().unwrap();
     cluster.run("archive snapshot").await;
     let position = position(cluster).await;
@@ -26,7 +26,7 @@ async fn take_snapshot(cluster: &Cluster) -> u64 {
     position
 }
 
-fn names(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
+pub fn names(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
     let files = fs::read_dir(cluster.scratch().join(folder)).into_iter().flatten();
     let mut names: Vec<_> = files.map(|file| file.unwrap().path()).collect();
     names.retain(|name| !name.to_string_lossy().contains('#'));
@@ -35,7 +35,7 @@ fn names(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
 }
 
 /// About 10 MB that do not compress, so that a file has several pieces.
-async fn fill(cluster: &Cluster) {
+pub async fn fill(cluster: &Cluster) {
     cluster.sql("proj1", "CREATE TABLE rx (id TEXT PRIMARY KEY, drug TEXT)").await;
     let noise = "md5(n::text) || md5((-n)::text) || md5((n * 1.5)::text) || md5((n * 2.5)::text)";
     let insert =

@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use daybook_format::ClusterVersion;
 use daybook_format::protocol::LONGEST_WORK;
+use daybook_format::{ClusterVersion, ProjectionId};
 use daybook_lock::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -204,6 +204,17 @@ impl Network {
         let open = self.0.open.lock();
         let live = open.iter().filter(|((_, lane), it)| *lane == Lane::Main && !it.is_silent());
         live.map(|((peer, _), _)| *peer).collect()
+    }
+
+    pub fn connected_projections(&self) -> Vec<ProjectionId> {
+        let id = |peer| if let Peer::Projection(id) = peer { Some(id) } else { None };
+        self.connected().into_iter().filter_map(id).collect()
+    }
+
+    /// Those of them that do not cache, and so have a store of their own making.
+    pub fn connected_full_projections(&self) -> Vec<ProjectionId> {
+        let roster = self.0.membership.roster();
+        self.connected_projections().into_iter().filter(|&id| !roster.caches(id)).collect()
     }
 
     /// The newest version that every member supports, if all of them are connected.

@@ -14,6 +14,7 @@ pub fn archives(survey: &Survey) -> Vec<Advice> {
         .flat_map(|archive| [damage(archive), hold_up(archive), no_snapshot(archive)])
         .flatten()
         .chain(survey.nodes.iter().filter_map(untrimmed))
+        .chain(survey.nodes.iter().filter_map(unsupplied))
         .chain(survey.nodes.iter().find_map(dependent))
         .collect()
 }
@@ -27,6 +28,15 @@ fn dependent(node: &Report) -> Option<Advice> {
         ),
         "Keep it where every log replica can read it. Run `daybook archive set` with two new places, \
          and then `daybook archive trim`. This ends once each replica has read those back.",
+    ))
+}
+
+fn unsupplied(node: &Report) -> Option<Advice> {
+    let problem = node.projection()?.cache.as_ref()?.problem.as_ref()?;
+    Some(advice(
+        format!("{} caches, and cannot read a snapshot: {problem}.", node.name),
+        "What it cannot fetch gets YD003, and the full projections still answer. It needs that \
+         folder, or the AWS_ settings in its environment. `daybook archive snapshot` takes a new one.",
     ))
 }
 

@@ -77,14 +77,15 @@ pub fn caution(survey: &Survey) -> Option<&'static str> {
     )
 }
 
-/// How far every serving projection's rows have agreed with a peer's. `None` with fewer than two.
+/// How far every serving full projection's rows have agreed with a peer's. `None` with fewer than two.
 fn compared_up_to(survey: &Survey) -> Option<u64> {
     let serving =
         survey.nodes.iter().filter(|node| node.is_serving()).filter_map(Report::projection);
-    let agreed = serving.map(|projection| match projection.comparison {
-        Some(Finding::Agreed { position }) => position.get(),
-        _ => 0,
-    });
+    let agreed =
+        serving.filter(|it| it.cache.is_none()).map(|projection| match projection.comparison {
+            Some(Finding::Agreed { position }) => position.get(),
+            _ => 0,
+        });
     agreed.clone().min().filter(|_| agreed.count() > 1)
 }
 
@@ -218,7 +219,8 @@ fn wrong_tree(node: &Report) -> Option<Advice> {
 /// With no other projection serving, "could not compare" is shown but adds nothing to do.
 fn comparison(node: &Report, survey: &Survey) -> Option<Advice> {
     let name = node.name;
-    let serving = names(survey, |node| node.is_serving() && !node.name.is_log()).len();
+    let is_full = |node: &Report| node.projection().is_some_and(|it| it.cache.is_none());
+    let serving = names(survey, |node| node.is_serving() && is_full(node)).len();
     match node.projection().filter(|_| node.is_serving())?.comparison.as_ref()? {
         Finding::Disputed { position } => Some(advice(
             format!("{name}'s rows and a peer's differ at position {position}."),

@@ -11,15 +11,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_archive::Settings;
-use daybook_cluster::{KeyFile, Membership, Network};
+use daybook_cluster::KeyFile;
 use daybook_lock::Mutex;
-use daybook_projection::Projection;
 
-pub(crate) use registry::request as request_snapshot;
+pub(crate) use registry::{InLog, agreed_time, request as request_snapshot};
 pub use settings::{Change, wrapped_for};
 pub(crate) use settings::{read_fresh, store};
 use state::{ArchiveReport, Gauges};
-use workers::Surroundings;
+pub(crate) use workers::Surroundings;
 
 use crate::NodeError;
 
@@ -31,15 +30,11 @@ const LOOK_GAP: Duration = Duration::from_millis(250);
 pub(crate) struct Archiver(Arc<Mutex<Option<Vec<Arc<Gauges>>>>>);
 
 impl Archiver {
-    pub fn start(
-        projection: &Projection,
-        membership: &Arc<Membership>,
-        network: &Network,
-    ) -> Result<Self, NodeError> {
+    pub fn start(around: Surroundings) -> Result<Self, NodeError> {
+        let membership = &around.membership;
         let seed = membership.home().secret(membership.me(), KeyFile::Signing)?.expose();
         let archiver = Self::default();
-        let around = Arc::new(Surroundings::new(projection, membership, network));
-        tokio::spawn(archiver.clone().follow(around, seed));
+        tokio::spawn(archiver.clone().follow(Arc::new(around), seed));
         Ok(archiver)
     }
 

@@ -33,7 +33,7 @@ const SNAPSHOTS: usize = 2;
 pub struct Surroundings {
     pub projection: Projection,
     pub membership: Arc<Membership>,
-    network: Network,
+    pub network: Network,
     signers: PublicKeys,
     pub runtime: Handle,
 }
@@ -68,11 +68,9 @@ impl Surroundings {
     fn seat(&self) -> Seat {
         let Peer::Projection(me) = self.membership.me() else { unreachable!("it is a projection") };
         let mut seat = Seat { me, rank: 0, others: 0 };
-        for peer in self.network.connected() {
-            if let Peer::Projection(other) = peer {
-                seat.rank += u32::from(other < me);
-                seat.others += u32::from(other != me);
-            }
+        for other in self.network.connected_full_projections() {
+            seat.rank += u32::from(other < me);
+            seat.others += u32::from(other != me);
         }
         seat
     }

@@ -61,6 +61,10 @@ impl Comparison {
             projection.fail(Failure::WrongRows { position });
         }
         tokio::spawn(audit_trees(projection.clone()));
+        // Its files are a peer's, so agreeing with that one would show nothing.
+        if projection.store().is_caching() {
+            return comparison;
+        }
         let asker = projection.clone();
         let log = RemoteLog::new(move |query| {
             let asker = asker.clone();
@@ -129,15 +133,11 @@ impl Worker {
     fn around(&self, work: impl FnOnce(&Surroundings<'_>)) {
         let status = self.projection.status();
         let view = (status.state == State::Serving).then(|| self.projection.view());
-        let peers = self.network.connected().into_iter().filter_map(|peer| match peer {
-            Peer::Projection(id) => Some(id),
-            _ => None,
-        });
         work(&Surroundings {
             now: clock::time(),
             view: view.as_ref(),
             durable: status.durable.map(|tip| tip.position).unwrap_or_default(),
-            peers: &peers.collect::<Vec<_>>(),
+            peers: &self.network.connected_full_projections(),
             log: &self.log,
         });
     }

@@ -20,14 +20,15 @@ use daybook_projection::{
 };
 use daybook_proof::{Name, NoteKey};
 use daybook_session::Engine;
-use daybook_store::{Options, Store, StoreError};
+use daybook_store::{Caching, Options, Store, StoreError};
 use daybook_wire::{Server, Tls};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use crate::archiver::Archiver;
+use crate::archiver::{Archiver, Surroundings};
+use crate::caching::{Cache, Lending};
 use crate::client_threads::ClientThreads;
 use crate::descriptors::{Descriptors, Slot};
 use crate::driver::{Condition, Driver};
@@ -62,6 +63,7 @@ pub(crate) struct ProjectionHandle {
     pub comparison: Comparison,
     pub shedding: Shedding,
     pub archiver: Archiver,
+    pub cache: Option<Cache>,
     threads: Arc<ClientThreads>,
 }
 
@@ -95,7 +97,11 @@ impl ProjectionHandle {
         let (settings, roster) = (&membership.first_config().settings, membership.roster());
         let cluster_key = membership.home().secret(membership.me(), KeyFile::Cluster)?;
         let health = Arc::new(StoreHealth::default());
-        let store = open_store(disk.clone(), settings, &health).map_err(NodeError::Store)?;
+        let (lending, questions) = Lending::new(network);
+        let cache = Cache::new(membership, &lending)?;
+        let caching = cache.as_ref().map(Cache::for_store);
+        let store =
+            open_store(disk.clone(), settings, caching, &health).map_err(NodeError::Store)?;
         let logs = roster.logs().count() as u8;
         let config = Config {
             own_freshness: Duration::from_millis(settings.stale_after_ms),
@@ -134,6 +140,7 @@ impl ProjectionHandle {
 
         let shedding = Shedding::start(&projection, &server, disk, membership, network);
         let peers = workers::start(&projection, network, membership, &health);
+        lending.start(&projection, questions);
         let driver = ProjectionDriver {
             projection: projection.clone(),
             engine: engine.clone(),
@@ -142,11 +149,30 @@ impl ProjectionHandle {
             peers,
             comparison: comparison.clone(),
             shedding: shedding.clone(),
+            lending,
         };
-        let archiver = Archiver::start(&projection, membership, network)?;
+        let around = Surroundings::new(&projection, membership, network);
+        // A cache only reads the archives.
+        let archiver = match &cache {
+            Some(cache) => {
+                cache.start(around);
+                Archiver::default()
+            }
+            None => Archiver::start(around)?,
+        };
         let threads = ClientThreads::start(most_threads)?;
         Ok((
-            Self { projection, engine, server, health, comparison, shedding, archiver, threads },
+            Self {
+                projection,
+                engine,
+                server,
+                health,
+                comparison,
+                shedding,
+                archiver,
+                cache,
+                threads,
+            },
             tokio::spawn(driver.run(events, waker)),
         ))
     }
@@ -178,7 +204,8 @@ impl ProjectionHandle {
             staleness_ms: status.staleness.map(|age| age.as_millis() as u64),
             apply_rate: Some(status.apply_rate),
             source: Some(Peer::Log(status.source)),
-            comparison: Some(self.comparison.progress().finding),
+            comparison: self.cache.is_none().then(|| self.comparison.progress().finding),
+            cache: self.cache.as_ref().map(|it| it.report(self.projection.store())),
             archives_unread: !self.archiver.has_read_settings(),
             archives: self.archiver.reports(),
             sheds_clients: self.shedding.strain().is_shedding,
@@ -267,6 +294,7 @@ async fn account_for_removed(engine: Engine, projection: Projection, membership:
 fn open_store(
     disk: Arc<dyn Disk>,
     settings: &Settings,
+    caching: Option<Caching>,
     health: &StoreHealth,
 ) -> Result<Store, StoreError> {
     let usual = Options::default();
@@ -282,12 +310,12 @@ fn open_store(
         flush_interval: usual.flush_interval.mul_f64(rand::random_range(0.8..1.0)),
         ..usual
     };
-    match Store::open(disk.clone(), options.clone()) {
+    match Store::open_as(disk.clone(), options.clone(), caching.clone()) {
         Err(damage @ StoreError::Damaged { .. }) => {
             health.note("open", Some(&damage));
             health.note("open", None);
             Store::erase(&*disk)?;
-            Store::open(disk, options)
+            Store::open_as(disk, options, caching)
         }
         opened => opened,
     }
@@ -331,6 +359,7 @@ struct ProjectionDriver {
     peers: SyncSender<PeerInput>,
     comparison: Comparison,
     shedding: Shedding,
+    lending: Lending,
 }
 
 impl ProjectionDriver {
@@ -388,6 +417,10 @@ impl ProjectionDriver {
                     PeerMessage::Compare(message) => self.comparison.hear(from, &message),
                     PeerMessage::AskStrain => self.shedding.answer(from),
                     PeerMessage::Strain(strain) => self.shedding.hear(from, strain),
+                    PeerMessage::Borrow { ask, wanted } => {
+                        self.lending.hear_question(from, ask, wanted)
+                    }
+                    PeerMessage::Lent { ask, bytes } => self.lending.hear_answer(from, ask, bytes),
                     message => _ = self.peers.try_send(PeerInput::FromPeer(from, message)),
                 }
                 None
@@ -436,7 +469,7 @@ fn decode<T: DeserializeOwned>(from: Peer, message: &[u8]) -> Option<T> {
     frame::decode(message).inspect_err(warn).ok()
 }
 
-fn send(network: &Network, effects: &mut Vec<Effect>) {
+pub(crate) fn send(network: &Network, effects: &mut Vec<Effect>) {
     for mut effect in effects.drain(..) {
         if let Effect::ToLog(_, ToLog::Propose { proposals, .. }) = &mut effect {
             if network.is_loopback() {

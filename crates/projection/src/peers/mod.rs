@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use daybook_format::{Position, ProjectionId, Time};
 use daybook_lock::Mutex;
-use daybook_store::StoreError;
+use daybook_store::{Published, StoreError};
 
 use crate::feed::Feed;
 use crate::shared::Shared;
@@ -70,6 +70,19 @@ impl Peers {
         }
     }
 
+    pub fn adopt(
+        &mut self,
+        shared: &Shared,
+        published: Published,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), StoreError> {
+        // Its data is kept as evidence.
+        if matches!(shared.desk.lock().state(), State::Failed(_)) {
+            return Ok(());
+        }
+        self.rebuild.adopt(shared, published, effects)
+    }
+
     fn hear(
         &mut self,
         shared: &Shared,
@@ -79,12 +92,18 @@ impl Peers {
     ) -> Result<(), StoreError> {
         let now = shared.host.now();
         let serving = shared.desk.lock().serving(Position::ORIGIN).map(|view| view.tip().position);
+        // A cache has nothing to copy, but its peers' roll calls need its answer.
+        let donates = !shared.store.is_caching();
         let mut reply = |message| effects.push(Effect::ToPeer(from, message));
         match (message, serving) {
             (PeerMessage::AskPeerStatus, Some(applied)) => {
                 reply(PeerMessage::PeerStatus(PeerStatus {
                     applied,
-                    durable: shared.store.durable().position,
+                    durable: if donates {
+                        shared.store.durable().position
+                    } else {
+                        Position::ORIGIN
+                    },
                     disk_bytes: shared.store.stats().disk_bytes,
                 }))
             }
@@ -93,10 +112,10 @@ impl Peers {
                 shared.desk.lock().roll_call().heard(from, status.applied);
                 self.rebuild.heard(now, from, status);
             }
-            (PeerMessage::AskManifest { copy }, Some(_)) => {
+            (PeerMessage::AskManifest { copy }, Some(_)) if donates => {
                 reply(self.donor.pin(now, from, copy, &shared.store));
             }
-            (PeerMessage::AskManifest { copy }, None) => reply(PeerMessage::Gone { copy }),
+            (PeerMessage::AskManifest { copy }, _) => reply(PeerMessage::Gone { copy }),
             (PeerMessage::Pull { copy, pull }, _) => {
                 self.donor.hear(now, from, copy, pull).into_iter().for_each(reply);
             }

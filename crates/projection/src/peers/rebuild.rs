@@ -4,6 +4,7 @@
 //! If the copy will end sooner, it stops replaying and follows the log from the copy's position,
 //! so that it is current when the last file arrives. A damaged projection first empties itself.
 //! So does one whose replay has filled the disk, and it then replays nothing until its copy has ended.
+//! One that caches copies no peer, and starts from a published state instead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use daybook_format::probe::reached;
 use daybook_format::{Position, ProjectionId, Time};
 use daybook_lock::Mutex;
-use daybook_store::{Importer, StoreError};
+use daybook_store::{Importer, Published, StoreError};
 
 use super::PeerStatus;
 use super::donor::PIN_LIFE;
@@ -159,6 +160,29 @@ impl Rebuild {
         Ok(true)
     }
 
+    /// A store that has not got as far skips the entries between. Otherwise no client notices.
+    pub fn adopt(
+        &mut self,
+        shared: &Shared,
+        published: Published,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), StoreError> {
+        let (store, position) = (&shared.store, published.tip().position);
+        let has_passed = || store.label().is_some() && store.view().tip().position >= position;
+        if has_passed() {
+            store.adopt(published);
+            return Ok(());
+        }
+        let start =
+            || if has_passed() { Ok(false) } else { store.start_from(published).map(|()| true) };
+        let outcome = replace_store(shared, &self.feed, effects, start);
+        // The runs that it was going to replace are in the way.
+        if let Err(StoreError::DiskFull { .. }) = outcome {
+            self.empty(shared, effects)?;
+        }
+        outcome
+    }
+
     /// Whether it takes no clients, and cannot until its store, or the copy that it follows, has written something.
     fn is_held_up(&self, shared: &Shared) -> bool {
         let needs_room =
@@ -229,6 +253,7 @@ impl Rebuild {
         shared: &Shared,
         helps: impl Fn(&PeerStatus) -> bool,
     ) -> Option<ProjectionId> {
+        let helps = |status| helps(status) && !shared.store.is_caching();
         let donors = self.statuses.iter().filter(|(_, (_, status))| helps(status));
         // Peers that rebuild together start at different donors, and return to the same one.
         let order = |peer: &ProjectionId| {
@@ -357,6 +382,7 @@ impl Rebuild {
         effects: &mut Vec<Effect>,
     ) -> Result<(), StoreError> {
         let applied = backlog(shared).0;
+        shared.store.evict_all();
         if let Some(free) = shared.store.free_bytes().filter(|_| self.is_held_up(shared)) {
             let copied = self.progress().map_or(0, |progress| progress.copied_bytes);
             let room = free + copied + shared.store.stats().disk_bytes;

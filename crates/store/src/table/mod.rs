@@ -197,7 +197,7 @@ impl Table {
         let root = self.root()?;
         let mut bytes = vec![0; self.filter_bytes()];
         self.stored.read_at(root.pages.end().into(), &mut bytes)?;
-        for (number, page) in bytes.chunks(LINES_PER_PAGE * LINE_BYTES).enumerate() {
+        for (number, page) in bytes.chunks_mut(LINES_PER_PAGE * LINE_BYTES).enumerate() {
             self.stored.check(self.filter_extent(&root, number), page)?;
         }
         Ok(Filter { lines: filter::decode(&bytes), has_stems: root.has_stems })

@@ -5,11 +5,10 @@
 
 use std::sync::Arc;
 
-use daybook_disk::File;
 use daybook_format::Position;
 
 use super::{Index, Root, Table};
-use crate::folder::FileId;
+use crate::folder::{FileId, Handle};
 use crate::{Result, Version};
 
 const MOST_TABLES: usize = 32;
@@ -19,7 +18,7 @@ pub struct Trail(Vec<Stop>);
 
 struct Stop {
     file: FileId,
-    handle: Arc<dyn File>,
+    handle: Handle,
     root: Arc<Root>,
     /// The index page last used, and its number.
     page: Option<(usize, Index)>,
@@ -36,7 +35,7 @@ impl Trail {
         };
         let extent = index.extent(index.find(key, at));
         table.get_in(extent, key, at, |buffer| {
-            table.stored.read_through(&**handle, extent.start.into(), buffer)
+            table.stored.read_through(handle, extent.start.into(), buffer)
         })
     }
 

@@ -1,5 +1,6 @@
 //! Snapshots, under seeded faults.
 
+mod loans;
 #[cfg(feature = "planted-bugs")]
 mod planted;
 mod registry;

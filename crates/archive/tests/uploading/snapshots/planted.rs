@@ -76,6 +76,11 @@ fn a_deletion_that_does_not_wait_for_a_lease() {
 }
 
 #[test]
+fn a_cache_that_takes_no_lease() {
+    expect_caught("cache-takes-no-lease", super::loans::tenancy, "lacks a file");
+}
+
+#[test]
 fn a_deletion_whose_decision_is_not_yet_archived() {
     expect_caught("decision-not-archived", super::faults, "lacks a file");
 }

@@ -1,6 +1,6 @@
 //! The register in a made log, with commits that are lost, late or unacknowledged.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use daybook_archive::ArchiveError;
@@ -20,11 +20,18 @@ pub struct InLog<'a> {
     pub history: RefCell<Vec<(Position, Vec<u8>)>>,
     /// Proposals that are still on their way, with the version that each read.
     late: RefCell<Vec<(Position, Register)>>,
+    pub stale_reads: Cell<usize>,
 }
 
 impl<'a> InLog<'a> {
     pub fn new(world: &'a World, log: &'a MadeLog) -> Self {
-        Self { world, log, history: RefCell::default(), late: RefCell::default() }
+        Self {
+            world,
+            log,
+            history: RefCell::default(),
+            late: RefCell::default(),
+            stale_reads: Cell::default(),
+        }
     }
 
     fn version(&self, number: usize) -> Seen {
@@ -81,6 +88,7 @@ impl Registry for InLog<'_> {
 
     fn seen(&self) -> Result<Seen, ArchiveError> {
         let is_stale = self.is_faulty() && self.world.chance(0.3);
+        self.stale_reads.set(self.stale_reads.get() + usize::from(is_stale));
         let versions = self.history.borrow().len();
         Ok(self.version(if is_stale { self.world.below(versions + 1) } else { versions }))
     }

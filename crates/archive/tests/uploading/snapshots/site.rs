@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use daybook_archive::snapshot::{Lease, Manifest, Named, Seat, Snapshotter};
+use daybook_archive::snapshot::{Lease, Manifest, Named, Seat, Snapshotter, hold};
 use daybook_archive::{Archive, ArchiveError, blocking, reached};
 use daybook_format::{Position, ProjectionId};
 
@@ -33,6 +33,7 @@ pub struct Site<'a> {
     promised: RefCell<BTreeMap<u64, Option<Duration>>>,
     /// The leased reads that went on after their snapshot was retired, and finished.
     pub late_reads: Cell<usize>,
+    pub is_reader_a_cache: bool,
     checked: Cell<(u64, usize)>,
 }
 
@@ -47,6 +48,7 @@ impl<'a> Site<'a> {
             leased: Cell::default(),
             promised: RefCell::default(),
             late_reads: Cell::default(),
+            is_reader_a_cache: false,
             checked: Cell::default(),
         }
     }
@@ -96,11 +98,41 @@ impl<'a> Site<'a> {
         })
     }
 
+    /// Rests on the newest snapshot for minutes. It is owed that for as long as it stays in touch.
+    fn cache(&self) -> Process<'_> {
+        /// A lease is renewed once it is a third spent. With two of these, that makes a whole term.
+        const IN_TOUCH: Duration = Duration::from_secs(10);
+        let (now, kept) =
+            (|| self.world.now.get(), || Vec::from_iter(self.registry.latest().register.kept()));
+        Box::pin(async move {
+            loop {
+                give_way().await;
+                let Some(named) = kept().pop() else { continue };
+                let (until, mut heard_at) =
+                    (now() + Duration::from_secs(self.world.below(900) as u64), now());
+                while now() < until && now() < heard_at + IN_TOUCH {
+                    self.leased.set(Some((named.generation, heard_at.saturating_sub(IN_TOUCH))));
+                    give_way().await;
+                    let (began, stale_reads) = (now(), self.registry.stale_reads.get());
+                    let is_held = hold(&self.registry, named, ProjectionId(9)).await.is_ok();
+                    if is_held
+                        && stale_reads == self.registry.stale_reads.get()
+                        && now() < heard_at + IN_TOUCH
+                    {
+                        heard_at = began;
+                    }
+                }
+                self.late_reads.set(self.late_reads.get() + usize::from(!kept().contains(&named)));
+            }
+        })
+    }
+
     /// The projections, an uploader, and then a reader.
     pub fn process(&self, number: usize) -> Process<'_> {
         match number {
             ..PROJECTIONS => self.projection(number),
             PROJECTIONS => self.world.uploader(0),
+            _ if self.is_reader_a_cache => self.cache(),
             _ => self.reader(),
         }
     }

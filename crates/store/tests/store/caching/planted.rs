@@ -1,0 +1,65 @@
+//! Each way for a cache to lose or misstate data, planted, must be caught.
+
+use std::panic::catch_unwind;
+
+use daybook_format::probe::plant;
+
+use super::{Seen, faults, wrong_bytes_are_replaced};
+
+/// The first seed that fails must say one of `words`.
+fn expect_caught_by(scenario: fn(u64), bug: &'static str, words: &[&str]) {
+    plant(bug);
+    let failure = (0..150).find_map(|seed| Some((seed, catch_unwind(|| scenario(seed)).err()?)));
+    let (seed, panic) = failure.expect("it was not caught");
+    let said = panic.downcast_ref::<String>().map(|it| &**it).or(panic.downcast_ref().copied());
+    let said = said.unwrap();
+    assert!(words.iter().any(|it| said.contains(it)), "seed {seed} failed otherwise: {said}");
+    println!("{bug} was caught by seed {seed}");
+}
+
+fn expect_caught(bug: &'static str, words: &[&str]) {
+    expect_caught_by(|seed| faults(seed, &mut Seen::default()), bug, words);
+}
+
+/// An answer differs from the model's, or an entry's stamp is gone.
+const WRONG: &[&str] = &["left == right", "no run holds the stamp"];
+
+#[test]
+fn a_wrong_fetch_that_is_taken_for_damage() {
+    expect_caught("cache-miss-is-damage", &["called damaged"]);
+}
+
+#[test]
+fn fetched_bytes_that_are_not_checked() {
+    expect_caught("cache-trusts-fetch", &["left == right", "out of range", "out of bounds"]);
+}
+
+#[test]
+fn wrong_bytes_that_stay_in_the_cache() {
+    expect_caught_by(|_| wrong_bytes_are_replaced(), "cache-keeps-wrong", &["fetches again"]);
+}
+
+#[test]
+fn unpublished_versions_that_go_with_the_published() {
+    expect_caught("cache-drops-unpublished", WRONG);
+}
+
+#[test]
+fn an_older_snapshot_that_is_adopted() {
+    expect_caught("cache-adopts-older", &["own runs need a fetch", "called damaged"]);
+}
+
+#[test]
+fn an_own_run_that_needs_a_published_dictionary() {
+    expect_caught("cache-borrows-dictionary", &["own runs need a fetch", "called damaged"]);
+}
+
+#[test]
+fn a_merge_of_runs_that_are_being_replaced() {
+    expect_caught("cache-merges-under-adoption", WRONG);
+}
+
+#[test]
+fn a_snapshot_that_is_let_go_under_its_reader() {
+    expect_caught("cache-forgets-readers", &["snapshot was deleted"]);
+}
