@@ -19,6 +19,8 @@ use crate::{FORMAT_VERSION, Options, Result, StoreError};
 pub const MANIFEST: &str = "manifest";
 
 const MAGIC: &[u8] = b"daymani";
+/// A caching store's manifest has this and its base before that.
+const CACHING_MAGIC: &[u8] = b"daybase";
 
 /// What the entries up to some position amount to, apart from their versions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,9 +39,6 @@ struct Manifest {
     runs: Vec<(RunMeta, Vec<Arc<TableMeta>>)>,
     /// An earlier release's manifest ends before this.
     gaps: Vec<Gap>,
-    /// Only a caching store's has this.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    base: Option<Arc<Base>>,
 }
 
 impl Manifest {
@@ -77,10 +76,13 @@ impl Layout {
         let metas = |run: &Run| run.tables.iter().map(|table| table.meta.clone()).collect();
         let runs = self.runs.iter().map(|run| (run.meta.clone(), metas(run))).collect();
         let gaps = self.gaps.widest(self.head.tip.position);
-        let base = self.base.clone();
-        let manifest = Manifest { head: self.head, cleaned: self.cleaned, runs, gaps, base };
+        let manifest = Manifest { head: self.head, cleaned: self.cleaned, runs, gaps };
         let bytes = postcard::to_extend(&manifest, [MAGIC, &[FORMAT_VERSION]].concat());
         let mut bytes = bytes.expect("a manifest can be encoded");
+        if let Some(base) = &self.base {
+            let start = postcard::to_extend(base, CACHING_MAGIC.to_vec());
+            bytes.splice(..0, start.expect("a base can be encoded"));
+        }
         bytes.extend_from_slice(&xxh3_64(&bytes).to_le_bytes());
         bytes
     }
@@ -99,9 +101,13 @@ impl Layout {
         if xxh3_64(content) != u64::from_le_bytes(*checksum) {
             return Err(damaged("wrong checksum"));
         }
+        let caching =
+            content.strip_prefix(CACHING_MAGIC).map(postcard::take_from_bytes::<Arc<Base>>);
+        let (base, rest) = caching.transpose().map_err(|it| damaged(&it.to_string()))?.unzip();
+        let content = rest.unwrap_or(content);
         let manifest: Manifest = match content.strip_prefix(MAGIC) {
             Some([1..=FORMAT_VERSION, body @ ..]) => {
-                let body = [body, &[0, 0]].concat();
+                let body = [body, &[0]].concat();
                 postcard::from_bytes(&body).map_err(|cause| damaged(&cause.to_string()))?
             }
             Some(&[found, ..]) => return Err(StoreError::NewerFormat { found }),
@@ -110,7 +116,7 @@ impl Layout {
         if !manifest.is_possible() {
             return Err(damaged("its figures are impossible"));
         }
-        let base = match (manifest.base, label) {
+        let base = match (base, label) {
             (base, None) => base,
             (None, Some(label)) => {
                 Some(Base { position: manifest.head.tip.position, label }.into())

@@ -132,6 +132,8 @@ impl Site {
         match outcome {
             Ok(()) => true,
             Err(StoreError::Unfetched { .. }) => false,
+            // Keeping a page is a write, at which the process may end.
+            Err(StoreError::Io { .. }) if self.cache.disk.has_crashed() => false,
             Err(other) => panic!("a read failed otherwise: {other}"),
         }
     }
