@@ -118,6 +118,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot mend an archive; see `daybook archive status`"}
 
+      - alert: DaybookCacheFailing
+        expr: daybook_cache_failing == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} caches, and cannot read a snapshot; see `daybook status`"}
+
       - alert: DaybookArchiveTroubled
         expr: >-
           daybook_archive_failing == 1

@@ -188,7 +188,8 @@ def pass_on(server: Server, request: BaseHTTPRequestHandler, body: bytes) -> Cal
     bucket = http.client.HTTPConnection("127.0.0.1", server.base + 6)
     bucket.request(request.command, request.path, body, dict(request.headers))
     reply = bucket.getresponse()
-    kept = {name: it for name in ("ETag", "Last-Modified") if (it := reply.getheader(name))}
+    names = ("ETag", "Last-Modified", "Content-Range")
+    kept = {name: it for name in names if (it := reply.getheader(name))}
     content = reply.read()
     bucket.close()
     return lambda: answer(request, reply.status, content, **kept)
@@ -572,3 +573,53 @@ def test_trimmed_entries_come_from_whichever_bucket_answers(
             server.succeed("archive", "set", urls[1], *successor)
             faults.clear()
             until(lambda: not archive_status(server, cluster)["advice"])
+
+
+def test_a_cache_reads_ranges_of_a_slow_bucket_and_gives_up_on_a_silent_one(
+    server: Server, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster, port, ranges = tmp_path / "cluster", servers.reserve_ports(), list[str]()
+    fault, images = "", "SELECT md5(image), _position FROM scans ORDER BY 2"
+
+    def slow(request: BaseHTTPRequestHandler) -> None:
+        body = body_of(request)
+        time.sleep(0.06)
+        until(lambda: fault != "silent")
+        if fault == "empty":
+            return refuse_with(request, 404, "NoSuchKey")
+        if request.command == "GET" and "/store/" in request.path:
+            ranges.append(request.headers.get("Range", ""))
+        with suppress(ConnectionError):
+            pass_on(server, request, body)()
+
+    with mock(slow) as endpoint:
+        give_nodes(monkeypatch, server.environment() | {"AWS_ENDPOINT_URL": endpoint})
+        with servers.daybook(cluster, 1, 3) as url, psycopg.connect(url, autocommit=True) as db:
+            db.execute("CREATE TABLE scans (image BYTEA)")
+            add_rows(db, 40, 200_000)
+            wanted = db.execute(images).fetchall()
+            server.succeed("archive", "set", "s3://records/cached", "--config", cluster)
+            server.succeed(
+                "member", "--config", cluster, "add", f"127.0.0.1:{port}", "--cache-mib=1"
+            )
+            server.succeed("archive", "snapshot", "--config", cluster)
+        with (
+            servers.daybook(cluster) as url,
+            psycopg.connect(url, host="127.0.0.1", port=port, autocommit=True) as db,
+        ):
+            for node in json.loads(server.succeed("status", "--json", "--config", cluster))[
+                "nodes"
+            ]:
+                if node["role"] == "projection" and not node["cache"]:
+                    os.kill(node["pid"], signal.SIGKILL)
+            ranges.clear()
+            assert db.execute(images).fetchall() == wanted
+            assert ranges
+            assert all(ranges), "it read a whole piece"
+            for kind in ("empty", "silent"):
+                fault = kind
+                with pytest.raises(psycopg.DatabaseError) as refusal:
+                    db.execute(images).fetchall()
+                assert refusal.value.sqlstate == "YD003"
+            fault = ""
+            assert db.execute(images).fetchall() == wanted

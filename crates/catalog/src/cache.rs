@@ -37,7 +37,7 @@ struct Versions {
 }
 
 /// The entries that changed a table's or a view's definition.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Timeline {
     /// Rising. The first stands for all that came before it, and is a horizon.
     changes: Vec<Position>,
@@ -63,12 +63,24 @@ impl CatalogCache {
         let known = self.timeline.read().version_at(snapshot.position());
         let version = match known {
             Some(version) => Some(version),
-            None => self.timeline.write().extend(snapshot)?,
+            None => self.extend_timeline(snapshot)?,
         };
         match version {
             Some(version) => self.find(snapshot, version, Scope::Definitions),
             None => self.of(snapshot),
         }
+    }
+
+    /// It holds no lock while it reads. A read may wait for a peer's answer, which only the thread
+    /// that next wants the lock could deliver.
+    fn extend_timeline(&self, snapshot: &Snapshot) -> Result<Option<Position>> {
+        let mut longer = self.timeline.read().clone();
+        let version = longer.extend(snapshot)?;
+        let mut timeline = self.timeline.write();
+        if timeline.through <= longer.through {
+            *timeline = longer;
+        }
+        Ok(version)
     }
 
     /// The catalog that any reader sees, with a transaction's own changes. It may read all of it.

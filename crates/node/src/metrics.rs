@@ -64,8 +64,10 @@ pub(crate) fn render(node: &Node) -> String {
         Role::Projection(handle) => {
             projection(&mut page, handle);
             store(&mut page, handle);
-            if let Some(cache) = &handle.cache {
-                caching(&mut page, &cache.report(handle.projection.store()));
+            let cache = handle.cache.as_ref().map(|it| it.report(handle.projection.store()));
+            page.flag("cache_failing", cache.as_ref().is_some_and(|it| it.problem.is_some()), "Whether it caches, and cannot read its snapshot or move to the next.");
+            if let Some(cache) = &cache {
+                caching(&mut page, cache);
             } else {
                 comparison(&mut page, handle);
                 archives(&mut page, &handle.archiver.reports(), node.process().clock);
@@ -195,7 +197,6 @@ fn caching(page: &mut Page, cache: &CacheReport) {
     page.add("cache_archive_fetches_total", cache.archive_fetches, "Misses that the archive answered.");
     page.add("cache_failed_fetches_total", cache.failed_fetches, "Misses that nothing answered.");
     page.add("cache_wrong_reads_total", cache.wrong_reads, "Fetched or kept bytes that failed their checksum.");
-    page.flag("cache_failing", cache.problem.is_some(), "Whether it cannot read its snapshot, or move to the next.");
 }
 
 #[rustfmt::skip]

@@ -76,21 +76,15 @@ impl Job {
     }
 
     /// [`Job::context`], with the names in the catalog if the statement asks about it.
-    fn context_with(&self, catalog: Option<&Arc<Catalog>>) -> Context {
-        let names = catalog.and_then(|catalog| {
-            let (shared, role) = (self.shared(), self.caller.role);
-            let today = match catalog.version() {
-                Position::UNCOMMITTED => Arc::clone(catalog),
-                _ => shared.catalogs.of(&shared.projection.view().latest()).ok()?,
-            };
-            Some(Arc::new(Names {
-                path: self.path(catalog, &today),
-                catalog: Arc::clone(catalog),
-                today,
-                role,
-            }) as _)
-        });
-        Context { names, ..self.context() }
+    fn context_with(&self, catalog: Option<&Arc<Catalog>>) -> Result<Context> {
+        let Some(catalog) = catalog.cloned() else { return Ok(self.context()) };
+        let (shared, role) = (self.shared(), self.caller.role);
+        let today = match catalog.version() {
+            Position::UNCOMMITTED => Arc::clone(&catalog),
+            _ => shared.catalogs.of(&shared.projection.view().latest())?,
+        };
+        let names = Names { path: self.path(&catalog, &today), catalog, today, role };
+        Ok(Context { names: Some(Arc::new(names)), ..self.context() })
     }
 
     /// The path in effect for a statement that reads `catalog`.
@@ -187,9 +181,9 @@ impl Job {
         Ok(Some(planned))
     }
 
-    pub fn layout(&self, planned: &Planned) -> Layout {
-        let context = self.context_with(planned.catalog.as_ref());
-        Layout { columns: planned.columns.clone().unwrap_or_default(), context }
+    pub fn layout(&self, planned: &Planned) -> Result<Layout> {
+        let context = self.context_with(planned.catalog.as_ref())?;
+        Ok(Layout { columns: planned.columns.clone().unwrap_or_default(), context })
     }
 
     /// The call's arguments, in the types that this plan wants. `None` if reading them is too long
@@ -232,7 +226,7 @@ impl Job {
         let catalog = kept.map_or(today, Arc::as_ref);
         budget.watch(|| {
             work(&daybook_query::Context {
-                settings: &self.context_with(kept),
+                settings: &self.context_with(kept)?,
                 limits: budget.limits,
                 scratch: self.shared().scratch.as_ref(),
                 host: &SessionHost {

@@ -118,3 +118,27 @@ impl Sections {
         Ok(plain.filter(|it| end <= it.len()).map(|it| it.slice(within..end)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Place, blocking};
+
+    #[test]
+    fn any_bytes_of_a_stored_piece_can_be_read_alone() {
+        let (folder, keys) = (tempfile::tempdir().unwrap(), Keyring::generate());
+        let plain = Vec::from_iter((0..2 * SECTION_BYTES + 77).map(|at| (at % 251) as u8));
+        let sealed = Sealed::new(&plain, &keys, (Series([1; 8]), u64::MAX)).unwrap();
+        std::fs::write(folder.path().join("piece"), &sealed.bytes).unwrap();
+        let place = Place::open(folder.path()).unwrap();
+        let sections = blocking(Sections::find(&place, "piece")).unwrap().unwrap();
+        let read = |wanted| blocking(sections.read(&place, &keys, "piece", wanted)).unwrap();
+        let ends = [0, 1, SECTION_BYTES - 1, SECTION_BYTES, SECTION_BYTES + 1, plain.len()];
+        for (number, &start) in ends.iter().enumerate() {
+            for &end in &ends[number + 1..] {
+                assert!(read(start..end).unwrap() == plain[start..end], "{start} to {end}");
+            }
+        }
+        assert_eq!(read(5..plain.len() + 1), None);
+    }
+}

@@ -146,6 +146,28 @@ async fn a_failed_or_wrong_fetch_gives_yd003_and_is_not_damage() {
 }
 
 #[tokio::test]
+async fn decayed_pages_are_fetched_again_and_a_damaged_own_file_makes_it_start_again() {
+    let mut cluster = with_cache(1, "one").await;
+    assert_same_drugs(&cluster, "proj4").await;
+    fs::write(cluster.dir().join("proj4/cache"), vec![7; 1 << 20]).unwrap();
+    assert_same_drugs(&cluster, "proj4").await;
+    assert!(cache(&cluster, "proj4").await.wrong_reads > 0);
+    assert_eq!(cluster.counter("proj4", "daybook_store_damage_total").await, 0);
+
+    for lost in [".run", "manifest"] {
+        cluster.sql("proj4", "UPDATE rx SET drug = drug || '!' WHERE id < 'warfarin11'").await;
+        cluster.signal("proj4", Signal::TERM).await;
+        let mut own = files(&cluster.dir().join("proj4"));
+        own.retain(|it| it.0.to_string_lossy().ends_with(lost));
+        assert!(!own.is_empty());
+        own.iter().for_each(|it| fs::write(&it.0, "decayed").unwrap());
+        restart(&mut cluster, "proj4").await;
+        assert_same_drugs(&cluster, "proj4").await;
+        assert!(store_bytes(&cluster, "proj4") * 2 < store_bytes(&cluster, "proj3"));
+    }
+}
+
+#[tokio::test]
 async fn it_moves_to_another_archive_when_its_own_is_lost_or_dropped() {
     let cluster = with_cache(1, "one two").await;
     adopt_new_snapshot(&cluster, "proj4").await;

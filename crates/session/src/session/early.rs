@@ -78,5 +78,6 @@ fn run(job: &Job, source: &Source, early: &EarlyRead) -> Result<Option<(Outcome,
     let is_whole =
         job.read((source, &planned, plan), &sight, Pace::Brief, &mut |row| rows.keep(row))?;
     let notices = job.notices(plan, snapshot)?;
-    Ok(is_whole.then(|| (Outcome { notices, ..plan.outcome(job.layout(&planned), rows) }, today)))
+    let layout = job.layout(&planned)?;
+    Ok(is_whole.then(|| (Outcome { notices, ..plan.outcome(layout, rows) }, today)))
 }

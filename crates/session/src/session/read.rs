@@ -138,7 +138,7 @@ impl Session {
         {
             query.job.now = time.into();
         }
-        let (position, layout) = (query.snapshot.position(), query.job.layout(&query.planned));
+        let (position, layout) = (query.snapshot.position(), query.job.layout(&query.planned)?);
         let (mut rows, notices) =
             (Rows::default(), query.job.notices(query.plan(), &query.snapshot)?);
         let basis = match point {
@@ -183,7 +183,7 @@ impl Session {
     }
 
     async fn read_long(&self, query: Query) -> Result<Reply> {
-        let (planned, layout) = (Arc::clone(&query.planned), query.job.layout(&query.planned));
+        let (planned, layout) = (Arc::clone(&query.planned), query.job.layout(&query.planned)?);
         let Plan::Read(plan) = &planned.plan else { unreachable!("a write is not a query") };
         let copy = query.job.call.copy.as_deref().filter(|_| plan.explain.is_none());
         let packer = copy.map(|copy| CopyEncoder::new(copy.clone(), layout.clone())).transpose()?;

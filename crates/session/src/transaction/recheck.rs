@@ -41,7 +41,7 @@ impl Recheck {
         }
         let query = job.clone();
         let look = move || {
-            let digest = Digest::new(query.layout(&self.run.query(&query)?.1).columns);
+            let digest = Digest::new(query.layout(&self.run.query(&query)?.1)?.columns);
             let ahead = digest.look_ahead(taken, |sink| self.run.stream(&query, true, sink))?;
             let claim = Claim::new(&query.caller, ahead.memory_bytes())?;
             *self.ahead.lock() = (ahead, Some(claim));

@@ -244,7 +244,7 @@ impl Attempt {
                         }
                         locks.into_iter().for_each(|lock| self.txn.lock(lock));
                         let (layout, is_drivers) =
-                            (job.layout(&planned), is_drivers_query(source, plan));
+                            (job.layout(&planned)?, is_drivers_query(source, plan));
                         // Its options must fit before the commit that may come next.
                         if let Some(copy) = job.call.copy.as_deref() {
                             CopyEncoder::new(copy.clone(), layout.clone())?;
@@ -383,7 +383,7 @@ impl Attempt {
         }
         let tag = Tag::new(done.command, done.count);
         let mut outcome = match planned.columns {
-            Some(_) => Outcome::with_rows(tag, job.layout(planned), done.rows.iter().collect()),
+            Some(_) => Outcome::with_rows(tag, job.layout(planned)?, done.rows.iter().collect()),
             None => Outcome { tag: Some(tag), ..Outcome::default() },
         };
         if outcome.table.is_some() {

@@ -174,7 +174,7 @@ impl Work {
         let (step, run) = (&self.steps[place], self.run.get_mut());
         if let Ok(Effect { streamed: Some(earlier), .. }) = step.result {
             let repeat = move |run: &mut Attempt, order: &Order| {
-                let digest = Digest::new(order.job.layout(&run.query(&order.job)?.1).columns);
+                let digest = Digest::new(order.job.layout(&run.query(&order.job)?.1)?.columns);
                 digest
                     .repeat(earlier, |sink| run.stream(&order.job, false, sink))
                     .map(Effect::of_stream)

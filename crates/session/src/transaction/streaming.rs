@@ -46,13 +46,13 @@ impl Work {
         let (is_drivers, shows_records) =
             (is_drivers_query(source, plan), plan.needs.shows_records);
         if let Some(copy) = job.call.copy.as_deref() {
-            CopyEncoder::new(copy.clone(), job.layout(&planned))?;
+            CopyEncoder::new(copy.clone(), job.layout(&planned)?)?;
         }
         let notices = job.notices(plan, self.run.get().txn.snapshot())?;
         let claim = Claim::new(&job.caller, self.run.get().txn.held_bytes())?;
         let pin = job.caller.pins.add(self.run.get().txn.snapshot().view());
         let run = Arc::<Attempt>::from(self.run.take());
-        let (position, layout) = (run.position(), job.layout(&planned));
+        let (position, layout) = (run.position(), job.layout(&planned)?);
         let (lent, moved) = (Arc::clone(&run), job.clone());
         let source = Source {
             query: Box::new(move |is_resumed, sink| {

@@ -26,7 +26,7 @@ const WRONG: &[&str] = &["left == right", "no run holds the stamp"];
 
 #[test]
 fn a_wrong_fetch_that_is_taken_for_damage() {
-    expect_caught("cache-miss-is-damage", &["called damaged"]);
+    expect_caught("cache-miss-is-damage", &["is damaged"]);
 }
 
 #[test]
