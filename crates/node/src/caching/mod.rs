@@ -66,7 +66,7 @@ impl Cache {
     pub fn report(&self, store: &Store) -> CacheReport {
         let (stats, loan) = (store.cache_stats().unwrap_or_default(), current(store));
         let [peer_fetches, archive_fetches] = self.supply.counts();
-        let unread = loan.as_ref().and_then(|it| self.supply.shelf(&it.encode())?.problem());
+        let unread = loan.as_ref().and_then(|it| self.supply.problem(&it.encode()));
         CacheReport {
             snapshot_position: stats.base.get(),
             archive: loan.map(|it| it.place),

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::sync_channel;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use daybook_archive::snapshot::{Excerpts, Loan};
@@ -65,6 +65,11 @@ impl Supply {
         })
     }
 
+    /// It takes no hold on the shelf, which must not be dropped by async code.
+    pub fn problem(&self, label: &[u8]) -> Option<String> {
+        self.shelves.read().iter().find(|it| it.0 == label)?.1.problem()
+    }
+
     pub fn keep_only(&self, labels: &[Vec<u8>]) {
         let dropped: Vec<_> =
             self.shelves.write().extract_if(.., |it| !labels.contains(&it.0)).collect();
@@ -86,7 +91,7 @@ impl Supply {
         let job = self.threads.spawn_blocking(move || _ = sender.send(reader.read(chunk, care)));
         let outcome = answer.recv_timeout(ARCHIVE_LIMIT).unwrap_or_else(|_| {
             job.abort();
-            Err(format!("{} has not answered in {ARCHIVE_LIMIT:?}", shelf.loan.place))
+            Err(shelf.silence())
         });
         outcome.inspect_err(|why| *shelf.failed.lock() = Some((chunk, why.clone())))
     }
@@ -126,10 +131,18 @@ impl Shelf {
         self.keys.is_some()
     }
 
+    fn silence(&self) -> String {
+        format!("{} has not answered in {ARCHIVE_LIMIT:?}", self.loan.place)
+    }
+
     pub fn open(&self) -> Result<Arc<Excerpts<Place>>, String> {
-        let mut known = self.excerpts.lock();
+        let (asked_at, mut known) = (Instant::now(), self.excerpts.lock());
         if let Some(known) = &*known {
             return Ok(known.clone());
+        }
+        // Else every thread that has queued here would wait out a silent archive in its turn.
+        if asked_at.elapsed() >= ARCHIVE_LIMIT {
+            return Err(self.silence());
         }
         let keys =
             self.keys.clone().ok_or("the archive's key is not yet wrapped for this member")?;

@@ -1,0 +1,58 @@
+# Projections that cache
+
+A new projection answered nothing until it had copied the whole store, and every one needed a disk for all of it. [docs/caches.md](../docs/caches.md) has the rules.
+Nothing here has been timed on a quiet machine. Sizes below are calculated unless they are said to be counted.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| A snapshot ends inside one of the cache's runs | Announce its position beforehand; replay from it; rewrite that run | Rewrite. An announcement would tie every flush to the log, and a cache that was down would miss it. A replay is 15 million entries for ten minutes at 25,000 a second, and needs a second feed. |
+| The unit that is cached | Files of 64 MiB; pieces of 4 MiB; pages | Pages of 16 KiB. Auditors choose evenly, so with a fifth cached four lookups in five miss. At 8,000 misses a second, pieces would be 32 GB a second. |
+| What a miss reads from the archive | The piece, checked by its SHA-256; one section | One section of 128 KiB, since the store checks every byte anyway. The piece is the second try. |
+| How wrong bytes are found | A hash for each page in the manifest; the store's own checksums | The store's. Hashes would be 250 MB for 500 GB. The one place that checks also fetches again, so a lying peer costs no error. |
+| How a published file is told from an own one | A flag on the shared record of the file; separate records | Separate. Two stores can write the same bytes, and so the same name. `Layout::files` gives only own files, so the scrub, the sweep and the search for missing files needed no new case. |
+| Where the index of pages is | A map with a list; sets of eight slots | Sets: 16 bytes a page, and no lock during I/O. It is not saved, so nothing is synced and no crash can spoil it. |
+| When it leases | Always; only once the snapshot is retired | Once retired. Nine caches would write 78,000 entries a day to an idle cluster. The grace is as long as a lease, so a lease may now be taken on a retired snapshot. |
+| How an empty one learns of snapshots, whose register is in the store | List the archive; believe a peer; ask a peer where to look in the log | The last. A listing cannot show that a snapshot was confirmed. |
+| Where `N` is kept | The node's settings; the log; the roster | The roster. Every peer must know who is full, and an empty node must know before it has read anything. The signed form has no room for a field, so it rides on the address. |
+| Whether it compares its own runs | | No. The comparison's pass would pull the whole store through the cache. Its slices of new entries alone would do, and are not wired up. |
+
+## What reading and the tests found
+
+- **The base was first a last field of the manifest.** The manifest's fuzzer made trailing bytes that passed for one, and a full store then stopped where it should rebuild. It now has its own mark at the start.
+- **A flush took the newest run's dictionary,** which may be published, and would be deleted under the own run. Found by reading, and planted.
+- **Two places assumed that a store's read neither fails for a moment nor waits for the network.** One dropped the catalog's names, so a `regclass` would have shown as a number. One read under the catalog's lock, and the thread that has the links could then block on it.
+  Both were found by searching for discarded errors, and neither has a test of its own.
+- **Peers answer fewer misses than I guessed.** In one short run with a moving horizon, they answered 14,559 and the archive 5,932 (counted). The publisher soon merges its young runs away.
+
+## Wrong guesses in the tests
+
+- The seeded test took any other error of a read for a failure. But keeping a page is a write, so the simulated process can die inside a read. That one error is now allowed, only once the disk has crashed.
+- The planted bug that calls a wrong fetch damage was expected to show in `Store::damage`. The read's own error shows it first.
+
+## Planted bugs
+
+`cargo test -p daybook-store --features planted-bugs --test store planted`. Seed 0 caught each of these.
+
+| Bug | How it shows |
+|---|---|
+| A wrong fetch is damage | A read says so |
+| Fetched bytes are not checked | A wrong history |
+| Wrong bytes stay cached | A refusal in an outage (directed) |
+| Unpublished versions go with the published | A lost stamp |
+| An older snapshot is adopted | Its own runs need a fetch |
+| An own run uses a published dictionary | A missing file after a restart |
+| Runs merge while they are being replaced | A merge loses count |
+| A snapshot is let go under its reader | A fetch from a deleted snapshot |
+
+A cache that takes no lease is planted in `crates/archive`'s seeded tests.
+
+## Open
+
+- The store and the leases are each under seeded faults, but not together, and not in `crates/sim`. The node's threads are tested only on real processes.
+- A new cache replays all that follows the snapshot: up to 15 million entries at 25,000 a second, unless the one that `member add` asks for comes first. That may pass ten seconds.
+- The publisher could keep its last snapshot's files for its peers, at up to twice its disk. Until then a cleanup sends every miss to the archive until the next snapshot, and that one starts every cache cold.
+- One thread lends, so a publisher that reads from its disk answers one miss at a time.
+- A fetch heeds neither a cancel nor `daybook.wait_limit`. A silent bucket holds up the move to another archive for a minute or two.
+- A cache that finds a piece lost does not condemn the snapshot. The listing does, within ten minutes.
