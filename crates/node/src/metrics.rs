@@ -65,7 +65,11 @@ pub(crate) fn render(node: &Node) -> String {
             projection(&mut page, handle);
             store(&mut page, handle);
             let cache = handle.cache.as_ref().map(|it| it.report(handle.projection.store()));
-            page.flag("cache_failing", cache.as_ref().is_some_and(|it| it.problem.is_some()), "Whether it caches, and cannot read its snapshot or move to the next.");
+            page.flag(
+                "cache_failing",
+                cache.as_ref().is_some_and(|it| it.problem.is_some()),
+                "Whether it caches, and cannot read its snapshot or move to the next.",
+            );
             if let Some(cache) = &cache {
                 caching(&mut page, cache);
             } else {
