@@ -29,6 +29,7 @@ Nothing here has been timed on a quiet machine. Sizes below are calculated unles
 ## Wrong guesses in the tests
 
 - The seeded test took any other error of a read for a failure. But keeping a page is a write, so the simulated process can die inside a read. That one error is now allowed, only once the disk has crashed.
+- The test of decayed pages scanned a table of several times the cache, and counted no wrong read, though its answers were right. I take it that the scan evicted those pages first. It now reads rows that it has seen to be kept.
 - The planted bug that calls a wrong fetch damage was expected to show in `Store::damage`. The read's own error shows it first.
 
 ## Planted bugs

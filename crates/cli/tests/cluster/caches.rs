@@ -148,8 +148,17 @@ async fn a_failed_or_wrong_fetch_gives_yd003_and_is_not_damage() {
 #[tokio::test]
 async fn decayed_pages_are_fetched_again_and_a_damaged_own_file_makes_it_start_again() {
     let mut cluster = with_cache(1, "one").await;
-    assert_same_drugs(&cluster, "proj4").await;
+    // A scan of the whole table may evict each decayed page before it gets there.
+    let some = "SELECT * FROM rx WHERE id < 'warfarin11'";
+    let is_kept = async || {
+        let fetches = |it: CacheReport| it.peer_fetches + it.archive_fetches;
+        let before = fetches(cache(&cluster, "proj4").await);
+        cluster.sql("proj4", some).await;
+        (fetches(cache(&cluster, "proj4").await) == before).then_some(())
+    };
+    until("those rows to be kept", is_kept).await;
     fs::write(cluster.dir().join("proj4/cache"), vec![7; 1 << 20]).unwrap();
+    assert!(cluster.sql("proj4", some).await.rows == cluster.sql("proj3", some).await.rows);
     assert_same_drugs(&cluster, "proj4").await;
     assert!(cache(&cluster, "proj4").await.wrong_reads > 0);
     assert_eq!(cluster.counter("proj4", "daybook_store_damage_total").await, 0);
