@@ -37,7 +37,7 @@ struct Versions {
 }
 
 /// The entries that changed a table's or a view's definition.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Timeline {
     /// Rising. The first stands for all that came before it, and is a horizon.
     changes: Vec<Position>,
@@ -63,7 +63,7 @@ impl CatalogCache {
         let known = self.timeline.read().version_at(snapshot.position());
         let version = match known {
             Some(version) => Some(version),
-            None => self.timeline.write().extend(snapshot)?,
+            None => self.extend_timeline(snapshot)?,
         };
         match version {
             Some(version) => self.find(snapshot, version, Scope::Definitions),
@@ -88,6 +88,18 @@ impl CatalogCache {
         let is_skipped =
             |name: &str| then.relation_names.contains_key(name) && kept.iter().all(|it| it != name);
         if path.names(role, &today).any(is_skipped) { self.of(snapshot) } else { Ok(then) }
+    }
+
+    /// It holds no lock while it reads. A read may wait for a peer's answer, which only the thread
+    /// that next wants the lock could deliver.
+    fn extend_timeline(&self, snapshot: &Snapshot) -> Result<Option<Position>> {
+        let mut longer = self.timeline.read().clone();
+        let version = longer.extend(snapshot)?;
+        let mut timeline = self.timeline.write();
+        if timeline.through <= longer.through {
+            *timeline = longer;
+        }
+        Ok(version)
     }
 
     /// The catalog that any reader sees, with a transaction's own changes. It may read all of it.

@@ -109,7 +109,10 @@ impl Authority {
             let keyring = self.home.key_text(Peer::Operator, KeyFile::Archive)?;
             keys.files.push((KeyFile::Archive, keyring));
         }
-        Ok((Member { name, address, tls_key, signing_key: signing.public_key() }, keys))
+        Ok((
+            Member { name, address, tls_key, signing_key: signing.public_key(), cache_mib: None },
+            keys,
+        ))
     }
 
     /// Signs a changed roster as the next generation.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::audit::are_runs_in_order;
+use crate::caching::Base;
 use crate::directory::Directory;
 use crate::folder::{FileId, Folder, StoredFile};
 use crate::gaps::{Gap, Gaps};
@@ -18,6 +19,8 @@ use crate::{FORMAT_VERSION, Options, Result, StoreError};
 pub const MANIFEST: &str = "manifest";
 
 const MAGIC: &[u8] = b"daymani";
+/// A caching store's manifest has this and its base before that.
+const CACHING_MAGIC: &[u8] = b"daybase";
 
 /// What the entries up to some position amount to, apart from their versions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +81,8 @@ pub struct Layout {
     pub directory: Directory,
     /// Shared with the layouts before and after it, so some may be from past the head.
     pub gaps: Arc<Gaps>,
+    /// In a caching store. Invariant: a run ends at its position.
+    pub base: Option<Arc<Base>>,
 }
 
 impl Layout {
@@ -90,12 +95,21 @@ impl Layout {
             Manifest { head, cleaned: self.cleaned, runs, gaps, reads_floor, allows_timelines };
         let bytes = postcard::to_extend(&manifest, [MAGIC, &[FORMAT_VERSION]].concat());
         let mut bytes = bytes.expect("a manifest can be encoded");
+        if let Some(base) = &self.base {
+            let start = postcard::to_extend(base, CACHING_MAGIC.to_vec());
+            bytes.splice(..0, start.expect("a base can be encoded"));
+        }
         bytes.extend_from_slice(&xxh3_64(&bytes).to_le_bytes());
         bytes
     }
 
     /// Reads a manifest and holds its files, which need not exist yet. It does no I/O.
     pub fn decode(bytes: &[u8], folder: &Arc<Folder>) -> Result<Self> {
+        Self::decode_as(bytes, folder, None)
+    }
+
+    /// With a `label`, all that the manifest names becomes a base.
+    pub fn decode_as(bytes: &[u8], folder: &Arc<Folder>, label: Option<Vec<u8>>) -> Result<Self> {
         let damaged =
             |problem: &str| StoreError::Damaged { file: MANIFEST.into(), problem: problem.into() };
         let (content, checksum) =
@@ -103,6 +117,10 @@ impl Layout {
         if xxh3_64(content) != u64::from_le_bytes(*checksum) {
             return Err(damaged("wrong checksum"));
         }
+        let caching =
+            content.strip_prefix(CACHING_MAGIC).map(postcard::take_from_bytes::<Arc<Base>>);
+        let (base, rest) = caching.transpose().map_err(|it| damaged(&it.to_string()))?.unzip();
+        let content = rest.unwrap_or(content);
         let manifest: Manifest = match content.strip_prefix(MAGIC) {
             Some([1..=FORMAT_VERSION, body @ ..]) => {
                 let body = [body, &[0; 3]].concat();
@@ -114,13 +132,28 @@ impl Layout {
         if !manifest.is_possible() {
             return Err(damaged("its figures are impossible"));
         }
+        let base = match (base, label) {
+            (base, None) => base,
+            (None, Some(label)) => {
+                Some(Base { position: manifest.head.tip.position, label }.into())
+            }
+            (Some(_), Some(_)) => return Err(StoreError::Caching),
+        };
+        if let Some(base) = &base {
+            folder.borrowed.get().ok_or(StoreError::Caching)?.note(base);
+        }
         let mut dictionaries = BTreeMap::new();
         let mut table = |meta: Arc<TableMeta>| {
+            let base = base.as_ref().filter(|base| meta.newest <= base.position);
+            let hold = |file| match base.cloned() {
+                None => folder.hold(file),
+                base => Arc::new(StoredFile { folder: folder.clone(), file, base }),
+            };
             let dictionary = meta.dictionary.map(|file| {
-                let open = || DictionaryFile::new(folder.hold(file));
-                dictionaries.entry(file.id).or_insert_with(open).clone()
+                let open = || DictionaryFile::new(hold(file));
+                dictionaries.entry((file.id, base.is_some())).or_insert_with(open).clone()
             });
-            let stored = folder.hold(meta.file);
+            let stored = hold(meta.file);
             Table { stored, meta, dictionary, filter: None, index: None, spaces: None }
         };
         let runs = manifest.runs.into_iter().map(|(meta, tables)| {
@@ -136,14 +169,36 @@ impl Layout {
             runs: runs.collect(),
             directory: Directory::default(),
             gaps: Arc::new(Gaps::new(manifest.gaps)),
+            base,
         };
         are_runs_in_order(&layout)
             .then_some(layout)
             .ok_or_else(|| damaged("its runs are out of order"))
     }
 
+    /// Where the base ends, or the origin.
+    pub fn published(&self) -> Position {
+        self.base.as_ref().map_or(Position::ORIGIN, |base| base.position)
+    }
+
+    /// Those after the base.
+    pub fn own_runs(&self) -> &[Arc<Run>] {
+        &self.runs[self.runs.partition_point(|run| run.meta.span.first <= self.published())..]
+    }
+
+    /// With only the own runs that start after `position`.
+    pub fn own_after(self: Arc<Self>, position: Position) -> Arc<Self> {
+        if self.base.is_none() {
+            return self;
+        }
+        let runs = self.own_runs().iter().filter(|run| run.meta.span.first > position);
+        let (head, cleaned, runs) = (self.head, self.cleaned, runs.cloned().collect());
+        Arc::new(Self { head, cleaned, runs, ..Self::default() })
+    }
+
+    /// Those in its folder, and so none of a base's.
     pub fn files(&self) -> BTreeMap<FileId, Arc<StoredFile>> {
-        let tables = self.runs.iter().flat_map(|run| &run.tables);
+        let tables = self.own_runs().iter().flat_map(|run| &run.tables);
         let files = tables.flat_map(|table| {
             table.dictionary.iter().map(|dictionary| &dictionary.stored).chain([&table.stored])
         });

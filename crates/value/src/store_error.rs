@@ -14,6 +14,7 @@ impl From<StoreError> for SqlError {
             StoreError::ReadsLeft { .. } => SqlState::SERIALIZATION_FAILURE,
             StoreError::Damaged { .. } => SqlState::DATA_CORRUPTED,
             StoreError::DiskFull { .. } => SqlState::DISK_FULL,
+            StoreError::Unfetched { .. } => SqlState::WAIT_LIMIT,
             _ => SqlState::IO_ERROR,
         };
         Self::new(code, error.to_string())
