@@ -10,7 +10,6 @@ use crate::run::{Run, RunMeta, Span};
 use crate::source::Window;
 use crate::store::Shared;
 use crate::table::{Encoder, RunWriter, Trained};
-use crate::view::end_of;
 use crate::{Cursor, Result, View, stamps};
 
 pub struct Clip {
@@ -27,7 +26,7 @@ impl Clip {
     pub fn new(store: &Shared, window: Window) -> Result<Self> {
         let (view, all) = (store.durable_view(), KeyRange::all());
         let span = Span { first: window.after.next(), last: window.through };
-        let versions = History::within(&view, &all, window)?;
+        let versions = Some(History::within(&view, &all, window)?);
         let table = view.runs(window).find_map(|run| run.tables.first());
         let Trained { lexicon, file } = Trained::load(table.and_then(|it| it.dictionary.clone()))?;
         let most = view.runs(window).map(|run| run.tally.versions).sum();
@@ -39,7 +38,6 @@ impl Clip {
             (most, &view.head),
         );
         let output = Output { encoder: Encoder::new(lexicon), writer };
-        let versions = Some(versions.without_start());
         Ok(Self { view, span, versions, unstamped: span.first, output })
     }
 
