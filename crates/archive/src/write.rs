@@ -46,6 +46,12 @@ pub struct End {
 }
 
 impl End {
+    /// The end of an encrypted part that follows `last_part`, and may not be written yet. One who
+    /// knows the whole log can so write many parts at once.
+    pub fn foreseen(last_part: Position, tip: Tip, edge: Frontier) -> Self {
+        Self { tip, edge, last_part: Some(last_part), ..Self::default() }
+    }
+
     /// Takes a part's word for everything before it.
     pub(crate) fn trusting(header: &Header) -> Self {
         let (last_part, plain_upto) = (Some(header.before.position), header.plain_upto);

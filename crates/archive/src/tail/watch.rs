@@ -61,7 +61,7 @@ impl Watch {
         }
     }
 
-    pub(super) fn note(&self) -> Bytes {
+    pub fn note(&self) -> Bytes {
         let mut bytes = postcard::to_extend(self, vec![VERSION]).expect("a vector takes any value");
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes.into()
