@@ -343,6 +343,8 @@ mod tests {
             std::fs::copy(homes[0].browser_certificate_path(), heir.browser_certificate_path())
                 .unwrap();
             assert!(!accepts(&authority, member, "127.0.0.1:1"), "it covers one cluster's members");
+            std::fs::copy(homes[0].ca_path(), heir.browser_certificate_path()).unwrap();
+            assert!(accepts(&authority, member, "127.0.0.1:1"), "clients keep the first ca.crt");
         }
     }
 

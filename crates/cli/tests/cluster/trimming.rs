@@ -237,6 +237,9 @@ async fn a_restore_may_leave_the_log_in_the_archive_until_it_has_two_of_its_own(
         (saved.filter(|it| is_part(&it.as_ref().unwrap().path())).count() >= 4).then_some(())
     })
     .await;
+    cluster.run("archive stop").await;
+    cluster.run("archive set one").await;
+    await_archived(&cluster).await;
     cluster.run("archive snapshot").await;
     keep_keys(&cluster, "old");
     cluster.kill_everything().await;
