@@ -19,4 +19,5 @@ Of the rest I read what the journal says, but for `limits/` and `availability/`,
 
 Those of the first three rows were each seen to fail with the fix taken out.
 
-**What is left.** `fetched_receipts_unrecorded` still passes with its fix's wait taken out. So either something else now holds those rows back, or it no longer meets its race. That fix has no test that fails without it.
+**One script had gone blind.** `fetched_receipts_unrecorded` passed with its fix's wait taken out. The receipts did leave early, but the two replicas that lived had witnessed their records, so `readers()` still listed them.
+It now fails on any receipt that leaves with no majority. A longer pause cannot fail it, so it has left the list.

@@ -3,8 +3,8 @@
 Steps: five log replicas. A role declares a cursor that gives one receipt for each prescription. Three replicas die. The role
 sends `MOVE 695 IN c; FETCH 5 FROM c; FETCH 1 FROM nope`. Then its projection's disk is lost, and all restart.
 CONTROL=1 leaves out the statement that fails.
-Expected: `daybook.readers()` lists the role for the last prescription that it was shown (P86; read-log.md's first paragraph).
-Got: no reader and no gap.
+Expected: no receipt, since no majority can hold its record (P86; read-log.md's first paragraph).
+Got: five receipts, no reader and no gap.
 """
 
 import os
@@ -60,9 +60,9 @@ def check() -> list[str]:
                 "SELECT role, certainty FROM daybook.readers('rx', '700') WHERE role IS DISTINCT FROM 'admin'"
             ).fetchall()
         print(f"{len(shown)} receipts shown; readers of the last: {readers}")
-        if not shown or ("ann", "certain") in readers:
+        if not shown:
             return []
-        return [f"ann was shown prescription 700, and readers() gives {readers}"]
+        return [f"ann was shown prescription 700 with no majority, and readers() gives {readers}"]
 
 
 run(check)
