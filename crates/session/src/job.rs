@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, SearchPath};
+use daybook_catalog::{Catalog, RoleId, SearchPath};
 use daybook_format::Position;
 use daybook_pgcatalog::Names;
 use daybook_projection::Transaction;
@@ -71,6 +71,11 @@ impl Job {
         &self.caller.engine.0
     }
 
+    /// The role whose privileges and policies apply.
+    pub fn role(&self) -> RoleId {
+        self.caller.role
+    }
+
     pub fn context(&self) -> Context {
         Context { zone: self.settings.zone.clone(), now: self.now, names: None }
     }
@@ -99,6 +104,16 @@ impl Job {
         catalog: &Arc<Catalog>,
         pace: Pace,
     ) -> Result<Option<Arc<Planned>>> {
+        self.plan_by_rules(source, (catalog, catalog), pace)
+    }
+
+    /// The same for a transaction, whose catalog may be older than the one whose policies apply.
+    pub fn plan_by_rules(
+        &self,
+        source: &Source,
+        (catalog, _today): (&Arc<Catalog>, &Catalog),
+        pace: Pace,
+    ) -> Result<Option<Arc<Planned>>> {
         self.plan_under(source, (catalog, &self.path(catalog, catalog)), pace)
     }
 
@@ -119,6 +134,14 @@ impl Job {
         &self,
         source: &Arc<Source>,
         catalog: &Arc<Catalog>,
+    ) -> Result<Arc<Planned>> {
+        self.plan_anywhere_by_rules(source, (catalog, catalog)).await
+    }
+
+    pub async fn plan_anywhere_by_rules(
+        &self,
+        source: &Arc<Source>,
+        (catalog, _today): (&Arc<Catalog>, &Arc<Catalog>),
     ) -> Result<Arc<Planned>> {
         self.plan_anywhere_under(source, catalog, self.path(catalog, catalog)).await
     }
