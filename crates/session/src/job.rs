@@ -83,7 +83,7 @@ impl Job {
     /// [`Job::context`], with the names in the catalog if the statement asks about it.
     fn context_with(&self, catalog: Option<&Arc<Catalog>>) -> Result<Context> {
         let Some(catalog) = catalog.cloned() else { return Ok(self.context()) };
-        let (shared, role) = (self.shared(), self.caller.role);
+        let (shared, role) = (self.shared(), self.role());
         let today = match catalog.version() {
             Position::UNCOMMITTED => Arc::clone(&catalog),
             _ => shared.catalogs.of(&shared.projection.view().latest())?,
@@ -94,7 +94,7 @@ impl Job {
 
     /// The path in effect for a statement that reads `catalog`.
     pub fn path(&self, catalog: &Catalog, today: &Catalog) -> SearchPath {
-        self.settings.search_path.in_effect(self.caller.role, catalog, today)
+        self.settings.search_path.in_effect(self.role(), catalog, today)
     }
 
     /// With the catalog of the present. `None` if planning is too long for this pace.
@@ -278,9 +278,9 @@ impl Job {
         }
         self.caller.check_role(sight.today)?;
         plan.needs.note(&self.caller, sight.today, sight.snapshot)?;
-        plan.bound.check(sight.today, self.caller.role)?;
+        plan.bound.check(sight.today, self.role())?;
         if plan.explain.is_some() {
-            plan.bound.check_explain(sight.today, self.caller.role)?;
+            plan.bound.check_explain(sight.today, self.role())?;
         }
         let (budget, kept) = (&Budget::new(self, pace), planned.catalog.as_ref());
         let view = HostView::new(sight.snapshot, sight.host_reads, self.barrier.as_deref());
@@ -372,7 +372,7 @@ impl Job {
                 let mut run = Execution {
                     writer: &self.shared().writer,
                     txn,
-                    role: self.caller.role,
+                    role: self.role(),
                     params,
                     context,
                     extensions: &HostNames(self.path(catalog, catalog)),
