@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, SearchPath};
+use daybook_catalog::{Catalog, RoleId, SearchPath};
 use daybook_format::Position;
 use daybook_pgcatalog::Names;
 use daybook_projection::Transaction;
@@ -71,6 +71,11 @@ impl Job {
         &self.caller.engine.0
     }
 
+    /// The role whose privileges and policies apply.
+    pub fn role(&self) -> RoleId {
+        self.caller.role
+    }
+
     pub fn context(&self) -> Context {
         Context { zone: self.settings.zone.clone(), now: self.now, names: None }
     }
@@ -78,7 +83,7 @@ impl Job {
     /// [`Job::context`], with the names in the catalog if the statement asks about it.
     fn context_with(&self, catalog: Option<&Arc<Catalog>>) -> Result<Context> {
         let Some(catalog) = catalog.cloned() else { return Ok(self.context()) };
-        let (shared, role) = (self.shared(), self.caller.role);
+        let (shared, role) = (self.shared(), self.role());
         let today = match catalog.version() {
             Position::UNCOMMITTED => Arc::clone(&catalog),
             _ => shared.catalogs.of(&shared.projection.view().latest())?,
@@ -89,7 +94,7 @@ impl Job {
 
     /// The path in effect for a statement that reads `catalog`.
     pub fn path(&self, catalog: &Catalog, today: &Catalog) -> SearchPath {
-        self.settings.search_path.in_effect(self.caller.role, catalog, today)
+        self.settings.search_path.in_effect(self.role(), catalog, today)
     }
 
     /// With the catalog of the present. `None` if planning is too long for this pace.
@@ -97,6 +102,16 @@ impl Job {
         &self,
         source: &Source,
         catalog: &Arc<Catalog>,
+        pace: Pace,
+    ) -> Result<Option<Arc<Planned>>> {
+        self.plan_by_rules(source, (catalog, catalog), pace)
+    }
+
+    /// The same for a transaction, whose catalog may be older than the one whose policies apply.
+    pub fn plan_by_rules(
+        &self,
+        source: &Source,
+        (catalog, _today): (&Arc<Catalog>, &Catalog),
         pace: Pace,
     ) -> Result<Option<Arc<Planned>>> {
         self.plan_under(source, (catalog, &self.path(catalog, catalog)), pace)
@@ -119,6 +134,14 @@ impl Job {
         &self,
         source: &Arc<Source>,
         catalog: &Arc<Catalog>,
+    ) -> Result<Arc<Planned>> {
+        self.plan_anywhere_by_rules(source, (catalog, catalog)).await
+    }
+
+    pub async fn plan_anywhere_by_rules(
+        &self,
+        source: &Arc<Source>,
+        (catalog, _today): (&Arc<Catalog>, &Arc<Catalog>),
     ) -> Result<Arc<Planned>> {
         self.plan_anywhere_under(source, catalog, self.path(catalog, catalog)).await
     }
@@ -255,9 +278,9 @@ impl Job {
         }
         self.caller.check_role(sight.today)?;
         plan.needs.note(&self.caller, sight.today, sight.snapshot)?;
-        plan.bound.check(sight.today, self.caller.role)?;
+        plan.bound.check(sight.today, self.role())?;
         if plan.explain.is_some() {
-            plan.bound.check_explain(sight.today, self.caller.role)?;
+            plan.bound.check_explain(sight.today, self.role())?;
         }
         let (budget, kept) = (&Budget::new(self, pace), planned.catalog.as_ref());
         let view = HostView::new(sight.snapshot, sight.host_reads, self.barrier.as_deref());
@@ -349,7 +372,7 @@ impl Job {
                 let mut run = Execution {
                     writer: &self.shared().writer,
                     txn,
-                    role: self.caller.role,
+                    role: self.role(),
                     params,
                     context,
                     extensions: &HostNames(self.path(catalog, catalog)),
