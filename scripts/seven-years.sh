@@ -130,6 +130,8 @@ beside_load() {
   if is_narrow; then finish_refills; else finish_load "$experiment"; fi
 }
 
+is_trimming() { [[ $(nodes '.[0] | .. | .keep_mib? // empty') == "$keep_mib" ]]; }
+
 experiment_generate() {
   local first started=$SECONDS
   sql 'CREATE TABLE prescriptions (rx_id TEXT PRIMARY KEY, fills BIGINT NOT NULL)'
@@ -137,6 +139,7 @@ experiment_generate() {
     sql "INSERT INTO prescriptions SELECT '$first-' || lpad(n::text, 4, '0'), 0 FROM generate_series(0, 9999) n"
   done
   start_trimming "$keep_mib"
+  await is_trimming
   stop_children
   "$refills" generate "$db" "$work/refills" "$archives"/records/{1,2} --position $((position - live))
   echo "generate: $((position - live)) entries in $((SECONDS - started)) s"

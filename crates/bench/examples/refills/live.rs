@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use daybook_bench::{Cell, Connector, Type};
+use daybook_bench::{Cell, Connection, Connector, Type};
+use rayon::prelude::*;
 
 use crate::Result;
 use crate::audit::{Auditor, Habit};
-use crate::model::{Model, Rx};
+use crate::model::{Model, Refill, Rx};
 
 pub const PATIENCE: Duration = Duration::from_secs(120);
 const WRITING_THREADS: usize = 12;
@@ -44,14 +45,8 @@ impl Run {
 
     /// Has all of its connections refill at once, round after round. Returns the acknowledgements,
     /// and how long each round took.
-    fn refill(&self, hosts: usize) -> Result<(Vec<(Rx, u64)>, Vec<Duration>)> {
-        let mut pharmacies = Vec::new();
-        for number in 0..CONNECTIONS_A_THREAD {
-            let mut connection = self.connector.connect(number % hosts, PATIENCE)?;
-            let sql = "UPDATE prescriptions SET fills = fills + 1 WHERE rx_id = $1";
-            connection.prepare("refill", sql, &[Type::Text])?;
-            pharmacies.push((connection, Rx(0)));
-        }
+    fn refill(&self, connections: &mut [Connection]) -> Result<(Vec<Refill>, Vec<Duration>)> {
+        let mut pharmacies = Vec::from_iter(connections.iter_mut().map(|it| (it, Rx(0))));
         let (mut acknowledged, mut rounds) = (Vec::new(), Vec::new());
         while let rate @ 1.. = self.rate.load(Relaxed) {
             let began = Instant::now();
@@ -92,9 +87,19 @@ pub fn run(Arguments { url_file, model: path, rate_file, spare_last }: &Argument
     let first_rate = rate().ok_or("the rate's file must hold a number")?.into();
     let run = &Run { connector, earliest: model.earliest(), latest, rate: first_rate };
 
+    let connect = |number| {
+        let mut connection = run.connector.connect(number % sound_hosts, PATIENCE)?;
+        let sql = "UPDATE prescriptions SET fills = fills + 1 WHERE rx_id = $1";
+        connection.prepare("refill", sql, &[Type::Text])?;
+        Ok(connection)
+    };
+    let numbers = (0..WRITING_THREADS * CONNECTIONS_A_THREAD).into_par_iter();
+    let mut pharmacies = numbers.map(connect).collect::<Result<Vec<_>>>()?;
+
     let started = Instant::now();
     let (written, mut auditors) = thread::scope(|scope| {
-        let writers = [(); WRITING_THREADS].map(|()| scope.spawn(|| run.refill(sound_hosts)));
+        let writers = pharmacies.chunks_mut(CONNECTIONS_A_THREAD);
+        let writers: Vec<_> = writers.map(|own| scope.spawn(|| run.refill(own))).collect();
         let start = |host| {
             [Habit::Lookups, Habit::Scans, Habit::Cursor]
                 .map(|habit| scope.spawn(move || Auditor::work(run, host, habit)))
@@ -107,7 +112,8 @@ pub fn run(Arguments { url_file, model: path, rate_file, spare_last }: &Argument
             has_failed.then_some(0).or_else(rate).inspect(|&rate| run.rate.store(rate, Relaxed));
         }
         let auditors = auditors.into_iter().map(|auditor| auditor.join().expect("none panics"));
-        (writers.map(|writer| writer.join().expect("none panics")), Vec::from_iter(auditors))
+        let writers = writers.into_iter().map(|writer| writer.join().expect("none panics"));
+        (Vec::from_iter(writers), Vec::from_iter(auditors))
     });
     let (acknowledged, rounds): (Vec<_>, Vec<_>) = written.into_iter().collect::<Result<_>>()?;
     let acknowledged = acknowledged.concat();

@@ -18,13 +18,16 @@ impl Rx {
     /// One in a thousand is 88-4410, so that it changes often around any position.
     pub fn random() -> Self {
         let any = rand::random_range(0..PRESCRIPTIONS);
-        Self(if rand::random_ratio(1, 1000) { 88_4410 } else { any })
+        Self(if rand::random_ratio(1, 1000) { 884_410 } else { any })
     }
 
     pub fn id(self) -> String {
         format!("{:02}-{:04}", self.0 / 10_000, self.0 % 10_000)
     }
 }
+
+/// With the position at which it was acknowledged.
+pub type Refill = (Rx, u64);
 
 /// One prescription, or the sums over several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,7 +71,7 @@ impl Model {
         self.generated.start + PRESCRIPTIONS
     }
 
-    pub fn add(&mut self, acknowledged: &[(Rx, u64)]) {
+    pub fn add(&mut self, acknowledged: &[Refill]) {
         acknowledged.iter().for_each(|&(rx, position)| self.live[rx.0 as usize].push(position));
         self.live.iter_mut().for_each(|positions| positions.sort());
     }
