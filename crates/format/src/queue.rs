@@ -59,6 +59,12 @@ impl Span {
             && Space::of(&self.range.start).is_some_and(|space| self.range != space.range())
     }
 
+    /// Whether it only keeps a range as it is. In a brief claim, that neither waits for a lock nor ends
+    /// one. The lock's holder waits instead, if it comes to commit meanwhile.
+    pub fn is_scan(&self) -> bool {
+        self.access == Access::Read && self.range.as_single().is_none()
+    }
+
     /// The room that it takes in the queue: 1, unless its keys are long.
     pub fn weight(&self) -> usize {
         1 + (self.range.start.len() + self.range.end.len()) / 1024

@@ -1,14 +1,16 @@
 //! A bound query, ready to run any number of times.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
+use daybook_catalog::Table;
 use daybook_runtime::Instant;
 use daybook_value::{Result, Text, Type, Value};
 
 use crate::env::Mode;
 use crate::exec::{self, Halt, Row};
 use crate::plan::{self, Planner, Step};
-use crate::tree::{Branch, Generator, Node, Source};
+use crate::tree::{Branch, Generator, JoinKind, Node, Source, Versions};
 use crate::{Env, Expr};
 
 /// Takes a query's rows, in order, on the thread that runs it. It may block, or fail.
@@ -65,6 +67,21 @@ impl Plan {
 
     pub fn columns(&self) -> &[OutputColumn] {
         &self.columns
+    }
+
+    /// The first table of its `FROM`, if each row of the result comes from just one live row there.
+    pub fn driver(&self) -> Option<&Arc<Table>> {
+        let mut node = &self.query.node;
+        loop {
+            node = match node {
+                Node::Scan(scan) if scan.versions == Versions::Live => return Some(&scan.table),
+                Node::Compute { input, .. } | Node::Fence(input) => input,
+                Node::Join(join) => {
+                    &join.members.first().filter(|it| it.kind == JoinKind::Inner)?.node
+                }
+                _ => return None,
+            };
+        }
     }
 
     /// Whether [`Plan::try_direct`] is likely to succeed: the query reads each of its few tables

@@ -33,7 +33,7 @@ mod writer;
 pub use dml::{Deferred, DeferredModes, LateRow, Loader, Stamp, Target, check_deferred};
 pub use errors::{commit_error, read_error, write_error};
 pub use identity::{Drawn, key as counter_key, last_reserved};
-pub use plan::{Plan, is_insert, is_write};
+pub use plan::{Plan, is_insert, is_write, not_for_parts};
 pub use run::{Execution, Moved, Outcome};
 pub use sweep::Leftovers;
 pub use wait_budget::WaitBudget;

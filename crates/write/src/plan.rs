@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, RoleId};
+use daybook_catalog::{Catalog, RoleId, Table};
 use daybook_query::{Binder, Bound, Extensions, OutputColumn, RelationUse};
 use daybook_value::{Result, SqlError, Type};
 use sqlparser::ast::{self, Statement};
@@ -22,6 +22,11 @@ pub fn is_write(statement: &Statement) -> bool {
 
 pub fn is_insert(statement: &Statement) -> bool {
     matches!(without_with(statement).1, Statement::Insert(_))
+}
+
+pub fn not_for_parts() -> SqlError {
+    SqlError::unsupported("this statement, in parts,")
+        .with_hint("Give daybook.in_parts one UPDATE, DELETE or INSERT ... SELECT.")
 }
 
 /// The parser reads `WITH ... INSERT` and its like as a query.
@@ -114,6 +119,19 @@ impl Plan {
     /// `None` unless it writes the rows of one table.
     pub fn target(&self) -> Option<crate::Target<'_>> {
         if let Work::Rows(dml) = &self.work { Some(dml.target()) } else { None }
+    }
+
+    /// The table whose rows it goes through one by one, if it can be run again on just some.
+    pub fn driver_for_mending(&self) -> Option<&Arc<Table>> {
+        let Work::Rows(dml) = &self.work else { return None };
+        dml.driver_for_mending(&self.bound)
+    }
+
+    /// The table whose rows it goes through one by one, if it means the same when each range of
+    /// them has a transaction of its own.
+    pub fn driver_for_parts(&self) -> Result<&Arc<Table>> {
+        let Work::Rows(dml) = &self.work else { return Err(not_for_parts()) };
+        dml.driver_for_parts(&self.bound, &self.catalog)
     }
 
     /// The columns of `RETURNING`. Empty if there is none.

@@ -105,12 +105,18 @@ impl Lines {
         })
     }
 
-    /// The waiters that nothing before them opposes, in any one of the lines of `spans`.
-    pub fn fronts<'a>(&'a self, spans: &'a [Span]) -> impl Iterator<Item = u64> {
+    /// The waiters that nothing before them opposes, in any one of the lines of `spans`. One that
+    /// reads counts even behind a lock, since a scan passes that.
+    pub fn fronts<'a>(
+        &'a self,
+        spans: &'a [Span],
+        is_lock: impl Fn(Mark) -> bool + Copy + 'a,
+    ) -> impl Iterator<Item = u64> {
         let lines = spans.iter().flat_map(|span| self.over(&span.range));
-        let sides = lines.flat_map(|it| [(&it.readers, &it.writers), (&it.writers, &it.readers)]);
-        let fronts = sides.flat_map(|(own, other)| {
-            let first = other.first();
+        let sides = lines.flat_map(move |Line { readers, writers }| {
+            [(readers, writers.iter().find(|&&mark| !is_lock(mark))), (writers, readers.first())]
+        });
+        let fronts = sides.flat_map(|(own, first)| {
             own.range(Mark::FIRST_WAITER..).take_while(move |&it| first.is_none_or(|to| it <= to))
         });
         fronts.map(|mark| mark.ticket())

@@ -233,9 +233,18 @@ impl Queue {
     fn blockers<'a>(&'a self, ticket: u64, claim: &'a Claim) -> impl Iterator<Item = u64> {
         let is_first = self.places[&ticket].held.is_empty();
         let own = if is_first { Mark::Waits(ticket) } else { Mark::FIRST_WAITER };
-        let ahead = self.lines.opposed(&claim.spans).flat_map(move |marks| marks.range(..own));
+        let ahead = claim.spans.iter().flat_map(move |span| {
+            let marks = self.lines.opposed(std::slice::from_ref(span));
+            let marks = marks.flat_map(move |marks| marks.range(..own));
+            marks.filter(move |&&mark| !self.passes(claim, span, mark))
+        });
         let ahead = ahead.map(|mark| mark.ticket());
         ahead.filter(move |other| *other != ticket && self.places.contains_key(other))
+    }
+
+    /// Whether this span of `claim` need not wait for `mark`, though the two conflict.
+    fn passes(&self, claim: &Claim, span: &Span, mark: Mark) -> bool {
+        passes_locks(claim, span) && is_held_lock(&self.places, mark)
     }
 
     /// The parts of `claim` that other places hold or wait for, as many as a denial has room for.
@@ -246,7 +255,9 @@ impl Queue {
             room = room.saturating_sub(range.start.len() + range.end.len());
             room > 0
         };
-        let taken = claim.spans.iter().flat_map(|span| self.lines.taken(span, is_other));
+        let taken = claim.spans.iter().flat_map(|span| {
+            self.lines.taken(span, move |mark| is_other(mark) && !self.passes(claim, span, *mark))
+        });
         taken.take(MAX_TAKEN).take_while(fits).collect()
     }
 
@@ -292,7 +303,13 @@ impl Queue {
 
     fn release(&mut self, claim: &Claim, mark: Mark) {
         self.lines.remove(&claim.spans, mark);
-        self.hopeful.extend(self.lines.fronts(&claim.spans).chain(self.growing.iter().copied()));
+        self.note_fronts(&claim.spans);
+        self.hopeful.extend(&self.growing);
+    }
+
+    fn note_fronts(&mut self, spans: &[Span]) {
+        let places = &self.places;
+        self.hopeful.extend(self.lines.fronts(spans, |mark| is_held_lock(places, mark)));
     }
 
     fn evict(&mut self, core: &mut Core, ticket: u64) {
@@ -394,7 +411,10 @@ impl Queue {
             {
                 self.lines.remove(&claim.spans, Mark::Waits(ticket));
                 self.growing.remove(&ticket);
+                // A scan that waited behind it passes it now.
+                let locked = if claim.is_lock { claim.spans.clone() } else { Vec::new() };
                 self.hold(now, ticket, claim);
+                self.note_fronts(&locked);
             }
         }
         while let Some(ticket) = self.answered.pop_first() {
@@ -414,6 +434,7 @@ impl Queue {
         let mut lapsed: BTreeMap<_, _> = silent.map(|(&ticket, _)| (ticket, true)).collect();
         // The waiters that meet a holder only with joined spans, and so may not need its rows.
         let (mut unsure, mut exact) = (BTreeSet::new(), BTreeMap::new());
+        let mut stopped = BTreeMap::new();
         while let Some(&(_, ticket, step)) = self.due.first().filter(|due| due.0 <= now) {
             self.due.pop_first();
             reached("log-lease-reviewed");
@@ -421,16 +442,24 @@ impl Queue {
             let claim = &place.held_by(step).expect("a claim that is due is held").claim;
             let marks =
                 self.lines.opposed(&claim.spans).flat_map(|it| it.range(Mark::FIRST_WAITER..));
-            let mut met = BTreeSet::new();
-            let mut waiters =
-                marks.map(|it| it.ticket()).filter(|&it| it != ticket && met.insert(it));
+            let (mut seen, mut met) = (BTreeSet::new(), BTreeSet::new());
+            let mut is_stopped = |waiter| {
+                let find = || {
+                    let wanted = self.places[&waiter].wanted.as_ref()?;
+                    part_without(wanted, |span| passes_locks(wanted, span))
+                };
+                !claim.is_lock || meets(stopped.entry(waiter).or_insert_with(find), claim)
+            };
+            let others = marks.map(|it| it.ticket()).filter(|&it| it != ticket && seen.insert(it));
+            let mut waiters = others.filter(|&it| is_stopped(it) && met.insert(it));
             let locks_rows =
                 claim.is_lock && claim.spans.iter().all(|span| span.range.as_single().is_some());
             let is_sure = |waiter| {
-                let find = || self.places[&waiter].wanted.as_ref().and_then(exact_part);
-                !locks_rows
-                    || (exact.entry(waiter).or_insert_with(find).as_ref())
-                        .is_none_or(|lines| lines.opposed(&claim.spans).any(|it| !it.is_empty()))
+                let find = || {
+                    let wanted = self.places[&waiter].wanted.as_ref()?;
+                    part_without(wanted, |span| span.is_joined() || passes_locks(wanted, span))
+                };
+                !locks_rows || meets(exact.entry(waiter).or_insert_with(find), claim)
             };
             if waiters.any(is_sure) {
                 *lapsed.entry(ticket).or_default() |= claim.is_lock || !place.has_lock();
@@ -468,14 +497,28 @@ impl Queue {
     }
 }
 
-/// The spans of `claim` that are not joined, if any is.
-fn exact_part(claim: &Claim) -> Option<Lines> {
-    claim.spans.iter().any(Span::is_joined).then(|| {
-        let exact: Vec<_> = claim.spans.iter().filter(|span| !span.is_joined()).cloned().collect();
+fn passes_locks(claim: &Claim, span: &Span) -> bool {
+    !claim.is_lock && span.is_scan()
+}
+
+fn is_held_lock(places: &BTreeMap<u64, Place>, mark: Mark) -> bool {
+    let Mark::Holds(ticket, step) = mark else { return false };
+    places.get(&ticket).and_then(|place| place.held_by(step)).is_some_and(|held| held.claim.is_lock)
+}
+
+/// The other spans of `claim`, if any is left out.
+fn part_without(claim: &Claim, is_left_out: impl Fn(&Span) -> bool) -> Option<Lines> {
+    claim.spans.iter().any(&is_left_out).then(|| {
+        let rest: Vec<_> = claim.spans.iter().filter(|span| !is_left_out(span)).cloned().collect();
         let mut lines = Lines::default();
-        lines.add(&exact, Mark::FIRST_WAITER);
+        lines.add(&rest, Mark::FIRST_WAITER);
         lines
     })
+}
+
+/// Whether a waiter that conflicts with `held` does so in this part of its claim. `None` is all of it.
+fn meets(part: &Option<Lines>, held: &Claim) -> bool {
+    part.as_ref().is_none_or(|lines| lines.opposed(&held.spans).any(|marks| !marks.is_empty()))
 }
 
 fn tell(core: &mut Core, client: Option<ClientId>, (link, place): PlaceName, news: News) {

@@ -8,6 +8,7 @@ use daybook_format::{Label, Position, Proposal, Refusal, Space, Time, Timestamp}
 use daybook_store::{Reader, View};
 
 use super::held::Held;
+use super::mending::{Loss, Mending};
 use super::queueing::Queueing;
 use super::waits::Waits;
 use crate::desk::Verdict;
@@ -22,7 +23,7 @@ pub(super) const LONGEST_HELD_RUN: Duration = Duration::from_millis(100);
 /// A lease allows this long for each megabyte of its proposal to reach the leader.
 const SENDING_PER_MIB: Duration = Duration::from_millis(20);
 /// A run that has been brought up to date this often, and refused each time, is made again.
-const LAST_PASSES: u32 = 4;
+pub(super) const LAST_PASSES: u32 = 4;
 /// The least pause before a bulk proposal that was refused as busy is sent again.
 const BULK_PAUSE: Duration = Duration::from_millis(20);
 /// A commit may wait a second beyond its limit for each this many bytes of its entry.
@@ -53,6 +54,8 @@ pub struct Attempts {
     /// Whether the current run began at or after `fresh`, and reads only what has committed.
     pub(super) is_fresh: bool,
     pub(super) queueing: Queueing,
+    /// `None` until the current run has lost in a way that can be mended.
+    pub(super) mending: Option<Box<Mending>>,
     ack: Ack,
     commit_time: Option<Timestamp>,
 }
@@ -70,6 +73,7 @@ impl Projection {
             revalidated_for: Duration::ZERO,
             is_fresh: false,
             queueing: Queueing::default(),
+            mending: None,
             ack: Ack::OnApply,
             commit_time: None,
         }
@@ -209,7 +213,11 @@ impl Attempts {
             if !extra.is_zero()
                 && let Some(view) = self.waits.try_applied(snapshot, Duration::ZERO).await
             {
-                snapshot = self.advanced(run, &view, snapshot)?.unwrap_or(snapshot);
+                match self.advanced(run, &view, snapshot)? {
+                    Some(position) => snapshot = position,
+                    None if self.may_mend(run) => break,
+                    None => {}
+                }
             }
             if run.puts_back() {
                 snapshot = self.settle_ops(run, label, snapshot, &mut proposal)?;
@@ -233,6 +241,8 @@ impl Attempts {
                         sending = sending.max(self.waits.now().since(started) * 2);
                     }
                     match last_passes <= LAST_PASSES {
+                        // Only mending holds others back for as long as this takes to send.
+                        true if sending > LONGEST_HELD_RUN && self.may_mend(run) => None,
                         true if run.has_coarse_reads() => {
                             Box::pin(self.revalidate(run, snapshot, (run_time, sending))).await?
                         }
@@ -273,12 +283,15 @@ impl Attempts {
                 }
                 Verdict::Lost => Some(snapshot),
             };
-            let Some(position) = holds_at.filter(|_| !self.must_lock(run)) else {
-                return Box::pin(self.conflicted(run, run_time + sending)).await;
-            };
+            let Some(position) = holds_at.filter(|_| !self.must_lock(run)) else { break };
             self.waits.go_on(Awaited::Leader)?;
             (snapshot, proposal) = (snapshot.max(position), run.proposal(label)?);
         }
+        if self.may_mend(run) {
+            self.mending.get_or_insert_default().wanted = Some(Loss { run_time, sending });
+            return Ok(Finish::RunAgain);
+        }
+        Box::pin(self.conflicted(run, run_time + sending)).await
     }
 
     /// Gives the keys that the run puts back the ops that they have at the newest position at which its
@@ -336,13 +349,13 @@ impl Attempts {
         }
     }
 
-    async fn conflicted(
+    pub(super) async fn conflicted(
         &mut self,
         run: &Transaction,
         run_time: Duration,
     ) -> Result<Finish, CommitError> {
         let now = self.waits.now();
-        self.conflicts += 1;
+        (self.conflicts, self.mending) = (self.conflicts + 1, None);
         self.note_schema_change(run);
         let trying_for = now.since(*self.first_conflict.get_or_insert(now));
         // The first run's time includes its client's, so only a later one can be called long.

@@ -135,11 +135,13 @@ impl Attempts {
             // The next run needs a commit point, and nobody should wait while it asks for one.
             self.fresh_view().await?;
         }
-        let spans = run.spans(rows).into_iter().chain(self.schema_span(run)).collect();
-        let longest = self.longest_after_loss();
-        let Ok(grant) = self.claim_briefly(spans, work, first.is_some(), longest).await else {
-            return Ok(());
+        let (schema, longest) = (self.schema_span(run), self.longest_after_loss());
+        let with_schema = |spans: Vec<Span>| spans.into_iter().chain(schema).collect();
+        let answer = match run.exact_spans(rows) {
+            Some(all) => self.claim_briefly(with_schema(all), work, first.is_some(), longest).await,
+            None => self.claim_writes(run, with_schema(run.read_spans()), work).await,
         };
+        let Ok(grant) = answer else { return Ok(()) };
         reached("place-taken");
         let may_be_read = |key: &[u8]| first.is_some_and(|first| Space::of(key) >= Some(first));
         let others = grant.rows.iter().filter(|row| !may_be_read(&row.key));

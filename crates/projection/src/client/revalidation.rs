@@ -15,9 +15,9 @@ use super::attempts::{Attempts, LONGEST_HELD_RUN};
 use crate::{CommitError, ReadError, Transaction};
 
 /// Others are held back only once a pass has been this short.
-const LAST_PASS: Duration = Duration::from_millis(5);
+pub(super) const LAST_PASS: Duration = Duration::from_millis(5);
 /// Writes that arrive faster than they can be judged keep the passes long.
-const MAX_PASSES: usize = 32;
+pub(super) const MAX_PASSES: usize = 32;
 /// A pass looks at the clock once in this many writes.
 const WRITES_PER_CHECK: u32 = 64;
 

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use daybook_format::probe::planted;
 use daybook_format::{Label, Position};
-use daybook_store::Reader;
+use daybook_store::{Reader, View};
 
 use super::attempts::{Attempts, Finish};
+use super::mending::mend;
 use crate::{CommitError, Projection, Transaction};
 
 /// A transaction's statements so far, with their results. The provided methods are the loop.
@@ -32,6 +33,12 @@ pub trait Script {
     /// The same for a speculative run, which must not wait for anything. Returns false, and keeps
     /// nothing of the run, if any statement fails or is slow.
     async fn replay_briefly(&mut self, run: Transaction) -> Result<bool, Self::Error>;
+
+    /// Moves the run to the view's tip by [`Transaction::splice`], and corrects its results. Returns
+    /// false if it must be made again. Only a script that has begun a sweep is asked.
+    async fn mend(&mut self, _: View) -> Result<bool, Self::Error> {
+        Ok(false)
+    }
 
     /// Whether the run stopped at an error that the client has not seen.
     fn has_failed(&self) -> bool;
@@ -113,6 +120,11 @@ pub trait Script {
 
 /// Makes the run that follows a lost one.
 async fn recover<S: Script + ?Sized>(script: &mut S) -> Result<(), S::Error> {
+    if let Some(loss) = script.parts().0.mending.as_mut().and_then(|it| it.wanted.take())
+        && mend(script, loss).await?
+    {
+        return Ok(());
+    }
     if let Some(run) = script.parts().0.begin_speculating() {
         if script.replay_briefly(run).await? {
             return Ok(());

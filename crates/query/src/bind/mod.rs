@@ -162,6 +162,10 @@ pub struct Bound {
     /// Each view that names a table so without having it as a source, and that table.
     pub unrecorded_sources: BTreeSet<(Space, Space)>,
     pub(crate) mentions: Mentions,
+    /// Whether it calls a function that may give another value at each call.
+    pub is_volatile: bool,
+    /// A table's id for each time that it was put in scope.
+    scans: Vec<Space>,
     /// The views whose own queries may depend on their time zone.
     zoned_views: BTreeSet<Space>,
 }
@@ -199,6 +203,11 @@ impl Query {
 }
 
 impl Bound {
+    /// How often a table was put in scope, by [`Binder::add_table`] too.
+    pub fn scans_of(&self, table: Space) -> usize {
+        self.scans.iter().filter(|&&scanned| scanned == table).count()
+    }
+
     /// Whether `role` may read everything, by `today`'s grants.
     pub fn check(&self, today: &Catalog, role: RoleId) -> Result<()> {
         self.relations.iter().try_for_each(|used| {
@@ -464,6 +473,8 @@ impl<'a> Binder<'a> {
             named_tables: self.named_tables,
             unrecorded_sources: self.unrecorded_sources,
             mentions: self.mentions,
+            is_volatile: self.is_volatile,
+            scans: self.scanned.iter().map(|(_, table, _)| table.id).collect(),
             zoned_views: self.zoned_views,
         })
     }

@@ -8,6 +8,7 @@ mod commit;
 mod current;
 mod deferred;
 mod idle;
+mod mending;
 mod moving;
 mod own_writes;
 mod recheck;

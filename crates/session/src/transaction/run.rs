@@ -12,6 +12,7 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{DeferredModes, Drawn, FollowUp, LateRow, Stamp};
 
 use super::Binding;
+use super::mending::Sweep;
 use super::recheck::Recheck;
 use crate::engine::Shared;
 use crate::host::{HostReads, is_drivers_query};
@@ -49,6 +50,9 @@ pub struct Effect {
     /// It is a write that needs a thread only to draw values, which a later run has.
     pub only_draws: bool,
     pub matched: Option<Matched>,
+    pub sweep: Option<Arc<Sweep>>,
+    /// Some of its rows have been worked out again, on a later snapshot.
+    pub is_mended: bool,
 }
 
 impl From<Outcome> for Effect {
@@ -360,7 +364,7 @@ impl Attempt {
     fn write(
         &mut self,
         order: &Order,
-        (planned, plan): (&Planned, &daybook_write::Plan),
+        (planned, plan): (&Arc<Planned>, &daybook_write::Plan),
         arguments: &[Value],
         pace: Pace,
     ) -> Result<Effect> {
@@ -369,8 +373,11 @@ impl Attempt {
             return Err(stamp_too_early());
         }
         let standing = (self.position(), self.sight().has_own_schema);
+        let is_long = pace == Pace::Patient;
+        let sweep = is_long.then(|| self.begin_sweep(order, (planned, plan), None)).flatten();
         let done =
             job.write(Target { pace, ..self.target(order) }, arguments, |run| plan.execute(run));
+        let done = done.inspect_err(|_| self.txn.end_picking());
         let matched = job.witness_write((plan, done.as_ref()), standing);
         let done = done?;
         let binding = (!order.is_alone).then(|| {
@@ -405,6 +412,8 @@ impl Attempt {
             shows_records: false,
             only_draws: plan.is_direct_again() && !plan.is_direct(),
             matched,
+            sweep,
+            is_mended: false,
         })
     }
 

@@ -3,6 +3,7 @@
 use daybook_format::Position;
 use daybook_projection::{Attempts, CommitError, Finish, Script, Transaction};
 use daybook_runtime::yield_now;
+use daybook_store::View;
 use daybook_value::{Result, SqlError};
 use daybook_write::{FollowUp, commit_error};
 
@@ -49,6 +50,10 @@ impl Script for Work {
         self.steps.iter_mut().zip(effects).for_each(|(step, effect)| step.result = Ok(effect));
         self.run = Current::Own(run);
         Ok(true)
+    }
+
+    async fn mend(&mut self, view: View) -> Result<bool> {
+        self.mend_run(view).await
     }
 
     fn has_failed(&self) -> bool {
@@ -104,6 +109,7 @@ impl Script for Work {
             self.fate = Fate::Committed(at);
             self.caller.witness(Event::Commit { at });
             self.witness_speculative_reads(at);
+            self.witness_mended_reads();
         }
         Ok(finish)
     }

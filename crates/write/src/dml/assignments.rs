@@ -121,6 +121,12 @@ impl Assignments {
         self.fills.iter().filter_map(Fill::as_expr)
     }
 
+    /// Whether a second run gives each row the same values.
+    pub fn draws_nothing(&self) -> bool {
+        !self.fills.iter().any(|fill| matches!(fill, Fill::Identity(_)))
+            && !self.exprs().any(Expr::is_volatile)
+    }
+
     /// `old`, a row of slots, with the assignments made.
     #[inline]
     pub fn apply(

@@ -45,6 +45,10 @@ pub(super) struct Seen {
 }
 
 impl OnConflict {
+    pub fn updates(&self) -> bool {
+        self.update.is_some()
+    }
+
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         self.update.iter().flat_map(|update| update.assignments.exprs().chain(&update.condition))
     }

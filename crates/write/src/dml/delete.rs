@@ -12,7 +12,7 @@ use crate::Execution;
 use crate::errors::refuse_if;
 
 pub(super) struct Delete {
-    target: Target,
+    pub target: Target,
     slots: TableSlots,
 }
 

@@ -20,14 +20,16 @@ const DIRECT_ROWS: usize = 16;
 pub(super) struct Insert {
     /// Whether a first run may have to wait for its values.
     pub draws: bool,
-    source: Source,
+    pub source: Source,
+    /// Whether its query has `AS OF`.
+    pub is_from_past: bool,
     names_both_sides: bool,
     pub layout: Layout,
     slots: TableSlots,
     pub on_conflict: Option<OnConflict>,
 }
 
-enum Source {
+pub(super) enum Source {
     /// One fill for each given column, for each row.
     Values(Vec<Vec<Fill>>),
     Query(Box<Plan>),
@@ -100,7 +102,15 @@ pub(super) fn bind(insert: &ast::Insert, scope: &mut Scope<'_, '_>) -> Result<Dm
         all_fills(Fill::is_brief_again) && on_conflict.as_ref().is_none_or(|on| on.is_brief);
     let draws = !all_fills(Fill::is_brief);
     let names_both_sides = super::moved::names_both_sides(insert);
-    let insert = Insert { source, names_both_sides, layout, slots, on_conflict, draws };
+    let insert = Insert {
+        source,
+        is_from_past: scope.is_past,
+        names_both_sides,
+        layout,
+        slots,
+        on_conflict,
+        draws,
+    };
     let verb = Verb::Insert(Box::new(insert));
     Ok(Dml { rules, returning, privileges, is_direct, verb })
 }

@@ -21,6 +21,7 @@ mod point;
 mod rebase;
 pub(crate) mod reload;
 mod returning;
+mod row_wise;
 mod rules;
 mod staging;
 mod update;
@@ -147,6 +148,7 @@ impl Dml {
             Verb::Update(update) => update.stage(run, &mut staging).map(|()| "UPDATE"),
             Verb::Delete(delete) => delete.stage(run, &mut staging).map(|()| "DELETE"),
         }?;
+        run.txn.end_picking();
         staging.write(run)?;
         let (late, moved, has_skipped) = (staging.late.take(), staging.moved, staging.has_skipped);
         let (count, rows) = staging.into_results();

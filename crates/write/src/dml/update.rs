@@ -14,8 +14,8 @@ use crate::Execution;
 use crate::errors::refuse_if;
 
 pub(super) struct Update {
-    target: Target,
-    assignments: Assignments,
+    pub target: Target,
+    pub assignments: Assignments,
     /// The quicker way, for one row by its key.
     point: Option<Point>,
 }

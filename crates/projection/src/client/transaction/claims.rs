@@ -1,6 +1,6 @@
 //! What a run claims in the leader's queue.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_format::queue::{Access, Span};
 use daybook_format::{KeyRange, Space, key};
@@ -11,10 +11,12 @@ use crate::client::held::Held;
 /// A claim costs the leader's one thread some microseconds for each span, so past about this many,
 /// neighbours are joined.
 const FEW_SPANS: usize = 1536;
+const FEW_READ_SPANS: usize = 256;
 
 impl Transaction {
-    /// What keeps a run like this one from losing, and `rows` for others to update.
-    pub(in crate::client) fn spans(&self, rows: impl IntoIterator<Item = Vec<u8>>) -> Vec<Span> {
+    /// What keeps a run like this one from losing, and `rows` for others to update. `None` if the
+    /// run's own are too many to name one by one.
+    pub(in crate::client) fn exact_spans(&self, rows: BTreeSet<Vec<u8>>) -> Option<Vec<Span>> {
         let uncommitted =
             self.speculative_reads().into_iter().map(|read| KeyRange::single(&read.key));
         let reads = self.reads.lock();
@@ -23,8 +25,25 @@ impl Transaction {
         for range in self.written_ranges() {
             all.entry(range).and_modify(|access| *access = Access::Both).or_insert(Access::Write);
         }
-        all.extend(rows.into_iter().map(|key| (KeyRange::single(&key), Access::Both)));
-        few(all)
+        if all.len() > FEW_SPANS {
+            return None;
+        }
+        all.extend(rows.iter().take(FEW_SPANS).map(|key| (KeyRange::single(key), Access::Both)));
+        Some(all.into_iter().map(|(range, access)| Span { range, access }).collect())
+    }
+
+    /// What keeps its reads as they are. They fit in one claim with its writes, however those are cut.
+    pub(in crate::client) fn read_spans(&self) -> Vec<Span> {
+        let mut all: Vec<_> = self.reads.lock().exposed().collect();
+        all.sort();
+        all.dedup_by(|next, last| {
+            let overlaps = next.start < last.end;
+            if overlaps && next.end > last.end {
+                last.end = std::mem::take(&mut next.end);
+            }
+            overlaps
+        });
+        joined(all.into_iter(), FEW_READ_SPANS, Access::Read)
     }
 
     /// What keeps the schema as it is. Two that would change it must not both hold that.
@@ -38,12 +57,11 @@ impl Transaction {
         let keys = &self.writes.by_key;
         let named = held.writes.iter().filter_map(|&write| keys.keys().nth(write as usize));
         let ranges = named.map(|key| KeyRange::single(key)).chain(self.left_behind.iter().cloned());
-        few(ranges.map(|range| (range, Access::Write)).collect())
+        few(ranges, Access::Write)
     }
 
     pub(in crate::client) fn write_spans(&self) -> Vec<Span> {
-        let ranges = self.written_ranges().chain(self.left_behind.iter().cloned());
-        few(ranges.map(|range| (range, Access::Write)).collect())
+        few(self.written_ranges().chain(self.left_behind.iter().cloned()), Access::Write)
     }
 
     /// Whether [`Transaction::write_spans`] may cover keys that it does not write.
@@ -90,8 +108,7 @@ impl Transaction {
     /// The reads that the leader judges more strictly than [`Transaction::holds_in`] does, and
     /// its writes.
     pub(in crate::client) fn coarse_spans(&self) -> Vec<Span> {
-        let reads = self.reads.lock().coarse().map(|range| (range, Access::Read)).collect();
-        [few(reads), self.write_spans()].concat()
+        [few(self.reads.lock().coarse(), Access::Read), self.write_spans()].concat()
     }
 
     pub(in crate::client) fn has_coarse_reads(&self) -> bool {
@@ -103,14 +120,25 @@ impl Transaction {
     }
 }
 
-fn few(all: BTreeMap<KeyRange, Access>) -> Vec<Span> {
-    let joined = all.len().div_ceil(FEW_SPANS);
+fn few(ranges: impl Iterator<Item = KeyRange>, access: Access) -> Vec<Span> {
+    let mut all = Vec::from_iter(ranges);
+    all.sort();
+    all.dedup();
+    joined(all.into_iter(), FEW_SPANS, access)
+}
+
+/// Joins neighbours in one space, so that about `most` are left.
+fn joined(
+    sorted: impl ExactSizeIterator<Item = KeyRange>,
+    most: usize,
+    access: Access,
+) -> Vec<Span> {
+    let each = sorted.len().div_ceil(most);
     let mut spans: Vec<Span> = Vec::new();
-    for (index, (range, access)) in all.into_iter().enumerate() {
-        match spans.last_mut().filter(|_| index % joined != 0) {
+    for (index, range) in sorted.enumerate() {
+        match spans.last_mut().filter(|_| index % each != 0) {
             Some(last) if Space::of(&last.range.start) == Space::of(&range.start) => {
                 last.range.end = range.end.max(std::mem::take(&mut last.range.end));
-                last.access = if last.access == access { access } else { Access::Both };
             }
             _ => spans.push(Span { range, access }),
         }

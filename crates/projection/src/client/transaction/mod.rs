@@ -1,8 +1,10 @@
 //! One run of a transaction: a snapshot, what was read from it, and the writes to propose.
 
 mod claims;
+mod portion;
 mod put_back;
 mod speculative;
+mod sweeps;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -17,7 +19,9 @@ use daybook_format::{
 use daybook_store::{Cursor, Reader, Result, Snapshot, Stamp, StoreError, Version, View, Watch};
 use parking_lot::Mutex;
 
+pub use self::portion::Portion;
 use self::put_back::{Replaces, Turned};
+use self::sweeps::Sweeps;
 use super::overlay::{Overlay, OwnWrite};
 use super::read_set::{ReadKind, ReadSet};
 use super::speculation::Speculation;
@@ -51,6 +55,9 @@ pub struct Transaction {
     left_behind: Vec<KeyRange>,
     /// Each old space that it has put a key back from, with the new one.
     successions: Vec<(Space, Space)>,
+    sweeps: Option<Box<Sweeps>>,
+    /// All that a statement is shown of one table, while it picks its rows.
+    portion: Option<Box<Portion>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -114,6 +121,7 @@ pub struct Savepoint {
     replaced: usize,
     left_behind: usize,
     successions: usize,
+    sweeps_begun: usize,
 }
 
 impl Transaction {
@@ -129,6 +137,8 @@ impl Transaction {
             locks: Vec::new(),
             left_behind: Vec::new(),
             successions: Vec::new(),
+            sweeps: None,
+            portion: None,
         }
     }
 
@@ -252,6 +262,8 @@ impl Transaction {
             locks: self.locks.clone(),
             left_behind: self.left_behind.clone(),
             successions: self.successions.clone(),
+            sweeps: self.sweeps.clone(),
+            portion: None,
             ..*self
         }
     }
@@ -265,6 +277,10 @@ impl Transaction {
     pub fn exists(&self, key: &[u8]) -> Result<bool> {
         // An own write says nothing new of the snapshot: its writer read what it depends on.
         if let Some(op) = self.own_op(key) {
+            // But mending could take that write back.
+            if self.has_sweeps() {
+                self.reads.lock().add_key(key, ReadKind::Live);
+            }
             return Ok(op != Op::Delete);
         }
         let exists = self.snapshot.get(key)?.is_some();
@@ -273,6 +289,9 @@ impl Transaction {
     }
 
     fn read_key(&self, key: &[u8], kind: ReadKind) -> Result<Option<Version>> {
+        if self.portion.as_ref().is_some_and(|portion| portion.hides(key)) {
+            return Ok(None);
+        }
         let (own, uncommitted) = (self.writes.by_key.get(key), self.uncommitted(key));
         // A speculative read is never a peek, so nothing computed from one is rebased.
         if uncommitted.is_none() {
@@ -375,6 +394,7 @@ impl Transaction {
         self.writes = Writes::default();
         self.left_behind.clear();
         self.successions.clear();
+        self.forget_sweeps();
         self.reads.get_mut().forget_rebases();
     }
 
@@ -384,6 +404,7 @@ impl Transaction {
             replaced,
             left_behind: self.left_behind.len(),
             successions: self.successions.len(),
+            sweeps_begun: self.sweeps_begun(),
         }
     }
 
@@ -401,6 +422,9 @@ impl Transaction {
         self.writes.undo = Some(undo);
         self.left_behind.truncate(savepoint.left_behind);
         self.successions.truncate(savepoint.successions);
+        if savepoint.sweeps_begun < self.sweeps_begun() {
+            self.forget_sweeps();
+        }
         // A later update of the same key must not pass for one that was undone.
         self.reads.get_mut().forget_rebases();
     }
@@ -478,7 +502,7 @@ impl Transaction {
             return Ok(false);
         }
         Ok(since == view.tip().position
-            || !self.reads.lock().written_since(view, since, must_stop)?)
+            || !self.reads.lock().written_since((view, since), |_| true, must_stop)?)
     }
 
     fn record(&self, range: &KeyRange, watch: Option<&MakeWatch<'_>>) {
@@ -542,11 +566,11 @@ impl Reader for Transaction {
     }
 
     fn scan(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
-        self.scan_with(range, None)
+        self.scan_portion(range, None)
     }
 
     fn scan_watched(&self, range: &KeyRange, watch: &MakeWatch<'_>) -> Result<Box<dyn Cursor>> {
-        self.scan_with(range, Some(watch))
+        self.scan_portion(range, Some(watch))
     }
 
     fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
@@ -571,7 +595,7 @@ impl Reader for Transaction {
     }
 
     fn split(&self, range: &KeyRange, parts: usize) -> Result<Vec<KeyRange>> {
-        self.snapshot.split(range, parts)
+        self.split_portion(range, parts)
     }
 
     fn start_of_last(&self, range: &KeyRange, versions: u64) -> Result<Vec<u8>> {
@@ -579,6 +603,6 @@ impl Reader for Transaction {
     }
 
     fn estimate(&self, range: &KeyRange) -> Result<u64> {
-        self.snapshot.estimate(range)
+        self.estimate_portion(range)
     }
 }

@@ -1,12 +1,17 @@
 //! What a transaction has looked at.
 
+mod changes;
+mod roles;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use daybook_format::{KeyHash, KeyRange, Position, Reads, Space};
-use daybook_store::{Reader, Result, View, Watch};
+use daybook_format::{KeyHash, KeyRange, Reads, Space};
+use daybook_store::Watch;
 
+pub(super) use self::roles::Role;
+use self::roles::Roles;
 use crate::LastWrite;
 
 /// Past these counts, reads are widened to whole spaces. That can only add conflicts, and it
@@ -27,10 +32,11 @@ pub(super) struct ReadSet {
     keys: Vec<KeyRead>,
     /// None of this many first keys is a peek, or rebased.
     plain_keys: usize,
-    ranges: Vec<KeyRange>,
+    ranges: Vec<(KeyRange, Role)>,
     watched: Vec<Watched>,
     /// Spaces that count as read in full.
-    spaces: Vec<Space>,
+    spaces: Vec<(Space, Role)>,
+    roles: Roles,
     /// By space, each key's hash and index in `keys`, in order. It is made when first needed.
     sorted: BTreeMap<Option<Space>, Vec<(KeyHash, u32)>>,
 }
@@ -40,6 +46,7 @@ pub(super) struct ReadSet {
 struct Watched {
     range: KeyRange,
     watch: Arc<dyn Watch>,
+    role: Role,
 }
 
 impl fmt::Debug for Watched {
@@ -52,6 +59,7 @@ impl fmt::Debug for Watched {
 struct KeyRead {
     end: usize,
     kind: ReadKind,
+    role: Role,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,29 +83,34 @@ impl ReadSet {
             (self.bytes, self.keys) = (Vec::with_capacity(256), Vec::with_capacity(8));
         }
         self.bytes.extend_from_slice(key);
-        self.keys.push(KeyRead { end: self.bytes.len(), kind });
+        self.keys.push(KeyRead { end: self.bytes.len(), kind, role: self.roles.of(key) });
     }
 
     pub fn add_range(&mut self, range: &KeyRange) {
-        let space = only_space(range);
+        let (space, role) = (only_space(range), self.roles.of(&range.start));
         if let Some(key) = range.as_single() {
             self.add_key(key, ReadKind::Whole);
         } else if self.ranges.len() >= MAX_RANGES && space.is_some() {
             self.spaces_add(space);
-        } else if self.ranges.last() != Some(range) {
-            self.ranges.push(cut(range));
+        } else if self.ranges.last().is_none_or(|last| (&last.0, last.1) != (range, role)) {
+            self.ranges.push((cut(range), role));
         }
     }
 
     pub fn add_watched(&mut self, range: &KeyRange, watch: impl FnOnce() -> Arc<dyn Watch>) {
         match self.watched.len() < MAX_RANGES && only_space(range).is_some() {
-            true => self.watched.push(Watched { range: cut(range), watch: watch() }),
+            true => self.watched.push(Watched {
+                range: cut(range),
+                watch: watch(),
+                role: self.roles.of(&range.start),
+            }),
             false => self.add_range(range),
         }
     }
 
     fn spaces_add(&mut self, space: Option<Space>) {
-        self.spaces.extend(space.filter(|space| !self.spaces.contains(space)));
+        let read = space.map(|space| (space, self.roles.of(&space.prefix())));
+        self.spaces.extend(read.filter(|read| !self.spaces.contains(read)));
     }
 
     fn key(&self, index: usize) -> &[u8] {
@@ -120,8 +133,13 @@ impl ReadSet {
         reads.for_each(|read| read.kind = ReadKind::Whole);
     }
 
+    fn unwatched(&self) -> impl Iterator<Item = (KeyRange, Role)> {
+        let spaces = self.spaces.iter().map(|&(space, role)| (space.range(), role));
+        self.ranges.iter().cloned().chain(spaces)
+    }
+
     fn plain_ranges(&self) -> impl Iterator<Item = KeyRange> {
-        self.ranges.iter().cloned().chain(self.spaces.iter().map(|space| space.range()))
+        self.unwatched().map(|(range, _)| range)
     }
 
     fn watched_ranges(&self) -> impl Iterator<Item = KeyRange> {
@@ -190,114 +208,6 @@ impl ReadSet {
             ReadKind::Rebased if ignores_cells(key) => false,
             _ => write.may_have(key),
         }) || self.all_ranges().any(|range| write.may_meet(&range))
-    }
-
-    /// Whether anything here has been changed after `after`, in a way that matters. It says so
-    /// too once `must_stop` does.
-    pub fn written_since(
-        &mut self,
-        view: &View,
-        after: Position,
-        must_stop: &mut dyn FnMut() -> bool,
-    ) -> Result<bool> {
-        if self.keys_written_since(view, after, must_stop)? {
-            return Ok(true);
-        }
-        for range in self.plain_ranges() {
-            if view.range_written_since(after, &range)?.is_some() {
-                return Ok(true);
-            }
-        }
-        self.noticed_since(view, after, must_stop)
-    }
-
-    fn keys_written_since(
-        &mut self,
-        view: &View,
-        after: Position,
-        must_stop: &mut dyn FnMut() -> bool,
-    ) -> Result<bool> {
-        // A Live read is undone only by a write that leaves no row.
-        let undoes = |reads: &Self, index: usize| -> Result<bool> {
-            let is_live = reads.keys[index].kind == ReadKind::Live;
-            Ok(!is_live || view.latest().get(reads.key(index))?.is_none())
-        };
-        if self.keys.len() <= FEW_KEYS.max(view.tip().position.since(after) as usize) {
-            for index in 0..self.keys.len() {
-                if must_stop()
-                    || view.written_since(after, self.key(index))?.is_some() && undoes(self, index)?
-                {
-                    return Ok(true);
-                }
-            }
-            return Ok(false);
-        }
-        self.sort_keys();
-        for (space, sorted) in &self.sorted {
-            let matters = |key: &[u8]| {
-                let hash = KeyHash::of(key);
-                let from = &sorted[sorted.partition_point(|&(other, _)| other < hash)..];
-                let same = from.iter().take_while(|&&(other, _)| other == hash);
-                for &(_, index) in same {
-                    if self.key(index as usize) == key && undoes(self, index as usize)? {
-                        return Ok(true);
-                    }
-                }
-                Ok(must_stop())
-            };
-            let range = space.map_or_else(KeyRange::all, Space::range);
-            if view.find_write_since(after, &range, matters)?.is_some() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    fn sort_keys(&mut self) {
-        let done = self.sorted.values().map(Vec::len).sum();
-        for index in done..self.keys.len() {
-            let (space, hash) = (Space::of(self.key(index)), KeyHash::of(self.key(index)));
-            self.sorted.entry(space).or_default().push((hash, index as u32));
-        }
-        if done < self.keys.len() {
-            self.sorted.values_mut().for_each(|sorted| sorted.sort_unstable());
-        }
-    }
-
-    /// A parallel scan has many ranges, so each space's writes are gone through once for all.
-    fn noticed_since(
-        &self,
-        view: &View,
-        after: Position,
-        must_stop: &mut dyn FnMut() -> bool,
-    ) -> Result<bool> {
-        let mut by_space: BTreeMap<_, Vec<&Watched>> = BTreeMap::new();
-        for watched in &self.watched {
-            by_space.entry(Space::of(&watched.range.start)).or_default().push(watched);
-        }
-        for all in by_space.values() {
-            let (earlier, later) = (view.at(after)?, view.latest());
-            let noticed = |key: &[u8]| {
-                if must_stop() {
-                    return Ok(true);
-                }
-                let mut watches = all.iter().filter(|it| it.range.contains(key)).peekable();
-                if watches.peek().is_none() {
-                    return Ok(false);
-                }
-                let (old, new) = (earlier.get(key)?, later.get(key)?);
-                Ok(watches.any(|it| it.watch.notices(key, [old.as_ref(), new.as_ref()], &later)))
-            };
-            let (starts, ends) =
-                (all.iter().map(|it| &it.range.start), all.iter().map(|it| &it.range.end));
-            let Some((start, end)) = starts.min().cloned().zip(ends.max().cloned()) else {
-                continue;
-            };
-            if view.find_write_since(after, &KeyRange { start, end }, noticed)?.is_some() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }
 

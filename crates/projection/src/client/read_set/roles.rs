@@ -1,0 +1,89 @@
+//! What each read is to the transaction's sweeps, which decides whether they can be mended.
+
+use std::collections::BTreeMap;
+
+use daybook_format::{KeyRange, Space};
+
+use super::{ReadKind, ReadSet};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(in crate::client) enum Role {
+    /// It cannot have seen a sweep's writes.
+    #[default]
+    Earlier,
+    /// By it a sweep finds the rows of its driver.
+    Picks,
+    /// Any other read, from the first sweep's start on.
+    Later,
+    /// It was made for a write that mending has taken back.
+    Void,
+}
+
+/// The roles that reads are being given.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Roles {
+    /// The spaces of a driver and its indexes, while a sweep picks its rows.
+    picked: Box<[Space]>,
+    otherwise: Role,
+}
+
+impl Roles {
+    #[inline]
+    pub fn of(&self, key: &[u8]) -> Role {
+        let is_picked = self.picked.iter().any(|&space| Space::of(key) == Some(space));
+        if is_picked { Role::Picks } else { self.otherwise }
+    }
+}
+
+impl ReadSet {
+    pub fn begin_picking(&mut self, spaces: Box<[Space]>) {
+        self.roles = Roles { picked: spaces, otherwise: Role::Later };
+    }
+
+    pub fn end_picking(&mut self) {
+        self.roles.picked = Box::default();
+    }
+
+    pub fn forget_roles(&mut self) {
+        self.roles = Roles::default();
+        self.keys.iter_mut().for_each(|read| read.role = Role::Earlier);
+        self.ranges.iter_mut().for_each(|read| read.1 = Role::Earlier);
+        self.spaces.iter_mut().for_each(|read| read.1 = Role::Earlier);
+        self.watched.iter_mut().for_each(|read| read.role = Role::Earlier);
+    }
+
+    pub fn later_keys(&self) -> impl Iterator<Item = (&[u8], ReadKind)> {
+        let later = self.keys.iter().enumerate().filter(|(_, read)| read.role == Role::Later);
+        later.map(|(index, read)| (self.key(index), read.kind))
+    }
+
+    pub fn later_ranges(&self) -> impl Iterator<Item = KeyRange> {
+        let all = self.unwatched().chain(self.watched.iter().map(|it| (it.range.clone(), it.role)));
+        all.filter_map(|(range, role)| (role == Role::Later).then_some(range))
+    }
+
+    /// Voids one later read of a key's value for each time that the key is given.
+    pub fn void<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>) {
+        let mut counts = BTreeMap::<_, usize>::new();
+        keys.for_each(|key| *counts.entry(key).or_default() += 1);
+        for index in (0..self.keys.len()).take(if counts.is_empty() { 0 } else { usize::MAX }) {
+            if (self.keys[index].role, self.keys[index].kind) == (Role::Later, ReadKind::Whole)
+                && let Some(count @ 1..) = counts.get_mut(self.key(index))
+            {
+                *count -= 1;
+                self.keys[index].role = Role::Void;
+            }
+        }
+    }
+
+    /// Adds the later reads of `other`.
+    pub fn absorb(&mut self, other: &Self) {
+        other.later_keys().for_each(|(key, kind)| self.add_key(key, kind));
+        for (range, _) in other.unwatched().filter(|&(_, role)| role == Role::Later) {
+            self.add_range(&range);
+        }
+        for read in other.watched.iter().filter(|read| read.role == Role::Later) {
+            self.add_watched(&read.range, || read.watch.clone());
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Moving a run to a later snapshot, by working out again only the rows that have changed.
+//!
+//! A *sweep* is a statement that goes through the rows of one table, its *driver*, one by one. To
+//! mend a run, its sweeps are run twice on the changed rows alone, each time in a blank transaction:
+//! on the old snapshot, to learn what they wrote for those rows, and on the new. The second's writes
+//! then take the place of the first's.
+//!
+//! That gives what a whole new run would if those rows' work and all the rest are independent:
+//! neither reads or writes a key that the other writes. [`Transaction::splice`] tests that on the keys
+//! themselves, so it needs to know nothing of constraints or cascades.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use daybook_format::{KeyRange, Op, Space};
+use daybook_store::{Reader, Result, View};
+
+use super::Transaction;
+use crate::client::read_set::{ReadKind, ReadSet, Role};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Sweeps {
+    /// Those that can be mended, in order: each one's statement, and its driver's space.
+    standing: Vec<(u64, Space)>,
+    /// Counts the forgotten ones too.
+    begun: usize,
+}
+
+impl Transaction {
+    /// Until [`Transaction::end_picking`], reads of these spaces are how `statement` finds its rows.
+    pub fn begin_sweep(
+        &mut self,
+        statement: u64,
+        rows: Space,
+        indexes: impl Iterator<Item = Space>,
+    ) {
+        let sweeps = self.sweeps.get_or_insert_default();
+        sweeps.standing.push((statement, rows));
+        sweeps.begun += 1;
+        self.reads.get_mut().begin_picking(indexes.chain([rows]).collect());
+    }
+
+    /// The statements that mending must run.
+    pub fn sweeps(&self) -> impl Iterator<Item = u64> {
+        self.standing_sweeps().iter().map(|&(statement, _)| statement)
+    }
+
+    fn standing_sweeps(&self) -> &[(u64, Space)] {
+        self.sweeps.as_ref().map_or(&[], |sweeps| &sweeps.standing)
+    }
+
+    pub(super) fn has_sweeps(&self) -> bool {
+        !self.standing_sweeps().is_empty()
+    }
+
+    pub(super) fn sweeps_begun(&self) -> usize {
+        self.sweeps.as_ref().map_or(0, |sweeps| sweeps.begun)
+    }
+
+    /// Their reads become like any others.
+    pub(super) fn forget_sweeps(&mut self) {
+        if let Some(sweeps) = self.sweeps.as_mut().filter(|sweeps| !sweeps.standing.is_empty()) {
+            sweeps.standing.clear();
+            self.reads.get_mut().forget_roles();
+        }
+    }
+
+    pub(in crate::client) fn is_mendable(&self) -> bool {
+        self.has_sweeps() && !self.is_speculative() && !self.writes_cluster_keys()
+    }
+
+    /// The keys, of rows and of indexes, that its sweeps would find otherwise at the view's tip.
+    /// `None` if it cannot be moved there, or once `must_stop` says so.
+    pub fn changed_picks(
+        &mut self,
+        view: &View,
+        must_stop: &mut dyn FnMut() -> bool,
+    ) -> Result<Option<Vec<Vec<u8>>>> {
+        let since = self.position();
+        if !(view.horizon().max(view.schema_changed())..=view.tip().position).contains(&since) {
+            return Ok(None);
+        }
+        self.reads.get_mut().changed_picks((view, since), must_stop)
+    }
+
+    /// Moves to the snapshot of `new`. `old` and `new` have each run the sweeps on `rows` alone, which
+    /// has every row behind [`Transaction::changed_picks`]. After `false` it must never be proposed.
+    pub fn splice(
+        &mut self,
+        rows: &BTreeSet<Vec<u8>>,
+        [old, new]: [&Self; 2],
+        must_stop: &mut dyn FnMut() -> bool,
+    ) -> Result<bool> {
+        for (key, undone) in &old.writes.by_key {
+            let own = self.writes.replace(key.clone(), None);
+            if own.is_none_or(|own| (own.op, &own.value) != (undone.op, &undone.value)) {
+                return Ok(false);
+            }
+        }
+        // Such as the test that a unique value was free.
+        let old_reads = old.reads.lock();
+        let undone = old_reads
+            .later_keys()
+            .filter(|&(key, kind)| kind == ReadKind::Whole && old.writes.by_key.contains_key(key));
+        self.reads.get_mut().void(undone.map(|(key, _)| key));
+        drop(old_reads);
+
+        let span = (new.snapshot.view(), self.position());
+        let must_hold = |role| matches!(role, Role::Earlier | Role::Later);
+        if !self.is_independent_of(rows, [old, new])
+            || self.reads.get_mut().written_since(span, must_hold, must_stop)?
+        {
+            return Ok(false);
+        }
+        for (key, write) in &new.writes.by_key {
+            self.writes.replace(key.clone(), Some(write.clone()));
+        }
+        let reads = self.reads.get_mut();
+        reads.absorb(&new.reads.lock());
+        reads.begin_picking(
+            BTreeSet::from_iter(rows.iter().flat_map(|it| Space::of(it))).into_iter().collect(),
+        );
+        rows.iter().for_each(|row| reads.add_key(row, ReadKind::Whole));
+        reads.end_picking();
+        (self.snapshot, self.horizon) = (new.snapshot.clone(), self.horizon.max(new.horizon));
+        Ok(true)
+    }
+
+    /// Call once it has none of the writes that were made for `rows`.
+    fn is_independent_of(&self, rows: &BTreeSet<Vec<u8>>, parts: [&Self; 2]) -> bool {
+        let rest = &self.writes.by_key;
+        // Each key that either part writes, with whether both leave its row in place.
+        let mut touched = BTreeMap::new();
+        for (key, write) in parts.iter().flat_map(|part| &part.writes.by_key) {
+            *touched.entry(key.clone()).or_insert(true) &= write.op == Op::Update;
+        }
+        let swept: BTreeSet<_> = self.standing_sweeps().iter().map(|&(_, space)| space).collect();
+        let is_anothers_row = |key: &Vec<u8>| {
+            Space::of(key).is_some_and(|space| swept.contains(&space)) && !rows.contains(key)
+        };
+        !(touched.keys().chain(rows).any(|key| rest.contains_key(key))
+            || touched.keys().any(is_anothers_row)
+            || sees(&self.reads.lock(), &touched, |&stays| stays)
+            || parts.iter().any(|part| sees(&part.reads.lock(), rest, |it| it.op == Op::Update)))
+    }
+}
+
+/// Whether any of the later `reads` could tell if these keys were written or not.
+fn sees<W>(reads: &ReadSet, writes: &BTreeMap<Vec<u8>, W>, stays: impl Fn(&W) -> bool) -> bool {
+    let sees_key = |(key, kind): (&[u8], _)| {
+        writes.get(key).is_some_and(|write| kind != ReadKind::Live || !stays(write))
+    };
+    let sees_range =
+        |KeyRange { start, end }| start < end && writes.range(start..end).next().is_some();
+    reads.later_keys().any(sees_key) || reads.later_ranges().any(sees_range)
+}

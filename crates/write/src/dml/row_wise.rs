@@ -1,0 +1,115 @@
+//! Statements that work row by row.
+//!
+//! Such a statement has a *driver*: a table that it scans once, and for each of whose rows it does
+//! something that no other row of that table bears on. So it can be run on any portion of those rows.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use daybook_catalog::{Action, Catalog, Table};
+use daybook_format::Space;
+use daybook_query::Bound;
+use daybook_value::{Result, SqlError};
+
+use super::insert::Source;
+use super::{Dml, Verb};
+
+impl Dml {
+    fn driver(&self, bound: &Bound) -> Option<&Arc<Table>> {
+        let table = match &self.verb {
+            Verb::Update(_) | Verb::Delete(_) => &self.rules.table,
+            Verb::Insert(insert) => match &insert.source {
+                Source::Query(query) => query.driver()?,
+                Source::Values(_) => return None,
+            },
+        };
+        // An insert has its target in scope too, which no query of the past can reach.
+        let in_scope = usize::from(self.reads_past() && table.id == self.rules.table.id);
+        (bound.scans_of(table.id) == 1 + in_scope).then_some(table)
+    }
+
+    /// Its driver, if a second run on some of those rows would write just what the first did for them.
+    pub fn driver_for_mending(&self, bound: &Bound) -> Option<&Arc<Table>> {
+        let is_repeatable = match &self.verb {
+            Verb::Update(update) => !update.target.is_point() && update.assignments.draws_nothing(),
+            Verb::Delete(delete) => !delete.target.is_point(),
+            Verb::Insert(insert) => {
+                insert.on_conflict.is_none()
+                    && insert.layout.is_order_free()
+                    && !self.rules.table.key.is_empty()
+            }
+        };
+        let is_plain = self.returning.columns.is_empty()
+            && !bound.is_volatile
+            && bound.virtual_tables.is_empty();
+        self.driver(bound).filter(|_| is_repeatable && is_plain)
+    }
+
+    /// Its driver, unless one part could change what a later one does.
+    pub fn driver_for_parts(&self, bound: &Bound, catalog: &Catalog) -> Result<&Arc<Table>> {
+        const STAGE: &str = "Save what it reads there in another table first, and join to that.";
+        let refuse = |what: &str, hint: &str| {
+            Err(SqlError::unsupported(format_args!("{what}, in parts,")).with_hint(hint))
+        };
+        let target = &self.rules.table;
+        let may_cascade = match &self.verb {
+            Verb::Update(it) if it.assignments.places.iter().any(|it| target.key.contains(it)) => {
+                let hint = "A row could move ahead and be changed again. Copy the rows to a new \
+                            table in parts, with INSERT ... SELECT.";
+                return refuse("an UPDATE of the primary key", hint);
+            }
+            Verb::Insert(it) if it.on_conflict.as_ref().is_some_and(|on| on.updates()) => {
+                let hint = "Two parts could update one row. Run UPDATE ... FROM in parts, and then \
+                            the INSERT with ON CONFLICT DO NOTHING.";
+                return refuse("ON CONFLICT DO UPDATE", hint);
+            }
+            Verb::Update(update) => self.rules.is_referred_to(&update.assignments.places),
+            Verb::Delete(_) => true,
+            Verb::Insert(_) => false,
+        };
+        if !self.returning.columns.is_empty() {
+            return refuse("RETURNING", "Leave it out, and read the changes with diff().");
+        }
+        if !bound.virtual_tables.is_empty() {
+            return refuse("reading a system table", STAGE);
+        }
+        // The past does not change, so an insert may read its own target there.
+        let reads_target = bound.scans_of(target.id) > 1 && !self.reads_past();
+        let reached = if may_cascade { reached_from(catalog, target.id) } else { BTreeSet::new() };
+        let mut read = bound.relations.iter().map(|used| used.id).chain([target.id]);
+        if reads_target || read.any(|table| reached.contains(&table)) {
+            let hint = format!("Later parts would see what earlier ones did. {STAGE}");
+            return refuse("reading a table that the statement or its cascades change", &hint);
+        }
+        self.driver(bound).map_or_else(
+            || {
+                let hint = "Its FROM must start with a table that it reads only there. It can have \
+                            no aggregate, DISTINCT, window, ORDER BY, LIMIT, set operation or FULL \
+                            JOIN over that table. Or send several INSERTs, each for a range of values.";
+                refuse("an INSERT that does not go through one table row by row", hint)
+            },
+            Ok,
+        )
+    }
+
+    fn reads_past(&self) -> bool {
+        matches!(&self.verb, Verb::Insert(insert) if insert.is_from_past)
+    }
+}
+
+/// The tables that foreign keys' actions can write, once rows of `table` change or go.
+fn reached_from(catalog: &Catalog, table: Space) -> BTreeSet<Space> {
+    let acts = |action| matches!(action, Action::Cascade | Action::SetNull);
+    let (mut reached, mut parents) = (BTreeSet::new(), vec![table]);
+    while let Some(parent) = parents.pop() {
+        for child in catalog.tables() {
+            let mut keys = child.foreign_keys.iter().filter(|key| key.parent == parent);
+            if keys.any(|key| acts(key.on_delete) || acts(key.on_update))
+                && reached.insert(child.id)
+            {
+                parents.push(child.id);
+            }
+        }
+    }
+    reached
+}
