@@ -221,7 +221,7 @@ impl Attempt {
                         };
                         let shows_rows = plan.columns().len() > plan.stamps().len();
                         // One that is refused for its privileges meets no row.
-                        if witness::is_read(plan) && plan.check(job.caller.role).is_ok() {
+                        if witness::is_read(plan) && plan.check(job.role()).is_ok() {
                             let today = self.sight().today;
                             if pace == Pace::Brief && job.caller.must_wait_to_read(today) {
                                 return Ok(None);
@@ -273,7 +273,7 @@ impl Attempt {
                 let tables = lock.check(
                     &self.catalog,
                     self.sight().today,
-                    (job.caller.role, &job.settings.search_path),
+                    (job.role(), &job.settings.search_path),
                 )?;
                 let locks = tables.into_iter().filter_map(|id| lock.lock(id, &self.committed));
                 locks.for_each(|lock| self.txn.lock(lock));
@@ -291,7 +291,7 @@ impl Attempt {
 
     fn plan(&self, order: &Order, source: &Source, pace: Pace) -> Result<Option<Arc<Planned>>> {
         match order.past.as_deref() {
-            None => order.job.plan(source, &self.catalog, pace),
+            None => order.job.plan_by_rules(source, (&self.catalog, self.sight().today), pace),
             Some(_) if pace == Pace::Brief => Ok(None),
             Some(Err(error)) => Err(error.clone()),
             Some(Ok(past)) => order.job.plan_from_past(source, &self.catalog, &past.catalog),
@@ -330,7 +330,8 @@ impl Attempt {
         let Action::Planned(source) = job.call.action() else {
             unreachable!("only queries stream")
         };
-        let planned = job.plan(source, &self.catalog, Pace::Patient)?;
+        let planned =
+            job.plan_by_rules(source, (&self.catalog, self.sight().today), Pace::Patient)?;
         Ok((source, planned.expect("a patient job always plans")))
     }
 

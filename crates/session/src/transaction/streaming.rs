@@ -41,7 +41,9 @@ impl Work {
         job: &Job,
     ) -> Result<(Effect, Option<Box<RowStream>>)> {
         let Action::Planned(source) = job.call.action() else { unreachable!("a query has a plan") };
-        let planned = job.plan_anywhere(source, &self.run.get().catalog).await?;
+        let run = self.run.get();
+        let catalogs = (&run.catalog, run.today.as_ref().unwrap_or(&run.catalog));
+        let planned = job.plan_anywhere_by_rules(source, catalogs).await?;
         let Plan::Read(plan) = &planned.plan else { unreachable!("only queries stream") };
         let (is_drivers, shows_records) =
             (is_drivers_query(source, plan), plan.needs.shows_records);

@@ -17,6 +17,7 @@ mod limits;
 mod lock_promises;
 mod locks;
 mod long_work;
+mod mending;
 mod old_reads;
 mod past;
 mod pins;

@@ -1,0 +1,186 @@
+//! A write that is mended gives and stores exactly what it would have alone, at its position.
+
+use std::time::Duration;
+
+use daybook_catalog::spaces;
+use daybook_format::probe::take_reached;
+use daybook_format::{KeyRange, Position};
+use daybook_runtime::{Random, Simulated, sleep, spawn};
+use daybook_session::{Options, Session};
+use daybook_store::Reader;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tokio::sync::mpsc;
+
+use crate::{Cluster, say};
+
+const SCHEMA: &str = "CREATE TABLE shop (id INT PRIMARY KEY, rate INT);
+    CREATE TABLE rx (id INT PRIMARY KEY, shop INT REFERENCES shop, code INT UNIQUE, kind INT,
+        n INT CHECK (n >= 0), renews INT REFERENCES rx ON DELETE SET NULL);
+    CREATE INDEX ON rx (kind); CREATE INDEX ON rx (renews);
+    CREATE TABLE fill (id INT PRIMARY KEY, rx INT REFERENCES rx ON DELETE CASCADE,
+        other INT REFERENCES rx ON DELETE CASCADE);
+    CREATE INDEX ON fill (rx);
+    CREATE TABLE old (id INT PRIMARY KEY, n INT); CREATE TABLE done (id INT PRIMARY KEY);
+    INSERT INTO shop SELECT g, g FROM generate_series(0, 9) g;
+    INSERT INTO rx SELECT g, g % 10, g, g % 10, g % 7 FROM generate_series(0, 59) g;
+    INSERT INTO rx SELECT g, NULL, NULL, NULL, NULL FROM generate_series(1000, 1500) g;
+    INSERT INTO fill SELECT g, g * 3, g * 3 + 10 FROM generate_series(0, 9) g";
+
+/// `#` stands for a digit, and `?` for an id.
+const BULK: [&str; 22] = [
+    "UPDATE rx SET n = (n * 3 + 1) % 1000",
+    "UPDATE rx SET n = n + 1, kind = (kind + #) % 10 WHERE id < 100",
+    "UPDATE rx SET n = n + 2 WHERE kind = # AND n % 2 = 0",
+    "UPDATE rx SET kind = n % 10 WHERE n % 3 = 1",
+    "UPDATE rx SET n = n - 1 WHERE id BETWEEN ? AND 70 AND n <> 1",
+    "UPDATE rx SET code = code + 1",
+    "UPDATE rx SET code = 100 + id + n WHERE kind = #",
+    "UPDATE rx SET shop = n % 10 WHERE id IN (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+    "UPDATE rx SET n = n + rate FROM shop WHERE shop.id = rx.shop AND rate > #",
+    "UPDATE rx SET n = (SELECT rate FROM shop WHERE id = rx.kind) WHERE id < ?",
+    "UPDATE rx SET n = (SELECT max(n) FROM rx) - n WHERE id < ?",
+    "UPDATE shop SET rate = (rate + #) % 10",
+    "DELETE FROM rx WHERE kind = # AND n % 4 = 0",
+    "INSERT INTO old SELECT id + 100 * ? + 10000 * ?, n FROM rx WHERE n % 2 = 1",
+    "INSERT INTO old SELECT kind + 100 * ? + 10000 * ?, sum(n) FROM rx WHERE id < 99 GROUP BY kind",
+    "UPDATE old SET n = n + 1",
+    "UPDATE old SET id = id + 1 WHERE n % 5 = 0",
+    "DELETE FROM old WHERE n % 2 = 0",
+    "SELECT count(*) FROM rx WHERE n = #",
+    "UPDATE rx SET n = n + 5 WHERE id = ?",
+    "INSERT INTO fill VALUES (100 + ? * 100 + ?, ?, ?)",
+    "SAVEPOINT s; UPDATE rx SET n = 0 WHERE kind = #; ROLLBACK TO s",
+];
+const SMALL: [&str; 12] = [
+    "UPDATE rx SET n = n + 1 WHERE id = ?",
+    "UPDATE rx SET n = n + 1 WHERE id = ?",
+    "UPDATE rx SET n = # WHERE id = ?",
+    "UPDATE rx SET kind = # WHERE id = ?",
+    "UPDATE rx SET code = 100 + ? WHERE id = ?",
+    "UPDATE rx SET shop = #, renews = ? WHERE id = ?",
+    "DELETE FROM rx WHERE id = ?",
+    "INSERT INTO rx VALUES (?, #, NULL, #, #)",
+    "INSERT INTO rx VALUES (?, #, NULL, #, #)",
+    "INSERT INTO rx VALUES (?, #, 200 + ?, #, #)",
+    "UPDATE shop SET rate = # WHERE id = #",
+    "INSERT INTO fill VALUES (100 + ? * 100 + ?, ?, ?)",
+];
+
+fn draw(forms: &[&str]) -> String {
+    let fill = |c| match c {
+        '#' => Random.random_range(0..10).to_string(),
+        '?' => Random.random_range(0..70).to_string(),
+        c => c.to_string(),
+    };
+    forms.choose(&mut Random).unwrap().chars().map(fill).collect()
+}
+
+type Told = (Position, String, Vec<String>);
+
+async fn client(mut session: Session, number: usize, told: mpsc::UnboundedSender<Told>) {
+    let (forms, most, count) = if number < 2 { (&BULK[..], 3, 20) } else { (&SMALL[..], 1, 60) };
+    for turn in 0..count {
+        let statements: Vec<_> = (0..Random.random_range(1..=most)).map(|_| draw(forms)).collect();
+        // The last insert gives it an entry, even if it changes no other row.
+        let (work, id) = (statements.join("; "), number * 1000 + turn);
+        let sql = format!("BEGIN; {work}; INSERT INTO done VALUES ({id}); COMMIT");
+        let answer = say(&mut session, &sql).await;
+        match answer[0].strip_prefix("error ") {
+            Some(code) => {
+                assert!(code.starts_with("23"), "{code} from {sql}");
+                say(&mut session, "ROLLBACK").await;
+            }
+            None => told.send((session.position().unwrap(), sql, answer)).unwrap(),
+        }
+        sleep(Duration::from_micros(Random.random_range(0..300))).await;
+    }
+}
+
+/// Every row and every entry of an index, at a position that `session` has made sure of.
+async fn stored(cluster: &Cluster, session: &mut Session, at: Position) -> Vec<[Vec<u8>; 2]> {
+    say(session, "SELECT 1").await;
+    let range = KeyRange { start: spaces::FIRST_USER.prefix().to_vec(), ..KeyRange::all() };
+    let mut rows = cluster.running.projection(0).view().at(at).unwrap().scan(&range).unwrap();
+    let mut all = Vec::new();
+    while let Some(row) = rows.next().unwrap() {
+        all.push([row.key.to_vec(), row.value.to_vec()]);
+    }
+    all
+}
+
+async fn race_and_replay(seed: u64) {
+    let raced = Cluster::with_delay(Options::default(), Duration::from_micros(200));
+    let serial = Cluster::start();
+    let (mut admin, mut alone) =
+        (raced.session(0, "admin").await, serial.session(0, "admin").await);
+    admin.query(SCHEMA).await.unwrap();
+    alone.query(SCHEMA).await.unwrap();
+    let (told, mut answers) = mpsc::unbounded_channel();
+    for number in 0..5 {
+        spawn(client(raced.session(number, "admin").await, number, told.clone()));
+    }
+    drop(told);
+    let mut commits = Vec::new();
+    while answers.recv_many(&mut commits, usize::MAX).await > 0 {}
+    commits.sort();
+    for (position, sql, answer) in commits {
+        assert_eq!(answer, say(&mut alone, &sql).await, "seed {seed}: {sql}");
+        let replayed_at = alone.position().unwrap();
+        let expected = stored(&serial, &mut alone, replayed_at).await;
+        assert!(stored(&raced, &mut admin, position).await == expected, "seed {seed}: {sql}");
+    }
+}
+
+#[test]
+fn racing_writes_store_what_they_would_one_after_another() {
+    let seeds = std::env::var("SEEDS").map_or(10, |seeds| seeds.parse().unwrap());
+    (0..seeds).for_each(|seed| Simulated::run(seed, race_and_replay(seed)));
+    let mended = take_reached().get("run-mended").copied().unwrap_or_default();
+    println!("{mended} runs were mended");
+    assert!(mended > 4 * seeds);
+}
+
+/// What `COMMIT` gives after `first`, if `meanwhile` has come between, and whether it was mended.
+async fn commit_after(first: &str, meanwhile: &str) -> (String, bool) {
+    let cluster = Cluster::start();
+    let (mut bulk, mut other) =
+        (cluster.session(0, "admin").await, cluster.session(1, "admin").await);
+    bulk.query(SCHEMA).await.unwrap();
+    bulk.query(&format!("BEGIN; {first}")).await.unwrap();
+    other.query(meanwhile).await.unwrap();
+    take_reached();
+    (say(&mut bulk, "COMMIT").await.remove(0), take_reached().contains_key("run-mended"))
+}
+
+#[tokio::test]
+async fn a_run_is_mended_only_if_nothing_else_in_it_depends_on_the_changed_rows() {
+    let (all, raise) = ("UPDATE rx SET n = n * 2", "UPDATE rx SET n = 50 WHERE id = 1");
+    let even = "UPDATE rx SET code = code + 1 WHERE id IN (58, 59) AND n < 50";
+    for (first, meanwhile, expected) in [
+        (all, raise, ("COMMIT", true)),
+        (&format!("{all}; UPDATE rx SET kind = n, code = -id"), raise, ("COMMIT", true)),
+        (&format!("SET LOCAL daybook.request_id = 'a'; {all}"), raise, ("COMMIT", true)),
+        (&format!("{all}; INSERT INTO fill VALUES (50, 1)"), raise, ("COMMIT", true)),
+        (
+            "INSERT INTO old SELECT id, n FROM rx WHERE id < 3; DELETE FROM rx WHERE id IN (1, 2)",
+            raise,
+            ("COMMIT", true),
+        ),
+        // Its client has seen a count that is no longer true.
+        (all, "DELETE FROM rx WHERE id = 1", ("error 40001", false)),
+        // Neither stored row passes the filter, but the mended one would.
+        (&format!("{all}; SELECT count(*) FROM rx WHERE n = 100"), raise, ("error 40001", false)),
+        // A row keeps the unique value that another has taken.
+        (even, "UPDATE rx SET n = 50 WHERE id = 59", ("error 40001", false)),
+        // The count is the same, but a later statement's parent has gone.
+        (
+            &format!("{all}; INSERT INTO fill VALUES (50, 1)"),
+            "DELETE FROM rx WHERE id = 1; INSERT INTO rx VALUES (70)",
+            ("error 40001", false),
+        ),
+    ] {
+        let (answer, was_mended) = commit_after(first, meanwhile).await;
+        assert_eq!((&*answer, was_mended), expected, "{first} beside {meanwhile}");
+    }
+}
