@@ -6,8 +6,6 @@
 
 **Cause.** A holder of locks never waits for a brief claim, since a wait that ends early would end its locks. So each new run is unprotected, and conflicts again.
 
-**Fix.** **It is open.** No fix was built. Two changes to these claims each starved another write, and this one would put locks at risk.
+**Fix.** It is [mended](../mending.md), and its claim waits. It waits only for locks on rows that it writes or reads by key, so its own locks are at little more risk than its commit put them.
 
-**Cost.** None.
-
-**Tests.** `transactions/bulk_write_with_own_lock_starves`, which is expected to fail.
+**Tests.** `transactions/bulk_write_with_own_lock_starves`.

@@ -315,3 +315,22 @@ fn a_joined_span_ends_no_row_lock_unless_its_claim_names_the_row() {
         assert_eq!(heard(cluster), expected, "{held} {wanted:?}");
     }
 }
+
+#[test]
+fn a_scan_passes_a_lock_and_does_not_end_it_while_it_waits_for_another() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let leave = |place| Note::Leave { place };
+    assert_eq!(say(cluster, script, [lock(1, 0, "t/1"), join(2, Access::Read, &["t/"])]), "1 2");
+    // It keeps its turn behind a lock that has yet to be granted.
+    assert_eq!(
+        say(cluster, script, [leave(2), lock(3, 0, "t/1"), join(4, Access::Read, &["t/"])]),
+        ""
+    );
+    assert_eq!(say(cluster, script, [leave(1)]), "3 4");
+    let behind_writer =
+        [leave(4), join(5, Access::Write, &["t/2"]), join(6, Access::Read, &["t/"])];
+    assert_eq!(say(cluster, script, behind_writer), "5");
+    cluster.heard.clear();
+    cluster.run(700);
+    assert_eq!(heard(cluster), "5:ended 6");
+}
