@@ -319,7 +319,6 @@ fn a_joined_span_ends_no_row_lock_unless_its_claim_names_the_row() {
 #[test]
 fn a_scan_passes_a_lock_and_does_not_end_it_while_it_waits_for_another() {
     let (cluster, script) = &mut start(Sizes::default());
-    let leave = |place| Note::Leave { place };
     assert_eq!(say(cluster, script, [lock(1, 0, "t/1"), join(2, Access::Read, &["t/"])]), "1 2");
     // It keeps its turn behind a lock that has yet to be granted.
     assert_eq!(
