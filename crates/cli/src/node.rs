@@ -72,7 +72,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let home = args.config.home()?;
     // The node itself reports a configuration that cannot be read.
     if let (Peer::Projection(_), Ok(Config { settings, .. })) = (args.name, home.config()) {
-        let mib = settings.store_memory_mib + settings.query_memory_mib / 4 * 3;
+        let plan = daybook_node::MemoryPlan::of_process(&settings);
+        let mib = plan.store_mib + plan.query_mib / 4 * 3;
         allocator::keep_freed_memory_within(mib << 20)?;
     }
     Ok(daybook_node::run(&Options {

@@ -1,7 +1,7 @@
 //! One statement's total, and that of the whole process.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicIsize, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize};
 
 /// An account that holds no more than this is never refused for what the others hold.
 const ASSURED_BYTES: usize = 2 << 20;
@@ -36,12 +36,13 @@ pub struct Account {
     /// Below zero if the work has freed what it did not allocate.
     bytes: AtomicIsize,
     turnover_bytes: AtomicUsize,
+    is_crowded_out: AtomicBool,
 }
 
 impl Account {
     #[inline]
     pub fn new(allowance: Allowance) -> Self {
-        Self { allowance, bytes: AtomicIsize::new(0), turnover_bytes: AtomicUsize::new(0) }
+        Self { allowance, bytes: 0.into(), turnover_bytes: 0.into(), is_crowded_out: false.into() }
     }
 
     /// Runs `work` with this thread's allocations going to this account.
@@ -57,6 +58,15 @@ impl Account {
 
     pub fn is_past_turnover(&self) -> bool {
         self.turnover_bytes.load(Relaxed) > self.allowance.turnover_bytes
+    }
+
+    /// Whether it was last refused for what other accounts hold.
+    pub fn is_crowded_out(&self) -> bool {
+        self.is_crowded_out.load(Relaxed)
+    }
+
+    pub(crate) fn note_refusal(&self, why: Exceeded) {
+        self.is_crowded_out.store(matches!(why, Exceeded::Process(_)), Relaxed);
     }
 
     /// Whether `more_bytes` would take it, or the process, past two thirds of what is allowed.

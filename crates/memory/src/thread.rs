@@ -157,7 +157,9 @@ pub fn check() -> Result<(), Exceeded> {
     fn check_again() -> Result<(), Exceeded> {
         TALLY.with(|tally| {
             tally.report();
-            tally.verdict.get().map_or(Ok(()), Err)
+            let Some(why) = tally.verdict.get() else { return Ok(()) };
+            tally.account().inspect(|account| account.note_refusal(why));
+            Err(why)
         })
     }
 

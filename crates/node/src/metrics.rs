@@ -222,6 +222,9 @@ fn store(page: &mut Page, handle: &ProjectionHandle) {
 fn clients(page: &mut Page, stats: daybook_session::Stats) {
     page.add("sql_connections", stats.connections, "Open sessions.");
     page.add("sql_long_statements", stats.long_statements, "Statements running on threads of their own.");
+    page.add("sql_reports_running", stats.reports.seated, "Reports that have a seat.");
+    page.add("sql_reports_waiting", stats.reports.waiting, "Reports that wait for a seat, memory or disk.");
+    page.add("sql_report_restarts_total", stats.reports.restarts, "Times that a report gave way, to run again later.");
     page.add("sql_logins_total", stats.logins, "Successful logins.");
     page.add("sql_failed_logins_total", stats.failed_logins, "Refused logins.");
     page.add("sql_reads_total", stats.reads, "Reads answered.");

@@ -93,16 +93,21 @@ impl<'a> Env<'a> {
 
     /// Fails if the statement was cancelled or has had its time or its memory.
     pub fn check(&self) -> Result<()> {
-        daybook_memory::check()?;
-        self.check_time()
+        self.check_after(1)
     }
 
-    pub(crate) fn check_time(&self) -> Result<()> {
+    pub(crate) fn check_after(&self, rows: u32) -> Result<()> {
+        daybook_memory::check()?;
+        self.check_time(rows)
+    }
+
+    /// A report may wait here for others.
+    pub(crate) fn check_time(&self, rows: u32) -> Result<()> {
         if self.mode == Mode::Brief && self.checks.fetch_add(1, Relaxed) >= BRIEF_CHECKS {
             let message = "canceling statement due to its size";
             return Err(SqlError::new(SqlState::QUERY_CANCELED, message));
         }
-        interrupt::check()
+        interrupt::advance(rows.into())
     }
 
     /// Ends a brief execution, whose thread must not wait.
@@ -110,7 +115,7 @@ impl<'a> Env<'a> {
         if self.mode == Mode::Brief {
             self.checks.fetch_add(BRIEF_CHECKS, Relaxed);
         }
-        self.check_time()
+        self.check_time(0)
     }
 
     /// Whether a brief execution ended because it was not brief.

@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use daybook_disk::{Disk, File};
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_queue::{Resource, Stop, Ticket};
+use daybook_value::{Result, SqlError, SqlState, interrupt};
 use parking_lot::{Mutex, RwLock};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
@@ -88,12 +89,20 @@ impl Scratch {
         self.disk.free_bytes().is_none_or(|free| free >= self.limits.reserve_bytes + bytes)
     }
 
-    /// Whether a new file could grow to this size, as things stand.
+    /// What the files could take together, as things stand.
+    pub fn room_bytes(&self) -> u64 {
+        let beyond_reserve = |free: u64| {
+            free.saturating_add(self.used_bytes()).saturating_sub(self.limits.reserve_bytes)
+        };
+        self.disk.free_bytes().map_or(u64::MAX, beyond_reserve).min(self.limits.bytes)
+    }
+
+    /// Whether a new file could grow to this size, now or once other reports have ended.
     pub(crate) fn could_take(&self, bytes: u64) -> bool {
         let open = self.files.lock().iter().filter(|space| space.strong_count() > 0).count();
+        let to_come = interrupt::ticket().map_or(0, |ticket| ticket.disk_bytes_to_come());
         open < self.limits.files
-            && self.used_bytes() + bytes <= self.limits.bytes
-            && self.has_room_for(bytes)
+            && self.used_bytes().saturating_sub(to_come) + bytes <= self.room_bytes()
     }
 
     pub(crate) fn create(&self) -> Result<SpillFile<'_>> {
@@ -115,7 +124,13 @@ impl Scratch {
         files.push(Arc::downgrade(&space));
         let key = UnboundKey::new(&AES_256_GCM, &daybook_runtime::random::<[u8; 32]>());
         let key = LessSafeKey::new(key.expect("the key has the cipher's length"));
-        Ok(SpillFile { scratch: self, space, key: Box::new(key) })
+        Ok(SpillFile {
+            scratch: self,
+            space,
+            key: Box::new(key),
+            ticket: interrupt::ticket(),
+            bytes: 0.into(),
+        })
     }
 
     fn claim(&self, bytes: u64) -> Result<()> {
@@ -124,10 +139,9 @@ impl Scratch {
         }
         let most = self.limits.bytes;
         let add = |used: u64| Some(used + bytes).filter(|&sum| sum <= most);
-        self.used_bytes.fetch_update(Relaxed, Relaxed, add).map_err(|_| {
-            SqlError::limit(format!("running statements need more than {most} bytes of disk"))
-                .with_hint("Use fewer rows or columns, try later, or raise query_disk_mib.")
-        })?;
+        self.used_bytes
+            .fetch_update(Relaxed, Relaxed, add)
+            .map_err(|_| Stop::Refused(Resource::Disk, most))?;
         self.written_bytes.fetch_add(bytes, Relaxed);
         Ok(())
     }
@@ -158,6 +172,9 @@ pub(crate) struct SpillFile<'a> {
     scratch: &'a Scratch,
     space: Arc<Space>,
     key: Box<LessSafeKey>,
+    ticket: Option<Arc<Ticket>>,
+    /// What that has been told of.
+    bytes: AtomicU64,
 }
 
 /// Where a block is.
@@ -179,11 +196,26 @@ impl Block {
 }
 
 impl SpillFile<'_> {
+    fn with_file<T>(&self, work: impl FnOnce(&dyn File) -> Result<T>) -> Result<T> {
+        self.space.with_file(work).inspect_err(|error| {
+            if let Some(ticket) = &self.ticket
+                && [SqlState::DISK_FULL, SqlState::PROGRAM_LIMIT_EXCEEDED].contains(&error.code)
+            {
+                ticket.was_crowded_out(Resource::Disk);
+            }
+        })
+    }
+
     /// Takes the contents of `buffer`, and leaves it empty.
     pub fn append(&self, buffer: &mut Vec<u8>) -> Result<Block> {
         let bytes = buffer.len() + AES_256_GCM.tag_len();
         buffer.reserve_exact(AES_256_GCM.tag_len());
-        self.space.with_file(|file| {
+        if let Some(ticket) = &self.ticket {
+            self.bytes.fetch_add(bytes as u64, Relaxed);
+            ticket.add_disk_bytes(bytes as u64);
+            interrupt::advance(1)?;
+        }
+        self.with_file(|file| {
             self.scratch.claim(bytes as u64)?;
             let offset = self.space.end.fetch_add(bytes as u64, Relaxed);
             self.key
@@ -199,7 +231,7 @@ impl SpillFile<'_> {
     pub fn read(&self, block: Block, buffer: &mut Vec<u8>) -> Result<()> {
         buffer.reserve_exact(block.bytes.saturating_sub(buffer.len()));
         buffer.resize(block.bytes, 0);
-        self.space.with_file(|file| file.read_at(block.offset, buffer).map_err(failed))?;
+        self.with_file(|file| file.read_at(block.offset, buffer).map_err(failed))?;
         let opened = self.key.open_in_place(nonce(block.offset), Aad::empty(), buffer);
         let length = opened.map_err(|_| damaged())?.len();
         buffer.truncate(length);
@@ -210,6 +242,7 @@ impl SpillFile<'_> {
 impl Drop for SpillFile<'_> {
     fn drop(&mut self) {
         self.space.free();
+        self.ticket.iter().for_each(|ticket| ticket.free_disk_bytes(self.bytes.load(Relaxed)));
     }
 }
 

@@ -2,8 +2,10 @@
 
 use std::borrow::Cow;
 
+use daybook_memory::{Account, with_account};
+use daybook_queue::Resource;
 use daybook_runtime::Instant;
-use daybook_value::{Result, Text, Type, Value};
+use daybook_value::{Result, Text, Type, Value, interrupt};
 
 use crate::env::Mode;
 use crate::exec::{self, Halt, Row};
@@ -109,8 +111,10 @@ impl Plan {
             return Ok(count);
         }
         let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Parallel });
-        let planned = Planner::new(env).branch(self.query.clone())?;
-        self.run(&planned.step, &planned.outputs, env, sink)
+        in_queue(|| {
+            let planned = Planner::new(env).branch(self.query.clone())?;
+            self.run(&planned.step, &planned.outputs, env, sink)
+        })
     }
 
     /// The same, for a caller that wants bytes. `sink` gets them in order, cut anywhere between rows.
@@ -121,15 +125,17 @@ impl Plan {
         sink: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<()> {
         let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Parallel });
-        let planned = Planner::new(env).branch(self.query.clone())?;
-        let row = &mut Row::new(self.names.len());
-        Halt::finish(exec::open(&planned.step, row, env)?.packed(
-            &planned.outputs,
-            row,
-            env,
-            pack,
-            sink,
-        ))
+        in_queue(|| {
+            let planned = Planner::new(env).branch(self.query.clone())?;
+            let row = &mut Row::new(self.names.len());
+            Halt::finish(exec::open(&planned.step, row, env)?.packed(
+                &planned.outputs,
+                row,
+                env,
+                pack,
+                sink,
+            ))
+        })
     }
 
     /// The steps that this execution would take, one to a line. With `analyze` it takes them.
@@ -140,7 +146,8 @@ impl Plan {
         let mut totals = Vec::new();
         if analyze {
             let planning = started.elapsed();
-            let count = self.run(&planned.step, &planned.outputs, env, &mut |_| Ok(()))?;
+            let count =
+                in_queue(|| self.run(&planned.step, &planned.outputs, env, &mut |_| Ok(())))?;
             let times = [("Planning", planning), ("Execution", started.elapsed() - planning)];
             totals.push(format!("Rows: {count}"));
             totals
@@ -167,6 +174,16 @@ impl Plan {
         };
         Halt::finish(flow).map(|()| count)
     }
+}
+
+/// Runs work that waits for other reports, if it turns out to be long and its thread has a ticket.
+fn in_queue<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let Some(ticket) = interrupt::ticket() else { return work() };
+    ticket.queued(work).inspect_err(|_| {
+        if with_account(|account| account.is_some_and(Account::is_crowded_out)) {
+            ticket.was_crowded_out(Resource::Memory);
+        }
+    })
 }
 
 fn fallible_constants(node: &Node) -> Vec<Expr> {

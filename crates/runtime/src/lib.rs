@@ -7,6 +7,7 @@
 //! Wait only through this crate: on a future, which may use `tokio::sync`. A simulated thread that
 //! holds an ordinary lock while it waits would stop the next one that wants it for ever.
 
+mod priority;
 mod random;
 mod simulated;
 mod system;
@@ -18,11 +19,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use priority::{give_way, lower_priority};
 pub use random::{Random, random};
 pub use simulated::{Driven, Simulated};
 pub use task::{
     Job, JobFailed, block_at_most, block_for, block_on, first, is_parallel, spawn, spawn_blocking,
-    spawn_thread, yield_now,
+    spawn_thread, spawn_yielding, yield_now,
 };
 pub use time::{Elapsed, Instant, since_1970, sleep, sleep_until, timeout, timeout_at};
 
@@ -43,6 +45,11 @@ pub trait Runtime: Send + Sync {
 
     /// Runs work that may block. Work with a name lasts long, and gets a thread of that name.
     fn spawn_thread(&self, name: Option<&str>, work: Work);
+
+    /// The same for work that may [`give_way`].
+    fn spawn_yielding(&self, work: Work) {
+        self.spawn_thread(None, work);
+    }
 
     /// Blocks this thread until the future ends, or that time has come.
     fn block(&self, future: Pin<&mut dyn Future<Output = ()>>, until: Option<Instant>);

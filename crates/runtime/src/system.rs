@@ -56,6 +56,10 @@ impl Runtime for System {
         }
     }
 
+    fn spawn_yielding(&self, work: Work) {
+        crate::priority::start(work);
+    }
+
     fn block(&self, future: Pin<&mut dyn Future<Output = ()>>, until: Option<Instant>) {
         // Tokio would wake a task that has used up its turn only once this thread is back.
         let mut future = pin!(unconstrained(future));

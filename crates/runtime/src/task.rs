@@ -9,7 +9,7 @@ use std::time::Duration;
 use pin_project_lite::pin_project;
 use tokio::sync::oneshot;
 
-use crate::{Instant, Work, with};
+use crate::{Instant, Runtime, Work, with};
 
 pub fn spawn(task: impl Future<Output = ()> + Send + 'static) {
     with(|runtime| runtime.spawn(Box::pin(task)));
@@ -17,7 +17,12 @@ pub fn spawn(task: impl Future<Output = ()> + Send + 'static) {
 
 /// Runs work that may block, where it delays no task.
 pub fn spawn_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Job<T> {
-    Job::start(None, work)
+    Job::start(work, |runtime, work| runtime.spawn_thread(None, work))
+}
+
+/// The same for work that may [`crate::give_way`].
+pub fn spawn_yielding<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Job<T> {
+    Job::start(work, |runtime, work| runtime.spawn_yielding(work))
 }
 
 /// The same for work that lasts long, on a thread of that name.
@@ -25,7 +30,7 @@ pub fn spawn_thread<T: Send + 'static>(
     name: &str,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Job<T> {
-    Job::start(Some(name), work)
+    Job::start(work, |runtime, work| runtime.spawn_thread(Some(name), work))
 }
 
 /// The result of work on another thread, which goes on if this is dropped.
@@ -40,7 +45,10 @@ pub enum JobFailed {
 }
 
 impl<T: Send + 'static> Job<T> {
-    fn start(name: Option<&str>, work: impl FnOnce() -> T + Send + 'static) -> Self {
+    fn start(
+        work: impl FnOnce() -> T + Send + 'static,
+        spawn: impl FnOnce(&dyn Runtime, Work),
+    ) -> Self {
         let (sender, receiver) = oneshot::channel();
         let work: Work = Box::new(move || {
             _ = sender.send(catch_unwind(AssertUnwindSafe(work)).map_err(|panic| {
@@ -48,7 +56,7 @@ impl<T: Send + 'static> Job<T> {
                 JobFailed::Panicked(text.or(panic.downcast_ref().copied()).unwrap_or("").into())
             }));
         });
-        with(|runtime| runtime.spawn_thread(name, work));
+        with(|runtime| spawn(runtime, work));
         Self(receiver)
     }
 }

@@ -1,7 +1,8 @@
 //! What a session is doing, for other sessions to see.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use daybook_queue::Ticket;
 use daybook_read_log::wall_clock;
 use daybook_value::Timestamp;
 
@@ -19,6 +20,8 @@ pub(crate) struct Activity {
     /// The latest query or write, and when it began.
     pub statement: Option<(Statement, Timestamp)>,
     pub settings: Option<Arc<Settings>>,
+    /// That of the long query whose rows it last asked for, during this request.
+    pub ticket: Weak<Ticket>,
 }
 
 impl Activity {
@@ -31,6 +34,7 @@ impl Activity {
             transaction_began: None,
             statement: None,
             settings: None,
+            ticket: Weak::new(),
         }
     }
 
@@ -46,6 +50,7 @@ impl Activity {
     pub fn rest(&mut self, status: TransactionStatus, settings: &Arc<Settings>) {
         (self.idle_in, self.changed) = (Some(status), wall_clock().into());
         self.transaction_began.take_if(|_| status == TransactionStatus::Idle);
+        self.ticket = Weak::new();
         // A long one is no part of any budget.
         self.statement.take_if(|(statement, _)| statement.memory_bytes() > MAX_KEPT_BYTES);
         if !self.settings.as_ref().is_some_and(|known| Arc::ptr_eq(known, settings)) {

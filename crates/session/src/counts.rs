@@ -12,6 +12,7 @@ pub struct Stats {
     pub connections: u64,
     /// Statements now running on threads of their own.
     pub long_statements: u64,
+    pub reports: daybook_queue::Stats,
     pub logins: u64,
     pub failed_logins: u64,
     pub reads: u64,
@@ -41,12 +42,14 @@ impl Counts {
         &self,
         connections: usize,
         long_statements: usize,
+        reports: daybook_queue::Stats,
         read_log: &ReadLog,
         scratch: Option<&Scratch>,
     ) -> Stats {
         Stats {
             connections: connections as u64,
             long_statements: long_statements as u64,
+            reports,
             logins: self.logins.load(Relaxed),
             failed_logins: self.failed_logins.load(Relaxed),
             reads: self.reads.load(Relaxed),

@@ -9,6 +9,7 @@ use daybook_disk::Disk;
 use daybook_projection::Projection;
 use daybook_proof::NoteKey;
 use daybook_query::{Limits, Scratch, ScratchLimits};
+use daybook_queue::{Capacity, Queue};
 use daybook_read_log::{Folder, ReadLog, Witnesses};
 use daybook_value::Result;
 use daybook_write::Writer;
@@ -123,6 +124,7 @@ pub(crate) struct Shared {
     pub callers: Callers,
     pub turnstiles: Turnstiles,
     pub threads: Threads,
+    pub queue: Arc<Queue>,
     pub holdings: Holdings,
     pub counts: Counts,
     pub read_log: ReadLog,
@@ -154,6 +156,12 @@ impl Engine {
             callers: Callers::default(),
             turnstiles: Turnstiles::default(),
             threads: Threads::new(options.max_long_statements),
+            queue: Arc::new(Queue::new(Capacity {
+                cores: options.limits.cores,
+                memory_bytes: options.limits.process_memory_bytes as u64,
+                role_memory_bytes: options.limits.memory_bytes as u64,
+                disk_bytes: options.scratch.bytes,
+            })),
             holdings: Holdings::new(&options),
             counts: Counts::default(),
             read_log: ReadLog::new(
@@ -180,6 +188,7 @@ impl Engine {
         self.0.counts.stats(
             self.0.callers.count(),
             long_statements,
+            self.0.queue.stats(),
             &self.0.read_log,
             self.0.scratch.as_ref(),
         )

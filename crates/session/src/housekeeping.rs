@@ -9,7 +9,6 @@ use daybook_catalog::spaces;
 use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{KeyRange, Label, Position};
 use daybook_projection::{Finish, State, Transaction};
-use daybook_query::Scratch;
 use daybook_read_log::{keep_making_blocks, wall_clock};
 use daybook_runtime::{Random, block_on, sleep, spawn_blocking};
 use daybook_store::Reader;
@@ -79,8 +78,14 @@ impl Engine {
             sleep(DISK_INTERVAL).await;
             if self.0.scratch.as_ref().is_some_and(|scratch| scratch.used_bytes() > 0) {
                 let engine = self.clone();
-                _ = spawn_blocking(move || engine.0.scratch.iter().for_each(Scratch::give_way))
-                    .await;
+                _ = spawn_blocking(move || {
+                    let scratch = engine.0.scratch.as_ref().expect("it is in use");
+                    scratch.give_way();
+                    engine.0.queue.set_disk_bytes(scratch.room_bytes());
+                })
+                .await;
+            } else {
+                self.0.queue.set_disk_bytes(self.0.options.scratch.bytes);
             }
         }
     }

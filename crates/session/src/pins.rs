@@ -2,7 +2,8 @@
 //! its moment.
 //!
 //! A waiting transaction moves on to the newest ones. A cursor cannot, nor can a transaction that
-//! has written and been passed by the horizon. Those are pins, and their total has a limit.
+//! has written and been passed by the horizon, or a report that waits for a seat. Those are pins,
+//! and their total has a limit.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use daybook_catalog::RoleId;
 use daybook_lock::Mutex;
+use daybook_queue::Wait;
 use daybook_runtime::{sleep, spawn_blocking};
 use daybook_store::{Outdated, View};
 use daybook_value::{Result, SqlError};
@@ -80,8 +82,12 @@ impl Engine {
     pub fn mark_oldest_pins(&self) {
         let mut by_role = BTreeMap::<RoleId, Vec<Arc<Pin>>>::new();
         for caller in self.0.callers.all() {
+            let is_in_line = || {
+                let ticket = caller.activity.lock().ticket.upgrade();
+                ticket.is_some_and(|it| matches!(it.wait(), Some(Wait::Seat | Wait::Room(_))))
+            };
             for pin in caller.pins.live() {
-                if pin.is_left.load(Relaxed) && !pin.is_too_old.load(Relaxed) {
+                if (pin.is_left.load(Relaxed) || is_in_line()) && !pin.is_too_old.load(Relaxed) {
                     by_role.entry(caller.role).or_default().push(pin);
                 }
             }

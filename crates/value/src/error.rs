@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 
 use daybook_format::DecodeError;
 use daybook_memory::Exceeded;
+use daybook_queue::{Resource, Stop};
 use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
@@ -287,5 +288,20 @@ impl From<Exceeded> for SqlError {
             Exceeded::Process(_) => "Try later, or on another projection.",
             _ => "Use fewer rows or smaller values, or raise query_memory_mib.",
         })
+    }
+}
+
+impl From<Stop> for SqlError {
+    #[cold]
+    fn from(stop: Stop) -> Self {
+        match stop {
+            // No client sees it, since the query runs again.
+            Stop::Recalled => Self::new(SqlState::QUERY_CANCELED, "the report gave way to others"),
+            Stop::Refused(Resource::Memory, bytes) => Exceeded::Process(bytes as usize).into(),
+            Stop::Refused(Resource::Disk, bytes) => {
+                Self::limit(format!("running statements need more than {bytes} bytes of disk"))
+                    .with_hint("Use fewer rows or columns, try later, or raise query_disk_mib.")
+            }
+        }
     }
 }

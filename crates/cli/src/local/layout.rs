@@ -129,12 +129,13 @@ fn renew_if_due(home: &Home, authority: &Authority, config: &Config) -> anyhow::
     Ok(())
 }
 
-/// The projections' stores together get at most half of this machine's memory.
+/// The projections' stores together get at most half of this machine's, or container's, memory.
 pub fn shared_settings(mut settings: Settings, projections: usize) -> Settings {
     #[cfg(target_os = "linux")]
     {
         let machine = rustix::system::sysinfo();
         let memory_mib = (machine.totalram as usize * machine.mem_unit as usize) >> 20;
+        let memory_mib = daybook_node::container_memory_mib().unwrap_or(memory_mib);
         settings.store_memory_mib =
             (memory_mib / 2 / projections).clamp(64, settings.store_memory_mib);
     }

@@ -32,6 +32,7 @@ use crate::caching::{Cache, Lending};
 use crate::client_threads::ClientThreads;
 use crate::descriptors::{Descriptors, Slot};
 use crate::driver::{Condition, Driver};
+use crate::memory_plan::MemoryPlan;
 use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
 use crate::{NodeError, clock};
 
@@ -299,7 +300,8 @@ fn open_store(
 ) -> Result<Store, StoreError> {
     let usual = Options::default();
     let whole = usual.tail_bytes + usual.filter_bytes + usual.cache_bytes;
-    let share = |bytes: usize| (bytes >> 20) * (settings.store_memory_mib << 20) / (whole >> 20);
+    let store_mib = MemoryPlan::of_process(settings).store_mib;
+    let share = |bytes: usize| (bytes >> 20) * (store_mib << 20) / (whole >> 20);
     let tail_bytes = share(usual.tail_bytes).min(Options::MAX_PIECE_BYTES);
     let options = Options {
         max_open_files: Descriptors::of_process().store_files,
@@ -326,9 +328,17 @@ fn session_options(settings: &Settings) -> daybook_session::Options {
     if max_connections < settings.max_connections {
         tracing::warn!(max_connections, "the limit on open files allows only this many sessions");
     }
-    let mut options = daybook_session::Options { max_connections, ..Default::default() };
-    options.limits.process_memory_bytes = settings.query_memory_mib << 20;
-    options.limits.memory_bytes = options.limits.process_memory_bytes / 4 * 3;
+    let plan = MemoryPlan::of_process(settings);
+    if plan != MemoryPlan::wanted(settings) {
+        let MemoryPlan { store_mib, query_mib, sessions_mib } = plan;
+        tracing::warn!(
+            store_mib,
+            query_mib,
+            sessions_mib,
+            "the container's limit allows only this much memory"
+        );
+    }
+    let mut options = daybook_session::Options { max_connections, ..plan.session_options() };
     options.scratch.bytes = settings.query_disk_mib << 20;
     options.scratch.files = Descriptors::of_process().spill_files;
     options.read_window_bytes = settings.read_window_mib << 20;

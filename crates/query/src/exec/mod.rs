@@ -19,6 +19,7 @@ mod packing;
 mod parallel;
 mod past;
 mod pile;
+mod pool;
 mod records;
 mod rescan;
 mod row_keys;
@@ -108,8 +109,9 @@ impl Row {
         }
         let now = Instant::now();
         let is_slow = self.checked.replace(now).is_some_and(|last| now - last > SLOW_ROWS);
+        let rows = self.tick_mask + 1;
         self.tick_mask = if is_slow { 0 } else { (2 * self.tick_mask + 1) % ROWS_PER_CHECK };
-        env.check()
+        env.check_after(rows)
     }
 }
 

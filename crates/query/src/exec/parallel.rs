@@ -1,21 +1,17 @@
 //! Running a stream's parts on several threads.
-//!
-//! A stage may wait for a slow client, so its work never queues behind another's: it takes
-//! permits for threads of the pool that are free now, and without any it runs on its caller's.
 
-use std::sync::LazyLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, sync_channel};
 
-use daybook_runtime::is_parallel;
-use daybook_value::{Result, Value};
+use daybook_queue::Pass;
+use daybook_value::{Result, Value, interrupt};
 use parking_lot::Mutex;
-use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use smallvec::SmallVec;
 
+use super::pool::Permits;
 use super::{Flow, Halt, Out, Row, Stream};
-use crate::limits::{MACHINE_CORES, RowBytes};
+use crate::limits::RowBytes;
 use crate::{Env, Expr, Pack, Slot};
 
 /// Takes the values of one row, and may move them out.
@@ -27,68 +23,6 @@ const BATCH_BYTES: usize = 64 << 10;
 /// How far one part may run ahead of the consumer, in batches.
 const BATCHES_AHEAD: usize = 16;
 
-const STACK_BYTES: usize = 4 << 20;
-
-/// `None` if the system would not start its threads.
-#[expect(clippy::disallowed_methods, reason = "only a parallel runtime gets permits for it")]
-static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let pool = ThreadPoolBuilder::new().num_threads((2 * *MACHINE_CORES).max(8));
-    pool.start_handler(|_| give_way())
-        .thread_name(|_| "query".to_owned())
-        .stack_size(STACK_BYTES)
-        .build()
-        .ok()
-});
-
-/// Lets every other thread go first, so that a query on all the cores delays no lookup or write.
-/// Only on Linux does a thread have a priority of its own.
-fn give_way() {
-    const NICENESS: i32 = 10;
-    if cfg!(target_os = "linux") {
-        // If this is refused, queries merely compete as equals.
-        _ = rustix::process::nice(NICENESS);
-    }
-}
-
-static THREADS_IN_USE: AtomicUsize = AtomicUsize::new(0);
-
-struct Permits(usize);
-
-impl Permits {
-    fn take(wanted: usize) -> Self {
-        // Starting the pool takes far longer than a small query.
-        if wanted == 0 || !is_parallel() {
-            return Self(0);
-        }
-        // A thread of the pool that waited for others would pick up unrelated work meanwhile.
-        let pool = POOL.as_ref().filter(|pool| pool.current_thread_index().is_none());
-        let most = pool.map_or(0, ThreadPool::current_num_threads);
-        let granted = |in_use: usize| wanted.min(most.saturating_sub(in_use));
-        let before =
-            THREADS_IN_USE.fetch_update(Relaxed, Relaxed, |in_use| Some(in_use + granted(in_use)));
-        Self(before.map_or(0, granted))
-    }
-
-    /// Runs `theirs` on each permitted thread and `ours` on this one, and waits for them all.
-    fn run<T>(self, theirs: impl Fn() + Sync, ours: impl FnOnce() -> T) -> T {
-        let Some(pool) = (self.0 > 0).then(|| POOL.as_ref()).flatten() else { return ours() };
-        let theirs = daybook_value::interrupt::inherited(theirs);
-        daybook_memory::with_account(|account| {
-            let theirs = || account.map_or_else(&theirs, |account| account.charge(&theirs));
-            pool.in_place_scope(|scope| {
-                (0..self.0).for_each(|_| scope.spawn(|_| theirs()));
-                ours()
-            })
-        })
-    }
-}
-
-impl Drop for Permits {
-    fn drop(&mut self) {
-        THREADS_IN_USE.fetch_sub(self.0, Relaxed);
-    }
-}
-
 /// Does `jobs` numbered jobs, each thread with a state of its own, and returns the states. A
 /// thread's jobs come in rising order. Of several errors, the earliest job's is returned.
 pub(super) fn share<S: Send>(
@@ -98,7 +32,7 @@ pub(super) fn share<S: Send>(
     work: impl Fn(&mut S, usize) -> Result<()> + Sync,
 ) -> Result<Vec<S>> {
     let next = AtomicUsize::new(0);
-    let worker = || {
+    let worker = |after_job: &mut dyn FnMut()| {
         let mut state = start();
         while let Ok(job) =
             next.fetch_update(Relaxed, Relaxed, |job| (job < jobs).then_some(job + 1))
@@ -107,19 +41,23 @@ pub(super) fn share<S: Send>(
                 next.store(jobs, Relaxed);
                 return Err((job, error));
             }
+            after_job();
         }
         Ok(state)
     };
     let helpers = env.cores().min(jobs).saturating_sub(1);
     if helpers == 0 {
-        return worker().map(|state| vec![state]).map_err(|(_, error)| error);
+        return worker(&mut || {}).map(|state| vec![state]).map_err(|(_, error)| error);
     }
     let outcomes = Mutex::new(Vec::new());
-    let report = || {
-        let outcome = worker();
+    let report = |after_job: &mut dyn FnMut()| {
+        let outcome = worker(after_job);
         outcomes.lock().push(outcome);
     };
-    Permits::take(helpers).run(report, report);
+    Permits::take(helpers).run_with_more(
+        || report(&mut || {}),
+        |recruit| report(&mut || recruit(helpers.min(jobs - next.load(Relaxed)))),
+    );
     let mut outcomes = outcomes.into_inner();
     outcomes.sort_by_key(|outcome| outcome.as_ref().err().map(|(job, _)| *job));
     outcomes.into_iter().map(|outcome| outcome.map_err(|(_, error)| error)).collect()
@@ -138,7 +76,7 @@ pub fn map<T: Send, U: Send>(
     let items: Vec<_> = items.into_iter().map(|item| Mutex::new(Some(item))).collect();
     let done = share(items.len(), env, Vec::new, |done, job| {
         // Not memory: other jobs may be halfway, with both their input and their output.
-        env.check_time()?;
+        env.check_time(1)?;
         let item = items[job].lock().take().expect("each job is done once");
         work(item).map(|result| done.push((job, result)))
     })?;
@@ -190,6 +128,13 @@ fn put_values(values: &mut Vec<Value>, outputs: &[Expr], row: &Row, env: &Env) -
 }
 
 impl Stream<'_> {
+    /// Shows other sessions how many of the parts are done. Call the result after each.
+    fn count_parts(&self) -> impl Fn() + Sync {
+        let pass =
+            (self.parts > 1).then(|| Pass::begin(interrupt::ticket()?, self.parts)).flatten();
+        move || pass.iter().for_each(Pass::end_part)
+    }
+
     /// Adds every row to one of several states, in no order but that of the parts in each state.
     pub(super) fn fold<S: Send>(
         &self,
@@ -198,12 +143,14 @@ impl Stream<'_> {
         start: impl Fn() -> S + Sync,
         add: impl Fn(&mut S, usize, &Row) -> Result<()> + Sync,
     ) -> Result<Vec<S>> {
+        let end_part = self.count_parts();
         let states = share(
             self.parts,
             env,
             || (start(), row.clone()),
             |(state, row), part| {
                 Halt::finish((self.run)(part, row, &mut |row| Ok(add(state, part, row)?)))
+                    .map(|()| end_part())
             },
         )?;
         Ok(states.into_iter().map(|(state, _)| state).collect())
@@ -263,8 +210,11 @@ impl Stream<'_> {
         let mut take = |batch: Batch<u8>| Ok(sink(&batch.items)?);
         let is_shared = self.parts > 1 && env.cores() > 1;
         let permits = Permits::take(if is_shared { env.cores().min(self.parts) } else { 0 });
-        if permits.0 == 0 {
-            return (0..self.parts).try_for_each(|part| self.produce(part, row, &put, &mut take));
+        if permits.count() == 0 {
+            let end_part = self.count_parts();
+            return (0..self.parts).try_for_each(|part| {
+                self.produce(part, row, &put, &mut take).map(|()| end_part())
+            });
         }
         super::run_ahead(outputs, env);
         self.spread(0, permits, row, env, &put, &mut take)
@@ -279,9 +229,11 @@ impl Stream<'_> {
         consume: &mut Consume,
     ) -> Flow {
         let permits = Permits::take(env.cores().min(self.parts - first));
-        if permits.0 == 0 {
+        if permits.count() == 0 {
             let (mut row, mut out) = (row.clone(), evaluating(outputs, env, consume));
-            return (first..self.parts).try_for_each(|part| (self.run)(part, &mut row, &mut out));
+            let end_part = self.count_parts();
+            return (first..self.parts)
+                .try_for_each(|part| (self.run)(part, &mut row, &mut out).map(|()| end_part()));
         }
         let (width, put) =
             (outputs.len(), |values: &mut _, row: &_| put_values(values, outputs, row, env));
@@ -302,7 +254,7 @@ impl Stream<'_> {
         put: &(impl Fn(&mut Vec<T>, &Row) -> Result<usize> + Sync),
         take: &mut dyn FnMut(Batch<T>) -> Flow,
     ) -> Flow {
-        let (queue, channels) = sync_channel::<Receiver<Result<Batch<T>>>>(2 * permits.0);
+        let (queue, channels) = sync_channel::<Receiver<Result<Batch<T>>>>(2 * permits.count());
         let dispenser = Mutex::new((first..self.parts, queue));
         let worker = || {
             let mut row = row.clone();
@@ -325,14 +277,18 @@ impl Stream<'_> {
                 }
             }
         };
+        let end_part = self.count_parts();
         // Dropping the receivers, however this ends, is what stops the threads.
         permits.run(worker, move || {
-            for batch in channels.iter().take(self.parts - first).flatten() {
-                let batch = batch?;
-                env.check()?;
-                if batch.rows > 0 {
-                    take(batch)?;
+            for part in channels.iter().take(self.parts - first) {
+                for batch in part {
+                    let batch = batch?;
+                    env.check()?;
+                    if batch.rows > 0 {
+                        take(batch)?;
+                    }
                 }
+                end_part();
             }
             Ok(())
         })

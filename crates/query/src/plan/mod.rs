@@ -98,7 +98,7 @@ impl<'a> Planner<'a> {
     pub fn plan(self, node: Node, mut wanted: Wanted) -> Result<Step> {
         daybook_memory::check()?;
         daybook_value::interrupt::check()?;
-        self.env.map_or(Ok(()), Env::check_time)?;
+        self.env.map_or(Ok(()), |env| env.check_time(0))?;
         with_stack(|| match node {
             Node::Scan(scan) => self.scan(scan, wanted),
             Node::Generate(generator) => self.generate(generator, wanted.filter),

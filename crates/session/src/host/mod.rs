@@ -81,7 +81,10 @@ impl Extensions for HostNames {
     }
 
     fn hides_column(&self, table: u32, place: usize) -> bool {
+        let is_activity = |it: &SessionTable| it.name == sessions::ACTIVITY.name;
         PgCatalog.hides_column(table, place)
+            || TABLES.get(table as usize).is_some_and(is_activity)
+                && place >= sessions::SHOWN_COLUMNS
     }
 
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
@@ -230,7 +233,7 @@ impl SessionHost<'_> {
             search_path: &job.settings.search_path,
             context: job.context(),
             waits: &self.budget.log_waits,
-            check: &interrupt::check,
+            check: &|| interrupt::advance(1),
         })
     }
 
@@ -283,7 +286,7 @@ impl Host for SessionHost<'_> {
         }
         if ReadLogNames::has(id) {
             self.check_may_read_reads(self.today)?;
-            let (catalogs, check) = (&self.job.shared().catalogs, &interrupt::check);
+            let (catalogs, check) = (&self.job.shared().catalogs, &|| interrupt::advance(1));
             // Later reads, its own among them, come after the transaction. So do their batches.
             self.view.depend_on(keys_before(self.job.now.into()));
             let snapshot = &self.snapshot_of_records()?;

@@ -1,5 +1,6 @@
 //! `pg_stat_activity`, and the functions that stop what it shows. They know only this projection.
 
+use daybook_queue::{Progress, Resource, Wait};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
 use super::{SessionFunction, SessionHost, SessionTable};
@@ -9,6 +10,9 @@ use crate::{TransactionStatus, syntax};
 
 /// As PostgreSQL's `track_activity_query_size`.
 const MAX_QUERY_BYTES: usize = 1024;
+
+/// Those that `*` gives, as it did in 0.4.0. A stored view must keep its meaning.
+pub(super) const SHOWN_COLUMNS: usize = 14;
 
 pub(super) const ACTIVITY: SessionTable = SessionTable {
     name: "pg_stat_activity",
@@ -28,6 +32,13 @@ pub(super) const ACTIVITY: SessionTable = SessionTable {
         ("query", Type::Text),
         ("backend_type", Type::Text),
         ("projection", Type::Text),
+        ("wait_event_type", Type::Text),
+        ("wait_event", Type::Text),
+        ("rows_processed", Type::Int8),
+        ("pass", Type::Int8),
+        ("pass_percent", Type::Int8),
+        ("memory_bytes", Type::Int8),
+        ("spill_bytes", Type::Int8),
     ],
     rows: |host, _, _, emit| {
         let rows = host.job.activity.get_or_init(|| {
@@ -83,7 +94,7 @@ fn signal(host: &SessionHost<'_>, pid: &Value, send: fn(&Caller)) -> Result<Valu
     Ok(true.into())
 }
 
-fn row(caller: &Caller) -> [Value; 14] {
+fn row(caller: &Caller) -> [Value; 21] {
     let activity = caller.activity.lock().clone();
     let state = match activity.idle_in {
         None => "active",
@@ -96,6 +107,10 @@ fn row(caller: &Caller) -> [Value; 14] {
         _ => "".into(),
     };
     let application = activity.settings.as_ref().and_then(|it| it.get("application_name").ok());
+    let ticket = activity.ticket.upgrade();
+    let wait = ticket.as_ref().and_then(|ticket| ticket.wait()).map(wait_event);
+    let progress = ticket.map(|ticket| ticket.progress());
+    let figure = |of: fn(Progress) -> Option<u64>| progress.and_then(of).map(|it| it as i64).into();
     let time = |time: Option<_>| time.map_or(Value::Null, Value::TimestampTz);
     [
         "daybook".into(),
@@ -112,5 +127,22 @@ fn row(caller: &Caller) -> [Value; 14] {
         Value::text(&query[..query.floor_char_boundary(MAX_QUERY_BYTES)]),
         "client backend".into(),
         Value::text(&caller.engine.0.options.name),
+        wait.map(|(kind, _)| Value::text(kind)).unwrap_or_default(),
+        wait.map(|(_, event)| Value::text(event)).unwrap_or_default(),
+        figure(|it| Some(it.rows)),
+        figure(|it| Some(it.passes)),
+        figure(|it| it.percent_done),
+        figure(|it| Some(it.memory_bytes)),
+        figure(|it| Some(it.disk_bytes)),
     ]
+}
+
+fn wait_event(wait: Wait) -> (&'static str, &'static str) {
+    match wait {
+        Wait::Seat => ("Queue", "Seat"),
+        Wait::Room(Resource::Memory) => ("Queue", "Memory"),
+        Wait::Room(Resource::Disk) => ("Queue", "Disk"),
+        Wait::Cores => ("Queue", "Cores"),
+        Wait::Client => ("Client", "ClientWrite"),
+    }
 }

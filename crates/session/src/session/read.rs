@@ -195,6 +195,7 @@ impl Session {
             is_repeatable: plan.is_repeatable(),
             is_packed: packer.is_some(),
             digest: None,
+            holds_up_writers: false,
             query: Box::new(move |is_resumed, sink| {
                 let _held_with_the_query = (&pin, &share);
                 query.run(Pace::Patient, (packer.as_ref(), is_resumed), sink).map(drop)

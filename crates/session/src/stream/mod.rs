@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use daybook_format::Position;
 use daybook_format::probe::planted;
+use daybook_queue::Ticket;
 use daybook_value::interrupt::Interrupt;
 use daybook_value::{Result, SqlError, Value};
 use parking_lot::Mutex;
@@ -88,17 +89,21 @@ pub(crate) async fn start(
     if planted("sql-cancel-breaks-other-cursor") {
         interrupt = caller.interrupt(Some(job.number), Duration::ZERO);
     }
+    let ticket = Ticket::new(&job.shared().queue, caller.role.0, source.is_repeatable);
+    if !source.holds_up_writers {
+        interrupt.set_ticket(Arc::clone(&ticket));
+    }
     interrupt.start_clock(job.settings.statement_timeout, job.shared().options.limits.time);
     let mut rest = Rest {
         receiver,
         seen: Seen::default(),
         caller: Arc::clone(caller),
         interrupt: Arc::clone(&interrupt),
+        ticket: Arc::downgrade(&ticket),
         is_idle: false,
         _arguments: None,
     };
-    let (caller, batched) = (Arc::clone(caller), <_>::default());
-    Producer { caller, channel, interrupt, batched, batched_bytes: 0 }.start(source, permit);
+    Producer::new(Arc::clone(caller), channel, interrupt, ticket).start(source, permit);
     let first = rest.receive().await;
     if first.is_err() {
         // The query must have its record, and let go of its transaction, before the error leaves.
@@ -136,6 +141,7 @@ struct Rest {
     caller: Arc<Caller>,
     /// The query's. Only a cancel that comes while its client wants rows is passed on to it.
     interrupt: Arc<Interrupt>,
+    ticket: Weak<Ticket>,
     /// No statement has waited for a batch since the client paused.
     is_idle: bool,
     /// What the query has read its arguments as.
@@ -156,6 +162,9 @@ impl Rest {
     }
 
     async fn receive(&mut self) -> Result<Batch> {
+        self.caller.activity.lock().ticket.clone_from(&self.ticket);
+        // Its connection then watches for the client's going, also while the query has no thread.
+        let _long_work = Arc::clone(&self.caller.long_work);
         let batch = self.caller.in_time(&self.interrupt, self.receiver.recv()).await?;
         // A producer leaves without a last word only once it has been stopped, or by a panic.
         let failed = || SqlError::internal("the query failed");

@@ -3,16 +3,17 @@
 //! A query waits for its client for about as long as it has itself run. Then it reads ahead, stops
 //! and gives up its thread. When the client comes back for more, it runs again on the same snapshot
 //! and skips what has been sent, since one statement at one position always gives the same rows.
-//! If it does not, it fails.
+//! If it does not, it fails. A report that the queue recalls stops and runs again in the same way.
 
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_query::Sink;
-use daybook_runtime::{Instant, block_on, first, spawn, spawn_blocking, timeout};
+use daybook_queue::Ticket;
+use daybook_runtime::{Instant, block_on, first, spawn, spawn_yielding, timeout};
 use daybook_value::interrupt::Interrupt;
-use daybook_value::{Result, Value};
+use daybook_value::{Result, SqlError, Value};
 use tokio::sync::mpsc;
 
 use super::progress::Progress;
@@ -38,16 +39,22 @@ pub struct Source {
     /// Each row is one value, which holds any number of encoded rows.
     pub is_packed: bool,
     pub digest: Option<Digest>,
+    /// Its transaction has locks, so it must not wait for reports.
+    pub holds_up_writers: bool,
 }
 
 pub(super) struct Producer {
-    pub caller: Arc<Caller>,
-    pub channel: mpsc::Sender<Batch>,
-    pub interrupt: Arc<Interrupt>,
-    /// What is in batches already.
-    pub batched: Progress,
+    caller: Arc<Caller>,
+    channel: mpsc::Sender<Batch>,
+    interrupt: Arc<Interrupt>,
+    ticket: Arc<Ticket>,
+    /// What is in batches already, or in `rows`.
+    batched: Progress,
     /// The memory that those batches took.
-    pub batched_bytes: usize,
+    batched_bytes: usize,
+    /// The next batch so far.
+    rows: Rows,
+    has_run: bool,
 }
 
 /// One run of the query.
@@ -56,7 +63,6 @@ struct Pass<'a> {
     digest: &'a mut Option<Digest>,
     is_packed: bool,
     is_repeatable: bool,
-    rows: Rows,
     returns: Arc<Returns>,
     /// When it began, moved on by the time spent waiting for the client.
     began: Instant,
@@ -67,8 +73,18 @@ struct Pass<'a> {
 }
 
 impl Producer {
+    pub fn new(
+        caller: Arc<Caller>,
+        channel: mpsc::Sender<Batch>,
+        interrupt: Arc<Interrupt>,
+        ticket: Arc<Ticket>,
+    ) -> Self {
+        let (batched, rows) = Default::default();
+        Self { caller, channel, interrupt, ticket, batched, batched_bytes: 0, rows, has_run: false }
+    }
+
     pub fn start(self, source: Source, permit: Permit) {
-        spawn_blocking(move || self.run(source, permit));
+        spawn_yielding(move || self.run(source, permit));
     }
 
     /// The clock of an idle client does not limit the query's work, so this does.
@@ -78,13 +94,14 @@ impl Producer {
 
     fn run(mut self, mut source: Source, permit: Permit) {
         self.begin_stretch();
-        let (is_resumed, interrupt) = (self.batched.restart(), Arc::clone(&self.interrupt));
+        self.batched.restart();
+        let is_resumed = mem::replace(&mut self.has_run, true);
+        let interrupt = Arc::clone(&self.interrupt);
         let mut pass = Pass {
             producer: &mut self,
             digest: &mut source.digest,
             is_packed: source.is_packed,
             is_repeatable: source.is_repeatable,
-            rows: Rows::default(),
             returns: Arc::default(),
             began: Instant::now(),
             ahead: Vec::new(),
@@ -93,9 +110,9 @@ impl Producer {
         };
         let result = interrupt.watch(|| (source.query)(is_resumed, &mut |row| pass.push(row)));
         interrupt.end_stretch();
-        let Pass { rows, mut ahead, has_stopped, .. } = pass;
+        let Pass { mut ahead, has_stopped, .. } = pass;
         drop(permit);
-        if has_stopped {
+        if self.ticket.end_run() || has_stopped {
             spawn(self.deliver(ahead, Some(source)));
             return;
         }
@@ -103,6 +120,7 @@ impl Producer {
         let seen = source.digest.as_mut().and_then(|digest| digest.end(&result).ok());
         // First, so that whoever gets the last batch finds that the query has let go.
         drop(source);
+        let rows = mem::take(&mut self.rows);
         let last = Batch { parcel: result.map(|()| rows.into()), seen, is_last: true };
         ahead.extend(match ahead.is_empty() {
             true => self.channel.try_send(last).err().map(|full| full.into_inner()),
@@ -113,6 +131,16 @@ impl Producer {
         }
     }
 
+    async fn seated(&self) -> Result<()> {
+        let too_old = |_| {
+            SqlError::limit("the reports that wait keep too much old data on this projection")
+                .with_hint("Try later, or on another projection.")
+        };
+        let check =
+            || self.interrupt.check().and_then(|()| self.caller.pins.check().map_err(too_old));
+        self.ticket.seated(check).await
+    }
+
     /// Hands over what was read ahead, and starts again once the client has taken it all.
     async fn deliver(self, ahead: Vec<Batch>, source: Option<Source>) {
         let taken = async {
@@ -121,7 +149,18 @@ impl Producer {
             }
             let source = source?;
             self.channel.reserve().await.ok()?;
-            let resumed = async { Some((source, self.caller.thread(Lane::Queries).await)) };
+            let resumed = async {
+                if let Err(error) = self.seated().await {
+                    drop(source);
+                    _ = self.channel.try_send(Batch {
+                        parcel: Err(error),
+                        seen: None,
+                        is_last: true,
+                    });
+                    return None;
+                }
+                Some((source, self.caller.thread(Lane::Queries).await))
+            };
             let closed = async {
                 self.channel.closed().await;
                 None
@@ -134,27 +173,34 @@ impl Producer {
     }
 }
 
+impl Drop for Producer {
+    fn drop(&mut self) {
+        self.ticket.end_run();
+    }
+}
+
 impl Pass<'_> {
     fn push(&mut self, row: &[Value]) -> Result<()> {
-        if self.has_stopped {
+        // A step may have passed over the error that was to stop it.
+        if self.has_stopped || self.producer.ticket.is_recalled() {
             return Err(errors::canceled());
         }
-        let batched = &mut self.producer.batched;
+        let Producer { batched, rows, .. } = &mut *self.producer;
         match row {
             [Value::Bytes(bytes)] if self.is_packed => match batched.pass_bytes(bytes)? {
                 [] => return Ok(()),
-                new if new.len() < bytes.len() => self.rows.push(&[Value::bytes(new)]),
-                _ => self.rows.push(row),
+                new if new.len() < bytes.len() => rows.push(&[Value::bytes(new)]),
+                _ => rows.push(row),
             },
-            _ if batched.pass_row(row)? => self.rows.push(row),
+            _ if batched.pass_row(row)? => rows.push(row),
             _ => return Ok(()),
         }
         self.digest.iter_mut().for_each(|digest| digest.push(row));
-        if self.rows.memory_bytes() < BATCH_BYTES { Ok(()) } else { self.end_batch() }
+        if rows.memory_bytes() < BATCH_BYTES { Ok(()) } else { self.end_batch() }
     }
 
     fn end_batch(&mut self) -> Result<()> {
-        let (rows, returns) = (mem::take(&mut self.rows), Arc::downgrade(&self.returns));
+        let (rows, returns) = (mem::take(&mut self.producer.rows), Arc::downgrade(&self.returns));
         let bytes = rows.memory_bytes();
         // Its encoding takes about as much again.
         let (claim, is_over_budget) = match Claim::new(&self.producer.caller, 2 * bytes) {
@@ -179,7 +225,7 @@ impl Pass<'_> {
 
     /// Gives the batch back if the client is away.
     fn send(&mut self, batch: Batch) -> Result<Option<Batch>> {
-        let (Producer { channel, interrupt, .. }, now) = (&*self.producer, Instant::now());
+        let (Producer { channel, interrupt, ticket, .. }, now) = (&*self.producer, Instant::now());
         if !self.ahead.is_empty() {
             return if channel.is_closed() { Err(errors::canceled()) } else { Ok(Some(batch)) };
         }
@@ -187,15 +233,19 @@ impl Pass<'_> {
             true => LEAST_PATIENCE.max(now - self.began),
             false => Duration::MAX,
         };
-        let room = async { until_stopped(interrupt, timeout(patience, channel.reserve())).await };
+        let given_up = async {
+            _ = timeout(patience, ticket.recalled()).await;
+            None
+        };
+        let room = first(async { Some(channel.reserve().await) }, given_up);
         interrupt.detach();
         interrupt.end_stretch();
-        let room = block_on(room)?;
+        let room = ticket.absent(|| block_on(until_stopped(interrupt, room)))?;
         self.producer.begin_stretch();
         self.began += now.elapsed();
         match room {
-            Ok(room) => room.map_err(|_| errors::canceled())?.send(batch),
-            Err(_) => return Ok(Some(batch)),
+            Some(room) => room.map_err(|_| errors::canceled())?.send(batch),
+            None => return Ok(Some(batch)),
         }
         Ok(None)
     }

@@ -17,14 +17,13 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    /// Begins a run, and says whether it has anything to skip.
-    pub fn restart(&mut self) -> bool {
+    /// Begins a run.
+    pub fn restart(&mut self) {
         if self.passed >= self.given {
             (self.given, self.given_hash) = (self.passed, self.hash.digest128());
         }
         self.passed = 0;
         self.hash.reset();
-        self.given > 0
     }
 
     /// Whether the run's next row is a new one.

@@ -61,6 +61,7 @@ impl Work {
             }),
             is_repeatable: plan.is_repeatable(),
             is_packed: false,
+            holds_up_writers: run.txn.has_locks(),
             digest: Some(Digest::new(Arc::clone(&layout.columns))),
         };
         let whole = match stream::start(job, source, &layout, plan).await {

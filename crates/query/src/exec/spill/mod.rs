@@ -10,7 +10,8 @@ mod tape;
 
 use std::sync::OnceLock;
 
-use daybook_value::Result;
+use daybook_memory::{Account, with_account};
+use daybook_value::{Result, interrupt};
 use parking_lot::Mutex;
 
 pub(super) use merge::{Merger, Runs};
@@ -34,6 +35,9 @@ pub(super) const LOOK_BYTES: usize = 64 << 10;
 /// However short memory is, a thread writes no less than one in this many of its share.
 const LEAST_OF_SHARE: usize = 16;
 
+/// A query that holds no more than this never spills for the sake of others.
+const SMALL_BYTES: usize = 1 << 20;
+
 /// What one thread of a step that spills may hold: a quarter of the statement's memory in all.
 pub(super) fn share_bytes(env: &Env) -> usize {
     let limits = &env.context.limits;
@@ -52,6 +56,12 @@ pub(super) fn least_bytes(env: &Env) -> usize {
 pub(super) fn block_bytes(env: &Env) -> usize {
     let share = share_bytes(env);
     (share / 512).clamp(4 << 10, 64 << 10).min(share / 4)
+}
+
+/// Whether this much more would take the query past what the queue leaves it.
+fn crowds_other_reports(more_bytes: usize) -> bool {
+    let bytes = with_account(|account| account.map_or(0, Account::bytes)) + more_bytes;
+    bytes > SMALL_BYTES && interrupt::ticket().is_some_and(|ticket| ticket.should_spill_at(bytes))
 }
 
 /// The runs of one step, while its threads write them.
@@ -106,7 +116,7 @@ impl<'a> Spill<'a> {
     /// A disk with less room than the statement has memory could fail one that would have fitted.
     pub fn is_pressed(&self, more_bytes: usize) -> bool {
         let Context { scratch, limits, .. } = self.env.context;
-        daybook_memory::is_short_of(more_bytes)
+        (daybook_memory::is_short_of(more_bytes) || crowds_other_reports(more_bytes))
             && (self.has_begun()
                 || scratch.is_some_and(|scratch| scratch.could_take(limits.memory_bytes as u64)))
     }

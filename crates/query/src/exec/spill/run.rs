@@ -61,7 +61,7 @@ impl<'w> RunWriter<'w> {
 
     fn end_block(&mut self) -> Result<()> {
         // Not memory: writing is what frees it.
-        self.env.check_time()?;
+        self.env.check_time(1)?;
         let block = self.file.append(&mut self.buffer)?;
         self.run.largest_block_bytes = self.run.largest_block_bytes.max(block.bytes);
         self.run.blocks.push((self.first, block));
@@ -101,7 +101,7 @@ impl<'r> RunReader<'r> {
     pub fn advance(&mut self, env: &Env) -> Result<bool> {
         if self.end == self.buffer.len() {
             let Some((_, block)) = self.blocks.next() else { return Ok(false) };
-            env.check_time()?;
+            env.check_time(1)?;
             self.file.read(*block, &mut self.buffer)?;
             self.end = 0;
         }

@@ -1,0 +1,78 @@
+//! Shares a projection's cores, memory and disk among its reports.
+//!
+//! Each query has a [`Ticket`], and starts at once. Only if it turns out to be long does it become a
+//! *report*, which needs three things:
+//!
+//! - A *seat*. There are few, so that each report has enough memory. Short reports have their own.
+//! - *Room*: memory and disk, granted as it grows.
+//! - *Turns* on the cores. A turn runs out by itself, so a report that is blocked keeps no core.
+//!
+//! Nothing deadlocks, because a report that must wait for a seat or for room first lets go of all
+//! that it holds, and later runs again from its start. It loses its room only to an older report or
+//! to a role that has less, so each ends. One that cannot run again waits where it is, but only
+//! for those that can.
+
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
+mod helpers;
+mod line;
+mod progress;
+mod room;
+mod seats;
+mod ticket;
+mod turns;
+
+use std::sync::atomic::AtomicU64;
+
+use daybook_lock::Mutex;
+
+pub use helpers::Helpers;
+use helpers::Lent;
+use line::Line;
+pub use line::Wait;
+pub use progress::{Pass, Progress};
+pub use room::Resource;
+pub use ticket::{Stop, Ticket};
+
+/// What a projection has for its statements.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    pub cores: usize,
+    pub memory_bytes: u64,
+    /// What one statement may take of that. So may one role's reports together.
+    pub role_memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+pub struct Queue {
+    capacity: Capacity,
+    line: Mutex<Line>,
+    lent: Mutex<Lent>,
+    tickets_issued: AtomicU64,
+}
+
+/// Figures for metrics.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    pub seated: u64,
+    /// For a seat or for room.
+    pub waiting: u64,
+    /// Times that a report let go of what it held, to run again later.
+    pub restarts: u64,
+}
+
+impl Queue {
+    pub fn new(capacity: Capacity) -> Self {
+        let (lent, tickets_issued) = Default::default();
+        Self { capacity, line: Mutex::new(Line::new(capacity)), lent, tickets_issued }
+    }
+
+    /// What spill files could grow to as things stand. The store uses the same disk.
+    pub fn set_disk_bytes(&self, bytes: u64) {
+        self.line.lock().capacity.disk_bytes = bytes;
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.line.lock().stats()
+    }
+}

@@ -1,0 +1,180 @@
+//! Crowds of make-believe reports, on a simulated clock.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use daybook_memory::{Account, Allowance, book};
+use daybook_queue::{Capacity, Helpers, Queue, Stop, Ticket};
+use daybook_runtime::{
+    Instant, Job, Random, Simulated, block_for, block_on, sleep, spawn_blocking, timeout,
+};
+use rand::Rng;
+
+const MIB: u64 = 1 << 20;
+const CAPACITY: Capacity = Capacity {
+    cores: 1,
+    memory_bytes: 1024 * MIB,
+    role_memory_bytes: 768 * MIB,
+    disk_bytes: 1024 * MIB,
+};
+const STEP: Duration = Duration::from_millis(10);
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// It grows evenly to its memory and disk.
+#[derive(Clone, Copy, Debug, Default)]
+struct Report {
+    role: u32,
+    steps: u64,
+    mib: [u64; 2],
+    has_effects: bool,
+    /// How long its client is away at the end.
+    pause: Duration,
+}
+
+struct Projection {
+    queue: Arc<Queue>,
+    /// What reports have gone on with, after the queue let them.
+    held_mib: [AtomicU64; 2],
+}
+
+impl Projection {
+    fn new() -> Arc<Self> {
+        Arc::new(Self { queue: Arc::new(Queue::new(CAPACITY)), held_mib: Default::default() })
+    }
+
+    /// Gives how long it took.
+    fn send(self: &Arc<Self>, report: Report) -> Job<Result<Duration, Stop>> {
+        let ticket = Ticket::new(&self.queue, report.role, !report.has_effects);
+        let (this, sent) = (Arc::clone(self), Instant::now());
+        spawn_blocking(move || {
+            loop {
+                let [bytes, process_bytes, turnover_bytes] = [usize::MAX; 3];
+                let account = Account::new(Allowance { bytes, process_bytes, turnover_bytes });
+                let mut held = [0; 2];
+                let run = || ticket.queued(|| this.run(report, &ticket, &mut held));
+                let result = account.charge(run);
+                this.hold(&mut held, [0; 2]);
+                if !ticket.end_run() {
+                    return result.map(|()| sent.elapsed());
+                }
+                assert!(!report.has_effects, "a report with effects was to run again");
+                block_on(ticket.seated(|| Ok(())))?;
+            }
+        })
+    }
+
+    fn run(&self, report: Report, ticket: &Ticket, held: &mut [u64; 2]) -> Result<(), Stop> {
+        for step in 1..=report.steps {
+            let mib = report.mib.map(|mib| mib * step / report.steps);
+            let _memory = book((mib[0] * MIB) as usize).unwrap();
+            ticket.add_disk_bytes((mib[1] - held[1]) * MIB);
+            ticket.advance(100_000, Instant::now(), || Ok(()))?;
+            self.hold(held, mib);
+            block_for(STEP);
+        }
+        ticket.absent(|| block_for(report.pause));
+        Ok(())
+    }
+
+    fn hold(&self, held: &mut [u64; 2], mib: [u64; 2]) {
+        for (kind, all) in self.held_mib.iter().enumerate() {
+            all.fetch_sub(held[kind], SeqCst);
+            let total = all.fetch_add(mib[kind], SeqCst) + mib[kind];
+            assert!(total <= 1024, "reports hold {total} MiB of resource {kind}");
+        }
+        *held = mib;
+    }
+}
+
+#[test]
+fn any_crowd_ends_within_the_limits_and_only_effects_cause_a_refusal() {
+    let mut restarts = 0;
+    for seed in 0..60 {
+        restarts += Simulated::run(seed, async {
+            let (projection, mut sent) = (Projection::new(), Vec::new());
+            let roles = Random.random_range(1..8);
+            for _ in 0..30 {
+                let size = |_| Random.random_range(0..=760) >> Random.random_range(0..4);
+                let has_effects = seed % 2 == 0 && Random.random_bool(0.3);
+                let report = Report {
+                    role: Random.random_range(0..roles),
+                    steps: Random.random_range(1..12),
+                    mib: [(); 2].map(size),
+                    has_effects,
+                    pause: STEP * Random.random_range(0..30) * u32::from(!has_effects),
+                };
+                sent.push((report, projection.send(report)));
+                sleep(STEP * Random.random_range(0..2)).await;
+            }
+            for (report, job) in sent {
+                let ended = timeout(Duration::from_secs(60), job).await;
+                let result = ended.unwrap_or_else(|_| panic!("seed {seed}: {report:?} is stuck"));
+                assert!(result.unwrap().is_ok() || report.has_effects, "seed {seed}: {report:?}");
+            }
+            let stats = projection.queue.stats();
+            assert_eq!((stats.seated, stats.waiting), (0, 0));
+            stats.restarts
+        });
+    }
+    assert!(restarts > 0);
+}
+
+#[test]
+fn a_role_with_one_report_gets_as_much_of_the_cores_as_one_with_twenty() {
+    Simulated::run(1, async {
+        let (projection, long) = (Projection::new(), Report { steps: 300, ..Report::default() });
+        let crowd: Vec<_> = (0..20).map(|_| projection.send(long)).collect();
+        sleep(STEP * 50).await;
+        let took = projection.send(Report { role: 1, ..long }).await.unwrap().unwrap();
+        assert!(took < STEP * 330, "{took:?}");
+        let mut longest = Duration::ZERO;
+        for job in crowd {
+            longest = longest.max(job.await.unwrap().unwrap());
+        }
+        assert!(longest > STEP * 300 * 9, "more than two ran at once: {longest:?}");
+    });
+}
+
+#[test]
+fn a_short_report_does_not_wait_for_its_roles_long_ones() {
+    Simulated::run(1, async {
+        let projection = Projection::new();
+        let long = Report { steps: 200, mib: [0, 200], ..Report::default() };
+        let crowd: Vec<_> = (0..8).map(|_| projection.send(long)).collect();
+        sleep(STEP * 50).await;
+        assert_eq!(projection.queue.stats().waiting, 4);
+        let took = projection.send(Report { steps: 5, ..Report::default() }).await;
+        assert!(took.unwrap().unwrap() < STEP * 30);
+        for job in crowd {
+            job.await.unwrap().unwrap();
+        }
+    });
+}
+
+#[test]
+fn idle_cursors_keep_no_seat_and_nobody_waits_for_memory_that_they_cannot_give_up() {
+    Simulated::run(1, async {
+        let projection = Projection::new();
+        let idle = Report { role: 0, steps: 1, mib: [20, 0], has_effects: true, pause: HOUR };
+        let cursors: Vec<_> = (0..20).map(|_| projection.send(idle)).collect();
+        let sort = |mib| projection.send(Report { steps: 5, mib: [mib, 0], ..Report::default() });
+        assert!(sort(300).await.unwrap().unwrap() < HOUR / 100);
+        let refusal = timeout(HOUR / 100, sort(700)).await.unwrap().unwrap();
+        assert!(matches!(refusal, Err(Stop::Refused(..))));
+        for job in cursors {
+            assert!(job.await.unwrap().unwrap() < HOUR + HOUR / 100);
+        }
+    });
+}
+
+#[test]
+fn each_role_leaves_threads_for_the_next() {
+    let queue = Arc::new(Queue::new(CAPACITY));
+    let take = |role| Helpers::take(Ticket::new(&queue, role, true), 8, 32);
+    let taken = [0, 0, 0, 1, 1, 2].map(take);
+    assert_eq!(taken.each_ref().map(Helpers::count), [8, 8, 0, 8, 0, 4]);
+    drop(taken);
+    assert_eq!(take(2).count(), 8);
+}
