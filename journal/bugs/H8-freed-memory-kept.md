@@ -14,4 +14,5 @@
 
 **Other ways.** A delay of 100 ms still failed the script. No delay at all would bring back the stalls in [the speed journal](../speed.md).
 
-**It is still open.** The script passed for its fixer. In three later runs it showed twice, with 4,828 MiB on a release build and 4,408 on a debug one, against its 4,080. So the fix lowers the peak, and does not bound it.
+**That was not enough.** The script passed for its fixer. In three later runs it showed twice, with 4,828 MiB on a release build and 4,408 on a debug one, against its 4,080. So the fix lowers the peak, and does not bound it.
+[The queue](../report-queue.md) closed it: only a few reports run at once, and one role's spill at half of `query_memory_mib`.

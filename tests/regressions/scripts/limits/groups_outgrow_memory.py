@@ -2,7 +2,6 @@
 
 Steps: 32 sessions of a role that only reads each run a GROUP BY of two million groups, twice.
 Expected: answers or 54000, with the process within query_memory_mib + store_memory_mib (3.2 GiB), plus a quarter.
-Got: about 6 GiB resident. Statements are refused at the limit, but the process's size is not bounded by it.
 """
 
 from concurrent.futures import ThreadPoolExecutor
