@@ -11,7 +11,7 @@ use daybook_memory::prefetch;
 
 use crate::run::{Run, Span};
 use crate::source::Window;
-use crate::table::{Filter, Probe, STEM_BYTES};
+use crate::table::{Filter, Probe};
 use crate::{Result, keys};
 
 /// How many filters' lines are fetched together: about as many as a core can wait for at once.
@@ -38,8 +38,7 @@ impl Sought {
         if let Some(key) = range.as_single() {
             return Some(Self::key(key));
         }
-        let stem = range.start.get(..STEM_BYTES)?;
-        (range.end.starts_with(stem) || range.end <= KeyRange::prefixed(stem).end).then(|| Self {
+        keys::only_stem(range).map(|stem| Self {
             leads: [&range.start, &range.end].map(|key| keys::lead(key)),
             hash: KeyHash::of(stem),
             is_stem: true,

@@ -2,6 +2,10 @@
 
 use std::cmp::Ordering;
 
+use daybook_format::KeyRange;
+
+use crate::table::STEM_BYTES;
+
 /// The first `N` bytes, padded with zeros.
 #[inline]
 fn padded<const N: usize>(key: &[u8]) -> [u8; N] {
@@ -22,6 +26,18 @@ pub fn lead(key: &[u8]) -> u128 {
 #[inline]
 pub fn short_lead(key: &[u8]) -> u64 {
     u64::from_be_bytes(padded(key))
+}
+
+/// The stem of every key in `range`, if they must all have the same.
+pub fn only_stem(range: &KeyRange) -> Option<&[u8]> {
+    let stem = range.start.get(..STEM_BYTES)?;
+    (range.end.starts_with(stem) || range.end <= KeyRange::prefixed(stem).end).then_some(stem)
+}
+
+/// Equal for keys with one stem, and seldom for others.
+#[inline]
+pub fn stem_tag(key: &[u8]) -> u16 {
+    (u64::from_be_bytes(padded::<STEM_BYTES>(key)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16
 }
 
 #[inline]

@@ -19,6 +19,9 @@ use crate::{Result, VersionRef, keys};
 /// Sorting a version costs about as much as passing over this many.
 const SORTING_COST: usize = 32;
 
+/// Passing over a version's head costs as much as passing over this many tags.
+const TAGS_A_HEAD: usize = size_of::<SortItem>() / size_of::<u16>();
+
 /// A window of no more versions than this is searched by itself.
 const FEW_VERSIONS: usize = 8192;
 
@@ -33,7 +36,7 @@ struct Order {
     /// Sorted lists of ids, oldest first. Invariant: each is over twice as long as the next, so
     /// there are few, and scanning after every write costs a logarithm a write.
     pieces: Vec<Arc<[u32]>>,
-    /// Versions that scans have passed over since the last sorting.
+    /// What scans have passed over since the last sorting, counted in heads.
     passed: usize,
 }
 
@@ -44,16 +47,27 @@ fn pick(
     range: &KeyRange,
     most: usize,
 ) -> Option<Vec<SortItem>> {
+    const GROUP: usize = 128;
+
     let first = keys::lead(&range.start);
     let width = keys::lead(&range.end).saturating_sub(first);
-    let heads = segment.heads()[ids.start as usize..ids.end as usize].iter().copied();
-    let wanted = heads.filter(|head| {
+    let is_wanted = |head: &SortItem| {
         let offset = head.lead().wrapping_sub(first);
         offset <= width
             && (offset != 0 && offset != width || range.contains(segment.key(head.id())))
-    });
-    let picked: Vec<_> = wanted.take(most.saturating_add(1)).collect();
-    (picked.len() <= most).then_some(picked)
+    };
+    let (ids, mut picked) = (ids.start as usize..ids.end as usize, Vec::new());
+    let (heads, tags) = (&segment.heads()[ids.clone()], &segment.tags()[ids]);
+    let tag = keys::only_stem(range).map(keys::stem_tag);
+    for (heads, tags) in heads.chunks(GROUP).zip(tags.chunks(GROUP)) {
+        if tag.is_none_or(|tag| tags.contains(&tag)) {
+            picked.extend(heads.iter().copied().filter(is_wanted));
+            if picked.len() > most {
+                return None;
+            }
+        }
+    }
+    Some(picked)
 }
 
 impl Order {
@@ -63,7 +77,7 @@ impl Order {
         if unsorted.is_empty() {
             return self.pieces.clone();
         }
-        self.passed += unsorted.len();
+        self.passed += unsorted.len().div_ceil(keys::only_stem(range).map_or(1, |_| TAGS_A_HEAD));
         if self.passed < SORTING_COST * unsorted.len()
             && let Some(mut few) =
                 pick(segment, unsorted.clone(), range, unsorted.len() / SORTING_COST)
@@ -187,7 +201,13 @@ impl Source for PieceSource {
     }
 
     fn advance(&mut self) -> Result<bool> {
+        // Key order is random order in memory, so fetch slots early and then their data.
+        const DATA_AHEAD: usize = 4;
+
         self.index += 1;
+        let ahead = |distance: usize| self.ids.get(self.index + distance).copied();
+        ahead(2 * DATA_AHEAD).inspect(|&id| self.segment.prefetch_slot(id));
+        ahead(DATA_AHEAD).inspect(|&id| self.segment.prefetch_data(id));
         Ok(self.index < self.ids.len())
     }
 

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::order::Orders;
 use crate::VersionRef;
-use crate::keys::SortItem;
+use crate::keys::{SortItem, stem_tag};
 use crate::memory::{AppendOnly, Appender, zeroed_words};
 use crate::source::Window;
 use crate::stamps::StampRef;
@@ -57,6 +57,8 @@ pub struct Segment {
     slots: Arc<AppendOnly<Slot>>,
     /// The start of each version's key, so that sorting and searching by key seldom read `data`.
     heads: Arc<AppendOnly<SortItem>>,
+    /// Each version's [`stem_tag`]. A scan of one stem passes over these, a twelfth of the heads' size.
+    tags: Arc<AppendOnly<u16>>,
     stamps: Arc<AppendOnly<StampSlot>>,
     /// Open addressing. A used bucket has the low half of a key's hash above its newest id plus
     /// one. Invariant: some bucket is zero, so probing ends.
@@ -74,6 +76,11 @@ impl Segment {
         self.heads.as_slice()
     }
 
+    /// Likewise.
+    pub(super) fn tags(&self) -> &[u16] {
+        self.tags.as_slice()
+    }
+
     pub fn last(&self) -> Position {
         self.first.plus(self.stamps.as_slice().len() as u64).previous()
     }
@@ -87,6 +94,7 @@ impl Segment {
         size_of_val(self.data.as_slice())
             + size_of_val(self.slots.as_slice())
             + size_of_val(self.heads())
+            + size_of_val(self.tags())
             + size_of_val(self.stamps.as_slice())
             + size_of_val(&*self.buckets)
     }
@@ -239,6 +247,7 @@ pub struct SegmentWriter {
     data: Appender<u8>,
     slots: Appender<Slot>,
     heads: Appender<SortItem>,
+    tags: Appender<u16>,
     stamps: Appender<StampSlot>,
 }
 
@@ -251,7 +260,7 @@ impl SegmentWriter {
             size,
             Appender::new(size),
             Appender::new(capacity),
-            Appender::new(capacity),
+            (Appender::new(capacity), Appender::new(capacity)),
             Appender::new(capacity),
             buckets,
         )
@@ -259,14 +268,14 @@ impl SegmentWriter {
 
     /// Takes over a segment's memory, which is quicker than having the system map and clear more.
     pub fn reuse(first: Position, old: Segment) -> Option<Self> {
-        let Segment { size, data, slots, heads, stamps, mut buckets, .. } = old;
+        let Segment { size, data, slots, heads, tags, stamps, mut buckets, .. } = old;
         buckets.fill_with(AtomicU64::default);
         Some(Self::over(
             first,
             size,
             Appender::reuse(data)?,
             Appender::reuse(slots)?,
-            Appender::reuse(heads)?,
+            (Appender::reuse(heads)?, Appender::reuse(tags)?),
             Appender::reuse(stamps)?,
             buckets,
         ))
@@ -277,7 +286,7 @@ impl SegmentWriter {
         size: usize,
         data: Appender<u8>,
         slots: Appender<Slot>,
-        heads: Appender<SortItem>,
+        (heads, tags): (Appender<SortItem>, Appender<u16>),
         stamps: Appender<StampSlot>,
         buckets: Box<[AtomicU64]>,
     ) -> Self {
@@ -287,11 +296,12 @@ impl SegmentWriter {
             data: data.share(),
             slots: slots.share(),
             heads: heads.share(),
+            tags: tags.share(),
             stamps: stamps.share(),
             buckets,
             orders: Orders::default(),
         };
-        Self { segment: Arc::new(segment), data, slots, heads, stamps }
+        Self { segment: Arc::new(segment), data, slots, heads, tags, stamps }
     }
 
     pub fn has(&self, room: Room) -> bool {
@@ -336,6 +346,7 @@ impl SegmentWriter {
         self.data.extend(version.key);
         self.data.extend(version.value);
         self.heads.extend(&[SortItem::new(version.key, id)]);
+        self.tags.extend(&[stem_tag(version.key)]);
         self.slots.extend(&[slot]);
         bucket.store(hash.get() << 32 | u64::from(id + 1), Ordering::Release);
     }
