@@ -10,10 +10,12 @@
 //! Logins have threads of their own, since a handshake costs as much as dozens of requests, and
 //! thousands may come at once.
 
+mod line;
 mod need;
 
 use std::io;
 use std::iter::repeat_with;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
@@ -23,6 +25,7 @@ use daybook_wire::{Client, Habit, Server};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use self::line::Line;
 use self::need::{Need, Shares};
 use crate::clock::thread_cpu;
 use crate::descriptors::Slot;
@@ -57,6 +60,7 @@ fn keep_running(runtime: Runtime) -> Handle {
 
 pub(crate) struct ClientThreads {
     links: Handle,
+    line: Arc<Line>,
     /// Its threads share a runtime, since each runtime takes descriptors from the clients.
     logins: Handle,
     writers: Pool,
@@ -70,7 +74,9 @@ impl ClientThreads {
         let writers = Pool::start("sql", Slice::Usual, most - 1)?;
         let readers = Pool::start("sql-read", Slice::Short, if most > 1 { most } else { 0 })?;
         let logins = keep_running(runtime_of(most, "sql-login", Slice::Usual)?);
-        let this = Arc::new(Self { links: Handle::current(), logins, writers, readers });
+        let (links, line) = (Handle::current(), Arc::default());
+        let this = Arc::new(Self { links, line, logins, writers, readers });
+        tokio::spawn(Arc::clone(&this.line).let_on());
         tokio::spawn(Arc::clone(&this).follow_load());
         Ok(this)
     }
@@ -106,7 +112,16 @@ impl ClientThreads {
 
     /// Serves a client here for as long as it would be given the same seat, and then passes it on.
     async fn attend(self: Arc<Self>, client: Box<Client>, seat: Seat, slot: Slot) {
-        if let Some(client) = client.serve_while(|habit| self.seat(habit) == seat).await {
+        let place = self.line.place().await;
+        let served = pin!(client.serve_while(|habit| {
+            place.note(habit);
+            self.seat(habit) == seat
+        }));
+        let leaving = match seat {
+            Seat::WithLinks => place.hold(served).await,
+            Seat::InPool { .. } => served.await,
+        };
+        if let Some(client) = leaving {
             self.pass_on(client, slot);
         }
     }
