@@ -2,58 +2,19 @@
 
 import os
 import re
-from collections.abc import Iterator
-from contextlib import ExitStack
 from pathlib import Path
 from random import Random
 
-import psycopg
 import pytest
-import servers
-from pair import Pair, Refusal, ask
+from roles import ROLES, Pairs, compare, tell
 
 FIRST, END = map(int, os.environ.get("DAYBOOK_SEEDS", "0:6").split(":"))
 STORIES = Path(__file__).with_name("schemas.sql").read_text().split("\n\n")[1:]
-ROLES = ["ann", "bob"]
-Pairs = dict[str, Pair]
-
-
-@pytest.fixture
-def pairs(tmp_path: Path) -> Iterator[Pairs]:
-    """By role. The servers are new, since a story may even drop `public`."""
-    with ExitStack() as stack:
-        starts = (servers.daybook(tmp_path / "db"), servers.postgres())
-        urls = [stack.enter_context(start) for start in starts]
-
-        def connect(**login: str) -> Pair:
-            infos = [psycopg.conninfo.make_conninfo(url, **login) for url in urls]
-            return Pair(
-                *(stack.enter_context(psycopg.connect(it, autocommit=True)) for it in infos)
-            )
-
-        admin = connect()
-        for role in ROLES:
-            admin.compare(f"CREATE ROLE {role} LOGIN PASSWORD 'a test'")
-        yield {"admin": admin} | {role: connect(user=role, password="a test") for role in ROLES}
-
-
-def compare(pair: Pair, sql: str, same_state: bool = True) -> bool:
-    """Whether it was answered. `DB` stands for each server's database."""
-    ours = ask(pair.daybook, sql.replace("DB", "daybook"))
-    theirs = ask(pair.postgres, sql.replace("DB", "postgres"))
-    report = f"{sql}\n  Daybook:    {ours}\n  PostgreSQL: {theirs}"
-    if isinstance(ours, Refusal) and isinstance(theirs, Refusal):
-        assert ours.state == theirs.state or not same_state, report
-        return False
-    assert ours == theirs, report
-    return True
 
 
 @pytest.mark.parametrize("story", STORIES, ids=lambda story: story.splitlines()[0][3:])
 def test_a_story(pairs: Pairs, story: str) -> None:
-    for line in story.splitlines()[1:]:
-        role, sql = line.split("> ", 1) if line[:3] in ROLES else ("admin", line)
-        assert compare(pairs[role], sql.removeprefix("?")) != sql.startswith("?"), line
+    tell(pairs, story)
 
 
 def statement(random: Random, number: int) -> str:

@@ -27,6 +27,8 @@ FACTS = {
     "constraints": rf"""SELECT c.oid::regclass::text, conname,
             regexp_replace(pg_get_constraintdef(k.oid), '\((\d+)\)::bigint', '\1', 'g')
         FROM {CLASSES} JOIN pg_constraint k ON conrelid = c.oid AND contype <> 'n'""",
+    "policies": "SELECT * FROM pg_policies",
+    "row security": f"SELECT c.oid::regclass::text, relrowsecurity, relforcerowsecurity FROM {CLASSES}",
     "indexes": f"SELECT pg_get_indexdef(c.oid) FROM {CLASSES} WHERE relkind = 'i'",
     "sequences": "SELECT seqrelid::regclass::text, seqstart, seqincrement FROM pg_sequence",
     "sequences' columns": """SELECT objid::regclass::text, pg_describe_object(refclassid, refobjid, refobjsubid)

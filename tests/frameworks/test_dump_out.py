@@ -268,3 +268,35 @@ def test_a_view_of_the_catalogs_keeps_its_meaning(url: str) -> None:
         f"CREATE TABLE t (a INT DEFAULT 7); CREATE VIEW v AS SELECT relname, ({default}) FROM pg_class",
     )
     assert ask(url, "SELECT * FROM v WHERE relname = 't'") == [("t", "7")]
+
+
+POLICIES = """
+SET TimeZone = 'Europe/Paris';
+CREATE TABLE shop.staff (who TEXT PRIMARY KEY, id INT); INSERT INTO shop.staff VALUES ('clerk', 2);
+CREATE VIEW mine AS SELECT id FROM shop.staff WHERE who = current_user; GRANT SELECT ON mine TO clerk;
+ALTER TABLE patient ENABLE ROW LEVEL SECURITY; ALTER TABLE shop.rx FORCE ROW LEVEL SECURITY;
+CREATE POLICY "Own rows" ON patient TO clerk USING (id IN (SELECT id FROM mine));
+CREATE POLICY late ON patient AS RESTRICTIVE FOR INSERT WITH CHECK (seen > '2024-05-01');
+COMMENT ON POLICY late ON patient IS 'no back-dating';
+CREATE POLICY own ON shop.rx FOR UPDATE USING (quantity > 0)
+  WITH CHECK (EXISTS (SELECT FROM shop.staff WHERE id = rx.id AND who = user AND patient > 0));
+ALTER TABLE shop.rx RENAME patient TO who; ALTER TABLE shop.rx RENAME TO ry;
+ALTER TABLE shop.staff RENAME id TO number;
+"""
+
+
+def test_policies_go_out_and_come_back(url: str, postgres: str, twin: str, tmp_path: Path) -> None:
+    for server in (url, twin):
+        psql(server, POLICIES)
+    assert_same_facts(restored(postgres, pg_dump(url)), twin)
+    clerk = make_conninfo(url, user="clerk", password="a long password")
+    partial = make_conninfo(clerk, options="-c daybook.partial_dump=on")
+    assert "row-level security" in refusal("pg_dump", "--table=patient", partial)
+    own = pg_dump(partial, "--enable-row-security", "--data-only", "--table=patient")
+    assert own.count("a\\tb") == 1
+    for name, source in [("ours", url), ("theirs", twin)]:
+        with servers.daybook(tmp_path / name) as again:
+            psql(again, CREATE_ROLES + pg_dump(source))
+            assert_same_facts(restored(postgres, pg_dump(again)), twin)
+            clerk = make_conninfo(again, user="clerk", password="a long password")
+            assert ask(clerk, "SELECT id FROM patient") == [(2,)]

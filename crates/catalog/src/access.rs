@@ -31,6 +31,9 @@ pub struct Role {
     #[serde(default, skip_serializing_if = "is_zero")]
     pub lockouts: u64,
     pub superuser: bool,
+    /// `BYPASSRLS`. Members do not inherit it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub bypasses_policies: bool,
     /// From [`ClusterKey::seal`]. A role without one cannot log in. In a catalog it may be
     /// out of date: see [`Role::with_current_password`].
     pub sealed_verifier: Option<String>,
@@ -53,6 +56,7 @@ impl Role {
             login: false,
             lockouts: 0,
             superuser: false,
+            bypasses_policies: false,
             sealed_verifier: None,
             member_of: BTreeSet::new(),
             settings: BTreeMap::new(),

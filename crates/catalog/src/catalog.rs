@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::record::Scope;
 use crate::size::Sizes;
 use crate::{
-    Access, ForeignKey, QualifiedName, Role, RoleId, Schema, Sequence, Table, View, spaces,
+    Access, ForeignKey, QualifiedName, Role, RoleId, RowSecurity, Schema, Sequence, Source, Table,
+    View, spaces,
 };
 
 /// Something in a schema that has an owner.
@@ -122,6 +123,7 @@ pub struct Catalog {
     pub(crate) relations: RedBlackTreeMapSync<Space, Relation>,
     pub(crate) access: RedBlackTreeMapSync<Space, Arc<Access>>,
     pub(crate) roles: RedBlackTreeMapSync<RoleId, Arc<Role>>,
+    pub(crate) security: RedBlackTreeMapSync<Space, Arc<RowSecurity>>,
     /// In a catalog from [`Catalog::seen_by`], the relations as they really are.
     undisguised: BTreeMap<Space, Relation>,
     /// Invariant: exactly the names in `relations`, or in a view's catalog, of its sources.
@@ -204,10 +206,15 @@ impl Catalog {
     /// they had when it was written. Other relations keep their ids but cannot be named, so
     /// this also works on its own result, for a view over a view.
     pub fn seen_by(&self, view: &View) -> Self {
+        self.seen_as(&view.sources)
+    }
+
+    /// The same for any stored text.
+    pub fn seen_as(&self, sources: &[Source]) -> Self {
         let mut seen = Self { relations: self.relations.clone(), ..Self::default() };
         seen.version = self.version;
         seen.undisguised = self.undisguised.clone();
-        for source in &view.sources {
+        for source in sources {
             let id = source.id;
             let Some(today) = self.undisguised.get(&id).or(self.relations.get(&id)) else {
                 continue;

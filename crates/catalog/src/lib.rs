@@ -17,6 +17,7 @@ mod lineage;
 mod names;
 mod password;
 mod path;
+mod policy;
 mod record;
 mod replay;
 mod rows;
@@ -41,6 +42,7 @@ pub use lineage::{
 };
 pub use names::{QualifiedName, name_in_text, split_name};
 pub use path::SearchPath;
+pub use policy::{Command, Condition, Guard, Policy, RowSecurity};
 pub use record::{CATALOG_VERSION, Change, RecordOf};
 pub use replay::Replay;
 pub use rows::encode_key;

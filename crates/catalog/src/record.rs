@@ -19,6 +19,7 @@ pub const CATALOG_VERSION: u8 = 1;
 
 pub(crate) const ACCESS: u8 = b'a';
 const ISSUED: u8 = b'i';
+pub(crate) const POLICIES: u8 = b'p';
 pub(crate) const ROLE: u8 = b'r';
 pub(crate) const SCHEMA: u8 = b's';
 pub(crate) const RELATION: u8 = b't';
@@ -134,6 +135,7 @@ impl Catalog {
         self.sizes.set((kind, id), 0);
         match kind {
             ACCESS => drop(self.access.remove_mut(&Space(id))),
+            POLICIES => drop(self.security.remove_mut(&Space(id))),
             ROLE => self.remove_role(RoleId(id)),
             SCHEMA => self.take_schema(Space(id)),
             RELATION => drop(self.take_relation(Space(id))),
@@ -151,6 +153,7 @@ impl Catalog {
         match kind {
             ACCESS => self.access.insert_mut(Space(id), Arc::new(decode(value)?)),
             ISSUED => self.issued = decode(value)?,
+            POLICIES => self.security.insert_mut(Space(id), Arc::new(decode(value)?)),
             ROLE => self.put_role(decode(value)?),
             SCHEMA => self.insert_schema(decode(value)?),
             RELATION => self.put_relation(decode::<Relation>(value)?),
@@ -168,6 +171,7 @@ impl Catalog {
         if self.issued != old.issued {
             changes.push(change(ISSUED, 0, Some(&self.issued)));
         }
+        changes.extend(differences(POLICIES, &old.security, &self.security, |id| id.0, is_same));
         changes.extend(differences(ROLE, &old.roles, &self.roles, |id| id.0, is_same));
         changes.extend(differences(SCHEMA, &old.schemas, &self.schemas, |id| id.0, is_same));
         let is_same = |old: &Relation, new: &Relation| std::ptr::eq(old, new) || old == new;

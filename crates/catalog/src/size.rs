@@ -3,7 +3,7 @@
 use daybook_format::Space;
 use rpds::RedBlackTreeMapSync;
 
-use crate::record::{ACCESS, RELATION, ROLE, SCHEMA, kind_and_id};
+use crate::record::{ACCESS, POLICIES, RELATION, ROLE, SCHEMA, kind_and_id};
 use crate::{Catalog, Change, RoleId};
 
 /// A dropped relation's owner stays for good, as does a dropped schema. Only what is beyond this counts.
@@ -42,7 +42,7 @@ impl Catalog {
     /// The part of that which is the role's own record, and the relations that it may alter.
     pub fn bytes_of(&self, role: RoleId) -> usize {
         let is_its = |&(kind, id): &(u8, u32)| match kind {
-            ACCESS | RELATION | SCHEMA => self.owns(role, Space(id)),
+            ACCESS | POLICIES | RELATION | SCHEMA => self.owns(role, Space(id)),
             _ => kind == ROLE && id == role.0,
         };
         self.sizes

@@ -203,7 +203,7 @@ async fn gather(
         }
     }
     bail!(
-        "the projections had different retention horizons or cluster versions {TRIES} times; try again"
+        "the projections had different retention horizons, policies or cluster versions {TRIES} times; try again"
     )
 }
 

@@ -48,8 +48,9 @@ pub async fn receipt<S: Surroundings>(
             Ok(theirs) => match receipt.join(&parse(&theirs)?) {
                 Ok(()) => {}
                 Err(error) if error.is_of_timing() => {
-                    absences
-                        .push(format!("{peer}: the retention horizon or the version has moved"));
+                    absences.push(format!(
+                        "{peer}: the retention horizon, a policy or the version has moved"
+                    ));
                 }
                 Err(dispute) => Err(SqlError::new(SqlState::DATA_CORRUPTED, dispute.to_string())
                     .with_hint("Check those projections with `daybook verify`."))?,

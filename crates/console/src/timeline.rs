@@ -112,6 +112,7 @@ pub struct Record<'a> {
     /// The entry that made the key valid.
     key_since: Position,
     holders: Holders,
+    /// Its horizon is later, if the visitor's policies cannot judge all that is retained.
     now: Moment,
 }
 
@@ -123,14 +124,15 @@ impl<'a> Record<'a> {
         request: Request,
     ) -> Result<(Self, Position)> {
         let session = engine.resume(&pass, &[]).await?;
-        let now = session.locate(None).await?;
+        let mut now = session.locate(None).await?;
         let mut tables = session.readable_tables().await?.into_iter();
-        drop(session);
         let found = tables.find(|(table, _)| table.id.0.to_string() == request.table);
         let found =
             found.and_then(|(_, lineage)| Some((lineage.at(now.position)?.clone(), lineage)));
         let (today, lineage) =
             found.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_TABLE, "that table is gone"))?;
+        now.horizon = now.horizon.max(session.readable_since(&today, &lineage)?);
+        drop(session);
         let key = request.key.into_iter().map(Some).collect();
         let (key_since, holders) = (lineage.key_since(&today), Holders::default());
         let mut record = Self { engine, pass, today, lineage, key, key_since, holders, now };
@@ -289,7 +291,7 @@ impl<'a> Record<'a> {
         Ok(())
     }
 
-    /// `None` unless `version` is an update.
+    /// `None` unless `version` is an update, of a row that no policy hid until then.
     async fn state_before(
         &self,
         version: &Version,
@@ -317,8 +319,7 @@ impl<'a> Record<'a> {
         };
         let sql = format!("SELECT _position, {columns} FROM {source}");
         let values = self.ask(sql, parameters, at).await?.rows.pop();
-        let mut values =
-            values.ok_or_else(|| SqlError::internal("an update has no row before it"))?;
+        let Some(mut values) = values else { return Ok(None) };
         let written = position_in(&values)?;
         values.remove(0);
         let mut state = RowState { table: table.clone(), values };

@@ -49,6 +49,8 @@ impl ReplayError {
 /// The state after entries `1..=position`.
 pub struct Replay {
     pub view: View,
+    /// The state at a later position, if one was asked for, or else the same.
+    pub later: View,
     /// Of the Merkle tree over those entries.
     pub root: Hash,
     /// The first [`ReplayError::FalseBlock`]. It casts no doubt on any table.
@@ -62,13 +64,22 @@ impl Replay {
         position: Position,
         scratch: Arc<dyn Disk>,
     ) -> Result<Self, ReplayError> {
-        Self::with(Options::default(), log, position, scratch)
+        Self::run_on(log, [position; 2], scratch)
+    }
+
+    /// The same, going on to a second position for [`Replay::later`].
+    pub(crate) fn run_on(
+        log: &dyn LogCopy,
+        positions: [Position; 2],
+        scratch: Arc<dyn Disk>,
+    ) -> Result<Self, ReplayError> {
+        Self::with(Options::default(), log, positions, scratch)
     }
 
     /// The same as if no horizon had ever been set, in place of an earlier replay on `scratch`.
     pub(crate) fn again_with_all_history(
         log: &dyn LogCopy,
-        position: Position,
+        positions: [Position; 2],
         scratch: Arc<dyn Disk>,
     ) -> Result<Self, ReplayError> {
         let cleared =
@@ -77,32 +88,36 @@ impl Replay {
             file: "of the last replay".into(),
             cause: cause.into(),
         })?;
-        Self::with(Options { keeps_history: true, ..Options::default() }, log, position, scratch)
+        Self::with(Options { keeps_history: true, ..Options::default() }, log, positions, scratch)
     }
 
     fn with(
         options: Options,
         log: &dyn LogCopy,
-        position: Position,
+        [position, later]: [Position; 2],
         scratch: Arc<dyn Disk>,
     ) -> Result<Self, ReplayError> {
-        if log.last() < position {
-            return Err(ReplayError::Short { last: log.last(), wanted: position });
+        if log.last() < later {
+            return Err(ReplayError::Short { last: log.last(), wanted: later });
         }
         let store = Store::open(scratch, options)?;
         let (mut walk, mut tree) = (Walk::new(log, Tip::ORIGIN), Frontier::default());
         let (mut now, mut audit) = (Time::default(), BlockAudit::default());
-        while let Some(stretch) = walk.next(position)? {
-            store.apply(&stretch.entries, stretch.after)?;
-            audit.take(&stretch.entries, &store.view().latest())?;
-            walk.leaves().iter().for_each(|&leaf| tree.push(leaf, |_, _| {}));
-            if store.is_full() {
-                store.flush()?;
-                now = now + Duration::from_secs(1);
-                while store.merge_step(now)? == Progress::Worked {}
+        let mut go_to = |position| -> Result<Self, ReplayError> {
+            while let Some(stretch) = walk.next(position)? {
+                store.apply(&stretch.entries, stretch.after)?;
+                audit.take(&stretch.entries, &store.view().latest())?;
+                walk.leaves().iter().for_each(|&leaf| tree.push(leaf, |_, _| {}));
+                if store.is_full() {
+                    store.flush()?;
+                    now = now + Duration::from_secs(1);
+                    while store.merge_step(now)? == Progress::Worked {}
+                }
             }
-        }
-        let false_block = audit.first_false.map(ReplayError::FalseBlock);
-        Ok(Self { view: store.view(), root: tree.root(), false_block })
+            let false_block = audit.first_false.map(ReplayError::FalseBlock);
+            Ok(Self { view: store.view(), later: store.view(), root: tree.root(), false_block })
+        };
+        let first = go_to(position)?;
+        Ok(Self { later: go_to(later)?.view, ..first })
     }
 }

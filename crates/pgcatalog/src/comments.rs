@@ -57,11 +57,23 @@ impl<'a> Listing<'a> {
         let on_schemas = self.namespaces().filter_map(|it| {
             Some(Comment { class: class::NAMESPACE, oid: it.oid, column: 0, text: it.comment()? })
         });
-        self.relations().flat_map(move |it| comments(self, it)).chain(on_schemas)
+        self.relations()
+            .flat_map(move |it| comments(self, it))
+            .chain(on_schemas)
+            .chain(self.comments_on_policies())
+    }
+
+    fn comments_on_policies(self) -> impl Iterator<Item = Comment<'a>> {
+        self.policies().filter_map(|(oid, _, policy)| {
+            Some(Comment { class: class::POLICY, oid, column: 0, text: policy.comment.as_deref()? })
+        })
     }
 
     /// Some that include all of this object's.
     pub(crate) fn comments_near(self, oid: Oid) -> Vec<Comment<'a>> {
-        self.holder(oid).map_or_else(|| self.comments().collect(), |it| comments(self, it))
+        match self.holder(oid) {
+            Some(it) => comments(self, it).into_iter().chain(self.comments_on_policies()).collect(),
+            None => self.comments().collect(),
+        }
     }
 }

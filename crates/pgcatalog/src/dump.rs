@@ -21,7 +21,11 @@ impl Listing<'_> {
         let relations = self.catalog.relations().map(Relation::id);
         let mut objects = relations.chain(self.catalog.schemas().map(|schema| schema.id));
         let is_whole = |id| self.sees(id) && self.grants(id).count() == self.all_grants(id).len();
-        if self.dump != Some(Dump::Whole) || objects.all(is_whole) {
+        let has_all_policies = || {
+            let shown = self.policies().flat_map(|(_, table, it)| self.roles_of(table, it));
+            shown.count() == self.catalog.policies().map(|(_, it)| it.roles.len()).sum::<usize>()
+        };
+        if self.dump != Some(Dump::Whole) || objects.all(is_whole) && has_all_policies() {
             return Ok(());
         }
         let message = "the dump would leave out tables or grants that this role may not see";

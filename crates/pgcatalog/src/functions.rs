@@ -117,6 +117,10 @@ pub static FUNCTIONS: &[Function] = &[
         let role = listing.today.role_named(text(&args[0]));
         Ok(role.is_some_and(|role| listing.acts_as(role.id)).into())
     }),
+    function("row_security_active", &[RegClass], Bool, |listing, args| {
+        let table = listing.relation(int(&args[0]));
+        Ok(table.map(|it| listing.today.is_guarded(listing.role, it.id())).into())
+    }),
     function("obj_description", &[Oid, Name], Text, |listing, args| {
         Ok(comment(listing, args.get(1).map(text), int(&args[0]), 0).into())
     })

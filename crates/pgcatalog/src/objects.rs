@@ -7,8 +7,8 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use daybook_catalog::{
-    Check, Column, Constraint as KeyKind, ForeignKey, Index, Privileges, Relation, Role, RoleId,
-    Table, Timing, View, spaces,
+    Check, Column, Constraint as KeyKind, ForeignKey, Index, Policy, Privileges, Relation, Role,
+    RoleId, Table, Timing, View, spaces,
 };
 use daybook_format::Space;
 
@@ -25,6 +25,7 @@ pub mod class {
     pub const CONSTRAINT: Oid = 2606;
     pub const NAMESPACE: Oid = 2615;
     pub const RULE: Oid = 2618;
+    pub const POLICY: Oid = 3256;
 }
 
 /// The last byte of the OID of the index that a table's own key stands for.
@@ -35,6 +36,8 @@ const FIRST_CONSTRAINT: Oid = 2;
 pub const RULE: Oid = 254;
 /// The last byte of a default's OID. A table may have too many for one byte, so the rest is a count.
 const DEFAULT: Oid = 255;
+/// The same for a policy.
+const POLICY: Oid = 253;
 /// With this, the administrator has the OID of PostgreSQL's first superuser.
 const ROLE_OFFSET: Oid = 9;
 
@@ -169,6 +172,33 @@ impl<'a> Listing<'a> {
         numbered.map(|((table, column), count)| (oid_of(Space(count)) + DEFAULT, table, column))
     }
 
+    /// A table's owner sees all its policies, and any other role those that it is under. Their OIDs
+    /// hold only for one position.
+    pub(crate) fn policies(self) -> impl Iterator<Item = (Oid, &'a Table, &'a Policy)> {
+        let numbered = self.catalog.policies().zip(spaces::FIRST_USER.0..);
+        numbered.filter_map(move |((id, policy), count)| {
+            let table = self.catalog.table_by_id(id).filter(|_| self.sees(id))?;
+            self.roles_of(table, policy).next()?;
+            Some((oid_of(Space(count)) + POLICY, &**table, &**policy))
+        })
+    }
+
+    /// Those of a policy's roles that this one may know of.
+    pub(crate) fn roles_of(
+        self,
+        table: &Table,
+        policy: &'a Policy,
+    ) -> impl Iterator<Item = RoleId> + use<'a> {
+        let owns = self.today.owns(self.role, table.id);
+        policy.roles.iter().copied().filter(move |&role| owns || self.acts_as(role))
+    }
+
+    /// The owners of what it sees, and the roles of those tables' policies.
+    fn roles_at_hand(self) -> impl Iterator<Item = RoleId> {
+        let owners = self.relations().map(move |relation| self.catalog.owner(relation.id()));
+        owners.chain(self.policies().flat_map(move |(_, table, it)| self.roles_of(table, it)))
+    }
+
     pub(crate) fn index(self, oid: Oid) -> Option<(&'a Table, Cow<'a, Index>)> {
         let space = space_of(oid);
         let table = self.catalog.tables().find(|table| table.places_of(space).is_some())?;
@@ -205,17 +235,15 @@ impl<'a> Listing<'a> {
             || self.today.inherits(self.role, other)
     }
 
-    /// The roles that it acts as, the administrator, and the owners of what it sees.
+    /// The roles that it acts as, the administrator, and [`Listing::roles_at_hand`].
     pub(crate) fn roles(self) -> impl Iterator<Item = &'a Role> {
-        let owners = self.relations().map(|relation| self.catalog.owner(relation.id()));
-        let known: BTreeSet<_> = owners.chain([RoleId::ADMINISTRATOR]).collect();
+        let known: BTreeSet<_> = self.roles_at_hand().chain([RoleId::ADMINISTRATOR]).collect();
         self.catalog.roles().filter(move |role| known.contains(&role.id) || self.acts_as(role.id))
     }
 
     pub(crate) fn role(self, oid: Oid) -> Option<&'a Role> {
         let role = self.catalog.role(RoleId((oid - ROLE_OFFSET).try_into().ok()?))?;
-        let owns = |relation: &Relation| self.catalog.owner(relation.id()) == role.id;
         let is_known = role.id == RoleId::ADMINISTRATOR || self.acts_as(role.id);
-        (is_known || self.relations().any(owns)).then_some(role)
+        (is_known || self.roles_at_hand().any(|it| it == role.id)).then_some(role)
     }
 }

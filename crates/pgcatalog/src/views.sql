@@ -4,7 +4,7 @@ CREATE VIEW pg_catalog.pg_tables AS
 SELECT pg_schema_name(relnamespace) AS schemaname, relname AS tablename,
        pg_get_userbyid(relowner) AS tableowner,
        NULL::name AS tablespace, relhasindex AS hasindexes, false AS hasrules,
-       false AS hastriggers, false AS rowsecurity
+       false AS hastriggers, relrowsecurity AS rowsecurity
 FROM pg_class WHERE relkind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS
@@ -148,3 +148,13 @@ FROM pg_table_grants g JOIN pg_class c ON c.oid = relid;
 
 CREATE VIEW information_schema.role_table_grants AS
 SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC';
+
+CREATE VIEW pg_catalog.pg_policies AS
+SELECT pg_schema_name(c.relnamespace) AS schemaname, c.relname AS tablename, polname AS policyname,
+       CASE WHEN polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END AS permissive,
+       ARRAY(SELECT CASE WHEN id = 0 THEN 'public' ELSE pg_get_userbyid(id) END
+             FROM unnest(polroles) AS id ORDER BY 1) AS roles,
+       CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE'
+                   WHEN 'd' THEN 'DELETE' ELSE 'ALL' END AS cmd,
+       polqual AS qual, polwithcheck AS with_check
+FROM pg_catalog.pg_policy JOIN pg_catalog.pg_class c ON c.oid = polrelid;

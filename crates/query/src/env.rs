@@ -33,6 +33,10 @@ pub struct Env<'a> {
     pub reader: &'a dyn Reader,
     pub params: &'a [Value],
     pub context: &'a Context<'a>,
+    /// Where policies get their time and their lookups, if not where the statement does.
+    present: Option<&'a Env<'a>>,
+    /// Whether its reader is a [`crate::policy::Noted`].
+    pub(crate) is_noted: bool,
     pub(crate) mode: Mode,
     pub(crate) subqueries: SubqueryCache,
     pub(crate) stamps: StampCache,
@@ -64,6 +68,8 @@ impl<'a> Env<'a> {
             reader,
             params,
             context,
+            present: None,
+            is_noted: false,
             mode: Mode::Parallel,
             subqueries: SubqueryCache::default(),
             stamps: StampCache::default(),
@@ -76,7 +82,25 @@ impl<'a> Env<'a> {
     /// A fresh execution with the same inputs.
     pub(crate) fn in_mode(&self, mode: Mode) -> Self {
         let mut env = Self::new(self.reader, self.params, self.context);
-        env.mode = mode;
+        (env.mode, env.present) = (mode, self.present);
+        env
+    }
+
+    /// A fresh execution whose policies go by `present`.
+    pub fn beside<'p>(&'p self, present: &'p Env<'p>) -> Env<'p> {
+        let mut env = self.in_mode(self.mode);
+        env.present = Some(present);
+        env
+    }
+
+    #[inline]
+    pub(crate) fn of_policies(&self) -> &Self {
+        self.present.unwrap_or(self)
+    }
+
+    pub(crate) fn noted_by<'r>(&'r self, reader: &'r dyn Reader) -> Env<'r> {
+        let mut env = self.in_mode(self.mode);
+        (env.reader, env.is_noted) = (reader, true);
         env
     }
 

@@ -7,7 +7,7 @@ use daybook_catalog::SearchPath;
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, Type, Value};
 
-use crate::Edition;
+use crate::{Edition, Occasion};
 
 /// A table, or a function that gives rows.
 #[derive(Clone, Debug, PartialEq)]
@@ -101,6 +101,11 @@ pub trait Host: Sync {
     /// The same throughout one execution. It may read the store, so it is not for every row.
     fn edition(&self) -> Result<Edition> {
         Ok(Edition::Current)
+    }
+
+    /// Without one, a statement that is under a policy is refused.
+    fn occasion(&self) -> Option<&dyn Occasion> {
+        None
     }
 }
 

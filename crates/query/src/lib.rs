@@ -29,6 +29,7 @@ pub mod limits;
 mod lineage;
 mod parse;
 mod plan;
+mod policy;
 mod reach;
 mod scratch;
 mod statement;
@@ -36,8 +37,8 @@ mod target;
 mod tree;
 
 pub use bind::{
-    Binder, Bound, ColumnUse, Portable, Purpose, RelationUse, Typed, is_catalog_name,
-    is_value_word, qualified_name, shown_definition, type_from,
+    Aim, Binder, Bound, ColumnUse, Portable, Purpose, RelationUse, Typed, bind_policy,
+    is_catalog_name, is_value_word, qualified_name, shown_definition, type_from,
 };
 pub use edition::Edition;
 pub use env::{Context, Env};
@@ -50,6 +51,7 @@ pub use parse::{
     Carried, Parsed, ReadClause, ReadPoint, Tuning, identifier, parse, parse_expr, parse_query,
     parse_tokens, tokenize,
 };
+pub use policy::{Guards, Occasion, RowTest, Viewer};
 pub use scratch::{Scratch, ScratchLimits};
 pub use sqlparser::{self, ast};
 pub use statement::{OutputColumn, Pack, Plan, Sink};

@@ -23,7 +23,7 @@ pub struct OutputColumn {
     pub ty: Type,
 }
 
-/// It depends on one catalog, and on no role, setting or position.
+/// It depends on one catalog and one set of policies, and on no role, setting or position.
 #[derive(Debug)]
 pub struct Plan {
     columns: Vec<OutputColumn>,
@@ -31,6 +31,8 @@ pub struct Plan {
     /// Every slot's name, for EXPLAIN. Its length is the row's width.
     names: Vec<Text>,
     is_volatile: bool,
+    /// Whether it is under any policy.
+    is_guarded: bool,
     /// Steps chosen without estimates, for a query that is likely to be a short lookup.
     direct: Option<Step>,
     /// The terms of conditions that are the same for every row, and that may fail. If one does,
@@ -45,7 +47,7 @@ impl Plan {
         columns: Vec<OutputColumn>,
         query: Branch,
         names: Vec<Text>,
-        is_volatile: bool,
+        [is_volatile, is_guarded]: [bool; 2],
     ) -> Result<Self> {
         let mut direct = None;
         if !is_volatile && is_simple(&query) {
@@ -55,7 +57,16 @@ impl Plan {
         let in_place =
             |(index, expr): (usize, &Expr)| expr.as_slot().is_some_and(|slot| slot.0 == index);
         let outputs_in_place = query.outputs.iter().enumerate().all(in_place);
-        Ok(Self { columns, query, names, is_volatile, direct, constants, outputs_in_place })
+        Ok(Self {
+            columns,
+            query,
+            names,
+            is_volatile,
+            is_guarded,
+            direct,
+            constants,
+            outputs_in_place,
+        })
     }
 
     /// Digests of what the query's names stand for: one for its rows, then one for each column.
@@ -133,11 +144,16 @@ impl Plan {
     }
 
     /// The steps that this execution would take, one to a line. With `analyze` it takes them.
+    ///
+    /// Estimates count the rows that policies hide, and a step's own count can depend on those. So under
+    /// any policy it has neither.
     pub fn explain(&self, env: &Env, analyze: bool) -> Result<Vec<String>> {
         let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Analyze });
         let started = Instant::now();
-        let planned = Planner::new(env).branch(self.query.clone())?;
-        let mut totals = Vec::new();
+        let planner = if self.is_guarded { Planner::blind() } else { Planner::new(env) };
+        let planned = planner.branch(self.query.clone())?;
+        let note = "Row Security: planned without the tables' sizes";
+        let mut totals = Vec::from_iter(self.is_guarded.then(|| note.to_owned()));
         if analyze {
             let planning = started.elapsed();
             let count = self.run(&planned.step, &planned.outputs, env, &mut |_| Ok(()))?;
@@ -148,7 +164,7 @@ impl Plan {
                     format!("{what} Time: {:.3} ms", time.as_secs_f64() * 1e3)
                 }));
         }
-        let counted = analyze && env.mode == Mode::Analyze;
+        let counted = analyze && env.mode == Mode::Analyze && !self.is_guarded;
         Ok([plan::explain(&planned.step, &self.names, counted), totals].concat())
     }
 
@@ -183,12 +199,13 @@ fn fallible_constants(node: &Node) -> Vec<Expr> {
 }
 
 /// Whether a query has few sources of rows, and nothing whose cost is hard to foresee.
-fn is_simple(query: &Branch) -> bool {
+pub(crate) fn is_simple(query: &Branch) -> bool {
     const MOST_SOURCES: usize = 4;
     let is_source = |node: &&Node| matches!(node, Node::Scan(_) | Node::Generate(_));
     let is_plain = |node: &Node| match node {
         Node::Generate(Generator { source, .. }) => matches!(source, Source::Values),
         Node::Append { .. } | Node::Recursive { .. } => false,
+        Node::Scan(scan) => scan.guard.as_ref().is_none_or(|guard| guard.is_brief()),
         _ => true,
     };
     let mut exprs = query.node.nodes().flat_map(Node::exprs).chain(&query.outputs);

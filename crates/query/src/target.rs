@@ -1,11 +1,13 @@
 //! The rows that an UPDATE or a DELETE picks.
 
+use std::sync::Arc;
+
 use daybook_value::{Result, SqlError, Value};
 
 use crate::exec::{self, Halt, Row, ScanPlan};
 use crate::plan::{Planner, Step, Wanted};
 use crate::tree::Node;
-use crate::{Env, Expr, Slots, TableSlots};
+use crate::{Env, Expr, RowTest, Slots, TableSlots};
 
 /// Takes a stored key and its row.
 type Visit<'a> = dyn FnMut(&[u8], &[Value]) -> Result<()> + 'a;
@@ -44,6 +46,15 @@ impl Target {
         if self.needed.len() > before { self.plan_point() } else { Ok(()) }
     }
 
+    /// Leaves out the rows that `guard` does not admit.
+    pub fn set_guard(&mut self, guard: Option<Arc<RowTest>>) -> Result<()> {
+        let Some(Node::Scan(scan)) = self.node.inputs_mut().into_iter().next() else {
+            unreachable!("the first member is the table")
+        };
+        scan.guard = guard;
+        if scan.guard.is_some() { self.plan_point() } else { Ok(()) }
+    }
+
     fn plan_point(&mut self) -> Result<()> {
         if matches!(&self.node, Node::Join(join) if join.members.len() == 1) {
             let step =
@@ -73,7 +84,7 @@ impl Target {
         self.node.nodes().flat_map(Node::exprs)
     }
 
-    /// What a point's row must satisfy besides having the key. Empty for other targets.
+    /// What a point's row must satisfy besides having the key, and being admitted. Empty for other targets.
     pub fn residual(&self) -> &[Expr] {
         self.point.as_ref().and_then(Step::as_scan).map_or(&[], |scan| &scan.filter)
     }

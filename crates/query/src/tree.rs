@@ -64,6 +64,15 @@ pub(crate) struct Scan {
     pub found_on: Option<daybook_catalog::SearchPath>,
     pub slots: TableSlots,
     pub versions: Versions,
+    /// What its policies ask of a version. To the rest of the statement, no other exists.
+    pub guard: Option<Arc<crate::RowTest>>,
+}
+
+impl Scan {
+    /// Those that its policies read.
+    pub fn guarded_slots(&self) -> Slots {
+        self.guard.iter().flat_map(|it| &it.places).map(|&place| self.slots.column(place)).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -10,8 +10,8 @@ use daybook_query::ast;
 
 use crate::plans::Planned;
 
-/// Catalog versions that one statement keeps a plan for, under each path. Auditors read several
-/// at once.
+/// Catalog versions that one statement keeps a plan for, under each path and set of policies.
+/// Auditors read several at once.
 const PLANS_PER_STATEMENT: usize = 16;
 /// An account may miss this much.
 const UNMEASURED_BYTES: usize = 4 << 10;
@@ -80,7 +80,9 @@ impl Keeper {
     pub fn keep_plan(&self, owner: &Arc<Derived>, plan: &Arc<Planned>, catalog: &Catalog) {
         let mut by_path = owner.plans.write();
         let plans = by_path.entry(plan.path.clone()).or_default();
-        let _oldest = (plans.len() >= PLANS_PER_STATEMENT).then(|| plans.remove(0));
+        let mut rivals = (0..plans.len()).filter(|&at| plans[at].guards().are_like(plan.guards()));
+        let oldest = rivals.next().filter(|_| rivals.count() + 1 >= PLANS_PER_STATEMENT);
+        let _oldest = oldest.map(|at| plans.remove(at));
         plans.push(Arc::clone(plan));
         drop(by_path);
         let bytes = plan.memory_bytes;

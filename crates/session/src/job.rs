@@ -7,7 +7,7 @@ use daybook_catalog::{Catalog, RoleId, SearchPath};
 use daybook_format::Position;
 use daybook_pgcatalog::Names;
 use daybook_projection::Transaction;
-use daybook_query::{Env, ReadClause, Sink};
+use daybook_query::{Env, ReadClause, Sink, Viewer};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, Timestamp, Value};
 use daybook_write::{Drawn, Execution};
@@ -34,6 +34,8 @@ pub struct Job {
     pub settings: Arc<Settings>,
     pub settings_read: SettingsRead,
     pub now: Timestamp,
+    /// When its transaction began. That is what `now()` gives a policy, whatever position is read.
+    pub began: Timestamp,
     /// No other job of the session has it.
     pub number: u64,
     /// What `pg_stat_activity` had when the statement first read it. It may run again.
@@ -111,21 +113,25 @@ impl Job {
     pub fn plan_by_rules(
         &self,
         source: &Source,
-        (catalog, _today): (&Arc<Catalog>, &Catalog),
+        (catalog, today): (&Arc<Catalog>, &Catalog),
         pace: Pace,
     ) -> Result<Option<Arc<Planned>>> {
-        self.plan_under(source, (catalog, &self.path(catalog, catalog)), pace)
+        self.plan_under(source, (catalog, today), &self.path(catalog, catalog), pace)
     }
 
     fn plan_under(
         &self,
         source: &Source,
-        (catalog, path): (&Arc<Catalog>, &SearchPath),
+        (catalog, today): (&Arc<Catalog>, &Catalog),
+        path: &SearchPath,
         pace: Pace,
     ) -> Result<Option<Arc<Planned>>> {
+        let viewer = Some(Viewer { today, role: self.role() });
         self.plan_by(source, |source| match pace {
-            Pace::Brief => source.plan_briefly(catalog, path),
-            Pace::Patient => Budget::new(self, pace).watch(|| source.plan(catalog, path)).map(Some),
+            Pace::Brief => source.plan_briefly(catalog, path, viewer),
+            Pace::Patient => {
+                Budget::new(self, pace).watch(|| source.plan_for(catalog, path, viewer)).map(Some)
+            }
         })
     }
 
@@ -141,23 +147,24 @@ impl Job {
     pub async fn plan_anywhere_by_rules(
         &self,
         source: &Arc<Source>,
-        (catalog, _today): (&Arc<Catalog>, &Arc<Catalog>),
+        (catalog, today): (&Arc<Catalog>, &Arc<Catalog>),
     ) -> Result<Arc<Planned>> {
-        self.plan_anywhere_under(source, catalog, self.path(catalog, catalog)).await
+        self.plan_anywhere_under(source, (catalog, today), self.path(catalog, catalog)).await
     }
 
     /// The same, with the catalog of any position.
     pub async fn plan_anywhere_under(
         &self,
         source: &Arc<Source>,
-        catalog: &Arc<Catalog>,
+        (catalog, today): (&Arc<Catalog>, &Arc<Catalog>),
         path: SearchPath,
     ) -> Result<Arc<Planned>> {
-        if let Some(planned) = self.plan_under(source, (catalog, &path), Pace::Brief)? {
+        if let Some(planned) = self.plan_under(source, (catalog, today), &path, Pace::Brief)? {
             return Ok(planned);
         }
         let (job, source, catalog) = (self.clone(), source.clone(), catalog.clone());
-        let plan = move || job.plan_under(&source, (&catalog, &path), Pace::Patient);
+        let today = Arc::clone(today);
+        let plan = move || job.plan_under(&source, (&catalog, &today), &path, Pace::Patient);
         Ok(Box::pin(self.caller.on_thread(plan)).await??.expect("a patient job always plans"))
     }
 
@@ -168,8 +175,8 @@ impl Job {
         catalog: &Arc<Catalog>,
         past: &Catalog,
     ) -> Result<Option<Arc<Planned>>> {
-        let path = &self.path(past, catalog);
-        self.plan_by(source, |source| source.plan_from_past(catalog, path, past).map(Some))
+        let asker = (&self.path(past, catalog), Some(Viewer { today: catalog, role: self.role() }));
+        self.plan_by(source, |source| source.plan_from_past(catalog, asker, past).map(Some))
     }
 
     /// A plan that takes the call's arguments as they are, and gives what its client expects.
@@ -267,8 +274,27 @@ impl Job {
     /// Runs a query into `sink`. Returns false if it is too long for this pace.
     pub fn read(
         &self,
-        (source, planned, plan): (&Source, &Planned, &ReadPlan),
+        planned: (&Source, &Planned, &ReadPlan),
         sight: &Sight<'_>,
+        pace: Pace,
+        sink: &mut Sink<'_>,
+    ) -> Result<bool> {
+        // A policy that is newer than its transaction's snapshot may read a table that is too.
+        let (version, mut present) = (sight.today.version(), None);
+        if !planned.1.guards().lookups.is_empty()
+            && (sight.snapshot.position().next()..Position::UNCOMMITTED).contains(&version)
+        {
+            let view = self.shared().projection.view();
+            present = Some(view.at(version.max(view.horizon()))?);
+        }
+        self.read_beside(planned, (sight, present.as_ref()), pace, sink)
+    }
+
+    /// The same, with any lookups of its policies made in `present`.
+    pub fn read_beside(
+        &self,
+        (source, planned, plan): (&Source, &Planned, &ReadPlan),
+        (sight, present): (&Sight<'_>, Option<&Snapshot>),
         pace: Pace,
         sink: &mut Sink<'_>,
     ) -> Result<bool> {
@@ -288,10 +314,21 @@ impl Job {
             let Some(arguments) = &self.arguments(planned, context.settings, pace)? else {
                 return Ok(false);
             };
-            let env = Env::new(sight.reader, arguments, context);
+            let own = Env::new(sight.reader, arguments, context);
+            let (settings, of_policies, lookups, guarded);
+            let env = if plan.bound.guards.is_empty() {
+                &own
+            } else {
+                settings = Context { now: self.began, ..self.context() };
+                of_policies = daybook_query::Context { settings: &settings, ..*context };
+                lookups = Env::new(present.map_or(sight.reader, |it| it), &[], &of_policies);
+                guarded = own.beside(&lookups);
+                &guarded
+            };
             let check_history = || {
+                plan.bound.guards.enter(env)?;
                 let is_past = source.at.as_ref().is_some_and(ReadClause::is_past);
-                plan.bound.history.check(&env, !is_past && self.settings.as_of.is_none())
+                plan.bound.history.check(env, !is_past && self.settings.as_of.is_none())
             };
             let record = |may_block| match sight.is_recorded_apart {
                 true => Ok(()),
@@ -303,7 +340,7 @@ impl Job {
             if pace == Pace::Brief {
                 // One that turns out to be long is recorded when it runs again.
                 let result = budget
-                    .attempt(|| check_history().and_then(|()| plan.query.try_direct(&env, sink)));
+                    .attempt(|| check_history().and_then(|()| plan.query.try_direct(env, sink)));
                 let Some(result) = result.and_then(Result::transpose) else { return Ok(false) };
                 return record(false).and(result).map(|_| true);
             }
@@ -313,12 +350,12 @@ impl Job {
                 None if let Some(packer) = sight.packer => {
                     let sink = &mut |bytes: &[u8]| sink(&[Value::bytes(bytes)]);
                     plan.query
-                        .execute_packed(&env, &|row, out| packer.pack(row, out), sink)
+                        .execute_packed(env, &|row, out| packer.pack(row, out), sink)
                         .map(|()| true)
                 }
-                None => plan.query.execute(&env, sink).map(|_| true),
+                None => plan.query.execute(env, sink).map(|_| true),
                 Some(explain) => {
-                    let lines = plan.query.explain(&env, explain == Explain::Analyze)?;
+                    let lines = plan.query.explain(env, explain == Explain::Analyze)?;
                     lines.into_iter().try_for_each(|line| sink(&[line.into()])).map(|()| true)
                 }
             })

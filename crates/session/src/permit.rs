@@ -8,7 +8,7 @@ use daybook_catalog::{Catalog, Privileges, Relation, RoleId, Route, View, spaces
 use daybook_evidence::read_log::ReadLogNames;
 use daybook_format::{Position, Space};
 use daybook_projection::ReadAt;
-use daybook_query::{Bound, RelationUse};
+use daybook_query::{Bound, Guards, RelationUse, Viewer};
 use daybook_store::Snapshot;
 use daybook_system::SystemNames;
 use daybook_value::{Result, SqlError, SqlState};
@@ -179,6 +179,9 @@ fn keep_allowed(bound: &mut Bound, catalog: &Catalog, role: RoleId) {
     bound.relations.retain(is_allowed);
     bound.locked.retain(|locked| catalog.allows(role, locked.table.id, Privileges::UPDATE));
     bound.views.retain(|view| !catalog.has_replaced(view, true));
+    if bound.guards.check(Viewer { today: catalog, role }).is_err() {
+        bound.guards = Guards::default();
+    }
 }
 
 fn view_in(catalog: &Catalog, id: Space) -> Option<&Arc<View>> {
@@ -206,6 +209,15 @@ pub(crate) fn check_nothing_lost(
     if beyond == Beyond::Nothing || then.version() == today.version() || today.is_superuser(role) {
         return Ok(());
     }
+    let shows_logs = |it: &Catalog| {
+        [spaces::LOG, spaces::READ_LOG, spaces::FEED]
+            .iter()
+            .any(|&id| it.allows(role, id, Privileges::SELECT))
+    };
+    let is_new = |id| today.is_guarded(role, id) && !then.is_guarded(role, id);
+    if shows_logs(then) && today.securities().any(|(id, _)| is_new(id)) {
+        return Err(lost_privilege());
+    }
     let known = then.accesses().map(|(id, _)| id).filter(|&id| today.access(id).is_some());
     let known = known.filter(|&id| then.schema_by_id(id).is_none() && id != spaces::DATABASE);
     let all = known.chain([spaces::LOG, spaces::READ_LOG]);
@@ -221,15 +233,20 @@ pub(crate) fn check_nothing_lost(
             let mut bound = Bound::default();
             bound.views.push(Arc::clone(view));
             follow_widening(&mut bound, today);
-            let is_own = |id| today.allows(role, id, Privileges::SELECT);
+            let is_own = |id| today.reads_whole(role, id);
             today.has_replaced(&bound.views[0], true)
                 && !view.sources.iter().all(|it| is_own(it.id))
         });
+        let guard = then.guard(was, id);
         let is_kept = today.decide(is, id, Privileges::SELECT, route).is_ok()
-            || today.allows(role, id, Privileges::SELECT);
+            && (!today.is_guarded(is, id) || today.has_guard(is, id, guard.as_ref()))
+            || today.reads_whole(role, id);
         if is_narrowed || !is_kept {
             return Err(lost_privilege());
         }
+        let conditions = guard.iter().flatten().flat_map(|policy| policy.conditions());
+        waiting
+            .extend(conditions.flat_map(|it| &it.sources).map(|it| (it.id, was, is, Route::View)));
         let sources = view.into_iter().flat_map(|view| &view.sources);
         waiting.extend(
             sources.map(|source| (source.id, then.reader(id), today.reader(id), Route::View)),

@@ -7,7 +7,8 @@ use daybook_evidence::read_log::meaning;
 use daybook_format::Position;
 use daybook_memory::Account;
 use daybook_query::{
-    Binder, Bound, Carried, Limits, OutputColumn, Parsed, ReadClause, ReadPoint, ast,
+    Binder, Bound, Carried, Guards, Limits, OutputColumn, Parsed, ReadClause, ReadPoint, Viewer,
+    ast,
 };
 use daybook_value::{Result, SqlError, Type, Value};
 use quick_cache::Weighter;
@@ -57,7 +58,8 @@ pub struct Source {
     pub(crate) columns_share: CommonShare,
 }
 
-/// A statement bound against one catalog, under one path. It depends on no role or other setting.
+/// A statement bound against one catalog, under one path and one set of policies. It depends on no role
+/// or other setting.
 pub struct Planned {
     definitions_id: u64,
     pub(crate) path: SearchPath,
@@ -77,6 +79,15 @@ pub struct Planned {
     pub memory_bytes: usize,
     /// Held by the queries that keep it from being evicted.
     pub(crate) share: CommonShare,
+}
+
+impl Planned {
+    pub fn guards(&self) -> &Guards {
+        match &self.plan {
+            Plan::Read(read) => &read.bound.guards,
+            Plan::Write(write) => &write.bound().guards,
+        }
+    }
 }
 
 pub enum Plan {
@@ -224,17 +235,33 @@ impl Source {
         self.declared.get(place).copied().flatten().unwrap_or(Type::Unknown)
     }
 
-    fn cached_plan(&self, catalog: &Catalog, path: &SearchPath) -> Option<Arc<Planned>> {
+    fn cached_plan(
+        &self,
+        catalog: &Catalog,
+        path: &SearchPath,
+        viewer: Option<Viewer>,
+    ) -> Option<Arc<Planned>> {
         self.derived.plan(path, |plan| {
             plan.definitions_id == catalog.definitions_id()
                 && plan.whole_version.is_none_or(|version| version == catalog.version())
+                && plan.guards().fit(viewer)
         })
     }
 
-    /// `path` is the one in effect. It may take long.
+    /// A plan to describe the statement by. It has no policies, so a role that is under any cannot run it.
     pub fn plan(&self, catalog: &Arc<Catalog>, path: &SearchPath) -> Result<Arc<Planned>> {
-        self.cached_plan(catalog, path)
-            .map_or_else(|| self.new_plan(catalog, path, &self.limits.account()), Ok)
+        self.plan_for(catalog, path, None)
+    }
+
+    /// `path` is the one in effect. It may take long.
+    pub fn plan_for(
+        &self,
+        catalog: &Arc<Catalog>,
+        path: &SearchPath,
+        viewer: Option<Viewer>,
+    ) -> Result<Arc<Planned>> {
+        self.cached_plan(catalog, path, viewer)
+            .map_or_else(|| self.new_plan(catalog, (path, viewer), &self.limits.account()), Ok)
     }
 
     /// `None` if that would hold up the other sessions of this thread.
@@ -242,13 +269,14 @@ impl Source {
         &self,
         catalog: &Arc<Catalog>,
         path: &SearchPath,
+        viewer: Option<Viewer>,
     ) -> Result<Option<Arc<Planned>>> {
-        let cached = self.cached_plan(catalog, path);
+        let cached = self.cached_plan(catalog, path, viewer);
         if cached.is_some() || self.sql.len() > LONG_SQL_BYTES {
             return Ok(cached);
         }
         let account = self.limits.brief_account();
-        match self.new_plan(catalog, path, &account) {
+        match self.new_plan(catalog, (path, viewer), &account) {
             Err(_) if account.is_past_turnover() => Ok(None),
             planned => planned.map(Some),
         }
@@ -257,11 +285,11 @@ impl Source {
     fn new_plan(
         &self,
         catalog: &Arc<Catalog>,
-        path: &SearchPath,
+        asker: (&SearchPath, Option<Viewer>),
         account: &Account,
     ) -> Result<Arc<Planned>> {
         let tree = self.tree()?;
-        let planned = account.charge(|| self.bind(&tree, catalog, path, None))?;
+        let planned = account.charge(|| self.bind(&tree, catalog, asker, None))?;
         // The binder may have passed over an interruption, so such a plan is not kept.
         daybook_value::interrupt::check()?;
         let memory_bytes = account.bytes().max(self.sql.len());
@@ -281,18 +309,18 @@ impl Source {
     pub fn plan_from_past(
         &self,
         catalog: &Arc<Catalog>,
-        path: &SearchPath,
+        asker: (&SearchPath, Option<Viewer>),
         past: &Catalog,
     ) -> Result<Arc<Planned>> {
         let tree = self.tree()?;
-        self.limits.account().charge(|| self.bind(&tree, catalog, path, Some(past))).map(Arc::new)
+        self.limits.account().charge(|| self.bind(&tree, catalog, asker, Some(past))).map(Arc::new)
     }
 
     fn bind(
         &self,
         statement: &ast::Statement,
         catalog: &Arc<Catalog>,
-        path: &SearchPath,
+        (path, viewer): (&SearchPath, Option<Viewer>),
         past: Option<&Catalog>,
     ) -> Result<Planned> {
         let declared = self.declared.clone();
@@ -300,7 +328,8 @@ impl Source {
         let names = WatchedNames::under(path);
         let needs;
         if self.is_write {
-            let write = daybook_write::Plan::bind(statement, (catalog, past), &names, declared)?;
+            let write =
+                daybook_write::Plan::bind(statement, (catalog, past), (&names, viewer), declared)?;
             parameters = write.parameters().to_vec();
             columns = (!write.columns().is_empty()).then(|| to_columns(write.columns()));
             let meant = meaning_of_write(&write, Some(path));
@@ -308,7 +337,7 @@ impl Source {
             plan = Plan::Write(Box::new(write));
         } else {
             let (query, explain) = query_of(statement, &self.sql)?;
-            let mut binder = Binder::new(catalog, &names, declared);
+            let mut binder = Binder::new(catalog, &names, declared).with_viewer(viewer);
             let query = binder.statement(query)?;
             let bound = binder.finish()?;
             parameters = bound.parameters.clone();
@@ -316,7 +345,11 @@ impl Source {
                 Some(_) => [Column { name: "QUERY PLAN".into(), ty: Type::Text }].into(),
                 None => to_columns(&query.columns()[..query.columns().len() - bound.locked.len()]),
             });
-            let meant = meaning(bound.relations.iter().map(|used| used.id), Some(path));
+            let meant = meaning(
+                bound.relations.iter().map(|used| used.id),
+                !bound.guards.is_empty(),
+                Some(path),
+            );
             needs = Needs::new((bound.clone(), meant), catalog, names.calls_receipt.get());
             let (uses_system, needs) = (names.is_used.get(), Arc::clone(&needs));
             plan = Plan::Read(Box::new(ReadPlan { query, bound, needs, explain, uses_system }));

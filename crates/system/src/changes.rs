@@ -116,6 +116,7 @@ impl Feed<'_> {
     /// A refusal calls the table what a `GRANT` must call it today.
     fn check_grant(&self, table: &Table) -> Result<()> {
         let System { today, role, .. } = self.system;
+        today.check_unguarded(*role, table.id, "the feed")?;
         if self.may_read_all {
             return Ok(());
         }
@@ -140,7 +141,8 @@ let grant = if matches!(denial, Denial::Usage(_)) { "Grant USAGE on that schema,
 
     /// For the entries after `after`, up to `last`.
     fn check_grants(&self, after: Position, last: Position) -> Result<()> {
-        if self.may_read_all || !self.named.is_empty() {
+        let is_settled = self.may_read_all && !self.system.today.has_row_security();
+        if is_settled || !self.named.is_empty() {
             return self.named.iter().try_for_each(|named| self.check_grant(&named.table));
         }
         let view = self.system.snapshot.view();

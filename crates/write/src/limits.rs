@@ -9,6 +9,8 @@ pub const MAX_COLUMNS: usize = 1600;
 pub const MAX_KEY_COLUMNS: usize = 32;
 /// Indexes of one table. The same goes for its checks, and for its foreign keys.
 pub const MAX_INDEXES: usize = 64;
+/// Policies of one table.
+pub const MAX_POLICIES: usize = 1000;
 /// Tables and views together.
 pub const MAX_RELATIONS: usize = 10_000;
 /// The last space that has an OID: its number, and then one byte, in 32 bits.

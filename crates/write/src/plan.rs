@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, RoleId};
-use daybook_query::{Binder, Bound, Extensions, OutputColumn, RelationUse};
+use daybook_query::{Binder, Bound, Extensions, OutputColumn, RelationUse, Viewer};
 use daybook_value::{Result, SqlError, Type};
 use sqlparser::ast::{self, Statement};
 
@@ -38,8 +38,8 @@ fn without_with(statement: &Statement) -> (Option<&ast::With>, &Statement) {
     }
 }
 
-/// It depends on no role or setting. It may only run in a transaction that sees the catalog that
-/// it was made with.
+/// It depends on one set of policies, and on no role or setting. It may only run in a transaction that
+/// sees the catalog that it was made with.
 pub struct Plan {
     catalog: Arc<Catalog>,
     bound: Bound,
@@ -58,14 +58,14 @@ enum Work {
 }
 
 impl Plan {
-    /// `declared` has the types that the client gave its parameters.
+    /// `declared` has the types that the client gave its parameters. It has no policies.
     pub fn new(
         statement: &Statement,
         catalog: &Arc<Catalog>,
         extensions: &dyn Extensions,
         declared: Vec<Option<Type>>,
     ) -> Result<Self> {
-        Self::bind(statement, (catalog, None), extensions, declared)
+        Self::bind(statement, (catalog, None), (extensions, None), declared)
     }
 
     /// The same, but with a `past` catalog for the query of an `INSERT`, if that has `AS OF`.
@@ -73,10 +73,11 @@ impl Plan {
     pub fn bind(
         statement: &Statement,
         (catalog, past): (&Arc<Catalog>, Option<&Catalog>),
-        extensions: &dyn Extensions,
+        (extensions, viewer): (&dyn Extensions, Option<Viewer>),
         declared: Vec<Option<Type>>,
     ) -> Result<Self> {
-        let mut binder = Binder::new(past.unwrap_or(catalog), extensions, declared);
+        let mut binder =
+            Binder::new(past.unwrap_or(catalog), extensions, declared).with_viewer(viewer);
         let (with, statement) = without_with(statement);
         with.into_iter().try_for_each(|with| binder.add_with(with))?;
         let work = match (statement, ddl::command(statement)) {
@@ -168,6 +169,9 @@ impl Plan {
     /// of its writes, and must discard them.
     pub fn execute(&self, run: &mut Execution<'_>) -> Result<Outcome> {
         self.check(run.role)?;
+        if !self.bound.guards.is_empty() {
+            self.bound.guards.enter(&run.env())?;
+        }
         if !self.bound.history.is_empty() {
             self.bound.history.check(run.past.unwrap_or(&run.env()), false)?;
         }

@@ -11,9 +11,17 @@ use daybook_format::Space;
 
 use super::Record;
 
+/// It follows the ids of a statement that was under a policy.
+const GUARDED: &str = ",p";
+
 /// `relations` must have all that the statement reads or writes, those behind its views too.
-pub fn meaning(relations: impl Iterator<Item = Space>, path: Option<&SearchPath>) -> String {
+pub fn meaning(
+    relations: impl Iterator<Item = Space>,
+    is_guarded: bool,
+    path: Option<&SearchPath>,
+) -> String {
     let ids = Vec::from_iter(relations.map(|id| id.0.to_string())).join(",");
+    let ids = ids + if is_guarded { GUARDED } else { "" };
     path.map_or_else(|| format!(";{ids}"), |path| format!(";{ids};{path}"))
 }
 
@@ -23,7 +31,11 @@ impl<'a> Record<'a> {
     }
 
     pub(super) fn relations(&self) -> Option<&'a str> {
-        self.part_of_types(1)
+        self.part_of_types(1).map(|ids| ids.trim_end_matches(GUARDED))
+    }
+
+    pub(super) fn was_under_policy(&self) -> bool {
+        self.part_of_types(1).is_some_and(|ids| ids.ends_with(GUARDED))
     }
 
     pub(super) fn search_path(&self) -> Option<&'a str> {

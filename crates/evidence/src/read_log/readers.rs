@@ -239,6 +239,7 @@ impl<'a> Sieve<'a> {
         let Some(position) = record.position.filter(|_| is_judged) else { return Ok(false) };
         if record.kind != if has_marks { Kind::CommittedRead } else { Kind::Read }
             || record.is_cut()
+            || record.was_under_policy()
             || record.parameters()?.into_iter().flatten().any(mentions_clock)
         {
             return Ok(true);
@@ -303,10 +304,15 @@ impl<'a> Sieve<'a> {
             _ => Vec::new(),
         };
         let has_horizon = self.snapshot.horizon() > Position::ORIGIN;
+        // Whoever reads such a view today gets only the rows that its owner does.
+        let (today, read) = (self.catalogs.of(self.snapshot)?, names.recorded.iter().flatten());
+        let mut views = read.clone().filter(|&&id| catalog.table_by_id(id).is_none());
+        let is_narrowed =
+            views.any(|&view| read.clone().any(|&id| today.is_guarded(today.reader(view), id)));
         let judged = Judged {
             reach,
             tests,
-            can_be_settled: can_be_settled(sql, names, has_horizon),
+            can_be_settled: !is_narrowed && can_be_settled(sql, names, has_horizon),
             was_corrected: was_corrected(sql, names),
         };
 

@@ -2,7 +2,9 @@
 
 use daybook_catalog::SearchPath;
 use daybook_format::Position;
-use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
+use daybook_query::{
+    Bounds, Edition, Extensions, Host, HostFunction, NoExtensions, Occasion, VirtualTable,
+};
 use daybook_value::{Result, Value};
 
 use crate::read_log::{ReadLogNames, ReadLogRows};
@@ -26,6 +28,7 @@ impl Extensions for ReceiptNames<'_> {
 pub(super) struct ReceiptHost<'a> {
     pub reads: ReadLogRows<'a>,
     pub edition: Edition,
+    pub occasion: Option<&'a dyn Occasion>,
 }
 
 impl Host for ReceiptHost<'_> {
@@ -49,5 +52,9 @@ impl Host for ReceiptHost<'_> {
 
     fn edition(&self) -> Result<Edition> {
         Ok(self.edition)
+    }
+
+    fn occasion(&self) -> Option<&dyn Occasion> {
+        self.occasion
     }
 }

@@ -4,6 +4,7 @@
 //! was changed. `docs/evidence.md` gives the format.
 
 mod host;
+mod policies;
 mod question;
 mod reproduce;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::ReplayError;
+pub use policies::{Policies, Present, Recording};
 pub use question::{Answer, Column, MAX_ANSWER_BYTES, Prepared, Question};
 pub use reproduce::{Reproduced, Today};
 
@@ -73,7 +75,10 @@ pub enum ReceiptError {
 impl ReceiptError {
     /// Whether two projections differ only in how far they had got, so that asking again may help.
     pub fn is_of_timing(&self) -> bool {
-        matches!(self, Self::Disagree { field: "horizon" | "version" | "search_path", .. })
+        matches!(
+            self,
+            Self::Disagree { field: "horizon" | "version" | "search_path" | "policies", .. }
+        )
     }
 }
 
@@ -82,13 +87,15 @@ impl ReceiptError {
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
     pub version: u32,
-    /// Who asked. It is the same answer for anyone who may ask.
+    /// Who asked. It is the same answer for anyone who may ask, unless it has `policies`.
     pub role: String,
     pub statement: String,
     pub parameters: Vec<Option<String>>,
     /// The schemas in which its bare names were looked for.
     #[serde(default, skip_serializing_if = "SearchPath::is_public")]
     pub search_path: SearchPath,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub policies: Option<Policies>,
     pub position: Position,
     /// Of the entry at `position`.
     pub time: String,
@@ -112,6 +119,7 @@ pub struct Testimony<'a> {
     pub question: &'a Question,
     pub prepared: &'a Prepared<'a>,
     pub answer: Answer,
+    pub policies: Option<Policies>,
     pub tip: Tip,
     pub checkpoint: String,
 }
@@ -154,7 +162,7 @@ impl Answer {
 
 impl Receipt {
     pub fn sign(testimony: Testimony<'_>, key: &NoteKey) -> Self {
-        let Testimony { role, question, prepared, answer, tip, checkpoint } = testimony;
+        let Testimony { role, question, prepared, answer, policies, tip, checkpoint } = testimony;
         assert_eq!(tip.position, prepared.snapshot.position(), "the hash is of another position");
         let mut receipt = Self {
             version: if prepared.edition.is_corrected() { VERSION } else { FIRST_VERSION },
@@ -162,6 +170,7 @@ impl Receipt {
             statement: question.statement.clone(),
             parameters: question.parameters.clone(),
             search_path: prepared.path.clone(),
+            policies,
             position: tip.position,
             time: prepared.time(),
             now: prepared.now(),
@@ -212,7 +221,12 @@ impl Receipt {
                 digest([Vec::from_iter(self.search_path.iter().map(Some))]).to_string(),
             ));
         }
+        lines.extend(self.policies_digest().map(|digest| ("policies", digest)));
         lines
+    }
+
+    fn policies_digest(&self) -> Option<String> {
+        Some(digest([self.policies.as_ref()?.texts().iter().map(Option::as_deref)]).to_string())
     }
 
     fn text(&self) -> String {
@@ -232,9 +246,13 @@ impl Receipt {
     /// Adds another projection's signature, if it signed the very same.
     pub fn join(&mut self, other: &Self) -> Result<(), ReceiptError> {
         let [ours, theirs] = [&*self, other].map(|it| {
-            [("version", it.version.to_string()), ("search_path", it.search_path.to_string())]
-                .into_iter()
-                .chain(it.lines())
+            [
+                ("version", it.version.to_string()),
+                ("search_path", it.search_path.to_string()),
+                ("policies", it.policies_digest().unwrap_or_default()),
+            ]
+            .into_iter()
+            .chain(it.lines())
         });
         let mut pairs = ours.zip(theirs);
         if let Some(((field, _), _)) = pairs.find(|(ours, theirs)| ours != theirs) {
@@ -266,8 +284,10 @@ impl Receipt {
         let heading = |text: &str| text.lines().next().map(str::to_owned);
         require(heading(&signed.text) == heading(&self.text()), ReceiptError::Edited("version"))?;
         // Only the last lines can be missing, or be too many.
-        let has_now = |text: &str| text.contains("\nnow ");
-        let last = if has_now(&signed.text) == self.now.is_some() { "search_path" } else { "now" };
+        let differs = |field: &&str| {
+            signed.text.contains(&format!("\n{field} ")) != lines.iter().any(|it| it.0 == *field)
+        };
+        let last = ["now", "policies"].into_iter().find(differs).unwrap_or("search_path");
         require(signed.text == self.text(), ReceiptError::Edited(last))?;
         require(
             self.answer_digest == self.answer.digest().to_string(),

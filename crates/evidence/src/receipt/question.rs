@@ -3,15 +3,18 @@
 //! A projection and the offline replay both come through here. An answer depends on the entries,
 //! the position, the horizon, the path and the [`Edition`], and on nothing else: the time zone is
 //! UTC, `now()` is the time asked for or else the position's, and there is no `current_user`, and no
-//! system table but the read log's.
+//! system table but the read log's. Only policies may ask more, and [`super::Policies`] keeps that.
 
 use daybook_catalog::{Catalog, CatalogCache, SearchPath};
 use daybook_format::Timestamp;
-use daybook_query::{Binder, Bound, Context, Edition, Env, Parsed, Plan, ReadPoint, ast, parse};
+use daybook_query::{
+    Binder, Bound, Context, Edition, Env, Parsed, Plan, ReadPoint, Viewer, ast, parse,
+};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{self as value, Result, SqlError, Type, Value, text};
 use serde::{Deserialize, Serialize};
 
+use super::Present;
 use super::host::{ReceiptHost, ReceiptNames};
 use crate::read_log::{EntriesAt, ReadLogRows};
 
@@ -109,6 +112,7 @@ impl Question {
         snapshot: &'a Snapshot,
         (catalog, path): (&Catalog, &SearchPath),
         edition: Edition,
+        viewer: Option<Viewer>,
     ) -> Result<Prepared<'a>> {
         let Parsed { statement: ast::Statement::Query(query), at } = self.parsed()? else {
             return Err(SqlError::unsupported("a receipt for a statement that is not a query"));
@@ -117,7 +121,7 @@ impl Question {
         let is_past = at.as_ref().is_some_and(|clause| clause.is_past());
         at.inspect(|clause| clause.declare(&mut declared));
         let names = ReceiptNames(path);
-        let mut binder = Binder::new(catalog, &names, declared);
+        let mut binder = Binder::new(catalog, &names, declared).with_viewer(viewer);
         let (plan, bound) = (binder.query(&query)?, binder.finish()?);
         bound.check_storable(edition, "a receipt")?;
         let time = snapshot.stamp(snapshot.position())?.time;
@@ -143,23 +147,34 @@ impl Question {
 
 impl Prepared<'_> {
     /// Only the limits, the disk, the deadline, the way to cancel and the log are taken from `within`.
-    pub fn answer(&self, within: &Context<'_>) -> Result<Answer> {
-        self.answer_from(&|positions| within.host.entries(positions), within)
+    pub fn answer(&self, within: &Context<'_>, present: Option<Present>) -> Result<Answer> {
+        self.answer_from(&|positions| within.host.entries(positions), within, present)
     }
 
     pub(super) fn answer_from(
         &self,
         entries: &EntriesAt<'_>,
         within: &Context<'_>,
+        present: Option<Present>,
     ) -> Result<Answer> {
         let (catalogs, watch) = (&CatalogCache::default(), Env::new(self.snapshot, &[], within));
         let check = &|| watch.check();
         let reads =
             ReadLogRows { snapshot: self.snapshot, catalogs, path: &self.path, entries, check };
-        let host = &ReceiptHost { reads, edition: self.edition };
+        let host =
+            &ReceiptHost { reads, edition: self.edition, occasion: present.map(|it| it.occasion) };
         let context = Context { settings: &self.settings, host, ..*within };
         let (columns, mut rows, mut bytes) = (self.plan.columns(), Vec::new(), 0);
-        let env = &Env::new(self.snapshot, &self.arguments, &context);
+        let (snapshot, now) =
+            present.map_or((self.snapshot, self.settings.now), |it| (it.snapshot, it.now));
+        let of_policies =
+            Context { settings: &value::Context { now, ..Default::default() }, ..context };
+        let (own, of_policies) = (
+            Env::new(self.snapshot, &self.arguments, &context),
+            Env::new(snapshot, &[], &of_policies),
+        );
+        let env = &own.beside(&of_policies);
+        self.bound.guards.enter(env)?;
         self.bound.history.check(env, !self.is_past)?;
         self.plan.execute(env, &mut |row| {
             let cells = row.iter().zip(columns).map(|(cell, column)| {

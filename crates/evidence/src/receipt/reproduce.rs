@@ -6,12 +6,13 @@ use daybook_catalog::{Catalog, CatalogCache};
 use daybook_disk::Disk;
 use daybook_format::{ClusterVersion, DecodeError, Entry, Header, Kind, Position, Timestamp, key};
 use daybook_proof::{Checkpoint, EntriesError, Walk};
-use daybook_query::{Context, Edition, ReadPoint};
+use daybook_query::{Context, Edition, ReadPoint, Viewer};
 use daybook_store::{Reader, Snapshot, View};
 use daybook_value::SqlError;
 
 use super::ReceiptError::{Refuted, Statement};
-use super::{Column, FIRST_VERSION, Prepared, Receipt, ReceiptError, require};
+use super::policies::Recorded;
+use super::{Column, FIRST_VERSION, Prepared, Present, Receipt, ReceiptError, require};
 use crate::{LogCopy, Replay, ReplayError};
 
 /// What a replay that bears a receipt out has also found.
@@ -38,10 +39,17 @@ impl Receipt {
         log: &dyn LogCopy,
         scratch: Arc<dyn Disk>,
     ) -> Result<Reproduced, ReceiptError> {
-        let Replay { view, root, false_block } = Replay::run(log, self.position, scratch.clone())?;
+        let last = self.policies.as_ref().map_or(self.position, |it| it.position);
+        require(self.position <= last, Refuted("policies"))?;
+        let Replay { view, later, root, false_block } =
+            Replay::run_on(log, [self.position, last], scratch.clone())?;
         if view.tip().hash.to_string() != self.chain_hash {
             ReplayError::require_committed(log, self.position)?;
             return Err(Refuted("chain_hash"));
+        }
+        if self.policies.as_ref().is_some_and(|it| it.chain_hash != later.tip().hash.to_string()) {
+            ReplayError::require_committed(log, last)?;
+            return Err(Refuted("policies"));
         }
         let checkpoint = Checkpoint::unchecked(&self.checkpoint);
         require(checkpoint.is_ok_and(|it| it.root == root), Refuted("checkpoint"))?;
@@ -57,7 +65,7 @@ impl Receipt {
         let catalog = CatalogCache::default().of(&snapshot)?;
         if let Some(cause) = false_block {
             let prepared =
-                self.question().prepare(&snapshot, (&catalog, &self.search_path), edition);
+                self.question().prepare(&snapshot, (&catalog, &self.search_path), edition, None);
             if prepared.is_ok_and(|it| !it.bound.virtual_tables.is_empty()) {
                 return Err(cause.into());
             }
@@ -69,14 +77,14 @@ impl Receipt {
             }
             other => other,
         };
-        let refusal = match self.answer_again(log, &snapshot, &catalog, edition) {
+        let refusal = match self.answer_again(log, (&snapshot, &later), &catalog, edition) {
             Err(cause @ Statement(_)) if self.horizon != Position::ORIGIN => Some(cause),
             outcome => outcome.map(|()| None).map_err(explained)?,
         };
         // A horizon that cannot be proved does no harm if the answer does not depend on it.
         if proved != self.horizon {
             let earlier = view.with_horizon(proved).map_err(|_| Refuted("horizon"))?.latest();
-            if self.answer_again(log, &earlier, &catalog, edition).is_err() {
+            if self.answer_again(log, (&earlier, &later), &catalog, edition).is_err() {
                 return Err(self.unproven(proved));
             }
         }
@@ -86,9 +94,9 @@ impl Receipt {
         };
         // An earlier release answered some questions, and rightly, that a horizon now refuses.
         if let Some(cause) = refusal {
-            drop((snapshot, view));
-            let whole = Replay::again_with_all_history(log, self.position, scratch)?.view;
-            self.answer_again(log, &whole.latest(), &catalog, edition)
+            drop((snapshot, view, later));
+            let whole = Replay::again_with_all_history(log, [self.position, last], scratch)?;
+            self.answer_again(log, (&whole.view.latest(), &whole.later), &catalog, edition)
                 .map_err(|_| explained(cause))?;
         }
         Ok(Reproduced { horizon: proved, today })
@@ -97,10 +105,10 @@ impl Receipt {
     fn today(&self, log: &dyn LogCopy, snapshot: &Snapshot, catalog: &Catalog) -> Today {
         let question = self.question();
         let is_same = question
-            .prepare(snapshot, (catalog, &self.search_path), Edition::Current)
+            .prepare(snapshot, (catalog, &self.search_path), Edition::Current, None)
             .and_then(|prepared| {
                 question.check_new(&prepared.bound)?;
-                self.is_answer_of(&prepared, log)
+                self.is_answer_of(&prepared, log, None)
             });
         is_same.map_or_else(
             Today::Refused,
@@ -111,22 +119,41 @@ impl Receipt {
     fn answer_again(
         &self,
         log: &dyn LogCopy,
-        snapshot: &Snapshot,
+        (snapshot, later): (&Snapshot, &View),
         catalog: &Catalog,
         edition: Edition,
     ) -> Result<(), ReceiptError> {
-        let prepared = self.question().prepare(snapshot, (catalog, &self.search_path), edition)?;
+        let (later, today, recorded) =
+            (&later.latest(), &CatalogCache::default().of(&later.latest())?, &mut None);
+        let present = self.policies.as_ref().map(|policies| {
+            let role = today.role_named(&policies.role).ok_or(Refuted("policies"))?.id;
+            let occasion = recorded.insert(Recorded {
+                policies,
+                viewer: Viewer { today, role },
+                login: &self.role,
+            });
+            Ok::<_, ReceiptError>(Present { snapshot: later, now: policies.time()?, occasion })
+        });
+        let present = present.transpose()?;
+        let viewer = present.map(|it| it.occasion.viewer());
+        let prepared =
+            self.question().prepare(snapshot, (catalog, &self.search_path), edition, viewer)?;
         require(prepared.time() == self.time, Refuted("time"))?;
         require(prepared.now() == self.now, Refuted("now"))?;
-        require(self.is_answer_of(&prepared, log)?, Refuted("answer"))
+        require(self.is_answer_of(&prepared, log, present)?, Refuted("answer"))
     }
 
-    fn is_answer_of(&self, prepared: &Prepared<'_>, log: &dyn LogCopy) -> Result<bool, SqlError> {
+    fn is_answer_of(
+        &self,
+        prepared: &Prepared<'_>,
+        log: &dyn LogCopy,
+        present: Option<Present>,
+    ) -> Result<bool, SqlError> {
         let entry = |&position: &Position| {
             entry_at(log, position).map_err(|cause| SqlError::internal(cause.to_string()))
         };
         let entries = |positions: &[Position]| positions.iter().map(entry).collect();
-        let answer = prepared.answer_from(&entries, &Context::new(&prepared.settings))?;
+        let answer = prepared.answer_from(&entries, &Context::new(&prepared.settings), present)?;
         let may_lack_length = self.version == FIRST_VERSION
             && !is_corrected(prepared.snapshot)
             && prepared.bound.reads_versions;

@@ -112,12 +112,20 @@ fn testimony(true_one: &Receipt, signer: u16, lie: fn(&mut Testimony<'_>)) -> Re
         Replay::run(&log(), true_one.position, Arc::new(SimDisk::new(1))).unwrap();
     let (snapshot, question) = (view.latest(), &true_one.question());
     let catalog = CatalogCache::default().of(&snapshot).unwrap();
-    let prepared =
-        &question.prepare(&snapshot, (&catalog, SearchPath::PUBLIC), Edition::Interim).unwrap();
-    let answer = prepared.answer(&Context::new(&prepared.settings)).unwrap();
+    let prepared = &question
+        .prepare(&snapshot, (&catalog, SearchPath::PUBLIC), Edition::Interim, None)
+        .unwrap();
+    let answer = prepared.answer(&Context::new(&prepared.settings), None).unwrap();
     let (tip, checkpoint) = (view.tip(), true_one.checkpoint.clone());
-    let mut testimony =
-        Testimony { role: &true_one.role, question, prepared, answer, tip, checkpoint };
+    let mut testimony = Testimony {
+        role: &true_one.role,
+        question,
+        prepared,
+        answer,
+        policies: None,
+        tip,
+        checkpoint,
+    };
     lie(&mut testimony);
     Receipt::sign(
         testimony,

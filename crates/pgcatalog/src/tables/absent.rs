@@ -28,12 +28,6 @@ pub(super) const TABLES: &[Declaration] = &[
         "partrelid oid, partstrat char, partnatts int2; partclass oid[]",
     ),
     empty(
-        "pg_policy",
-        3256,
-        "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles oid[],
-         polqual text, polwithcheck text",
-    ),
-    empty(
         "pg_proc",
         1255,
         "oid oid, proname name, pronamespace oid, proowner oid, prokind char, prorettype oid,

@@ -8,6 +8,7 @@
 
 mod absent;
 mod dependencies;
+mod policies;
 mod relations;
 mod roles;
 mod types;
@@ -55,8 +56,14 @@ pub struct Column {
 }
 
 pub static TABLES: LazyLock<Vec<Table>> = LazyLock::new(|| {
-    let all =
-        [relations::TABLES, roles::TABLES, types::TABLES, dependencies::TABLES, absent::TABLES];
+    let all = [
+        relations::TABLES,
+        roles::TABLES,
+        types::TABLES,
+        dependencies::TABLES,
+        policies::TABLES,
+        absent::TABLES,
+    ];
     let table = |&Declaration { name, oid, columns, rows }| {
         let shown = columns.split(';').take(1).flat_map(|first| first.split(',')).count();
         let own = Column { name: "tableoid", ty: Type::Oid, constant: Some(oid.into()) };

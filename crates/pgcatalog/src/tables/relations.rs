@@ -24,7 +24,7 @@ pub(super) const TABLES: &[Declaration] = &[
             reltuples float4 = -1, reltoastrelid oid = 0, relhasindex bool, relisshared bool = f,
             relpersistence char = p, relkind char, relnatts int2, relchecks int2,
             relhasrules bool = f, relhastriggers bool, relhassubclass bool = f,
-            relrowsecurity bool = f, relforcerowsecurity bool = f, relispopulated bool = t,
+            relrowsecurity bool, relforcerowsecurity bool, relispopulated bool = t,
             relreplident char = d, relispartition bool = f, relacl text[],
             reloptions text[], relpartbound text = null; relallvisible int4 = 0,
             relfrozenxid oid = 0, relminmxid oid = 0",
@@ -107,7 +107,21 @@ fn classes(listing: Listing, relation: &Relation) -> Vec<Row> {
             let (width, checks) = (i64::from(table.width), table.checks.len() as i64);
             let is_indexed = indexes(table).next().is_some();
             // psql looks for foreign keys, in either direction, only where there may be triggers.
-            let own = row![0, is_indexed, "r", width, checks, true, listing.acl(id), Value::Null];
+            let security = listing.catalog.security(id);
+            let (is_on, is_forced) =
+                security.map_or((false, false), |it| (it.is_enabled, it.is_forced));
+            let own = row![
+                0,
+                is_indexed,
+                "r",
+                width,
+                checks,
+                true,
+                is_on,
+                is_forced,
+                listing.acl(id),
+                Value::Null
+            ];
             all.push(class(oid_of(id), &table.name, own));
             all.extend(indexes(table).map(|index| {
                 let own = row![
@@ -116,6 +130,8 @@ fn classes(listing: Listing, relation: &Relation) -> Vec<Row> {
                     "i",
                     all_places(table, &index).len() as i64,
                     0,
+                    false,
+                    false,
                     false,
                     Value::Null,
                     Value::Null
@@ -128,14 +144,14 @@ fn classes(listing: Listing, relation: &Relation) -> Vec<Row> {
             // Every view is one here. PostgreSQL must be told, if others are to read it.
             let is_barrier = listing.dump.is_some() && !acl.is_null();
             let options = is_barrier.then(|| array(["security_barrier=true"]));
-            let own = row![0, false, "v", width, 0, false, acl, options];
+            let own = row![0, false, "v", width, 0, false, false, false, acl, options];
             all.push(class(oid_of(id), &view.name, own));
         }
         Relation::Sequence(_) => {}
     }
     all.extend(sequences(relation).into_iter().map(|it| {
         let acl = it.identity.filter(|it| it.is_serial).map(|_| listing.serial_acl(id));
-        class(it.oid, &it.name, row![0, false, "S", 3, 0, false, acl, Value::Null])
+        class(it.oid, &it.name, row![0, false, "S", 3, 0, false, false, false, acl, Value::Null])
     }));
     all
 }

@@ -10,7 +10,7 @@ use crate::objects::{class, oid_of, role_oid};
 const ROLE: &str = "rolname name, rolsuper bool, rolinherit bool = t, rolcreaterole bool,
     rolcreatedb bool = f, rolcanlogin bool, rolreplication bool = f,
     rolconnlimit int4 = -1, rolpassword text = ********, rolvaliduntil timestamptz = null,
-    rolbypassrls bool = f, rolconfig text[], oid oid";
+    rolbypassrls bool, rolconfig text[], oid oid";
 
 pub(super) const TABLES: &[Declaration] = &[
     Declaration {
@@ -78,7 +78,15 @@ fn settings(listing: Listing, role: &Role) -> Option<Value> {
 
 fn role_row(listing: Listing, role: &Role) -> Row {
     let settings = settings(listing, role);
-    row![&*role.name, role.superuser, role.superuser, role.login, settings, role_oid(role.id)]
+    row![
+        &*role.name,
+        role.superuser,
+        role.superuser,
+        role.login,
+        role.bypasses_policies,
+        settings,
+        role_oid(role.id)
+    ]
 }
 
 fn memberships(listing: Listing<'_>) -> Rows<'_> {

@@ -18,6 +18,7 @@ mod history;
 mod locks;
 mod mentions;
 mod operators;
+mod policy;
 mod query;
 mod scope;
 mod select;
@@ -30,7 +31,9 @@ mod window;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, RoleId, Route, SearchPath, Table, View, split_name};
+use daybook_catalog::{
+    Catalog, Condition, Privileges, RoleId, Route, SearchPath, Table, View, split_name,
+};
 use daybook_format::Space;
 use daybook_value::{Coercion, Reading, Result, SqlError, SqlState, Text, TimeZone, Type};
 use sqlparser::ast;
@@ -39,6 +42,8 @@ pub use self::call::is_value_word;
 use self::cte::Cte;
 use self::locks::Locked;
 pub(crate) use self::mentions::{Mention, Mentions, Part, Read};
+pub(crate) use self::policy::lacks_column;
+pub use self::policy::{Aim, bind_policy};
 use self::scope::{Clause, Column, Level, Scope};
 use self::shown::Meanings;
 pub use self::shown::{Portable, shown_definition};
@@ -47,8 +52,8 @@ use crate::expr::slots_of;
 use crate::limits::{MAX_SLOTS, MAX_STAGES, MAX_TERMS};
 use crate::tree::{Branch, Join, JoinKind, Member, Node, STAGE_DEPTH, Scan, Versions};
 use crate::{
-    Edition, Expr, Extensions, HistoryUses, OutputColumn, Plan, Slot, TableSlots, Target,
-    identifier,
+    Edition, Expr, Extensions, Guards, HistoryUses, OutputColumn, Plan, Slot, Slots, TableSlots,
+    Target, Viewer, identifier,
 };
 
 /// Binds the parts of one statement, which share their parameters and one row of slots.
@@ -98,6 +103,14 @@ pub struct Binder<'a> {
     has_ascii_collation: bool,
     purpose: Purpose,
     reading: Reading,
+    viewer: Option<Viewer<'a>>,
+    guards: Guards,
+    /// In the binder of a policy's condition: that, after those whose lookups led to it.
+    open_policies: Vec<Condition>,
+    /// There, the view that names the policy's table.
+    outer_view: Option<Space>,
+    /// There, the slots that names have stood for.
+    named_slots: Slots,
 }
 
 /// What the text being bound is.
@@ -162,6 +175,8 @@ pub struct Bound {
     /// Each view that names a table so without having it as a source, and that table.
     pub unrecorded_sources: BTreeSet<(Space, Space)>,
     pub(crate) mentions: Mentions,
+    /// The caller enters these before each execution.
+    pub guards: Guards,
     /// The views whose own queries may depend on their time zone.
     zoned_views: BTreeSet<Space>,
 }
@@ -204,8 +219,7 @@ impl Bound {
         self.relations.iter().try_for_each(|used| {
             // No grant may be able to give a view back what it has lost of the past.
             let is_past = |&view: &Space| today.is_dropped(view) || today.is_dropped(used.id);
-            let needs_no_view =
-                |view: &Space| is_past(view) && today.allows(role, used.id, Privileges::SELECT);
+            let needs_no_view = |view: &Space| is_past(view) && today.reads_whole(role, used.id);
             let view = used.through.filter(|view| !needs_no_view(view));
             let (reader, route) =
                 view.map_or((role, Route::Direct), |view| (today.reader(view), Route::View));
@@ -216,12 +230,13 @@ impl Bound {
         for Locked { table, .. } in &self.locked {
             today.check(role, table.id, &table.name, Privileges::UPDATE)?;
         }
+        self.guards.check(Viewer { today, role })?;
         // A grant on a view stands for today's query. An earlier one may have shown more.
         let is_replaced =
             |view: &&Arc<View>| today.has_replaced(view, self.zoned_views.contains(&view.id));
         for view in self.views.iter().filter(is_replaced) {
             for source in self.relations.iter().filter(|used| used.through == Some(view.id)) {
-                today.check(role, source.id, &source.name, Privileges::SELECT).map_err(|error| {
+                today.check_whole(role, source.id, &source.name).map_err(|error| {
                     error.with_detail(format!(
                         "View {} has been replaced since the position read, so its grants do not cover it there.",
                         view.name
@@ -242,8 +257,7 @@ impl Bound {
     /// Whether `role` may also see the plan, whose counts include rows that a view leaves out.
     pub fn check_explain(&self, today: &Catalog, role: RoleId) -> Result<()> {
         let mut behind = self.relations.iter().filter(|_| self.hides_rows);
-        let allowed =
-            behind.try_for_each(|used| today.check(role, used.id, &used.name, Privileges::SELECT));
+        let allowed = behind.try_for_each(|used| today.check_whole(role, used.id, &used.name));
         allowed
             .map_err(|error| error.with_detail("EXPLAIN would count rows that a view leaves out."))
     }
@@ -293,6 +307,11 @@ impl<'a> Binder<'a> {
             has_ascii_collation: false,
             purpose: Purpose::Statement,
             reading: Reading::LATEST,
+            viewer: None,
+            guards: Guards::default(),
+            open_policies: Vec::new(),
+            outer_view: None,
+            named_slots: Slots::new(),
         }
     }
 
@@ -308,7 +327,8 @@ impl<'a> Binder<'a> {
 
     /// That of the text being bound. A view has its own, whoever reads it.
     fn reading(&self) -> Reading {
-        let outside = if self.views.is_empty() { self.reading } else { Reading::LATEST };
+        let is_own = self.views.is_empty() || !self.open_policies.is_empty();
+        let outside = if is_own { self.reading } else { Reading::LATEST };
         self.stored_view().map_or(outside, |view| view.reading)
     }
 
@@ -338,7 +358,12 @@ impl<'a> Binder<'a> {
         let query = self.settle_query(query)?;
         self.note_listing(&query);
         let columns = query.columns.iter().map(Column::output).collect();
-        Plan::new(columns, query.into_branch(), self.names.clone(), self.is_volatile)
+        Plan::new(
+            columns,
+            query.into_branch(),
+            self.names.clone(),
+            [self.is_volatile, !self.guards.is_empty()],
+        )
     }
 
     /// Puts a table's columns in scope, in the next free slots.
@@ -464,6 +489,7 @@ impl<'a> Binder<'a> {
             named_tables: self.named_tables,
             unrecorded_sources: self.unrecorded_sources,
             mentions: self.mentions,
+            guards: self.guards,
             zoned_views: self.zoned_views,
         })
     }

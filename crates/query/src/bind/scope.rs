@@ -308,6 +308,7 @@ impl Binder<'_> {
     /// Notes that the statement uses a value in scope, if that is a table's column.
     pub(super) fn note_use(&mut self, value: &Typed) {
         let Some(slot) = value.expr.as_slot() else { return };
+        self.named_slots.extend((!self.open_policies.is_empty()).then_some(slot));
         let earlier = self.scanned.partition_point(|(slots, ..)| slots.first <= slot.0);
         let Some((slots, table, through)) = self.scanned[..earlier].last() else { return };
         if let Some(place) = slots.place(slot) {

@@ -66,7 +66,11 @@ impl Binder<'_> {
             let keys = binder.group_keys(&select.group_by, &mut columns)?;
             let mut upper = binder.upper(select, order_by, columns)?;
             for clause in locks {
-                upper.columns.extend(binder.locked_keys(select, clause)?);
+                let keys = binder.locked_keys(select, clause)?;
+                for member in &mut join.members {
+                    binder.guard_locked(&mut member.node, &keys)?;
+                }
+                upper.columns.extend(keys);
             }
             let (mut node, mut sets) = binder.stack(Node::Join(join), keys, &mut upper)?;
             if let Some(sets) = sets.take_if(|sets| !upper.picks_rows_before(sets)) {

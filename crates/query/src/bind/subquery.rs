@@ -10,6 +10,8 @@ use super::compare::{comparable_types, fields};
 use super::expr::array_type;
 use super::{Binder, Typed, check_depth, refuse};
 use crate::expr::SubqueryKind;
+use crate::plan::Planner;
+use crate::statement::is_simple;
 use crate::tree::{Branch, STAGE_DEPTH};
 use crate::{Comparison, Expr, Subquery};
 
@@ -69,8 +71,26 @@ impl Binder<'_> {
         let (id, free) = (NEXT_ID.fetch_add(1, Ordering::Relaxed), node.free(&outputs));
         let is_of_view = self.stored_view().is_some();
         let draws = node.draws() || outputs.iter().any(Expr::is_volatile);
-        let query =
-            Arc::new(Subquery { id, kind, node, outputs, free, width, depth, draws, is_of_view });
+        let (is_of_policy, mut point) = (!self.open_policies.is_empty(), None);
+        let query = Branch { node, outputs };
+        if is_of_policy && is_simple(&query) {
+            let planned = Planner::blind().branch(query.clone())?;
+            point = planned.step.is_point().then(|| Arc::new(planned));
+        }
+        let Branch { node, outputs } = query;
+        let query = Arc::new(Subquery {
+            id,
+            kind,
+            node,
+            outputs,
+            free,
+            width,
+            depth,
+            draws,
+            is_of_view,
+            is_of_policy,
+            point,
+        });
         Ok(Expr::Subquery { query, operands })
     }
 }

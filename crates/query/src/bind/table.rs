@@ -13,7 +13,7 @@ use super::expr::string_literal;
 use super::mentions::Read;
 use super::query::slots_in;
 use super::scope::{Column, Scope};
-use super::{Binder, OpenView, Query, RelationUse, qualified_name, refuse};
+use super::{Aim, Binder, OpenView, Query, RelationUse, qualified_name, refuse};
 use crate::limits::MAX_NESTING;
 use crate::parse::too_deep;
 use crate::tree::{Generator, Node, Scan, Source, Versions};
@@ -42,6 +42,20 @@ pub(super) fn name_with_history(text: &str) -> Result<(Option<String>, String)> 
             .filter(|it| it.0.is_some())
             .unwrap_or_else(|| (None, text.to_ascii_lowercase()))),
     }
+}
+
+/// A table as a view knows it, with no name for each later column. A policy may need those.
+fn widened(known: &Arc<Table>, whole: &Table) -> Arc<Table> {
+    if known.columns.len() == whole.columns.len() {
+        return Arc::clone(known);
+    }
+    let mut table =
+        Table { schema: known.schema.clone(), name: known.name.clone(), ..whole.clone() };
+    for column in &mut table.columns {
+        let place = known.place_of_cell(column.cell);
+        column.name = place.map_or_else(String::new, |place| known.columns[place].name.clone());
+    }
+    Arc::new(table)
 }
 
 /// Whether `pg_catalog` has a table or a view of this name.
@@ -78,7 +92,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn open_view(&self) -> Option<Space> {
-        self.views.iter().rev().find_map(|view| view.id)
+        self.views.iter().rev().find_map(|view| view.id).or(self.outer_view)
     }
 
     /// The stored view whose own query is being bound.
@@ -88,7 +102,8 @@ impl Binder<'_> {
 
     /// Finds a table or view, and notes that it is read.
     fn relation(&mut self, schema: Option<&str>, name: &str) -> Option<Relation> {
-        let in_host_view = self.views.last().is_some_and(|view| view.id.is_none());
+        let in_host_view =
+            self.views.last().is_some_and(|view| view.id.is_none() && view.catalog.is_none());
 
         let relation = match (schema, name) {
             (Some("daybook"), "holds") => spaces::holds().clone().into(),
@@ -215,7 +230,10 @@ impl Binder<'_> {
         alias: Option<&ast::TableAlias>,
     ) -> Result<(Node, Scope)> {
         let name = alias.map_or_else(|| name.to_owned(), |alias| identifier(&alias.name));
-        let (scan, mut scope) = self.scan(table, &name, versions)?;
+        let whole = self.guard(table).and_then(|_| self.catalog.table_by_id(table.id));
+        let table = &whole.map_or_else(|| Arc::clone(table), |whole| widened(table, whole));
+        let (mut scan, mut scope) = self.scan(table, &name, versions)?;
+        scan.guard = self.row_test(table, &[Aim::READ])?;
         if let Some(alias) = alias {
             self.note_renamed(&scope, alias);
             super::scope::rename(&mut scope.columns, alias)?;
@@ -283,7 +301,14 @@ impl Binder<'_> {
         self.reads_versions |= changes;
         self.live_tables.extend((!changes).then_some(table.id));
         let undisguised = Arc::clone(self.catalog.table_by_id(table.id).unwrap_or(table));
-        let scan = Scan { table: Arc::clone(table), undisguised, found_on: None, slots, versions };
+        let scan = Scan {
+            table: Arc::clone(table),
+            undisguised,
+            found_on: None,
+            slots,
+            versions,
+            guard: None,
+        };
         self.note_history(&scan);
         Ok((scan, scope))
     }

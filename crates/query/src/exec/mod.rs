@@ -12,6 +12,7 @@ mod eras;
 mod feed;
 mod fence;
 mod group;
+mod guard;
 mod hash_group;
 mod join;
 mod merge;

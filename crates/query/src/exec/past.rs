@@ -214,6 +214,7 @@ impl Ends {
             return Err(StoreError::Backward { from, to }.into());
         }
         let past = Past::of(&scan.table, env)?;
+        scan.check_span(from, env)?;
         past.check_diff(scan, from, to, env)?;
         let table = Arc::clone(past.lineage.at(to).unwrap_or(&scan.table));
         Ok(Self { from, to, table, passes_idle_writes: env.edition()?.is_corrected() })

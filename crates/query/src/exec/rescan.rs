@@ -49,7 +49,11 @@ impl Rescan {
         }
         // A row that is passed over must have had no error to give.
         let safe = plan.filter.iter().take_while(|it| !(it.can_fail(&slots) || it.is_volatile()));
-        let is_own = |side: &Expr| side.reads_any(&slots) && side.slots().is_subset(&slots);
+        // The table has the rows that a policy hides too.
+        let may_meet_all = |side: &Expr| plan.scan.guard.is_none() || side.is_plain();
+        let is_own = |side: &Expr| {
+            side.reads_any(&slots) && side.slots().is_subset(&slots) && may_meet_all(side)
+        };
         let is_outer = |side: &Expr| !(side.reads_any(&slots) || side.slots().is_empty());
         let sides = safe.filter_map(|condition| {
             let Expr::Compare { op: Comparison::Eq, left, right } = condition else { return None };

@@ -34,6 +34,8 @@ pub(crate) struct ScanPlan {
     pub rescan: Option<Box<Rescan>>,
     /// Where to put each version's [`Scan::rank`].
     pub rank: Option<Slot>,
+    /// Reads the columns that the scan's policies test.
+    guard: Decoder,
     /// Each stage reads more columns, then tests these conditions. Most rows are thus
     /// dropped before their other columns, or their entry's time and actor, are read.
     stages: Vec<(Decoder, Vec<Expr>)>,
@@ -49,7 +51,8 @@ impl ScanPlan {
     pub fn new(scan: Scan, path: Path, filter: Vec<Expr>, wanted: &Slots) -> Self {
         let stamp = scan.slots.label().into_iter().chain([scan.slots.time()]).collect();
         let cheap = filter.iter().take_while(|condition| !condition.reads_any(&stamp)).count();
-        let (mut stages, mut read, mut tested) = (Vec::new(), Slots::new(), 0);
+        let (mut stages, mut read, mut tested) = (Vec::new(), scan.guarded_slots(), 0);
+        let guard = Decoder::new(&scan, &read);
         for end in [cheap, filter.len()] {
             if end > tested {
                 let mut tests = filter[tested..end].to_vec();
@@ -77,6 +80,7 @@ impl ScanPlan {
             shortcut: None,
             rescan: None,
             rank: None,
+            guard,
             stages,
             holds: false,
             used,
@@ -85,13 +89,14 @@ impl ScanPlan {
         }
     }
 
-    /// Refuses a diff that has no true answer. Every plan asks this before it
-    /// reads anything, so that the refusal does not depend on which scans come to be run.
+    /// Refuses a diff that has no true answer, or a span that a policy cannot judge. Every plan asks
+    /// this before it reads anything, so that the refusal does not depend on which scans come to be run.
     pub fn check_question(&self, env: &Env) -> Result<()> {
         match &self.scan.versions {
             Versions::Diff(ends) if ends.iter().all(|end| end.as_const().is_some()) => {
                 Ends::of(&self.scan, ends, &[], env).map(drop)
             }
+            Versions::History(_) if self.scan.guard.is_some() => self.scan.start(env).map(drop),
             _ => Ok(()),
         }
     }
@@ -146,7 +151,16 @@ impl ScanPlan {
         self.path.put_prefix(key, row, env)
     }
 
-    /// Fills the wanted slots from a version, unless the filter drops it.
+    /// Whether the scan's policies let the statement come to a version.
+    #[inline]
+    pub(super) fn admits(&self, version: &VersionRef, row: &mut Row, env: &Env) -> Result<bool> {
+        let Some(guard) = &self.scan.guard else { return Ok(true) };
+        self.guard.read(&self.scan, version, None, row, env)?;
+        guard.admits(&row[self.scan.slots.first..], env)
+    }
+
+    /// Fills the wanted slots from a version, unless a policy or the filter drops it. Every version
+    /// passes here before any function or cast of the statement is tried on it.
     #[inline]
     pub(super) fn load(
         &self,
@@ -155,6 +169,9 @@ impl ScanPlan {
         row: &mut Row,
         env: &Env,
     ) -> Result<bool> {
+        if !self.admits(version, row, env)? {
+            return Ok(false);
+        }
         for (decoder, tests) in &self.stages {
             decoder.read(&self.scan, version, until, row, env)?;
             if !all_true(tests, row, env)? {
@@ -369,7 +386,7 @@ impl ScanPlan {
             return self.fetch(&range.start, row, env, out);
         }
         let cursor = self.cursor_for(Some(row), range, row, env)?;
-        self.each_version(cursor, row, |version, until, row| {
+        self.each_version(cursor, row, env, |version, until, row| {
             self.offer(version, until, row, env, out)
         })
     }
@@ -381,7 +398,7 @@ impl ScanPlan {
         }
         let ranges = self.path.ranges(row, env)?;
         ranges.iter().try_for_each(|range| {
-            self.each_version(self.cursor(range, row, env)?, row, &mut *visit)
+            self.each_version(self.cursor(range, row, env)?, row, env, &mut *visit)
         })
     }
 
@@ -391,8 +408,16 @@ impl ScanPlan {
         &self,
         mut cursor: Box<dyn Cursor>,
         row: &mut Row,
+        env: &Env,
         mut visit: impl FnMut(&VersionRef, Option<Position>, &mut Row) -> Flow,
     ) -> Flow {
+        if let (Versions::Diff(ends), Some(_)) = (&self.scan.versions, &self.scan.guard) {
+            let (ends, mut old) = (Ends::of(&self.scan, ends, row, env)?, Vec::new());
+            while let Some(change) = cursor.next()? {
+                visit(&self.visible_change(&change, (&ends, &mut old), row, env)?, None, row)?;
+            }
+            return Ok(());
+        }
         if !self.wants_until {
             while let Some(version) = cursor.next()? {
                 visit(&version, None, row)?;

@@ -31,6 +31,7 @@ impl Scan {
             }
             None => Position::ORIGIN,
         };
+        self.check_span(start, env)?;
         known.push((self.slots, start));
         Ok(start)
     }

@@ -10,6 +10,7 @@ use super::watch::are_small;
 use super::{Halt, Row, project, without_values};
 use crate::expr::{SubqueryKind, sorted_set};
 use crate::plan::{Planned, Planner};
+use crate::policy::Noted;
 use crate::tree::Branch;
 use crate::{Comparison, Env, Expr, Subquery, with_stack};
 
@@ -82,7 +83,10 @@ impl Subquery {
         if self.is_of_view { without_values(error) } else { error }
     }
 
-    fn planned<'e>(&self, env: &'e Env) -> Result<&'e Planned> {
+    fn planned<'e>(&'e self, env: &'e Env) -> Result<&'e Planned> {
+        if let Some(point) = &self.point {
+            return Ok(point);
+        }
         let plan = || {
             Planner::new(env)
                 .branch(Branch { node: self.node.clone(), outputs: self.outputs.clone() })
@@ -121,6 +125,7 @@ impl Subquery {
     }
 
     pub(crate) fn eval(&self, operands: &[Expr], row: &[Value], env: &Env) -> Result<Value> {
+        let env = if self.is_of_policy { env.of_policies() } else { env };
         let fresh;
         let answer = if self.free.is_empty() {
             self.only_answer(env)?
@@ -141,7 +146,25 @@ impl Subquery {
     }
 
     fn answer(&self, outer: &[Value], env: &Env) -> Result<Answer> {
-        env.check()?;
+        if self.point.is_none() {
+            env.check()?;
+        }
+        let planned = with_stack(|| self.planned(env))?;
+        let occasion = self.is_of_policy.then(|| env.context.host.occasion()).flatten();
+        match occasion.filter(|it| it.notes_lookups() && !env.is_noted) {
+            Some(occasion) => {
+                self.run(planned, outer, &env.noted_by(&Noted { reader: env.reader, occasion }))
+            }
+            None => self.run(planned, outer, env),
+        }
+    }
+
+    fn run(
+        &self,
+        Planned { step, outputs }: &Planned,
+        outer: &[Value],
+        env: &Env,
+    ) -> Result<Answer> {
         let mut row = Row::new(self.width);
         self.free.iter().for_each(|slot| row[slot.0] = outer[slot.0].clone());
         let most = match self.kind {
@@ -151,7 +174,6 @@ impl Subquery {
         };
         let (mut values, mut rows) = (Vec::new(), 0);
         with_stack(|| {
-            let Planned { step, outputs } = self.planned(env)?;
             Halt::finish(project(step, outputs, &mut row, env, &mut |found| {
                 values.extend(found.iter_mut().map(std::mem::take));
                 rows += 1;

@@ -100,8 +100,12 @@ impl ScanWatch {
             outer.iter().for_each(|slot| blank[slot.0] = row[slot.0].clone());
             known.extend(outer);
         }
-        let filter = plan.filter.iter().take_while(|it| is_repeatable(it, &known));
-        let filter: Vec<_> = filter.cloned().collect();
+        // It may meet a row that a policy hides.
+        let may_meet_all = |it: &Expr| scan.guard.is_none() || it.is_plain();
+        let own = plan.filter.iter().take_while(|it| is_repeatable(it, &known) && may_meet_all(it));
+        let is_whole = own.clone().count() == plan.filter.len();
+        let of_policies = scan.guard.iter().flat_map(|guard| guard.plain_parts(scan.slots));
+        let filter: Vec<_> = of_policies.chain(own.cloned()).collect();
         let answers_of = |condition: &Expr| {
             let kept = condition.terms().filter_map(|term| match term {
                 Expr::Subquery { query, .. } => Some(KeptAnswer::of(query, env)),
@@ -110,7 +114,9 @@ impl ScanWatch {
             kept.collect()
         };
         let sieve = only.and_then(|row| row.sieve.clone()).filter(|sieve| {
-            sieve.scan == std::ptr::from_ref(plan).addr() && filter.len() == plan.filter.len()
+            sieve.scan == std::ptr::from_ref(plan).addr()
+                && is_whole
+                && sieve.exprs.iter().all(may_meet_all)
         });
         Arc::new(Self {
             scan: scan.clone(),
@@ -118,7 +124,7 @@ impl ScanWatch {
             filter,
             sieve,
             blank,
-            decoder: Decoder::new(scan, &(used | &tested)),
+            decoder: Decoder::new(scan, &(&(used | &tested) | &scan.guarded_slots())),
             params: env.params.to_vec(),
             settings: env.context.settings.clone(),
         })

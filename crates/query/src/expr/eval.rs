@@ -94,7 +94,7 @@ impl Expr {
             Self::Cast { cast, input } => cast.apply(input.eval(row, env)?, env.context.settings),
             Self::Call { function, args } => call(function, args, row, env),
             Self::Host { function, args, .. } => {
-                env.context.host.call(function.id, &Self::eval_all(args, row, env)?)
+                crate::policy::call(function.id, &Self::eval_all(args, row, env)?, env)
             }
             Self::Case(parts) => choose(parts, row, env)?.eval(row, env),
             Self::Coalesce(args) => {

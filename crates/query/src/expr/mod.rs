@@ -132,6 +132,9 @@ pub struct Subquery {
     pub(crate) draws: bool,
     /// Whether a stored view's text has it. Its errors must then quote no value.
     pub(crate) is_of_view: bool,
+    pub(crate) is_of_policy: bool,
+    /// Its steps, if it is a policy's lookup of one row. It then counts as brief.
+    pub(crate) point: Option<Arc<crate::plan::Planned>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -328,7 +331,7 @@ impl Expr {
             Self::Call { function, .. } | Self::Quantified { test: Test::Call(function), .. } => {
                 function.may_be_slow()
             }
-            Self::Subquery { .. } => true,
+            Self::Subquery { query, .. } => query.point.is_none(),
             _ => false,
         })
     }
@@ -339,7 +342,7 @@ impl Expr {
         self.terms().map(Self::own_dependence).max().unwrap_or_default()
     }
 
-    fn own_dependence(&self) -> Dependence {
+    pub(crate) fn own_dependence(&self) -> Dependence {
         match self {
             Self::Cast { cast, input } => {
                 input.as_const().map_or(cast.dependence(), |value| cast.dependence_for(value))
@@ -400,6 +403,11 @@ impl Expr {
             _ => true,
         };
         is_total && self.children().all(Self::never_fails)
+    }
+
+    /// Whether it only compares and picks values, and so may be tried on a row that a policy hides.
+    pub(crate) fn is_plain(&self) -> bool {
+        self.never_fails() && !self.any(|term| matches!(term, Self::Tentative(_) | Self::Horizon))
     }
 
     /// Replaces each outermost term for which `replacement` gives another.

@@ -44,7 +44,8 @@ pub(super) fn path_cost(scan: &Scan, path: &Path, versions: f64, ranges: f64) ->
 }
 
 impl<'a> Planner<'a> {
-    pub(super) fn scan(self, mut scan: Scan, wanted: Wanted) -> Result<Step> {
+    pub(super) fn scan(self, mut scan: Scan, mut wanted: Wanted) -> Result<Step> {
+        self.narrow_by_policies(&mut scan, &mut wanted.filter);
         if let Versions::Diff(ends) = &mut scan.versions {
             self.fold(ends.iter_mut());
         }
@@ -91,6 +92,28 @@ impl<'a> Planner<'a> {
             scan.rescan = Rescan::of(scan);
         }
         Ok(step)
+    }
+
+    /// Adds conditions that the scan's policies imply, for a path to use. The scan still tests those.
+    fn narrow_by_policies(self, scan: &mut Scan, filter: &mut Vec<Expr>) {
+        let Some(guard) = scan.guard.clone() else { return };
+        if let Some(env) = self.env {
+            let folded = scan.guard.insert(guard.folded(env).into());
+            filter.extend(folded.plain_parts(scan.slots));
+            return;
+        }
+        // With no estimates, all of a role's rows would look as few as those that it asks for.
+        let own = filter.len();
+        filter.extend(guard.equalities(scan.slots));
+        let is_joint = |path: Path| {
+            path.is_unique
+                || path.ensured.iter().any(|&it| it < own)
+                    && path.ensured.iter().any(|&it| it >= own)
+        };
+        if paths(scan, &filter[..own]).any(|it| it.is_unique) || !paths(scan, filter).any(is_joint)
+        {
+            filter.truncate(own);
+        }
     }
 
     /// A path for each OR whose every arm narrows some key or index.

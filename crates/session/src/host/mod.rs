@@ -4,6 +4,7 @@
 mod dump;
 mod functions;
 mod loads;
+mod policies;
 mod reads;
 mod receipt;
 mod requests;
@@ -17,7 +18,7 @@ use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
 use daybook_format::Position;
 use daybook_pgcatalog::{Dump, FIRST_ID, Listing, PgCatalog, Server};
 use daybook_projection::ReadAt;
-use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, VirtualTable};
+use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, Occasion, VirtualTable};
 use daybook_store::{Reader, Snapshot};
 use daybook_system::{System, SystemNames};
 use daybook_value::{Result, Type, Value, interrupt};
@@ -209,7 +210,7 @@ impl SessionHost<'_> {
         Listing {
             catalog: self.catalog,
             today: self.today,
-            role: self.job.caller.role,
+            role: self.job.role(),
             path: self.path(),
             server: Some(self),
             dump: settings.is_dumping.then_some(dump),
@@ -226,7 +227,7 @@ impl SessionHost<'_> {
             snapshot: self.view.snapshot(),
             depend_on: &|rows| self.view.depend_on(rows.range()),
             today: self.today,
-            role: job.caller.role,
+            role: job.role(),
             search_path: &job.settings.search_path,
             context: job.context(),
             waits: &self.budget.log_waits,
@@ -248,7 +249,8 @@ impl SessionHost<'_> {
     }
 
     fn check_may_read_reads(&self, today: &Catalog) -> Result<()> {
-        today.check(self.job.caller.role, spaces::READ_LOG, "daybook.reads", Privileges::SELECT)
+        today.check(self.job.role(), spaces::READ_LOG, "daybook.reads", Privileges::SELECT)?;
+        today.check_never_guarded(self.job.role(), "the record of reads")
     }
 }
 
@@ -287,7 +289,7 @@ impl Host for SessionHost<'_> {
             // Later reads, its own among them, come after the transaction. So do their batches.
             self.view.depend_on(keys_before(self.job.now.into()));
             let snapshot = &self.snapshot_of_records()?;
-            let (set, role) = (&self.job.settings.search_path, self.job.caller.role);
+            let (set, role) = (&self.job.settings.search_path, self.job.role());
             let path =
                 &self.job.path(&*catalogs.definitions_under(snapshot, set, role)?, self.today);
             let entries = &|positions: &[Position]| self.entries(positions);
@@ -302,6 +304,10 @@ impl Host for SessionHost<'_> {
 
     fn entries(&self, positions: &[Position]) -> Result<Vec<Vec<u8>>> {
         self.with_log(|log| log.entries(positions))
+    }
+
+    fn occasion(&self) -> Option<&dyn Occasion> {
+        Some(self)
     }
 
     fn edition(&self) -> Result<Edition> {

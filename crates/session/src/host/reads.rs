@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use daybook_format::{KeyRange, Space};
+use daybook_format::{KeyRange, Position, Space};
 use daybook_lock::Mutex;
 use daybook_projection::Transaction;
 use daybook_query::Edition;
@@ -69,6 +69,11 @@ impl<'a> HostView<'a> {
     pub(super) fn snapshot(self) -> &'a Snapshot {
         self.note(|notes| notes.has_used_snapshot = true);
         self.snapshot
+    }
+
+    /// The last entry that had been applied when the snapshot was taken. No answer may depend on it.
+    pub(super) fn tip(self) -> Position {
+        self.snapshot.view().tip().position
     }
 
     /// It needs no note: the entry that raises the version counts as a change of schema.

@@ -2,13 +2,13 @@
 
 use daybook_catalog::SearchPath;
 use daybook_evidence::read_log::meaning;
-use daybook_evidence::receipt::{Question, Receipt, Testimony};
+use daybook_evidence::receipt::{Present, Question, Receipt, Recording, Testimony};
 use daybook_format::Position;
 use daybook_projection::ReadAt;
-use daybook_query::{Edition, ReadPoint};
+use daybook_query::{Edition, ReadPoint, Viewer};
 use daybook_store::{Reader, Snapshot};
 use daybook_system::position_from;
-use daybook_value::{Result, SqlError, Type, Value};
+use daybook_value::{Result, SqlError, Timestamp, Type, Value};
 
 use super::{SessionFunction, SessionHost};
 use crate::witness::Asked;
@@ -44,8 +44,9 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         } else {
             SearchPath::default()
         };
-        let prepared = question.prepare(snapshot, (&catalog, &path), edition)?;
-        prepared.bound.check(&today, caller.role)?;
+        let viewer = Viewer { today: &today, role: host.job.role() };
+        let prepared = question.prepare(snapshot, (&catalog, &path), edition, Some(viewer))?;
+        prepared.bound.check(&today, viewer.role)?;
         question.check_new(&prepared.bound)?;
         let shows_records = !prepared.bound.virtual_tables.is_empty();
         if shows_records {
@@ -63,7 +64,7 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         }
         (_, ready) => ready,
     };
-    let at = snapshot.position();
+    let (at, guards) = (snapshot.position(), &prepared.bound.guards);
     let types = &vec![Type::Unknown; parameters.len()];
     let asked = Asked {
         sql: &question.statement,
@@ -74,11 +75,21 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         is_in_utc: true,
         meaning: &meaning(
             prepared.bound.relations.iter().map(|used| used.id),
+            !guards.is_empty(),
             Some(&prepared.path),
         ),
     };
     host.job.witness_inner_read(asked, (at, &today))?;
-    let answer = host.job.within(snapshot, &today, |context| prepared.answer(context))?;
+    let (answer, policies) = host.job.within(snapshot, &today, |context| {
+        let occasion = &Recording::of(context.host.occasion().expect("a session has one"));
+        // In whole seconds, so that projections can agree on it.
+        let now = Timestamp(host.job.began.0 - host.job.began.0.rem_euclid(1_000_000));
+        let latest = &snapshot.view().latest();
+        let answer = prepared.answer(context, Some(Present { snapshot: latest, now, occasion }))?;
+        let hash_at = |at| host.with_log(|log| Ok(log.fetch(at, at)?.after.hash.to_string()));
+        let policies = || occasion.finish((at, latest), guards.uses_clock.then_some(now), hash_at);
+        Ok((answer, (!guards.is_empty()).then(policies).transpose()?))
+    })?;
 
     let (tip, checkpoint) =
         host.with_log(|log| Ok((log.fetch(at, at)?.after, log.signed_checkpoint(at)?)))?;
@@ -87,6 +98,7 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         question: &question,
         prepared: &prepared,
         answer,
+        policies,
         tip,
         checkpoint,
     };
@@ -107,7 +119,12 @@ fn snapshot_for(
         (Some(ReadPoint::AtLeast(floor)), Some(wanted)) => (ReadAt::AsOf(wanted), Some(floor)),
         (None, _) => (ReadAt::AsOf(wanted.unwrap_or(host.view.snapshot().position())), None),
     };
-    let snapshot = host.budget.log_waits.ask(|left| host.job.shared().projection.read(at, left))?;
+    let read = |at| host.budget.log_waits.ask(|left| host.job.shared().projection.read(at, left));
+    // A policy's lookups are today's.
+    if host.today.has_row_security() {
+        read(ReadAt::Fresh)?;
+    }
+    let snapshot = read(at)?;
     match wanted.filter(|&wanted| wanted != snapshot.position() || Some(wanted) < floor) {
         Some(wanted) => Err(SqlError::invalid_parameter(format!(
             "the statement's own AS OF or AT LEAST does not allow position {wanted}"

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daybook_catalog::SearchPath;
+use daybook_format::{KeyRange, Position, Space};
 use daybook_lock::Mutex;
+use daybook_query::Guards;
 use daybook_value::Text;
 use serde::{Deserialize, Serialize};
 
@@ -15,9 +17,29 @@ use crate::settings::Settings;
 /// `daybook import` reads such a setting back from a repeat, to learn what the first try had.
 const IMPORT_SETTINGS: &str = "daybook_import.";
 
-/// The names of the application's settings that any run of a statement has read.
+/// Past this many ranges, a lookup counts as one of its whole table or index.
+const MAX_LOOKUPS: usize = 16;
+
+/// What any run of a statement has read of the application's settings, and by its policies.
 #[derive(Clone)]
-pub struct SettingsRead(Option<Arc<Mutex<BTreeSet<String>>>>);
+pub struct SettingsRead(Option<Arc<Mutex<Read>>>);
+
+#[derive(Clone, Default)]
+struct Read {
+    names: BTreeSet<String>,
+    policies: Option<PoliciesUsed>,
+}
+
+/// What it takes to tell whether a statement's policies would still admit the same rows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct PoliciesUsed {
+    /// That of the catalog which had them.
+    pub version: Position,
+    /// Where they made their lookups, unless that was in the transaction.
+    pub looked_at: Position,
+    pub lookups: BTreeSet<KeyRange>,
+    pub uses_clock: bool,
+}
 
 impl SettingsRead {
     /// Only a request with an id needs them.
@@ -26,10 +48,41 @@ impl SettingsRead {
     }
 
     pub fn note(&self, name: &str) {
-        let Some(names) = &self.0 else { return };
+        let Some(read) = &self.0 else { return };
         let name = name.to_ascii_lowercase();
         if Settings::is_custom(&name) && !name.starts_with(IMPORT_SETTINGS) {
-            names.lock().insert(name);
+            read.lock().names.insert(name);
+        }
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// For a policy, which may go by one of Daybook's or PostgreSQL's own settings.
+    pub fn note_any(&self, name: &str) {
+        self.0.iter().for_each(|read| _ = read.lock().names.insert(name.to_ascii_lowercase()));
+    }
+
+    pub fn note_policies(&self, positions: (Position, Position), guards: &Guards) {
+        self.with_policies(|used| {
+            (used.version, used.looked_at) = positions;
+            used.uses_clock |= guards.uses_clock;
+        });
+    }
+
+    pub fn note_lookup(&self, range: KeyRange) {
+        self.with_policies(|PoliciesUsed { lookups, .. }| {
+            let space = Space::of(&range.start).filter(|_| lookups.len() >= MAX_LOOKUPS);
+            if !lookups.contains(&range) {
+                lookups.insert(space.map_or(range, Space::range));
+            }
+        });
+    }
+
+    fn with_policies(&self, note: impl FnOnce(&mut PoliciesUsed)) {
+        if let Some(read) = &self.0 {
+            note(read.lock().policies.get_or_insert_default());
         }
     }
 }
@@ -43,14 +96,15 @@ pub struct Circumstances {
     settings: Vec<String>,
     /// Of the role, the person and the values of those settings.
     digest: Fingerprint,
+    pub policies: Option<Box<PoliciesUsed>>,
 }
 
 impl Circumstances {
     /// Call it once the job has run.
     pub fn of(job: &Job) -> Self {
-        let names = job.settings_read.0.as_ref();
-        let settings = names.map_or_else(Vec::new, |it| it.lock().iter().cloned().collect());
-        Self { digest: digest(job, &settings), settings }
+        let read = job.settings_read.0.as_ref().map(|it| it.lock().clone()).unwrap_or_default();
+        let settings = Vec::from_iter(read.names);
+        Self { digest: digest(job, &settings), settings, policies: read.policies.map(Box::new) }
     }
 
     pub fn hold_for(&self, job: &Job) -> bool {

@@ -65,7 +65,7 @@ impl Fingerprint {
         let today = job
             .shared()
             .local_catalog()
-            .and_then(|catalog| source.plan_briefly(&catalog, &job.path(&catalog, &catalog)));
+            .and_then(|catalog| source.plan_briefly(&catalog, &job.path(&catalog, &catalog), None));
         let today = today.ok().flatten().filter(|today| today.parameters.len() == types.len());
         let wanted = today.as_ref().map_or(job.call.statement.parameters(), |it| &it.parameters);
         let is_whole = job.call.arguments.survive(&types, wanted, &job.context());
@@ -97,7 +97,7 @@ impl Fingerprint {
     /// Of the job's role, person and path, and of the values of these settings.
     pub(super) fn of_circumstances(job: &Job, settings: &[String]) -> Self {
         let mut hash = Hasher::new(job.shared());
-        hash.part(&job.caller.role.0.to_le_bytes());
+        hash.part(&job.role().0.to_le_bytes());
         hash.part(job.settings.person.as_bytes());
         for name in settings {
             let value = job.settings.get(name).ok().map(|(_, value)| value);

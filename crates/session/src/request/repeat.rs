@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, Text};
 
+use super::circumstances::PoliciesUsed;
 use super::{Fingerprint, Part, Record, Recorded, Relied};
 use crate::TrueAt;
 use crate::errors::is_transient;
@@ -124,6 +125,11 @@ impl Repeat {
     /// What the step that it was last given read, if the record says.
     pub fn relations(&self) -> Option<&[Relied]> {
         self.record.steps[self.given?].relations.as_deref()
+    }
+
+    /// `None` if that step was under no policy.
+    pub fn policies(&self) -> Option<&PoliciesUsed> {
+        self.record.steps[self.given?].circumstances.as_ref()?.policies.as_deref()
     }
 
     /// That of the step that it was last given.

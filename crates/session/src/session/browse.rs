@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Lineage, Privileges, Table};
+use daybook_catalog::{Command, Lineage, Privileges, Table};
 use daybook_format::{Position, Timestamp};
 use daybook_query::ReadPoint;
 use daybook_store::Reader;
@@ -40,6 +40,16 @@ impl Session {
         let with_lineage =
             |table: &Arc<Table>| Ok((table.clone(), Lineage::read(&snapshot, table.id)?));
         today.tables().filter(may_read).map(with_lineage).collect()
+    }
+
+    /// Since when a table has had every column that the role's policies use, unless it always has.
+    pub fn readable_since(&self, table: &Table, lineage: &Lineage) -> Result<Position> {
+        let guard = self.shared().local_catalog()?.guard(self.caller().role, table.id);
+        let for_reads =
+            guard.iter().flatten().filter(|it| it.command.is_none_or(|it| it == Command::Select));
+        let used = for_reads.flat_map(|it| &it.using).flat_map(|it| &it.table.columns);
+        let added = used.map(|(cell, _)| lineage.first(|then| then.place_of_cell(*cell).is_some()));
+        Ok(added.max().filter(|&last| last > lineage.first(|_| true)).unwrap_or(Position::ORIGIN))
     }
 
     async fn bind_named(

@@ -511,6 +511,7 @@ impl Session {
             call,
             settings,
             now,
+            began: now,
             number: self.jobs,
             activity: <_>::default(),
             barrier: None,

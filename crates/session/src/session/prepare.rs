@@ -232,7 +232,7 @@ impl Session {
         let past = self.shared().catalogs.of(&self.snapshot(point).await?)?;
         let (source, today) = (Arc::clone(source), self.catalog(false).await?);
         let path = self.path(&past, &today);
-        self.caller().on_thread(move || source.plan_from_past(&today, &path, &past)).await?
+        self.caller().on_thread(move || source.plan_from_past(&today, (&path, None), &past)).await?
     }
 
     async fn plan_today(&self, source: &Arc<Source>, is_local: bool) -> Result<Arc<Planned>> {
@@ -277,7 +277,7 @@ impl Session {
         path: SearchPath,
         catalog: Arc<Catalog>,
     ) -> Result<Arc<Planned>> {
-        if let Some(planned) = source.plan_briefly(&catalog, &path)? {
+        if let Some(planned) = source.plan_briefly(&catalog, &path, None)? {
             return Ok(planned);
         }
         let source = Arc::clone(source);
@@ -381,7 +381,7 @@ impl Session {
             let today =
                 if point.is_some() { self.shared().local_catalog()? } else { Arc::clone(&catalog) };
             let planned = job
-                .plan_anywhere_under(&source, &catalog, job.path(&catalog, &today))
+                .plan_anywhere_under(&source, (&catalog, &today), job.path(&catalog, &today))
                 .await
                 .map(Some);
             let plan = move |catalog: &Arc<Catalog>, _: &Catalog| {
@@ -434,7 +434,7 @@ fn shareable(
     let source = shared.sources.get(&lifted.sql, &lifted.types).ok();
     let source = source.filter(|source| !source.has_parameter_as_key)?;
     let today = shared.local_catalog().ok()?;
-    match &source.plan_briefly(&today, &path.in_effect(role, &today, &today)).ok()??.plan {
+    match &source.plan_briefly(&today, &path.in_effect(role, &today, &today), None).ok()??.plan {
         Plan::Read(plan) if !plan.query.is_direct() => None,
         _ => Some(source),
     }

@@ -58,7 +58,14 @@ impl Query {
             is_recorded_apart: is_resumed,
             host_reads: None,
         };
-        self.job.read((&self.source, &self.planned, self.plan()), &sight, pace, sink)
+        let present = self.has_lookups().then(|| snapshot.view().latest());
+        let planned = (&*self.source, &*self.planned, self.plan());
+        self.job.read_beside(planned, (&sight, present.as_ref()), pace, sink)
+    }
+
+    /// Whether a policy that it is under reads a table.
+    fn has_lookups(&self) -> bool {
+        !self.planned.guards().lookups.is_empty()
     }
 }
 
@@ -116,6 +123,11 @@ impl Session {
             },
         };
         let mut query = self.query_at(job, snapshot).await?;
+        if point.is_some() && query.has_lookups() {
+            Box::pin(self.snapshot(None)).await?;
+            let snapshot = Box::pin(self.snapshot(point)).await?;
+            query = Box::pin(self.query_at(query.job, snapshot)).await?;
+        }
         if point.is_none() && query.plan().uses_system && self.barrier.is_some() {
             let shows_records = query.plan().needs.shows_records;
             let barrier = query.job.barrier.insert(Arc::default());
@@ -165,14 +177,16 @@ impl Session {
         let (source, catalogs, view) =
             (Arc::clone(source), &self.shared().catalogs, snapshot.view());
         let catalog =
-            catalogs.definitions_under(&snapshot, &job.settings.search_path, job.caller.role)?;
+            catalogs.definitions_under(&snapshot, &job.settings.search_path, job.role())?;
         let is_current = snapshot.position() >= view.schema_changed();
         let later = if is_current { None } else { Some(catalogs.of(&view.latest())?) };
-        let path = job.path(&catalog, later.as_ref().unwrap_or(&catalog));
-        let mut planned = job.plan_anywhere_under(&source, &catalog, path.clone()).await?;
+        let today = later.as_ref().unwrap_or(&catalog);
+        let path = job.path(&catalog, today);
+        let mut planned = job.plan_anywhere_under(&source, (&catalog, today), path.clone()).await?;
         if planned.catalog.as_ref().is_some_and(|kept| !kept.is_whole()) {
             planned =
-                Box::pin(job.plan_anywhere_under(&source, &catalogs.of(&snapshot)?, path)).await?;
+                Box::pin(job.plan_anywhere_under(&source, (&catalogs.of(&snapshot)?, today), path))
+                    .await?;
         }
         let today = later.unwrap_or(catalog);
         // A lookup that never asks the time is spared the search for it.

@@ -118,7 +118,7 @@ pub static KNOWN: &[Known] = &[
     setting("password_encryption", "scram-sha-256", Rule::Met(&[])),
     setting("quote_all_identifiers", "off", Rule::Parsed(quote_all_identifiers)),
     setting("role", "none", Rule::Met(&[])),
-    setting("row_security", "on", EITHER),
+    setting("row_security", "on", Rule::Parsed(row_security)),
     setting("search_path", "\"$user\", public", Rule::Parsed(search_path)),
     reported("server_encoding", "UTF8", Rule::Fixed),
     reported("server_version", SERVER_VERSION, Rule::Fixed),
@@ -219,6 +219,11 @@ fn client_min_messages(settings: &mut Settings, value: &str) -> Result<Text> {
 fn partial_dump(settings: &mut Settings, value: &str) -> Result<Text> {
     settings.allows_partial_dump = boolean(value)?;
     Ok(on_or_off(settings.allows_partial_dump))
+}
+
+fn row_security(settings: &mut Settings, value: &str) -> Result<Text> {
+    settings.allows_policies = boolean(value)?;
+    Ok(on_or_off(settings.allows_policies))
 }
 
 /// A scan always starts at its beginning.

@@ -55,6 +55,8 @@ pub struct Settings {
     /// pg_dump is known by its `SET synchronize_seqscans TO off`.
     pub is_dumping: bool,
     pub allows_partial_dump: bool,
+    /// If not, a statement that a policy would filter is refused.
+    pub allows_policies: bool,
 }
 
 impl Default for Settings {
@@ -82,6 +84,7 @@ impl Default for Settings {
             shows_warnings: true,
             is_dumping: false,
             allows_partial_dump: false,
+            allows_policies: true,
         };
         for known in KNOWN.iter().filter(|known| matches!(known.rule, Rule::Parsed(_))) {
             settings.set(known.name, known.default).expect("every default is valid");

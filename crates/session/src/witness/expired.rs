@@ -35,7 +35,9 @@ impl Expired<'_> {
             }
             let (reader, route) = through
                 .map_or((self.role, Route::Direct), |view| (today.reader(view), Route::View));
-            if today.decide(reader, id, Privileges::SELECT, route).is_err() {
+            if today.decide(reader, id, Privileges::SELECT, route).is_err()
+                || today.is_guarded(reader, id)
+            {
                 return Ok(false);
             }
         }
@@ -100,7 +102,9 @@ impl Expired<'_> {
         let has_same_roles = self.has_same_roles()?;
         for id in self.all() {
             let has_same_grants = self.is_unchanged(RecordOf::Access(id))?;
-            let was_never_allowed = has_same_roles && has_same_grants && !self.allows(id);
+            let was_never_allowed = has_same_roles
+                && has_same_grants
+                && !self.today.allows(self.role, id, Privileges::SELECT);
             let is_harmless = match self.today.relation_by_id(id) {
                 None => has_same_grants,
                 Some(_) if self.is_unchanged(RecordOf::Definition(id))? => true,
@@ -132,7 +136,7 @@ impl Expired<'_> {
     }
 
     fn allows(&self, id: Space) -> bool {
-        self.today.allows(self.role, id, Privileges::SELECT)
+        self.today.reads_whole(self.role, id)
     }
 
     fn is_unchanged(&self, record: RecordOf) -> Result<bool> {

@@ -6,7 +6,8 @@ use daybook_catalog::Catalog;
 use daybook_evidence::read_log::{may_quote_rows, meaning};
 use daybook_format::probe::planted;
 use daybook_format::{Position, Space};
-use daybook_store::Reader;
+use daybook_query::Viewer;
+use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::expired::Expired;
@@ -82,10 +83,9 @@ impl Job {
         if shows_rows || matches_rows || quotes_value {
             // A write's record may lack its own table.
             let is_whole = !source.is_write && !changes_schema(repeat);
-            let read = repeat
-                .relations()
-                .filter(|_| is_whole)
-                .map(|all| meaning(all.iter().map(|it| Space(it.id)), None));
+            let read = repeat.relations().filter(|_| is_whole).map(|all| {
+                meaning(all.iter().map(|it| Space(it.id)), repeat.policies().is_some(), None)
+            });
             self.witness_late_as(Some(at), false, &read.unwrap_or_default());
         }
         answer
@@ -93,7 +93,7 @@ impl Job {
 
     fn may_have_lost_privilege(&self, since: Position) -> Result<bool> {
         let today = self.shared().catalogs.of(&self.shared().projection.view().latest())?;
-        let role = self.caller.role;
+        let role = self.role();
         let has_lost = |then: Arc<Catalog>| {
             check_nothing_lost((&then, &today), role, Beyond::Anything).is_err()
         };
@@ -109,7 +109,7 @@ impl Job {
         beyond: Beyond,
     ) -> Result<bool> {
         let today = self.shared().catalogs.of(&self.shared().projection.view().latest())?;
-        let role = self.caller.role;
+        let role = self.role();
         if today.is_superuser(role) {
             return Ok(true);
         }
@@ -158,7 +158,11 @@ impl Job {
     ) -> Result<Option<SqlError>> {
         let (catalogs, latest) =
             (&self.shared().catalogs, self.shared().projection.view().latest());
-        let (today, role, entry) = (catalogs.of(&latest)?, self.caller.role, repeat.true_at());
+        let (today, role, entry) = (catalogs.of(&latest)?, self.role(), repeat.true_at());
+        if !has_same_lookups(repeat, &latest)? {
+            let message = "permission denied: a policy may no longer admit the first try's rows";
+            return Ok(Some(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)));
+        }
         let allowed_since = if is_apart { at.next() } else { entry };
         if today.version() < allowed_since || today.is_superuser(role) {
             return Ok(None);
@@ -174,8 +178,14 @@ impl Job {
         // The path is as the first try had it, with any schema that the role has lost since.
         let before = self.catalog_at(entry.previous())?.filter(|_| repeat.record.read_at.is_none());
         let rights = before.as_ref().unwrap_or(&then);
-        let first =
-            self.catalog_at(at)?.and_then(|it| source.plan(&it, &self.path(&it, rights)).ok());
+        // Without the first try's policies, the plan is refused to a role that is under any.
+        let rules =
+            repeat.policies().map(|used| used.version).filter(|&it| it != Position::UNCOMMITTED);
+        let rules = rules.map(|version| self.catalog_at(version)).transpose()?.flatten();
+        let viewer = rules.as_deref().map(|today| Viewer { today, role });
+        let first = self
+            .catalog_at(at)?
+            .and_then(|it| source.plan_for(&it, &self.path(&it, rights), viewer).ok());
         // On a longer path, even a new table or a grant may give a name another meaning.
         let may_shadow = then.version() == entry && then.schemas().nth(1).is_some();
         // The record lacks the position whose names an insert from the past used.
@@ -194,9 +204,38 @@ impl Job {
         {
             return by_today_alone();
         }
+        // Nothing says which policies the rest of what it shows was under.
+        if !is_clear || beyond == Beyond::Anything {
+            let first = rules.clone().or(self.catalog_at(at)?);
+            if today.has_row_security()
+                && first.is_none_or(|it| check_nothing_lost((&it, &today), role, beyond).is_err())
+            {
+                return by_today_alone();
+            }
+        }
         let named = needs.map_or(Ok(()), |needs| needs.check((&then, &today), role));
         Ok(named.and_then(|()| check_nothing_lost((&then, &today), role, beyond)).err())
     }
+}
+
+/// Whether all that the step's policies asked, besides the settings, would get the same answers now.
+fn has_same_lookups(repeat: &Repeat, latest: &Snapshot) -> Result<bool> {
+    let Some(used) = repeat.policies() else { return Ok(true) };
+    let since = match repeat.part() {
+        Some(Part::Past(_) | Part::Aside) => used.looked_at,
+        _ => repeat.true_at(),
+    };
+    for range in &used.lookups {
+        if since < latest.horizon()
+            || latest
+                .diff(range, since.min(latest.position()), latest.position())?
+                .next()?
+                .is_some()
+        {
+            return Ok(false);
+        }
+    }
+    Ok(!used.uses_clock)
 }
 
 /// If so, its statements' names may have meant what they do at no position.

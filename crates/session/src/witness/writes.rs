@@ -30,7 +30,9 @@ pub fn is_read(plan: &Plan) -> bool {
 /// Empty unless it writes the rows of one table.
 pub fn meaning_of_write(plan: &Plan, path: Option<&SearchPath>) -> String {
     let read = plan.bound().relations.iter().map(|used| used.id);
-    plan.target().map(|target| meaning(read.chain([target.table.id]), path)).unwrap_or_default()
+    plan.target()
+        .map(|target| meaning(read.chain([target.table.id]), !plan.bound().guards.is_empty(), path))
+        .unwrap_or_default()
 }
 
 /// Whether an error of a running statement may be about a value, and not about its try or its role.
@@ -92,7 +94,7 @@ impl Job {
         self.witness_late_as(
             at,
             matched.is_of_own_schema,
-            &meaning([matched.table].into_iter(), None),
+            &meaning([matched.table].into_iter(), false, None),
         );
     }
 

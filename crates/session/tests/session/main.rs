@@ -21,6 +21,7 @@ mod old_reads;
 mod past;
 mod pins;
 mod pipelining;
+mod policies;
 mod reach;
 mod read_log;
 mod readers;

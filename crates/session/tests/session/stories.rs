@@ -73,6 +73,7 @@ stories!(
     past_beside_present,
     past_inserts,
     persons,
+    policies,
     positions,
     privileges,
     reloads,

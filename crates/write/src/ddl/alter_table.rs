@@ -133,6 +133,10 @@ impl Editor<'_, '_> {
             Op::RenameConstraint { old_name, new_name } => {
                 self.rename_constraint(id, &identifier(old_name), new_name)
             }
+            Op::EnableRowLevelSecurity => self.security(id).map(|it| it.is_enabled = true),
+            Op::DisableRowLevelSecurity => self.security(id).map(|it| it.is_enabled = false),
+            Op::ForceRowLevelSecurity => self.security(id).map(|it| it.is_forced = true),
+            Op::NoForceRowLevelSecurity => self.security(id).map(|it| it.is_forced = false),
             other => Err(SqlError::unsupported(format_args!("ALTER TABLE ... {other}"))),
         }
     }

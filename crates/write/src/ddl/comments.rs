@@ -23,6 +23,7 @@ enum Subject {
     Sequence,
     Column(String),
     Constraint(String),
+    Policy(String),
     Schema,
     Extension,
 }
@@ -41,6 +42,10 @@ fn parse(statement: &Carried) -> Result<(Subject, ast::ObjectName, Comment)> {
             "CONSTRAINT" => {
                 let name = identifier(&parser.parse_identifier()?);
                 parser.expect_keyword_is(Keyword::ON).map(|()| Subject::Constraint(name))?
+            }
+            "POLICY" => {
+                let name = identifier(&parser.parse_identifier()?);
+                parser.expect_keyword_is(Keyword::ON).map(|()| Subject::Policy(name))?
             }
             _ => {
                 while parser.next_token() != Token::EOF {}
@@ -76,6 +81,7 @@ impl Editor<'_, '_> {
         limits::check(bytes, MAX_DEFINITION_BYTES, "a comment", "bytes")?;
         let name = match subject {
             Subject::Schema => return self.comment_on_schema(&names::bare(&name)?, text),
+            Subject::Policy(policy) => return self.comment_on_policy((&name, &policy), text),
             Subject::Extension => {
                 return check_extension(&ast::Ident::with_quote('"', names::bare(&name)?));
             }

@@ -36,7 +36,8 @@ impl Editor<'_, '_> {
         views
     }
 
-    /// Drops the views that `change` takes with it, and those over them. Without `cascade`, refuses.
+    /// Drops the views that `change` takes with it, those over them, and the policies that need any of it.
+    /// Without `cascade`, refuses.
     pub(super) fn drop_views(
         &mut self,
         mut views: Vec<Arc<View>>,
@@ -50,7 +51,7 @@ impl Editor<'_, '_> {
                 views.extend(self.views_over(view.id));
             }
         }
-        Ok(())
+        self.drop_broken_policies(change, cascade)
     }
 
     /// Ends every schema change. Refuses one that would leave a definition which cannot be used.

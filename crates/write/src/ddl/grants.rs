@@ -267,10 +267,7 @@ impl Editor<'_, '_> {
     /// A view reads with its owner's privileges, so a role may only give to a role it inherits.
     /// `SUPERUSER` is not inherited.
     pub(super) fn change_owner(&mut self, relation: &Relation, owner: &ast::Owner) -> Result<()> {
-        let owner = match owner {
-            ast::Owner::Ident(name) => self.role(name)?.id,
-            _ => self.run.role,
-        };
+        let owner = self.role_meant(owner)?;
         self.require_membership(owner)?;
         // Earlier releases let any role be given a relation in the first schema.
         if let Some(schema) = self.catalog.schema_of(relation.id())

@@ -20,6 +20,7 @@ mod identities;
 mod indexes;
 mod lookup;
 mod past_entries;
+mod policies;
 mod retype;
 mod roles;
 mod room;
@@ -66,6 +67,9 @@ pub(crate) fn command(statement: &Statement) -> Option<&'static str> {
         Statement::CreateExtension(_) => "CREATE EXTENSION",
         Statement::DropExtension(_) => "DROP EXTENSION",
         Statement::Truncate(_) => "TRUNCATE TABLE",
+        Statement::CreatePolicy(_) => "CREATE POLICY",
+        Statement::AlterPolicy(_) => "ALTER POLICY",
+        Statement::DropPolicy(_) => "DROP POLICY",
         Statement::Grant(_) => "GRANT",
         Statement::Revoke(_) => "REVOKE",
         Statement::GrantRole(_) => "GRANT ROLE",
@@ -88,7 +92,8 @@ pub(crate) fn execute(
         }
         editor.catalog.name_clashing_sequences();
         editor.follow_classes(statement)?;
-        editor.check_definitions()
+        editor.check_definitions()?;
+        editor.drop_broken_policies("make this change", false)
     })
 }
 
@@ -164,6 +169,9 @@ impl Editor<'_, '_> {
                 _ => dml::set_constraints(self.run, self.before, &carried),
             },
             Statement::Truncate(truncate) => self.truncate(truncate),
+            Statement::CreatePolicy(create) => self.create_policy(create),
+            Statement::AlterPolicy(alter) => self.alter_policy(alter),
+            Statement::DropPolicy(drop) => self.drop_policy(drop),
             Statement::Grant(grant) => self.grant(grant),
             Statement::Revoke(revoke) => self.revoke(revoke),
             Statement::GrantRole(grant) => self.grant_role(grant),

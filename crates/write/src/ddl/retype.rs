@@ -104,6 +104,9 @@ impl Editor<'_, '_> {
                 .with_detail(format!("view {} depends on it", view.name))
                 .with_hint("Drop the view, and create it again afterwards."));
         }
+        if from != to {
+            self.check_unused_by_policies(id, table.columns[place].cell)?;
+        }
         let before = table.clone();
         let same_keys = in_place || from.base() == to.base();
         let in_key = table.key.contains(&place);

@@ -153,13 +153,16 @@ impl Editor<'_, '_> {
         match option {
             O::Login(login) => role.login = *login,
             O::SuperUser(superuser) => role.superuser = *superuser,
+            O::BypassRLS(bypasses) => {
+                bypasses.then(|| self.require_schemas()).transpose()?;
+                role.bypasses_policies = *bypasses;
+            }
             O::Password(password) => {
                 let key = &self.run.writer.key;
                 role.sealed_verifier = verifier(password)?.map(|new| key.seal(&role.name, &new));
             }
             // Every role is like this already.
             O::Inherit(true)
-            | O::BypassRLS(false)
             | O::CreateDB(false)
             | O::CreateRole(false)
             | O::Replication(false) => {}
@@ -181,11 +184,17 @@ impl Editor<'_, '_> {
         let relation = self.catalog.relations().find(|it| self.catalog.owner(it.id()) == id);
         let schema = self.catalog.schemas().find(|it| self.catalog.owner(it.id) == id);
         let relation = relation.map(|it| it.qualified_name().to_string());
-        if let Some(owned) = relation.or(schema.map(|it| format!("schema {}", it.name))) {
+        let owned = relation.or(schema.map(|it| format!("schema {}", it.name)));
+        let policy = self.catalog.policies().find(|(_, policy)| policy.roles.contains(&id));
+        let policy = policy.map(|(table, it)| {
+            format!("target of policy {} on table {}", it.name, self.table(table).name)
+        });
+        if let Some(detail) = owned.map(|owned| format!("owner of {owned}")).or(policy) {
             let message =
                 format!("role \"{name}\" cannot be dropped because some objects depend on it");
-            return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                .with_detail(format!("owner of {owned}")));
+            return Err(
+                SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message).with_detail(detail)
+            );
         }
         forget(&mut self.catalog, id);
         keys::set(self.run.txn, id.password_key(), None)?;
@@ -237,7 +246,18 @@ impl Editor<'_, '_> {
             return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message));
         }
         edit(&mut self.catalog, member, |member| member.member_of.insert(group));
+        // A restrictive policy may now apply to it.
+        if self.before.role(member).is_some() && self.catalog.has_row_security() {
+            self.follow_up().everywhere = true;
+        }
         Ok(())
+    }
+
+    pub(super) fn role_meant(&self, written: &ast::Owner) -> Result<RoleId> {
+        match written {
+            ast::Owner::Ident(name) => Ok(self.role(name)?.id),
+            word => Ok(self.role(&ast::Ident::new(word.to_string()))?.id),
+        }
     }
 
     pub(super) fn role(&self, name: &ast::Ident) -> Result<&Role> {

@@ -38,6 +38,10 @@ impl Editor<'_, '_> {
             self.outcome.emptied.push(id);
             let mut table = self.table(id);
             self.catalog.check(self.run.role, id, &table.name, Privileges::TRUNCATE)?;
+            if !self.catalog.owns(self.run.role, id) {
+                let allowed = self.catalog.check_unguarded(self.run.role, id, "TRUNCATE");
+                allowed.map_err(|error| error.with_hint("Use DELETE."))?;
+            }
             let is_building = table.indexes.iter().any(|index| !index.valid);
             refuse_if(is_building, "TRUNCATE while one of the table's indexes is being built")?;
             // The first is not recorded, so that a busy table's writers cannot get in the way.

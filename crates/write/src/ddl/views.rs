@@ -137,7 +137,7 @@ impl Editor<'_, '_> {
     }
 
     /// As much of the statement's path as a view needs, to find the same again.
-    fn path_to(&self, sources: &[Source]) -> Result<SearchPath> {
+    pub(super) fn path_to(&self, sources: &[Source]) -> Result<SearchPath> {
         let is_needed = |schema: &&str| {
             *schema == "information_schema" || sources.iter().any(|it| it.schema == *schema)
         };

@@ -7,7 +7,7 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 use sqlparser::ast;
 
 use super::staging::Staging;
-use super::{Scope, bind_default, columns_of, is_brief};
+use super::{Scope, bind_default, columns_of, is_brief, policies};
 use crate::{Execution, names};
 
 #[derive(Clone)]
@@ -146,6 +146,11 @@ impl Assignments {
         staging: &mut Staging<'_>,
     ) -> Result<Vec<Value>> {
         let (mut new, columns) = (self.apply(old, (run, env), staging)?, columns_of(self.slots));
+        policies::require(
+            &staging.rules.policies.updated,
+            (staging.table(), &new[columns.clone()]),
+            env,
+        )?;
         staging.test(run, env, &new[columns.clone()])?;
         staging.update(key, &old[columns.clone()], &new[columns])?;
         staging.report(run, env, &mut new)?;

@@ -111,6 +111,13 @@ impl OnConflict {
                 continue;
             }
             let old = update.slots(run, table, &key, &found, proposed)?;
+            if let Some(test) = &staging.rules.policies.found {
+                test.require(
+                    (table, &old[columns_of(update.existing)]),
+                    " (USING expression)",
+                    env,
+                )?;
+            }
             if update.condition.as_ref().map_or(Ok(true), |test| test.is_true(&old, env))? {
                 let new = update.assignments.stage(&key, &old, (run, env), staging)?;
                 seen.claimed.extend(self.keys(&new[columns_of(update.existing)]));

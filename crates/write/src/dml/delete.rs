@@ -1,13 +1,14 @@
 //! `DELETE`.
 
-use daybook_catalog::Privileges;
+use daybook_catalog::{Command, Privileges};
 use daybook_query::{TableSlots, Target};
 use daybook_value::{Result, SqlError};
 use sqlparser::ast;
 
+use super::policies::Policies;
 use super::returning::Returning;
 use super::staging::Staging;
-use super::{Dml, Scope, Verb, columns_of, is_brief};
+use super::{Dml, Scope, Verb, columns_of, is_brief, reads_table};
 use crate::Execution;
 use crate::errors::refuse_if;
 
@@ -37,11 +38,14 @@ pub(super) fn bind(delete: &ast::Delete, scope: &mut Scope<'_, '_>) -> Result<Dm
     };
     refuse_if(!tables.is_empty() || from.len() != 1, "deleting from several tables")?;
     refuse_if(!order_by.is_empty(), "ORDER BY in DELETE")?;
-    let (rules, slots) = scope.add_target(&from[0])?;
+    let (mut rules, slots) = scope.add_target(&from[0])?;
     let using = using.as_deref().unwrap_or_default();
     let mut target = scope.binder.target(slots, using, selection.as_ref())?;
     let returning = Returning::bind(returning.as_deref(), slots, scope.binder)?;
     returning.exprs().try_for_each(|expr| target.also_read(expr))?;
+    let reads = target.conditions().chain(returning.exprs()).any(|expr| reads_table(expr, slots));
+    rules.policies = Policies::bind(scope.binder, &rules.table, &[Command::Delete], reads)?;
+    target.set_guard(rules.policies.found.clone())?;
     let mut privileges = Privileges::DELETE;
     privileges.set(Privileges::SELECT, selection.is_some() || !using.is_empty());
     let is_direct =

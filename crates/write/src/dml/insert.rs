@@ -1,6 +1,6 @@
 //! `INSERT`.
 
-use daybook_catalog::{Privileges, Table};
+use daybook_catalog::{Command, Privileges, Table};
 use daybook_query::limits::RowBytes;
 use daybook_query::{Env, Expr, OutputColumn, Plan, TableSlots};
 use daybook_value::{Result, SqlError, Value};
@@ -8,9 +8,10 @@ use sqlparser::ast;
 
 use super::assignments::{Fill, check_assignable, is_default};
 use super::conflict::{OnConflict, Seen};
+use super::policies::{self, Policies};
 use super::returning::Returning;
 use super::staging::Staging;
-use super::{Dml, Scope, Verb, columns_of, has_only_with};
+use super::{Dml, Scope, Verb, columns_of, has_only_with, reads_table};
 use crate::errors::refuse_if;
 use crate::{Execution, names};
 
@@ -69,12 +70,13 @@ impl Layout {
         for (place, fill) in &self.defaults {
             row[*place] = bytes.add(fill.eval(*place, &[], (run, env), staging)?)?;
         }
+        policies::require(&staging.rules.policies.inserted, (staging.table(), row), env)?;
         staging.test(run, env, row)
     }
 }
 
 pub(super) fn bind(insert: &ast::Insert, scope: &mut Scope<'_, '_>) -> Result<Dml> {
-    let rules = scope.rules(table_name(insert)?)?;
+    let mut rules = scope.rules(table_name(insert)?)?;
     let table = &rules.table;
     let named = insert.columns.iter().map(names::bare).collect::<Result<Vec<_>>>()?;
     let mut given = names::places(table, named)?;
@@ -91,6 +93,11 @@ pub(super) fn bind(insert: &ast::Insert, scope: &mut Scope<'_, '_>) -> Result<Dm
     drop(present);
     let privileges =
         Privileges::INSERT | on_conflict.as_ref().map_or(Privileges::empty(), |on| on.privileges);
+    let reads = privileges.contains(Privileges::SELECT)
+        || returning.exprs().any(|it| reads_table(it, slots));
+    let commands = &[Command::Insert, Command::Update]
+        [..=usize::from(privileges.contains(Privileges::UPDATE))];
+    rules.policies = Policies::bind(scope.binder, table, commands, reads)?;
     let all_fills = |test: fn(&Fill) -> bool| {
         matches!(&source, Source::Values(rows)
             if rows.len() <= DIRECT_ROWS && rows.iter().flatten().all(test))
@@ -251,7 +258,8 @@ impl Insert {
                     }
                     add(&mut slots, staging)
                 };
-                plan.execute(run.past.unwrap_or(&env), &mut sink).map(drop)
+                let past = run.past.map(|past| past.beside(&env));
+                plan.execute(past.as_ref().unwrap_or(&env), &mut sink).map(drop)
             }
         }
     }

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges};
-use daybook_query::{Binder, Env, Extensions, OutputColumn, identifier, map_in_parallel};
+use daybook_catalog::{Catalog, Command, Privileges};
+use daybook_query::{Binder, Env, Extensions, OutputColumn, Viewer, identifier, map_in_parallel};
 use daybook_value::{Result, SqlError, Value};
 use sqlparser::ast;
 
 use super::Scope;
 use super::insert::Layout;
 use super::new_keys::NewKeys;
+use super::policies::Policies;
 use super::rules::Rules;
 use super::staging::Staging;
 use crate::run::ROWS_PER_CHECK;
@@ -61,11 +62,15 @@ impl Loader {
         run: &mut Execution<'_>,
         rows: impl IntoIterator<Item = Vec<Value>>,
     ) -> Result<u64> {
-        let (mut staging, mut row) = self.start(run)?;
+        let rules = &self.rules_for(run)?;
+        let (mut staging, mut row) = self.start(rules);
         for values in rows {
             self.stage(values, &mut row, (run, &run.env()), &mut staging)?;
-            // Row by row, so that the caller knows which one was a duplicate.
-            staging.write_keys(run)?;
+            // Row by row, so that the caller knows which one was a duplicate. But a policy must not
+            // meet the statement's own rows.
+            if !rules.policies.inserted.as_ref().is_some_and(|test| test.reads(rules.table.id)) {
+                staging.write_keys(run)?;
+            }
         }
         staging.write(run)?;
         Ok(staging.into_results().0)
@@ -86,11 +91,12 @@ impl Loader {
         run: &mut Execution<'_>,
         pieces: Vec<impl Iterator<Item = Result<Vec<Value>>> + Send>,
     ) -> Result<u64> {
-        let (mut all, _) = self.start(run)?;
+        let rules = &self.rules_for(run)?;
+        let (mut all, _) = self.start(rules);
         let pieces = {
             let (run, env) = (&*run, run.env());
             map_in_parallel(pieces, true, &env, |rows| {
-                let ((mut staging, mut row), mut writes) = (self.start(run)?, NewKeys::default());
+                let ((mut staging, mut row), mut writes) = (self.start(rules), NewKeys::default());
                 for values in rows {
                     self.stage(values?, &mut row, (run, &env), &mut staging)?;
                     staging.move_new_keys(&mut writes);
@@ -108,11 +114,23 @@ impl Loader {
         Ok(all.into_results().0)
     }
 
-    /// Checks the privilege, and gives room for changes and for one row.
-    fn start(&self, run: &Execution<'_>) -> Result<(Staging<'_>, Vec<Value>)> {
+    /// Checks the privileges, and adds the role's policies.
+    fn rules_for(&self, run: &Execution<'_>) -> Result<Rules> {
         let table = &self.rules.table;
         self.catalog.check(run.role, table.id, &table.name, Privileges::INSERT)?;
-        Ok((Staging::new(&self.catalog, &self.rules, None), vec![Value::Null; table.columns.len()]))
+        let viewer = Viewer { today: &self.catalog, role: run.role };
+        let mut binder =
+            Binder::new(&self.catalog, run.extensions, Vec::new()).with_viewer(Some(viewer));
+        let policies = Policies::bind(&mut binder, table, &[Command::Insert], false)?;
+        let guards = binder.finish()?.guards;
+        guards.check(viewer)?;
+        guards.enter(&run.env())?;
+        Ok(Rules { policies, ..self.rules.clone() })
+    }
+
+    /// Room for changes, and for one row.
+    fn start<'s>(&'s self, rules: &'s Rules) -> (Staging<'s>, Vec<Value>) {
+        (Staging::new(&self.catalog, rules, None), vec![Value::Null; rules.table.columns.len()])
     }
 
     fn stage(

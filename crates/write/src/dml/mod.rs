@@ -18,6 +18,7 @@ mod loader;
 mod moved;
 mod new_keys;
 mod point;
+mod policies;
 mod rebase;
 pub(crate) mod reload;
 mod returning;
@@ -96,7 +97,7 @@ impl Dml {
         if dml.returning.exprs().any(|expr| reads_table(expr, dml.returning.slots)) {
             dml.privileges |= Privileges::SELECT;
         }
-        dml.is_direct &= dml.returning.exprs().all(is_brief);
+        dml.is_direct &= dml.returning.exprs().all(is_brief) && dml.rules.policies.are_brief();
         dml.is_direct &= matches!(dml.verb, Verb::Delete(_))
             || dml.rules.checks.iter().all(|check| is_brief(&check.test));
         Ok(dml)

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::assignments::Assignments;
 use super::late::LateRow;
+use super::policies;
 use super::rebase::Shape;
 use super::returning::Returning;
 use super::rules::Rules;
@@ -75,12 +76,18 @@ impl Point {
         let mut old = Vec::with_capacity(self.width);
         table.decode(&key, &stored.value, Some(&self.wanted), &mut old)?;
         old.resize(self.width, Value::Null);
+        if let Some(test) = &staging.rules.policies.found
+            && !test.admits(&old, env)?
+        {
+            return Ok(true);
+        }
         for test in target.residual() {
             if !test.is_true(&old, env)? {
                 return Ok(true);
             }
         }
         let mut new = assignments.apply(&old, (run, env), staging)?;
+        policies::require(&staging.rules.policies.updated, (table, &new), env)?;
         if staging.rules.test(&new, Some(&assignments.places), env).is_err() {
             // The error shows the whole row.
             return Ok(false);

@@ -4,7 +4,8 @@
 //! statement on that row would, and the statement would have given the same results and touched
 //! the same other keys. That holds because each column is one of these:
 //!
-//! - **Expected:** something was computed from its old value, so that must not have changed.
+//! - **Expected:** something was computed from its old value, such as a policy's verdict,
+//!   so that must not have changed.
 //! - **Set:** its new value comes only from parameters and expected columns.
 //! - **Added to:** `column ± amount`, where nothing else reads the column, except comparisons with
 //!   values that do not depend on the row. Those become limits on the sum.
@@ -90,6 +91,8 @@ impl Shape {
             }
         }
         new.extend(returning.exprs().filter(|_| keeps_result).flat_map(places));
+        old.extend(rules.policies.found.iter().flat_map(|test| &test.places));
+        new.extend(rules.policies.updated.iter().flat_map(|test| &test.places));
         let indexed = table.indexes.iter().map(|index| &index.columns);
         let keyed = indexed.chain(table.foreign_keys.iter().map(|foreign| &foreign.columns));
         old.extend(keyed.filter(|places| places.iter().any(is_assigned)).flatten());

@@ -1,16 +1,17 @@
 //! A table's constraints, bound, and the errors for breaking them.
 //!
-//! An error shows a row's values only to a role that may read the table.
+//! An error shows a row's values only to a role that may read all of the table.
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Check, Column, ForeignKey, Privileges, Table};
+use daybook_catalog::{Catalog, Check, Column, ForeignKey, Table};
 use daybook_format::Space;
 use daybook_query::{Binder, Env, Expr, Extensions, Purpose, parse_expr};
 use daybook_value::{
     Context, Dependence, Result, SqlError, SqlState, TimeZone, Type, Value, key, text,
 };
 
+use super::policies::Policies;
 use crate::ddl::parse_check;
 use crate::errors::refuse_if;
 use crate::{Execution, names};
@@ -18,14 +19,18 @@ use crate::{Execution, names};
 /// The most of one value that an error shows.
 const SHOWN_BYTES: usize = 64;
 
+#[derive(Clone)]
 pub(super) struct Rules {
     pub table: Arc<Table>,
     /// In the order of [`Table::checks`].
     pub checks: Vec<BoundCheck>,
     /// The foreign keys that point at this table.
     pub referrers: Vec<Referrer>,
+    /// Set once the statement has been bound.
+    pub policies: Policies,
 }
 
+#[derive(Clone)]
 pub(crate) struct BoundCheck {
     /// Its slots are places.
     pub test: Expr,
@@ -110,6 +115,7 @@ impl Rules {
             table: Arc::clone(table),
             checks: checks.collect::<Result<_>>()?,
             referrers: Referrer::all(catalog, table),
+            policies: Policies::default(),
         })
     }
 
@@ -182,8 +188,7 @@ impl Broken {
         table: &Table,
         row: &[Value],
     ) -> SqlError {
-        let (name, may_read) =
-            (&table.name, catalog.allows(run.role, table.id, Privileges::SELECT));
+        let (name, may_read) = (&table.name, catalog.reads_whole(run.role, table.id));
         let error = match self {
             Self::NotNull(place) => {
                 let column = &table.columns[place].name;
@@ -233,7 +238,7 @@ pub(super) fn with_key(
         key::take(&mut parts, table.columns[place].ty).map(|value| show(run, table, place, &value))
     });
     match shown.collect::<Result<Vec<_>>>() {
-        Ok(values) if catalog.allows(run.role, table.id, Privileges::SELECT) => {
+        Ok(values) if catalog.reads_whole(run.role, table.id) => {
             let (names, values) =
                 (names::column_names(table, places).join(", "), values.join(", "));
             error.with_detail(format!("Key ({names})=({values}) {predicate}."))

@@ -1,12 +1,13 @@
 //! `UPDATE`.
 
-use daybook_catalog::Privileges;
+use daybook_catalog::{Command, Privileges};
 use daybook_query::Target;
 use daybook_value::{Result, SqlError};
 use sqlparser::ast;
 
 use super::assignments::{Assignments, Fill};
 use super::point::Point;
+use super::policies::Policies;
 use super::returning::Returning;
 use super::staging::Staging;
 use super::{Dml, Scope, Verb, is_brief, reads_table};
@@ -46,11 +47,16 @@ pub(super) fn bind(update: &ast::Update, scope: &mut Scope<'_, '_>) -> Result<Dm
         Some(ast::UpdateTableFromKind::AfterSet(from)) => from,
         Some(_) => return Err(SqlError::syntax("FROM must follow SET")),
     };
-    let (rules, slots) = scope.add_target(table)?;
+    let (mut rules, slots) = scope.add_target(table)?;
     let mut target = scope.binder.target(slots, from, selection.as_ref())?;
     let assignments = Assignments::bind(assignments, (&rules.table, slots), scope)?;
     let returning = Returning::bind(returning.as_deref(), slots, scope.binder)?;
     assignments.exprs().chain(returning.exprs()).try_for_each(|expr| target.also_read(expr))?;
+
+    let exprs = target.conditions().chain(assignments.exprs()).chain(returning.exprs());
+    let reads = { exprs }.any(|expr| reads_table(expr, slots));
+    rules.policies = Policies::bind(scope.binder, &rules.table, &[Command::Update], reads)?;
+    target.set_guard(rules.policies.found.clone())?;
 
     let picks = selection.is_some() || !from.is_empty();
     let mut privileges = Privileges::UPDATE;

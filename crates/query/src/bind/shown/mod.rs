@@ -5,6 +5,7 @@
 
 mod grammar;
 mod meanings;
+mod policy;
 mod portable;
 mod respell;
 

@@ -60,7 +60,7 @@ impl Portable<'_> {
     }
 
     /// Its value has type `ty`.
-    fn expression(self, table: &Table, text: &str, ty: Type, zone: &str) -> Result<String> {
+    pub fn expression(self, table: &Table, text: &str, ty: Type, zone: &str) -> Result<String> {
         let from = table.qualified_name().quoted();
         let bind = |text: &str| {
             self.trial((None, None), zone, &format!("SELECT CAST(({text}) AS {ty}) FROM {from}"))

@@ -44,7 +44,7 @@ pub(super) struct Respelling<'a> {
     implied: Vec<Vec<Option<String>>>,
 }
 
-fn ident(name: &str) -> Ident {
+pub(super) fn ident(name: &str) -> Ident {
     // The parser would take `SELECT top` for another dialect's clause.
     let is_plain = quote_identifier(name) == name && name != "top";
     if is_plain { Ident::new(name) } else { Ident::with_quote('"', name) }

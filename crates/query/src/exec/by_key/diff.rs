@@ -26,10 +26,11 @@ impl ByKey<'_> {
         let mut writes = 0;
         for holder in holders {
             let (mut old, mut left) = (None, Position::ORIGIN);
-            self.versions_of(holder, row, |version, _| {
+            self.versions_of(holder, row, |version, row| {
                 writes += usize::from(version.position > ends.from);
                 match (version.position <= ends.from, version.until) {
                     _ if version.op == Op::Delete => {}
+                    _ if !self.plan.admits(&version.get(), row, self.env)? => {}
                     (true, None) => {}
                     (true, Some(until)) => (old, left) = (Some(version.clone()), until),
                     (false, Some(until)) => left = until,

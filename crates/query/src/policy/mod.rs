@@ -1,0 +1,136 @@
+//! Row security.
+//!
+//! A policy is no condition of the statement, which the planner could move. It is a [`RowTest`] that
+//! belongs to a scan, and that the scan tries before it decodes anything else of a row.
+//!
+//! A plan has the policies of one [`Viewer`], and serves every role that is under the same. Each
+//! execution checks that in [`Guards::check`], so a plan that was found by mistake is refused.
+
+mod lookups;
+mod occasion;
+mod row_test;
+
+use std::sync::Arc;
+
+use daybook_catalog::{Catalog, Guard, Privileges, RoleId, Route, View};
+use daybook_format::Space;
+use daybook_value::{Result, SqlError, SqlState};
+
+pub(crate) use self::lookups::Noted;
+pub use self::occasion::Occasion;
+pub(crate) use self::occasion::{PolicyNames, call};
+pub use self::row_test::RowTest;
+pub(crate) use self::row_test::Term;
+use crate::{Env, RelationUse};
+
+/// Whom a statement is bound for.
+#[derive(Clone, Copy)]
+pub struct Viewer<'a> {
+    /// A whole catalog.
+    pub today: &'a Catalog,
+    pub role: RoleId,
+}
+
+impl Viewer<'_> {
+    /// The role whose policies apply to a table that this view, or else the statement, names.
+    pub fn reader(self, through: Option<Space>) -> RoleId {
+        through.map_or(self.role, |view| self.today.reader(view))
+    }
+}
+
+/// The policies that one statement was bound with.
+#[derive(Clone, Debug, Default)]
+pub struct Guards {
+    /// Every table that it reads or writes, and those that their policies read.
+    pub(crate) tables: Vec<Guarded>,
+    pub(crate) tests: Vec<Arc<RowTest>>,
+    /// The tables and views that the policies read.
+    pub lookups: Vec<RelationUse>,
+    /// The views among those.
+    pub(crate) views: Vec<Arc<View>>,
+    /// That of the catalog which they were bound to.
+    pub(crate) definitions_id: Option<u64>,
+    /// Whether a policy may ask what time it is.
+    pub uses_clock: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Guarded {
+    pub table: RelationUse,
+    pub guard: Option<Guard>,
+}
+
+impl Guards {
+    /// Whether the statement is under no policy.
+    pub fn is_empty(&self) -> bool {
+        self.tests.is_empty()
+    }
+
+    /// The name of a table whose policies it is under.
+    pub fn first_table(&self) -> &str {
+        self.tables.iter().find(|it| it.guard.is_some()).map_or("", |it| &it.table.name)
+    }
+
+    /// Whether binding the statement for this viewer would give the same.
+    #[inline]
+    pub fn fit(&self, viewer: Option<Viewer>) -> bool {
+        let Some(viewer) = viewer.filter(|it| it.today.has_row_security()) else {
+            return self.is_empty();
+        };
+        self.definitions_id.is_none_or(|id| id == viewer.today.definitions_id())
+            && self.tables.iter().all(|Guarded { table, guard }| {
+                viewer.today.has_guard(viewer.reader(table.through), table.id, guard.as_ref())
+            })
+    }
+
+    /// Whether the same policies apply in both.
+    pub fn are_like(&self, other: &Self) -> bool {
+        let [own, theirs] =
+            [self, other].map(|it| it.tables.iter().filter_map(|it| it.guard.as_ref()));
+        own.eq(theirs)
+    }
+
+    /// Refuses if they may admit a row that the viewer's policies would not.
+    pub fn check(&self, viewer: Viewer) -> Result<()> {
+        let today = viewer.today;
+        if !today.has_row_security() {
+            return Ok(());
+        }
+        for Guarded { table, guard } in &self.tables {
+            let reader = viewer.reader(table.through);
+            if !today.has_guard(reader, table.id, guard.as_ref())
+                && today.is_guarded(reader, table.id)
+            {
+                return Err(changed(&table.name));
+            }
+        }
+        for RelationUse { id, name, through } in &self.lookups {
+            let decision =
+                today.decide(viewer.reader(*through), *id, Privileges::SELECT, Route::View);
+            decision.map_err(|denial| denial.error(name).with_detail("A policy reads it."))?;
+        }
+        match self.views.iter().any(|view| today.has_replaced(view, true)) {
+            true => Err(changed(self.first_table())),
+            false => Ok(()),
+        }
+    }
+
+    /// Call before each execution. An error in a part of a policy that is the same for every row is
+    /// raised here, where it cannot tell whether there is a row.
+    #[inline]
+    pub fn enter(&self, env: &Env) -> Result<()> {
+        if self.is_empty() {
+            return Ok(());
+        }
+        occasion::of(env)?.begin(self)?;
+        self.tests.iter().try_for_each(|test| test.try_fixed_parts(env))
+    }
+}
+
+fn changed(table: &str) -> SqlError {
+    let message = format!(
+        "permission denied: the row-level security of table \"{table}\" has changed since this \
+         query began"
+    );
+    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Run the query again.")
+}
