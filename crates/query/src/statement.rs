@@ -1,14 +1,18 @@
 //! A bound query, ready to run any number of times.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
+use daybook_catalog::Table;
+use daybook_memory::{Account, with_account};
+use daybook_queue::Resource;
 use daybook_runtime::Instant;
-use daybook_value::{Result, Text, Type, Value};
+use daybook_value::{Result, Text, Type, Value, interrupt};
 
 use crate::env::Mode;
 use crate::exec::{self, Halt, Row};
 use crate::plan::{self, Planner, Step};
-use crate::tree::{Branch, Generator, Node, Source};
+use crate::tree::{Branch, Generator, JoinKind, Node, Source, Versions};
 use crate::{Env, Expr};
 
 /// Takes a query's rows, in order, on the thread that runs it. It may block, or fail.
@@ -78,6 +82,21 @@ impl Plan {
         &self.columns
     }
 
+    /// The first table of its `FROM`, if each row of the result comes from just one live row there.
+    pub fn driver(&self) -> Option<&Arc<Table>> {
+        let mut node = &self.query.node;
+        loop {
+            node = match node {
+                Node::Scan(scan) if scan.versions == Versions::Live => return Some(&scan.table),
+                Node::Compute { input, .. } | Node::Fence(input) => input,
+                Node::Join(join) => {
+                    &join.members.first().filter(|it| it.kind == JoinKind::Inner)?.node
+                }
+                _ => return None,
+            };
+        }
+    }
+
     /// Whether [`Plan::try_direct`] is likely to succeed: the query reads each of its few tables
     /// by the start of a key or of an index, or from one end of it.
     pub fn is_direct(&self) -> bool {
@@ -120,8 +139,10 @@ impl Plan {
             return Ok(count);
         }
         let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Parallel });
-        let planned = Planner::new(env).branch(self.query.clone())?;
-        self.run(&planned.step, &planned.outputs, env, sink)
+        in_queue(|| {
+            let planned = Planner::new(env).branch(self.query.clone())?;
+            self.run(&planned.step, &planned.outputs, env, sink)
+        })
     }
 
     /// The same, for a caller that wants bytes. `sink` gets them in order, cut anywhere between rows.
@@ -132,15 +153,17 @@ impl Plan {
         sink: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<()> {
         let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Parallel });
-        let planned = Planner::new(env).branch(self.query.clone())?;
-        let row = &mut Row::new(self.names.len());
-        Halt::finish(exec::open(&planned.step, row, env)?.packed(
-            &planned.outputs,
-            row,
-            env,
-            pack,
-            sink,
-        ))
+        in_queue(|| {
+            let planned = Planner::new(env).branch(self.query.clone())?;
+            let row = &mut Row::new(self.names.len());
+            Halt::finish(exec::open(&planned.step, row, env)?.packed(
+                &planned.outputs,
+                row,
+                env,
+                pack,
+                sink,
+            ))
+        })
     }
 
     /// The steps that this execution would take, one to a line. With `analyze` it takes them.
@@ -156,7 +179,8 @@ impl Plan {
         let mut totals = Vec::from_iter(self.is_guarded.then(|| note.to_owned()));
         if analyze {
             let planning = started.elapsed();
-            let count = self.run(&planned.step, &planned.outputs, env, &mut |_| Ok(()))?;
+            let count =
+                in_queue(|| self.run(&planned.step, &planned.outputs, env, &mut |_| Ok(())))?;
             let times = [("Planning", planning), ("Execution", started.elapsed() - planning)];
             totals.push(format!("Rows: {count}"));
             totals
@@ -183,6 +207,16 @@ impl Plan {
         };
         Halt::finish(flow).map(|()| count)
     }
+}
+
+/// Runs work that waits for other reports, if it turns out to be long and its thread has a ticket.
+fn in_queue<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let Some(ticket) = interrupt::ticket() else { return work() };
+    ticket.queued(work).inspect_err(|_| {
+        if with_account(|account| account.is_some_and(Account::is_crowded_out)) {
+            ticket.was_crowded_out(Resource::Memory);
+        }
+    })
 }
 
 fn fallible_constants(node: &Node) -> Vec<Expr> {

@@ -325,7 +325,7 @@ impl Job {
                 guarded = own.beside(&lookups);
                 &guarded
             };
-            let check_history = || {
+            let check_question = || {
                 plan.bound.guards.enter(env)?;
                 let is_past = source.at.as_ref().is_some_and(ReadClause::is_past);
                 plan.bound.history.check(env, !is_past && self.settings.as_of.is_none())
@@ -340,12 +340,12 @@ impl Job {
             if pace == Pace::Brief {
                 // One that turns out to be long is recorded when it runs again.
                 let result = budget
-                    .attempt(|| check_history().and_then(|()| plan.query.try_direct(env, sink)));
+                    .attempt(|| check_question().and_then(|()| plan.query.try_direct(env, sink)));
                 let Some(result) = result.and_then(Result::transpose) else { return Ok(false) };
                 return record(false).and(result).map(|_| true);
             }
             record(true)?;
-            check_history()?;
+            check_question()?;
             context.limits.account().charge(|| match plan.explain {
                 None if let Some(packer) = sight.packer => {
                     let sink = &mut |bytes: &[u8]| sink(&[Value::bytes(bytes)]);

@@ -177,6 +177,10 @@ pub struct Bound {
     pub(crate) mentions: Mentions,
     /// The caller enters these before each execution.
     pub guards: Guards,
+    /// Whether it calls a function that may give another value at each call.
+    pub is_volatile: bool,
+    /// A table's id for each time that it was put in scope.
+    scans: Vec<Space>,
     /// The views whose own queries may depend on their time zone.
     zoned_views: BTreeSet<Space>,
 }
@@ -214,6 +218,12 @@ impl Query {
 }
 
 impl Bound {
+    /// How often a table was put in scope, by [`Binder::add_table`] or a policy too.
+    pub fn scans_of(&self, table: Space) -> usize {
+        let lookups = self.guards.lookups.iter().map(|used| &used.id);
+        self.scans.iter().chain(lookups).filter(|&&scanned| scanned == table).count()
+    }
+
     /// Whether `role` may read everything, by `today`'s grants.
     pub fn check(&self, today: &Catalog, role: RoleId) -> Result<()> {
         self.relations.iter().try_for_each(|used| {
@@ -490,6 +500,8 @@ impl<'a> Binder<'a> {
             unrecorded_sources: self.unrecorded_sources,
             mentions: self.mentions,
             guards: self.guards,
+            is_volatile: self.is_volatile,
+            scans: self.scanned.iter().map(|(_, table, _)| table.id).collect(),
             zoned_views: self.zoned_views,
         })
     }

@@ -57,9 +57,13 @@ def check() -> list[str]:
             verdict = daybook("receipt", "verify", file, "--keys", c.config)
             if (verdict.returncode == 0) != is_true:
                 found.append(f"a receipt under the policies of {role}: {verdict.stderr}")
-        reads = db.execute("SELECT _time_zone FROM daybook.readers('rx', '1') WHERE role = 'ann'")
-        if (zones := set(reads)) != {(None,)}:
-            found.append(f"reads under a policy are offered for settling, or are missing: {zones}")
+        reads = db.execute(
+            "SELECT position FROM daybook.readers('rx', '1') WHERE role = 'ann' AND certainty = 'possible'"
+        )
+        if (positions := set(reads)) != {(None,)}:
+            found.append(
+                f"reads under a policy are offered for settling, or are missing: {positions}"
+            )
         return found
 
 
