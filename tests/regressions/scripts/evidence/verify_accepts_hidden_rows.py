@@ -26,11 +26,11 @@ def varint(number: int) -> bytes:
 
 
 def with_gap(manifest: bytes, space: int, position: int) -> bytes:
-    assert manifest[-9] == 0 and xxh3(manifest[:-8]) == manifest[-8:], (
-        "the manifest ends with no gaps and its checksum"
+    assert manifest[-11:-8] == b"\0\0\1" and xxh3(manifest[:-8]) == manifest[-8:], (
+        "the manifest ends with no gaps, no floor of reads, timelines allowed, and its checksum"
     )
     keys = b"".join(b"\x04" + end.to_bytes(4, "big") for end in (space, space + 1))
-    body = manifest[:-9] + b"\x01" + keys + varint(position) + varint(1000)
+    body = manifest[:-11] + b"\x01" + keys + varint(position) + varint(1000) + manifest[-10:-8]
     return body + xxh3(body)
 
 
@@ -50,6 +50,7 @@ def check() -> list[str]:
         manifest.write_bytes(with_gap(manifest.read_bytes(), space, position))
         verified = daybook("verify", "--data", c.dir / "proj1", "--log", c.dir / "log1")
         if verified.returncode != 0:
+            assert "hides a live row" in verified.stderr, verified
             return []
 
         c.start("log1", "proj1")
