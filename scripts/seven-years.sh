@@ -54,6 +54,15 @@ experiment_snapshot() {
   print_sizes
 }
 
+experiment_snapshots() {
+  local rate
+  for rate in "${rates[@]}"; do
+    start_steady
+    take_snapshot
+    finish_load "$experiment"
+  done
+}
+
 # Prints how long it takes until both archives hold what has committed by now, in ms.
 time_archiving() {
   local began commit
