@@ -47,6 +47,8 @@ pub struct Contents {
     /// Over a faulty link, every read of these fails.
     pub unreadable: BTreeSet<String>,
     pub listed_names: usize,
+    /// See [`Objects::width`].
+    pub width: usize,
 }
 
 impl Contents {
@@ -112,6 +114,7 @@ impl Bucket {
             is_locked: false,
             unreadable: BTreeSet::new(),
             listed_names: 0,
+            width: 1,
         };
         let contents = Arc::new(Mutex::new(contents));
         Self { contents, waits: false, is_faulty: false, lies: Mutex::default() }
@@ -269,6 +272,10 @@ impl Objects for Bucket {
     }
 
     async fn pause(&self, _: Duration) {}
+
+    fn width(&self) -> usize {
+        self.contents.lock().width
+    }
 }
 
 impl fmt::Display for Bucket {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use daybook_format::Position;
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 
 use crate::file::{File, PART_PREFIX, part_after, part_name};
 use crate::{ArchiveError, Damage};
@@ -75,6 +76,21 @@ pub trait Objects: Display {
 
     /// Waits for a passing fault to end.
     async fn pause(&self, time: Duration);
+
+    /// How many files of some megabytes to give [`Objects::at_once`]. At least 1.
+    fn width(&self) -> usize {
+        1
+    }
+
+    /// Works on all the items side by side, since a bucket takes as long to begin its answer as to
+    /// send megabytes. The outcomes are in the items' order.
+    async fn at_once<T: Sync, R: Send>(
+        &self,
+        items: &[T],
+        work: impl AsyncFn(&Self, &T) -> R + Sync,
+    ) -> Vec<R> {
+        join_all(items.iter().map(|item| work(self, item))).await
+    }
 }
 
 /// Runs work whose [`Objects`] and [`crate::Log`] block instead of waiting.

@@ -5,6 +5,7 @@
 mod draft;
 mod s3;
 mod site;
+mod width;
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -25,9 +26,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::file::{HEAD, part_after};
 use crate::objects::LARGE_BYTES;
-use crate::{ArchiveError, Damage, Listed, Objects};
+use crate::{ArchiveError, Damage, Listed, Objects, blocking};
 use draft::Draft;
 pub use site::Site;
+use width::Width;
 
 /// Above any file that an archive has.
 const MAX_FILE_BYTES: u64 = 256 << 20;
@@ -43,6 +45,7 @@ pub struct Place {
     folder: Option<PathBuf>,
     store: Box<dyn ObjectStore>,
     runtime: Runtime,
+    width: Width,
 }
 
 /// `s3:/bucket` is a slip, and must not become a local folder.
@@ -84,7 +87,7 @@ impl Place {
     ) -> Result<Self, ArchiveError> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(ArchiveError::failed("start", "a runtime"))?;
-        Ok(Self { name, folder, store, runtime })
+        Ok(Self { name, folder, store, runtime, width: Width::default() })
     }
 
     /// As [`Place::open`], but a missing folder is created, for its owner only.
@@ -284,6 +287,18 @@ impl Objects for Place {
             std::thread::sleep(time);
         }
     }
+
+    fn width(&self) -> usize {
+        if self.folder.is_some() { 1 } else { self.width.get() }
+    }
+
+    async fn at_once<T: Sync, R: Send>(
+        &self,
+        items: &[T],
+        work: impl AsyncFn(&Self, &T) -> R + Sync,
+    ) -> Vec<R> {
+        self.width.map(items, |item| blocking(work(self, item)))
+    }
 }
 
 impl fmt::Display for Place {
@@ -299,7 +314,6 @@ mod tests {
     use object_store::memory::InMemory;
 
     use super::*;
-    use crate::blocking;
 
     fn raise(place: &Place, to: u8, stall: impl Fn()) {
         let change = |found: Option<Bytes>| {

@@ -36,21 +36,24 @@ impl<C> Confirming<C> {
     ) -> Result<Option<Verdict>, ArchiveError> {
         match &mut self.stage {
             Stage::Offered => return self.begin(writer).await,
-            Stage::Reading(manifests, unread) => match unread.last() {
-                Some(piece) => {
-                    let name = piece.name(self.offer.series);
-                    piece::open(
-                        &piece::fetch(writer.objects, &name, piece.hash).await?,
-                        writer.keys,
-                    )?;
+            Stage::Reading(_, unread) if !unread.is_empty() => {
+                let (series, keys) = (self.offer.series, writer.keys);
+                let group = &unread[unread.len().saturating_sub(writer.objects.width())..];
+                let reading = writer.objects.at_once(group, async |objects, it| {
+                    piece::open(&piece::fetch(objects, &it.name(series), it.hash).await?, keys)
+                        .map(drop)
+                });
+                for outcome in reading.await.into_iter().rev() {
+                    outcome?;
                     unread.pop();
                 }
-                None if planted("snapshot-not-compared") => return Ok(Some(Verdict::Same)),
-                None => {
-                    self.stage =
-                        Stage::Comparing(rows.compare(&manifests.0, manifests.1.as_ref())?);
-                }
-            },
+            }
+            Stage::Reading(..) if planted("snapshot-not-compared") => {
+                return Ok(Some(Verdict::Same));
+            }
+            Stage::Reading(manifests, _) => {
+                self.stage = Stage::Comparing(rows.compare(&manifests.0, manifests.1.as_ref())?);
+            }
             Stage::Comparing(comparison) => return rows.step(comparison).await,
         }
         Ok(None)

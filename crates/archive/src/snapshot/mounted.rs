@@ -14,6 +14,9 @@ use crate::{ArchiveError, Keyring, Objects, blocking};
 
 /// A reader may have got far, and cannot go on after an error.
 const READ_TRIES: usize = 3;
+/// The second miss in a row in one file fetches up to this many pieces. While many files are read
+/// side by side there is no room for that.
+const READ_AHEAD: usize = 8;
 
 /// Cloning shares it. Its `objects` must block.
 pub struct Mounted<O>(Arc<Shared<O>>);
@@ -23,6 +26,8 @@ struct Shared<O> {
     keys: Keyring,
     manifest: Manifest,
     kept_pieces: AtomicUsize,
+    /// The file of which a piece was last fetched.
+    missed: AtomicUsize,
     /// By file and offset, the last used first.
     pieces: Mutex<VecDeque<((usize, u64), Bytes)>>,
     failure: Mutex<Option<ArchiveError>>,
@@ -30,8 +35,8 @@ struct Shared<O> {
 
 impl<O: Objects> Mounted<O> {
     pub fn new(objects: O, keys: Keyring, manifest: Manifest) -> Self {
-        let (kept_pieces, pieces, failure) = (2.into(), Mutex::default(), Mutex::default());
-        Self(Arc::new(Shared { objects, keys, manifest, kept_pieces, pieces, failure }))
+        let (kept_pieces, (missed, pieces, failure)) = (2.into(), Default::default());
+        Self(Arc::new(Shared { objects, keys, manifest, kept_pieces, missed, pieces, failure }))
     }
 
     /// How many of the pieces read last stay in memory.
@@ -48,16 +53,28 @@ impl<O: Objects> Mounted<O> {
 impl<O: Objects> Shared<O> {
     fn piece(&self, file: usize, start: u64) -> Result<Bytes, ArchiveError> {
         let mut pieces = self.pieces.lock();
-        let kept =
-            pieces.iter().position(|it| it.0 == (file, start)).and_then(|at| pieces.remove(at));
-        let listing = &self.manifest.files[file];
-        let read = || blocking(self.manifest.read_piece(&self.objects, &self.keys, listing, start));
-        let bytes = match kept {
-            Some((_, bytes)) => bytes,
-            None => (1..READ_TRIES).fold(read(), |outcome, _| outcome.or_else(|_| read()))?,
+        let find = |start| pieces.iter().position(|it| it.0 == (file, start));
+        if let Some(at) = find(start) {
+            pieces.make_contiguous()[..=at].rotate_right(1);
+            return Ok(pieces[0].1.clone());
+        }
+        let Self { manifest, keys, objects, .. } = self;
+        let (listing, size) = (&manifest.files[file], manifest.piece_bytes);
+        let starts = (start..listing.bytes).step_by(size as usize).filter(|&it| find(it).is_none());
+        let most = if self.missed.swap(file, Ordering::Relaxed) == file { READ_AHEAD } else { 1 };
+        let starts = Vec::from_iter(starts.take(objects.width().min(most)));
+        let read = async |objects: &O, start: &u64| {
+            let read = || blocking(manifest.read_piece(objects, keys, listing, *start));
+            (1..READ_TRIES).fold(read(), |outcome, _| outcome.or_else(|_| read()))
         };
+        let mut outcomes = blocking(objects.at_once(&starts, read)).into_iter();
+        let bytes = outcomes.next().expect("the file has that piece")?;
+        // Any other that has failed is asked for again when its turn comes.
+        for (&start, outcome) in starts[1..].iter().zip(outcomes).rev() {
+            outcome.into_iter().for_each(|bytes| pieces.push_front(((file, start), bytes)));
+        }
         pieces.push_front(((file, start), bytes.clone()));
-        pieces.truncate(self.kept_pieces.load(Ordering::Relaxed));
+        pieces.truncate(self.kept_pieces.load(Ordering::Relaxed) + READ_AHEAD);
         Ok(bytes)
     }
 }

@@ -1,4 +1,4 @@
-//! Copying a store's files to the archive, a piece at a time.
+//! Copying a store's files to the archive, a few pieces at a time.
 
 use std::collections::BTreeMap;
 
@@ -30,7 +30,7 @@ impl<E: Export> Publishing<E> {
         self.begun.is_some() || rows.export().tip().position >= self.floor
     }
 
-    /// Stores one more piece, or at last the manifest. After an error it may be called again.
+    /// Stores some more pieces, or at last the manifest. After an error it may be called again.
     pub async fn step(
         &mut self,
         objects: &impl Objects,
@@ -47,18 +47,27 @@ impl<E: Export> Publishing<E> {
             self.begun = export.map(|export| self.begin(export, base));
             return Ok(None);
         };
-        let size = u64::from(self.piece_bytes);
-        let stored = |file: &Listing| file.pieces.len() as u64 * size;
-        let Some(number) = manifest.files.iter().position(|it| stored(it) < it.bytes) else {
-            return manifest.store(objects, keys, generation).await.map(Some);
-        };
-        let file = &mut manifest.files[number];
-        let (offset, length) = (stored(file), size.min(file.bytes - stored(file)));
+        let size = self.piece_bytes as usize;
+        let lacking = manifest.files.iter().enumerate().flat_map(|(number, file)| {
+            let offsets = (0..file.bytes).step_by(size).skip(file.pieces.len());
+            offsets.map(move |offset| (number, offset, (file.bytes - offset).min(size as u64)))
+        });
         let attempt = (self.series, if planted("names-reused") { 0 } else { generation });
-        let sealed = Sealed::new(&export.read(number, offset, length as u32)?, keys, attempt)?;
-        let piece = Piece { generation, hash: sealed.hash };
-        sealed.store(objects, &piece.name(self.series)).await?;
-        file.pieces.push(piece);
+        let mut group = Vec::new();
+        for (number, offset, length) in lacking.take(objects.width()) {
+            let sealed = Sealed::new(&export.read(number, offset, length as u32)?, keys, attempt)?;
+            group.push((number, Piece { generation, hash: sealed.hash }, sealed));
+        }
+        if group.is_empty() {
+            return manifest.store(objects, keys, generation).await.map(Some);
+        }
+        let storing = objects.at_once(&group, async |objects, (_, piece, sealed)| {
+            sealed.store(objects, &piece.name(attempt.0)).await
+        });
+        for (outcome, (number, piece, _)) in storing.await.into_iter().zip(&group) {
+            outcome?;
+            manifest.files[*number].pieces.push(*piece);
+        }
         Ok(None)
     }
 

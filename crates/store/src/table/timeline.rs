@@ -40,9 +40,9 @@ impl Marks {
         }
     }
 
-    /// About the most that they will take in the file.
+    /// In memory, where a writer and an audit hold all of a table's. The file has a quarter or less.
     pub fn bytes(&self) -> usize {
-        2 * self.0.len()
+        size_of_val(&self.0[..])
     }
 
     /// Whether a mark has room for every position and group of such a table.

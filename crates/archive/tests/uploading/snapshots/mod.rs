@@ -71,6 +71,14 @@ fn no_new_snapshot_rests_on_a_file_that_has_been_lost() {
 }
 
 #[test]
+fn the_same_holds_with_several_pieces_on_their_way_at_once() {
+    with_seeds(40, |world| {
+        world.bucket.contents.lock().width = 2 + world.below(7);
+        if world.chance(0.5) { faults(world) } else { losses(world) }
+    });
+}
+
+#[test]
 fn a_crash_at_any_step_costs_only_time() {
     let crashes = (0..PROJECTIONS - 1).flat_map(|victim| (0..420).map(move |at| (victim, at)));
     for (victim, crash_at) in crashes {
