@@ -56,7 +56,7 @@ impl RunCursor {
             ahead_start: 0,
             has_moved_on: false,
         };
-        Ok((cursor.read_from(start)? && cursor.key() < end).then_some(cursor))
+        Ok((cursor.read_from(start, Visit::Sought)? && cursor.key() < end).then_some(cursor))
     }
 
     fn first_table(run: &Run, start: &[u8], window: Window) -> Option<usize> {
@@ -103,14 +103,10 @@ impl RunCursor {
     }
 
     /// Reads the block at `place`, and moves to the first key that is at least `start`.
-    fn read_from(&mut self, start: &[u8]) -> Result<bool> {
+    fn read_from(&mut self, start: &[u8], visit: Visit) -> Result<bool> {
         self.ahead.clear();
         self.has_moved_on = false;
-        self.run.tables[self.table].read_block(
-            self.place.extent(),
-            Visit::Sought,
-            &mut self.reader,
-        )?;
+        self.run.tables[self.table].read_block(self.place.extent(), visit, &mut self.reader)?;
         Ok(self.read(|reader| reader.seek(start))? || self.next_block()?)
     }
 
@@ -154,13 +150,13 @@ impl RunCursor {
         self.read(BlockReader::step)
     }
 
-    fn seek(&mut self, start: &[u8]) -> Result<bool> {
+    fn seek(&mut self, start: &[u8], visit: Visit) -> Result<bool> {
         let Some(table) = Self::first_table(&self.run, start, self.window) else {
             return Ok(false);
         };
         (self.table, self.place) =
             (table, self.run.tables[table].find_block(start, Position::ORIGIN)?);
-        self.read_from(start)
+        self.read_from(start, visit)
     }
 
     /// Whether `key` is known to be past the next block.
@@ -207,7 +203,7 @@ impl Source for RunCursor {
         if !self.key_continues() {
             return self.advance();
         }
-        self.seek(&[self.key(), &[0]].concat())
+        self.seek(&[self.key(), &[0]].concat(), Visit::Skimmed)
     }
 
     fn skip_towards(&mut self, key: &[u8]) -> Result<bool> {
@@ -222,7 +218,7 @@ impl Source for RunCursor {
                 return Ok(true);
             }
         }
-        self.seek(key)
+        self.seek(key, Visit::Sought)
     }
 
     fn is_among_dead(&self, at: Position) -> bool {
@@ -234,7 +230,7 @@ impl Source for RunCursor {
             return self.skip_key();
         }
         let end = self.table().end_of_dead(&self.place, at)?;
-        self.seek(limit.min(&end))
+        self.seek(limit.min(&end), Visit::Sought)
     }
 
     fn settle(&mut self, at: Position) -> Result<()> {
@@ -247,7 +243,7 @@ impl Source for RunCursor {
         let place = self.run.tables[table].find_block(&key, at)?;
         if (table, place.number) != (self.table, self.place.number) {
             (self.table, self.place) = (table, place);
-            self.read_from(&key)?;
+            self.read_from(&key, Visit::Skimmed)?;
             self.read(|reader| reader.settle(at))?;
         }
         Ok(())

@@ -78,10 +78,13 @@ pub struct Root {
     timeline: Option<Extent>,
 }
 
-/// Why a block is read. Only one that is sought can enter the cache, or is looked for there.
+/// Why a block is read. One that is passing neither enters the cache, nor is looked for there.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Visit {
     Sought,
+    /// Sought by a scan, among one key's many versions. A long scan may do that for every key, so
+    /// even a compressed block enters the cache only at its second miss.
+    Skimmed,
     Passing,
 }
 
@@ -280,7 +283,7 @@ impl Table {
         reader: &mut BlockReader,
         fill: impl FnOnce(&mut [u8]) -> Result<()>,
     ) -> Result<()> {
-        if visit == Visit::Sought
+        if visit != Visit::Passing
             && let Some(block) = self.cached_block(extent)
         {
             return reader.open_cached(block).map_err(|cause| self.undecodable(cause));
@@ -289,9 +292,12 @@ impl Table {
             |buffer: &mut [u8]| fill(buffer).and_then(|()| self.stored.check(extent, buffer));
         let is_packed = reader.open(extent.len(), checked)?.map_err(|it| self.undecodable(it))?;
         let cache = &self.stored.folder.cache;
-        if visit == Visit::Sought
-            && (is_packed || extent.len() <= MOST_CACHED_BYTES && cache.is_missed_again(extent))
-        {
+        let is_admitted = match visit {
+            Visit::Passing => false,
+            Visit::Sought if is_packed => true,
+            _ => (is_packed || extent.len() <= MOST_CACHED_BYTES) && cache.is_missed_again(extent),
+        };
+        if is_admitted {
             let block = uncharged(|| reader.to_cached()).map_err(|it| self.undecodable(it))?;
             cache.insert(self.meta.file.id, extent, Page::Block(block));
         }
