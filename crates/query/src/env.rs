@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value, interrupt};
 
-use crate::exec::{PastCache, StampCache, StartCache, SubqueryCache};
+use crate::exec::{GroupCache, PastCache, StampCache, StartCache, SubqueryCache};
 use crate::{Edition, Host, Limits, NoExtensions, Scratch};
 
 /// What a session gives each of its statements.
@@ -35,6 +35,7 @@ pub struct Env<'a> {
     pub context: &'a Context<'a>,
     pub(crate) mode: Mode,
     pub(crate) subqueries: SubqueryCache,
+    pub(crate) groups: GroupCache,
     pub(crate) stamps: StampCache,
     pub(crate) pasts: PastCache,
     pub(crate) starts: StartCache,
@@ -66,6 +67,7 @@ impl<'a> Env<'a> {
             context,
             mode: Mode::Parallel,
             subqueries: SubqueryCache::default(),
+            groups: GroupCache::default(),
             stamps: StampCache::default(),
             pasts: PastCache::default(),
             starts: StartCache::default(),

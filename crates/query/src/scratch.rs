@@ -37,15 +37,15 @@ impl Default for ScratchLimits {
     }
 }
 
-/// The spill files of all of a process's statements.
-#[derive(Debug)]
+/// The spill files of all of a process's statements. Cloning shares them.
+#[derive(Clone, Debug)]
 pub struct Scratch {
     disk: Arc<dyn Disk>,
     limits: ScratchLimits,
     /// Invariant: the sum of the files' `end`.
     used_bytes: Arc<AtomicU64>,
-    written_bytes: AtomicU64,
-    files: Mutex<Vec<Weak<Space>>>,
+    written_bytes: Arc<AtomicU64>,
+    files: Arc<Mutex<Vec<Weak<Space>>>>,
 }
 
 /// One file's claim on the disk.
@@ -105,7 +105,7 @@ impl Scratch {
             && self.used_bytes().saturating_sub(to_come) + bytes <= self.room_bytes()
     }
 
-    pub(crate) fn create(&self) -> Result<SpillFile<'_>> {
+    pub(crate) fn create(&self) -> Result<SpillFile> {
         let mut files = self.files.lock();
         files.retain(|space| space.strong_count() > 0);
         if files.len() >= self.limits.files {
@@ -125,7 +125,7 @@ impl Scratch {
         let key = UnboundKey::new(&AES_256_GCM, &daybook_runtime::random::<[u8; 32]>());
         let key = LessSafeKey::new(key.expect("the key has the cipher's length"));
         Ok(SpillFile {
-            scratch: self,
+            scratch: self.clone(),
             space,
             key: Box::new(key),
             ticket: interrupt::ticket(),
@@ -168,8 +168,8 @@ impl Space {
 }
 
 /// Blocks that any thread may add and read. Dropping it frees them.
-pub(crate) struct SpillFile<'a> {
-    scratch: &'a Scratch,
+pub(crate) struct SpillFile {
+    scratch: Scratch,
     space: Arc<Space>,
     key: Box<LessSafeKey>,
     ticket: Option<Arc<Ticket>>,
@@ -195,11 +195,11 @@ impl Block {
     }
 }
 
-impl SpillFile<'_> {
+impl SpillFile {
     fn with_file<T>(&self, work: impl FnOnce(&dyn File) -> Result<T>) -> Result<T> {
         self.space.with_file(work).inspect_err(|error| {
             if let Some(ticket) = &self.ticket
-                && [SqlState::DISK_FULL, SqlState::PROGRAM_LIMIT_EXCEEDED].contains(&error.code)
+                && is_for_want_of_room(error)
             {
                 ticket.was_crowded_out(Resource::Disk);
             }
@@ -239,7 +239,7 @@ impl SpillFile<'_> {
     }
 }
 
-impl Drop for SpillFile<'_> {
+impl Drop for SpillFile {
     fn drop(&mut self) {
         self.space.free();
         self.ticket.iter().for_each(|ticket| ticket.free_disk_bytes(self.bytes.load(Relaxed)));
@@ -251,6 +251,10 @@ fn nonce(offset: u64) -> Nonce {
     let mut bytes = [0; 12];
     bytes[..8].copy_from_slice(&offset.to_le_bytes());
     Nonce::assume_unique_for_key(bytes)
+}
+
+pub(crate) fn is_for_want_of_room(error: &SqlError) -> bool {
+    [SqlState::DISK_FULL, SqlState::PROGRAM_LIMIT_EXCEEDED].contains(&error.code)
 }
 
 fn no_room() -> SqlError {

@@ -5,9 +5,11 @@
 //! likes, and may ignore it only where nothing above could tell.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_catalog::Table;
-use daybook_value::{Aggregate, Function, SetFunction, Text, Value};
+use daybook_value::{Aggregate, Function, SetFunction, Text, Type, Value};
 
 use crate::expr::slots_of;
 use crate::{Expr, Slot, Slots, VirtualTable};
@@ -237,6 +239,28 @@ pub(crate) struct Grouping {
     /// Some key's type has equal values that are written differently. A group shows its first.
     pub has_spellings: bool,
     pub calls: Vec<(Slot, AggregateCall)>,
+    pub twin: Option<Twin>,
+}
+
+/// Marks the copies of one grouping that a WITH query's uses have. They may share their result.
+#[derive(Clone, Debug)]
+pub(crate) struct Twin {
+    /// How often that query is used. Its address names the query.
+    pub uses: Arc<AtomicUsize>,
+    /// Which of the query's own groupings it is.
+    pub place: usize,
+}
+
+impl Twin {
+    pub fn has_others(&self) -> bool {
+        self.uses.load(Relaxed) > 1
+    }
+}
+
+impl PartialEq for Twin {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.uses, &other.uses) && self.place == other.place
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -251,6 +275,14 @@ pub(crate) struct AggregateCall {
 impl AggregateCall {
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         self.args.iter().chain(&self.filter).chain(self.order.iter().map(|key| &key.expr))
+    }
+
+    /// Whether it merges, and cannot fail short of a sum of 131,072 digits.
+    pub fn never_fails(&self) -> bool {
+        let is_exact = |ty: &Type| ty.is_integer() || matches!(ty, Type::Numeric(_));
+        let adds =
+            ["sum", "avg"].contains(&self.function.name) && self.function.args.iter().all(is_exact);
+        self.merges() && (adds || ["count", "min", "max"].contains(&self.function.name))
     }
 
     /// Whether parts of a group may be summed up apart, and merged in any order.

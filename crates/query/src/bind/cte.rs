@@ -2,9 +2,12 @@
 //! Nothing in a query can tell that from working it out once.
 //!
 //! Where that would multiply, because the query itself repeats another, its later uses share one
-//! result instead. So do those of a `MATERIALIZED` one.
+//! result instead. So do those of a `MATERIALIZED` one. Other uses may still share a grouping.
 
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
@@ -15,7 +18,7 @@ use super::query::{keeps_duplicates, slots_in};
 use super::scope::{Column, rename};
 use super::{Binder, Part, Purpose, Query, refuse};
 use crate::expr::SubqueryKind;
-use crate::tree::{Generator, Node, Source};
+use crate::tree::{Generator, Node, Source, Twin};
 use crate::{Expr, Slot, identifier};
 
 pub(super) struct Cte {
@@ -33,6 +36,7 @@ enum Meaning {
         unused: Option<Box<Query>>,
         /// Its rows as one array, and its columns.
         shared: Option<(Expr, Vec<Column>)>,
+        uses: Arc<AtomicUsize>,
     },
     /// Within its own recursive part, the name means the last round's rows.
     Work { slot: Slot, columns: Vec<Column>, used: bool },
@@ -43,6 +47,21 @@ enum Meaning {
 /// Copies syntax on a stack deep enough for the longest chain of operators.
 pub(super) fn copy_syntax<T: Clone>(syntax: &T) -> T {
     stacker::maybe_grow(16 << 20, 16 << 20, || syntax.clone())
+}
+
+/// Those of other WITH queries have their marks already.
+fn mark_groupings(node: &mut Node, uses: &Arc<AtomicUsize>) {
+    uses.fetch_add(1, Relaxed);
+    let (mut pending, mut place) = (vec![node], 0);
+    while let Some(node) = pending.pop() {
+        if let Node::Group { grouping, .. } = node
+            && grouping.twin.is_none()
+        {
+            grouping.twin = Some(Twin { uses: Arc::clone(uses), place });
+            place += 1;
+        }
+        pending.extend(node.inputs_mut());
+    }
 }
 
 impl Binder<'_> {
@@ -72,7 +91,14 @@ impl Binder<'_> {
                 "a function with effects in a WITH query",
             )])?;
             let syntax = Rc::new(copy_syntax(cte));
-            let meaning = Meaning::Query { syntax, recursive: *recursive, levels, unused, shared };
+            let meaning = Meaning::Query {
+                syntax,
+                recursive: *recursive,
+                levels,
+                unused,
+                shared,
+                uses: Arc::default(),
+            };
             self.ctes.push(Cte { name, meaning });
         }
         Ok(())
@@ -100,6 +126,15 @@ impl Binder<'_> {
         let Some(index) = self.ctes.iter().rposition(|cte| cte.name == name) else {
             return Ok(None);
         };
+        let mut query = self.bind_use(index, name)?;
+        if let (Some(query), Meaning::Query { uses, .. }) = (&mut query, &self.ctes[index].meaning)
+        {
+            mark_groupings(&mut query.node, uses);
+        }
+        Ok(query)
+    }
+
+    fn bind_use(&mut self, index: usize, name: &str) -> Result<Option<Query>> {
         match &mut self.ctes[index].meaning {
             Meaning::Query { unused: unused @ Some(_), .. } => {
                 Ok(unused.take().map(|query| *query))

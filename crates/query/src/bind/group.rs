@@ -96,6 +96,7 @@ impl Binder<'_> {
             keys: Vec::new(),
             has_spellings,
             calls: std::mem::take(&mut self.level().aggregates),
+            twin: None,
         };
         for Typed { expr, .. } in keys {
             let slot = expr.as_slot().map_or_else(|| self.new_slot(expr.show(&self.names)), Ok)?;
@@ -157,7 +158,7 @@ impl Binder<'_> {
         Ok(Query {
             node: Node::Group {
                 input: Box::new(node),
-                grouping: Grouping { keys, has_spellings, calls },
+                grouping: Grouping { keys, has_spellings, calls, twin: None },
             },
             columns,
         })

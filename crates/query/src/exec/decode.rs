@@ -56,6 +56,23 @@ impl Held {
         let (key, value) = self.bytes.split_at(self.key_bytes);
         VersionRef { key, position: self.position, op: self.op, value }
     }
+
+    pub fn save(version: &VersionRef, until: Option<Position>, out: &mut Vec<u8>) {
+        let number = |position: Position| Value::Int(position.get() as i64);
+        put_bytes(out, version.key);
+        put_bytes(out, version.value);
+        put_whole(out, &number(version.position));
+        put_whole(out, &Value::Int(version.op as i64));
+        put_whole(out, &until.map_or(Value::Null, number));
+    }
+
+    pub fn restore<'p>(saved: &mut Packed<'p>) -> Result<(VersionRef<'p>, Option<Position>)> {
+        let (key, value) = (saved.next_bytes(), saved.next_bytes());
+        let position = Position::new(saved.next_number() as u64);
+        let op = Op::try_from(saved.next_number() as u8)?;
+        let until = saved.next_value().as_int().map(|until| Position::new(until as u64));
+        Ok((VersionRef { key, position, op, value }, until))
+    }
 }
 
 impl Row {
@@ -77,21 +94,11 @@ impl Row {
             .iter()
             .find(|it| it.0 == scan.slots.first)
             .expect("the scan holds its versions");
-        let number = |position: Position| Value::Int(position.get() as i64);
-        put_bytes(out, held.get().key);
-        put_bytes(out, held.get().value);
-        put_whole(out, &number(held.position));
-        put_whole(out, &Value::Int(held.op as i64));
-        put_whole(out, &held.until.map_or(Value::Null, number));
+        Held::save(&held.get(), held.until, out);
     }
 
     pub(super) fn restore_held(&mut self, scan: &Scan, saved: &mut Packed) -> Result<()> {
-        let (key, value) = (saved.next_bytes(), saved.next_bytes());
-        let position = Position::new(saved.next_number() as u64);
-        let op = Op::try_from(saved.next_number() as u8)?;
-        let until = saved.next_value().as_int().map(|until| Position::new(until as u64));
-        self.hold(scan, &VersionRef { key, position, op, value }, until);
-        Ok(())
+        Held::restore(saved).map(|(version, until)| self.hold(scan, &version, until))
     }
 }
 

@@ -1,12 +1,14 @@
 //! Aggregates.
 //!
 //! Where parts of a group can be merged in any order, each thread sums up its own rows in a hash
-//! table. Otherwise the rows are sorted, and each group's are fed to one accumulator in order.
+//! table. Otherwise each group's rows are fed to one accumulator in order: as they come, if it has a
+//! running total, or else after a sort.
 
 use daybook_value::{Accumulator, Result, Value};
 
 use super::feed::Feed;
 use super::records::values_in;
+use super::running_totals::{self, Totals};
 use super::sort::{Order, sorted};
 use super::{Halt, Row, Stream, hash_group};
 use crate::tree::{Grouping, SortKey};
@@ -115,15 +117,24 @@ fn by_sort<'a>(
     let keys: Vec<_> =
         grouping.keys.iter().copied().map(Expr::Slot).map(SortKey::ascending).collect();
     let order = Order { keys: &keys, group_keys: keys.len(), first: None };
-    sorted(input, order, carried, row, env)?.into_stream(env, move |rows, row, out| {
+    let (totals, rows) = match grouping.calls.iter().all(|(_, call)| running_totals::suit(call)) {
+        true => Totals::gather(input, grouping, carried, row, env)?,
+        false => (Totals::default(), sorted(input, order, carried, row, env)?),
+    };
+    rows.into_stream(env, move |rows, row, out| {
         let mut feeds: Vec<_> =
             grouping.calls.iter().map(|(_, call)| Feed::new(call, env)).collect();
         // The keys as the group's first row had them.
         let mut spellings = Vec::new();
-        while rows.next_group()? {
+        'groups: while rows.next_group()? {
             while let Some(mut record) = rows.next_in_group()? {
                 row.tick(env)?;
                 record.values.unpack(carried, row);
+                if let Some(total) = totals.of(record.group) {
+                    total.finish(grouping, row)?;
+                    out(row)?;
+                    continue 'groups;
+                }
                 if grouping.has_spellings && spellings.is_empty() {
                     spellings.extend(values_in(&grouping.keys, row).cloned());
                 }

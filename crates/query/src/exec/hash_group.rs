@@ -1,7 +1,9 @@
 //! Groups whose parts can be merged in any order. Each thread sums up its own rows in a hash table,
 //! and when memory is short writes its sums out and starts afresh.
 
-use daybook_memory::Growth;
+use std::sync::OnceLock;
+
+use daybook_memory::{Growth, is_short_of};
 use daybook_value::{Accumulator, Result, Value, key};
 use hashbrown::HashTable;
 use smallvec::SmallVec;
@@ -15,7 +17,36 @@ use super::sorted::Sorted;
 use super::spill::{Pace, Spill};
 use super::{Row, Stream, parallel};
 use crate::Env;
-use crate::tree::Grouping;
+use crate::tree::{Grouping, Twin};
+
+/// Each thread's groups, and their accumulators.
+type Sums = (Vec<Records>, Vec<Vec<Accumulator>>);
+
+/// The sums of groupings that have twins, each with its size.
+#[derive(Default)]
+pub(crate) struct GroupCache(OnceLock<Box<boxcar::Vec<(Twin, usize, Sums)>>>);
+
+impl GroupCache {
+    /// Together they may take this share of the statement's memory.
+    const MEMORY_SHARE: usize = 8;
+
+    fn all(&self) -> impl Iterator<Item = &(Twin, usize, Sums)> {
+        self.0.get().into_iter().flat_map(|all| all.iter()).map(|(_, known)| known)
+    }
+
+    fn keep(&self, twin: &Twin, bytes: usize, sums: &Sums, env: &Env) {
+        let total = bytes + self.all().map(|known| known.1).sum::<usize>();
+        if total <= env.context.limits.memory_bytes / Self::MEMORY_SHARE && !is_short_of(bytes) {
+            self.0.get_or_init(Box::default).push((twin.clone(), bytes, sums.clone()));
+        }
+    }
+}
+
+/// The groups, if a twin has found them already.
+pub(super) fn of_twin<'a>(grouping: &'a Grouping, env: &'a Env) -> Option<Result<Stream<'a>>> {
+    let (.., sums) = env.groups.all().find(|it| Some(&it.0) == grouping.twin.as_ref())?;
+    Some(from_memory(sums.clone(), grouping, env))
+}
 
 pub(super) fn open<'a>(
     input: &Stream,
@@ -37,8 +68,11 @@ pub(super) fn open<'a>(
         }
         groups.add(grouping, part, row, env)
     })?;
-    if !spill.takes_the_rest(threads.iter().map(|groups| groups.bytes).sum(), 0) {
-        return from_memory(threads, grouping, env);
+    let bytes = threads.iter().map(|groups| groups.bytes).sum();
+    if !spill.takes_the_rest(bytes, 0) {
+        let sums = threads.into_iter().map(|groups| (groups.records, groups.accumulators)).unzip();
+        grouping.twin.iter().for_each(|twin| env.groups.keep(twin, bytes, &sums, env));
+        return from_memory(sums, grouping, env);
     }
     parallel::map(threads, true, env, |groups| groups.write(grouping, &spill))?;
     from_disk(Sorted::Spilled(spill.finish()?), grouping, env)
@@ -119,12 +153,10 @@ impl Groups {
 }
 
 fn from_memory<'a>(
-    threads: Vec<Groups>,
+    (records, partials): Sums,
     grouping: &'a Grouping,
     env: &'a Env,
 ) -> Result<Stream<'a>> {
-    let (records, partials): (_, Vec<_>) =
-        threads.into_iter().map(|groups| (groups.records, groups.accumulators)).unzip();
     let calls = grouping.calls.len();
     Pile(records).into_stream(env, move |pile, entries, row, out| {
         for group in pile.groups(entries) {
@@ -148,7 +180,7 @@ fn from_memory<'a>(
     })
 }
 
-fn from_disk<'a>(sums: Sorted<'a>, grouping: &'a Grouping, env: &'a Env) -> Result<Stream<'a>> {
+fn from_disk<'a>(sums: Sorted, grouping: &'a Grouping, env: &'a Env) -> Result<Stream<'a>> {
     sums.into_stream(env, move |rows, row, out| {
         let mut totals = Vec::new();
         while rows.next_group()? {

@@ -23,6 +23,7 @@ mod pool;
 mod records;
 mod rescan;
 mod row_keys;
+mod running_totals;
 mod scan;
 mod simple;
 mod sort;
@@ -45,6 +46,7 @@ use daybook_value::{Result, SqlError, Value};
 
 pub(crate) use decode::Decoder;
 pub(crate) use fence::without_values;
+pub(crate) use hash_group::GroupCache;
 pub use parallel::map as map_in_parallel;
 pub(crate) use past::PastCache;
 pub(crate) use rescan::Rescan;
@@ -225,6 +227,12 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
             }
             Ok(simple::limit(open(input, row, env)?, offset, count, ties, carried, env))
         }
+        Op::FirstPage { quick, whole, rows, carried } => {
+            match simple::first_rows(quick, *rows, carried, row, env)? {
+                Some(page) => Ok(page),
+                None => open(whole, row, env),
+            }
+        }
         Op::Append { slots, branches } => simple::append(slots, branches, row, env),
         Op::Recursive { slots, seed, round, work, distinct } => {
             Ok(Stream::new(1, move |_, row, out| {
@@ -232,6 +240,7 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
             }))
         }
         Op::Join(join) => join::open(join, work, row, env),
+        Op::Group { grouping, .. } if let Some(known) = hash_group::of_twin(grouping, env) => known,
         Op::Group { input, grouping, carried } => {
             group::open(open_for(input, step.cost, row, env)?, grouping, carried, row, env)
         }

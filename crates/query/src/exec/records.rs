@@ -14,7 +14,7 @@ use crate::{Env, Slot};
 
 /// One thread's records. Each is two lengths (of the key, and of its part that names a group),
 /// the key, and then values.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Records {
     /// The chunk being filled, and the full ones. Growing one buffer would copy it again and again.
     bytes: Vec<u8>,
@@ -109,7 +109,7 @@ impl Records {
         Ok(daybook_memory::check()?)
     }
 
-    /// Adds a record whose values are strings of bytes. Its key must be the only one of its kind.
+    /// Adds a record whose values are strings of bytes. Equal keys must all come from one thread.
     pub fn push_bytes(&mut self, key: &[u8], group: usize, values: &[&[u8]]) -> Result<()> {
         self.push(head_of(key), 0, key, group, [])?;
         values.iter().for_each(|value| put_bytes(&mut self.bytes, value));

@@ -8,7 +8,7 @@ use super::by_key::{ByKey, Visit};
 use super::decode::{Decoder, Held};
 use super::eras::Spliced;
 use super::past::{Ends, Past};
-use super::rescan::Rescan;
+use super::rescan::{Candidates, Rescan};
 use super::row_keys::RowKeys;
 use super::start::FromStart;
 use super::watch::ScanWatch;
@@ -116,13 +116,12 @@ impl ScanPlan {
 
     /// Whether it is likely to read few rows, however large the table is.
     pub fn is_short(&self) -> bool {
-        let is_between = matches!(&self.path.tail, Tail::Within(bounds) if bounds.len() > 1);
         match self.scan.versions {
             // It may pass many keys for each row that it gives.
             Versions::Diff(_) => {
                 self.path.is_lookup() && (self.path.is_unique || self.path.is_indirect())
             }
-            _ => self.path.is_lookup() || is_between || self.shortcut.is_some(),
+            _ => self.path.is_lookup() || self.path.is_between() || self.shortcut.is_some(),
         }
     }
 
@@ -205,11 +204,17 @@ impl ScanPlan {
         self.offer(&found.with_key(key), None, row, env, out)
     }
 
-    fn offer_held(&self, versions: &[Held], row: &mut Row, env: &Env, out: &mut Out) -> Flow {
+    pub(super) fn offer_held(
+        &self,
+        versions: &[Held],
+        row: &mut Row,
+        env: &Env,
+        out: &mut Out,
+    ) -> Flow {
         versions.iter().try_for_each(|held| self.offer(&held.get(), held.until, row, env, out))
     }
 
-    fn hashed(&self, row: &mut Row, env: &Env) -> Result<Option<&[Held]>> {
+    fn hashed(&self, row: &mut Row, env: &Env) -> Result<Option<Candidates<'_>>> {
         self.rescan.as_ref().map_or(Ok(None), |rescan| rescan.candidates(self, row, env))
     }
 
@@ -217,7 +222,7 @@ impl ScanPlan {
     #[inline]
     pub fn run(&self, row: &mut Row, env: &Env, out: &mut Out) -> Flow {
         match self.hashed(row, env)? {
-            Some(versions) => self.offer_held(versions, row, env, out),
+            Some(versions) => versions.offer(self, row, env, out),
             None => self.run_path(row, env, out),
         }
     }
@@ -250,7 +255,7 @@ impl ScanPlan {
         env: &'a Env,
     ) -> Result<Stream<'a>> {
         if let Some(versions) = self.hashed(row, env)? {
-            return Ok(Stream::new(1, move |_, row, out| self.offer_held(versions, row, env, out)));
+            return Ok(Stream::new(1, move |_, row, out| versions.offer(self, row, env, out)));
         }
         if let Some(shortcut) = &self.shortcut {
             if let Some(rows) = shortcut.rows(row, env)? {

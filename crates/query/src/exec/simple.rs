@@ -5,10 +5,11 @@ use std::ops::RangeInclusive;
 
 use daybook_value::{Result, SetFunction, SqlError, SqlState, Value};
 
+use super::records::values_in;
 use super::{Flow, Halt, Out, Row, Stream, open, project};
 use crate::expr::all_true;
 use crate::limits::RowBytes;
-use crate::plan::Planned;
+use crate::plan::{Planned, Step};
 use crate::tree::{Generator, Source};
 use crate::{Bounds, Comparison, Env, Expr, Slot};
 
@@ -98,6 +99,32 @@ pub(super) fn limit<'a>(
         });
         if is_done { Ok(()) } else { flow }
     })
+}
+
+/// `None` if the step has fewer rows than `count`, or they are too large to hold.
+pub(super) fn first_rows<'a>(
+    step: &Step,
+    count: usize,
+    carried: &'a [Slot],
+    row: &mut Row,
+    env: &'a Env,
+) -> Result<Option<Stream<'a>>> {
+    let (mut rows, mut room) = (Vec::<Vec<_>>::new(), env.context.limits.memory_bytes / 16);
+    Halt::finish(open(step, row, env)?.in_order(carried, row, env, &mut |row| {
+        let bytes = values_in(carried, row).map(|it| size_of_val(it) + it.heap_bytes()).sum();
+        room = room.checked_sub(bytes).ok_or(Halt::Enough)?;
+        rows.push(values_in(carried, row).cloned().collect());
+        if rows.len() < count { Ok(()) } else { Err(Halt::Enough) }
+    }))?;
+    Ok((rows.len() == count).then(|| {
+        Stream::new(1, move |_, row, out| {
+            rows.iter().try_for_each(|values| {
+                row.tick(env)?;
+                fill(carried, values, row);
+                out(row)
+            })
+        })
+    }))
 }
 
 pub(super) fn append<'a>(

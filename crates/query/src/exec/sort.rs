@@ -43,13 +43,13 @@ pub(super) fn open<'a>(
 }
 
 /// Packs the `carried` slots of a stream's rows under their keys.
-pub(super) fn sorted<'a>(
+pub(super) fn sorted(
     input: &Stream,
     order: Order,
     carried: &[Slot],
     row: &Row,
-    env: &'a Env,
-) -> Result<Sorted<'a>> {
+    env: &Env,
+) -> Result<Sorted> {
     let spill = Spill::new(env);
     let (group, rest) = order.keys.split_at(order.group_keys);
     let hands = input.fold(row, env, Hand::default, |hand, part, row| {

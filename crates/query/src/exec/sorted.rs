@@ -8,14 +8,14 @@ use super::spill::{Merger, Runs};
 use super::{Flow, Out, Row, Stream};
 use crate::Env;
 
-pub(super) enum Sorted<'a> {
+pub(super) enum Sorted {
     Held(Pile),
-    Spilled(Runs<'a>),
+    Spilled(Runs),
 }
 
-impl<'a> Sorted<'a> {
+impl Sorted {
     /// Calls `give` with the records of each part. A group never spans two parts.
-    pub fn into_stream(
+    pub fn into_stream<'a>(
         self,
         env: &'a Env,
         give: impl Fn(&mut Rows, &mut Row, &mut Out) -> Flow + Send + Sync + 'a,

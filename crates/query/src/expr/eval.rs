@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
-use daybook_value::{Function, Result, SqlError, SqlState, Value};
+use daybook_value::{Function, Result, SqlError, SqlState, Timestamp, Type, Value};
 use smallvec::SmallVec;
 
 use super::{Comparison, Constant, Expr, Test};
@@ -54,6 +54,23 @@ impl Expr {
         }
     }
 
+    /// Its value for a comparison with `other`.
+    #[inline(always)]
+    fn side<'a>(&'a self, other: &Self, row: &'a [Value], env: &Env) -> Result<Cow<'a, Value>> {
+        let stand_in = |error| self.beyond_timestamps(other, row).map(Cow::Owned).ok_or(error);
+        self.value(row, env).or_else(stand_in)
+    }
+
+    /// A date that no timestamp can hold still compares with them all, as in PostgreSQL.
+    #[cold]
+    fn beyond_timestamps(&self, other: &Self, row: &[Value]) -> Option<Value> {
+        let (slot, cast) = Self::opposite_widened(self, other).and(self.as_widened_slot())?;
+        let Value::Date(date) = row[slot.0] else { return None };
+        let time = Timestamp(if date.0 < 0 { i64::MIN + 1 } else { i64::MAX - 1 });
+        let has_zone = matches!(cast.to, Type::TimestampTz(_));
+        Some(if has_zone { Value::TimestampTz(time) } else { Value::Timestamp(time) })
+    }
+
     /// A boolean expression's value, where `None` is NULL.
     pub fn truth(&self, row: &[Value], env: &Env) -> Result<Option<bool>> {
         match self {
@@ -69,7 +86,7 @@ impl Expr {
                 };
                 Ok(match (left.at_hand(row), right.at_hand(row)) {
                     (Some(left), Some(right)) => compare(left, right),
-                    _ => compare(&*left.value(row, env)?, &*right.value(row, env)?),
+                    _ => compare(&*left.side(right, row, env)?, &*right.side(left, row, env)?),
                 })
             }
             Self::And(parts) => decide(false, parts.iter().map(|part| part.truth(row, env))),

@@ -254,6 +254,27 @@ impl Expr {
         matches!(self, Self::Cast { cast, input } if cast.to == Type::Date && cast.zone.is_none() && input.as_slot() == Some(slot))
     }
 
+    /// A slot under a cast that keeps its order: an integer as a numeric, or a date as a timestamp.
+    pub(crate) fn as_widened_slot(&self) -> Option<(Slot, &Cast)> {
+        let Self::Cast { cast, input } = self else { return None };
+        let widens = match cast.to {
+            Type::Timestamp(_) | Type::TimestampTz(_) => {
+                cast.from == Type::Date && cast.zone.is_none()
+            }
+            to => to == Type::NUMERIC && cast.from.is_integer(),
+        };
+        Some((input.as_slot().filter(|_| widens)?, cast))
+    }
+
+    /// The other side of a comparison, if just one is a widened slot. That one then cannot fail.
+    fn opposite_widened<'e>(left: &'e Self, right: &'e Self) -> Option<&'e Self> {
+        match (left.as_widened_slot(), right.as_widened_slot()) {
+            (Some(_), None) => Some(right),
+            (None, Some(_)) => Some(left),
+            _ => None,
+        }
+    }
+
     pub fn as_const(&self) -> Option<&Value> {
         if let Self::Const(Constant(value)) = self { Some(value) } else { None }
     }
@@ -364,6 +385,13 @@ impl Expr {
         let risky = match self {
             Self::Tentative(_) => return false,
             Self::Failing(_) => return true,
+            // Unless it may be a join's key, whose sides are worked out apart.
+            Self::Compare { op, left, right }
+                if let Some(other) = Self::opposite_widened(left, right)
+                    && (*op != Comparison::Eq || other.slots().is_empty()) =>
+            {
+                return other.can_fail(varying);
+            }
             Self::Cast { cast, .. } => !(cast.from.is_integer() && cast.to == Type::NUMERIC),
             Self::Call { function, args } if is_like(function) => is_doubtful(&args[1]),
             Self::Quantified { test: Test::Call(function), array, .. } if is_like(function) => {

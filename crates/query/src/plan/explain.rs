@@ -107,6 +107,8 @@ impl Printer<'_> {
                 let title = if distinct_on.is_some() { "Sort Distinct" } else { "Sort" };
                 (title, vec![("Sort Key", self.keys(keys)), ("Keeps First", first)], vec![input])
             }
+            // The other steps have a value from a row, which the reader may have no right to.
+            Op::FirstPage { whole, .. } => ("Try First Rows", vec![], vec![whole]),
             Op::Limit { input, .. } => ("Limit", vec![], vec![input]),
             Op::Number { input, .. } | Op::Mark { input, .. } => {
                 ("Number Rows", vec![], vec![input])
@@ -178,8 +180,8 @@ impl Printer<'_> {
             path.equal.iter().enumerate().map(|(place, value)| part(place, "=", value)).collect();
         match &path.tail {
             Tail::Any => {}
-            Tail::Within(bounds) => parts.extend(
-                bounds.iter().map(|(op, value)| part(path.equal.len(), op.symbol(), value)),
+            Tail::Within(..) => parts.extend(
+                path.bounds().map(|(op, value)| part(path.equal.len(), op.symbol(), value)),
             ),
             Tail::OneOf(array) => parts.push(part(path.equal.len(), "= ANY", array)),
             Tail::Like(pattern) => parts.push(part(path.equal.len(), "LIKE", pattern)),

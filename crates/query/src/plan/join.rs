@@ -7,6 +7,7 @@
 use daybook_value::Result;
 
 use super::defer::deferred;
+use super::implied::bring_out_keys;
 use super::join_order::{Access, Choice, Edge, Graph, Relation, is_key_of};
 use super::scan::scan_step;
 use super::{JoinStep, Method, Op, Planner, Step, Wanted, cost};
@@ -17,6 +18,9 @@ use crate::{Comparison, Expr, Slot, Slots};
 
 /// A join that seems to cost more than this is worth sampling its tables for.
 const SAMPLING_COST: f64 = 20e6;
+
+/// A join on disk that is to give no more rows than this looks each up, rather than sort them all.
+const MOST_LOOKED_UP_ROWS: usize = 1_000_000;
 
 impl Planner<'_> {
     pub(super) fn join(self, mut join: Join, mut wanted: Wanted) -> Result<Step> {
@@ -44,7 +48,8 @@ impl Planner<'_> {
         let first = &graph.relations[0];
         let written_order =
             (wanted.ordered && first.kind == JoinKind::Inner).then(|| first.alone.order.clone());
-        let (mut step, identities) = self.build(graph, choices, slots, !in_order)?;
+        let gives_few = in_order && wanted.first.is_some_and(|it| it <= MOST_LOOKED_UP_ROWS);
+        let (mut step, identities) = self.build(graph, choices, slots, [!in_order, gives_few])?;
         let can_fail = !last.is_empty();
         if !in_order {
             // A row that a LIMIT never reaches must give no error, so the real tests follow the
@@ -180,7 +185,7 @@ impl Planner<'_> {
         graph: Graph,
         choices: Vec<Choice>,
         mut slots: Slots,
-        numbered: bool,
+        [numbered, gives_few]: [bool; 2],
     ) -> Result<(Step, Vec<Slot>)> {
         let mut identities = vec![Vec::new(); graph.relations.len()];
         for choice in choices.iter().filter(|choice| numbered && !choice.follows_from_earlier) {
@@ -246,6 +251,7 @@ impl Planner<'_> {
                         carried,
                         outer_carried,
                         deferred,
+                        gives_few,
                     };
                     Step { order, ..Step::new(Op::Join(Box::new(join)), rows, cost) }
                 }
@@ -318,7 +324,8 @@ impl Sorter<'_> {
     }
 
     /// The conditions to test as early as possible, and those to test last.
-    fn sort_out(&self, conditions: Vec<Expr>) -> (Vec<Edge>, Vec<Expr>) {
+    fn sort_out(&self, mut conditions: Vec<Expr>) -> (Vec<Edge>, Vec<Expr>) {
+        bring_out_keys(&mut conditions, |condition| self.is_key(condition));
         let (mut edges, mut last) = (Vec::new(), Vec::new());
         for condition in conditions {
             let members = self.members_of(&condition.slots());

@@ -3,10 +3,11 @@
 //! Each likely member is tried as the first, and the others are added greedily. An order whose
 //! rows would not come as written pays for the sort that puts them back.
 
-use super::path::paths;
+use super::path::{lookups_by_arm, paths};
 use super::scan::path_cost;
 use super::step::selectivity;
 use super::{Path, Step, Tail, cost};
+use crate::expr::slots_of;
 use crate::tree::{JoinKind, Node, Scan, Versions};
 use crate::{Comparison, Expr, Slot, Slots};
 
@@ -310,7 +311,12 @@ fn access(
         let (outer_keys, inner_keys) =
             keys.iter().map(|key| (key.outer.clone(), key.inner.clone())).unzip();
         // Large tables miss the caches, and may not fit the memory limit.
-        let strain = 1.0 + alone.rows / 1e6;
+        let mut strain = 1.0 + alone.rows / 1e6;
+        if matches!(keys, [only] if only.outer.as_slot().is_some_and(|it| progress.leading.first() == Some(&it)))
+        {
+            // At worst the inner side is sorted on disk, and read beside the outer rows.
+            strain = strain.min(2.0 * cost::SORT / cost::HASH_BUILD);
+        }
         let cost = alone.cost
             + strain * alone.rows * cost::HASH_BUILD
             + outer_rows * (cost::HASH_PROBE + fan_out * cost::ROW);
@@ -339,15 +345,18 @@ fn access(
                 all[local + key.place] = condition.clone();
             }
         }
-        for path in paths(scan, &all) {
+        for path in paths(scan, &all).chain(lookups_by_arm(scan, conditions)) {
             let ensured: Vec<_> =
                 path.ensured.iter().filter_map(|place| place.checked_sub(local)).collect();
-            if ensured.is_empty() {
+            let is_outer = |expr: &&Expr| expr.reads_any(&slots_of(conditions));
+            if ensured.is_empty() && !path.exprs().iter().any(is_outer) {
                 continue;
             }
             let versions = match keys.iter().filter(|key| ensured.contains(&key.place)).count() {
                 _ if path.is_unique => 1.0,
                 0 if matches!(path.tail, Tail::OneOf(_)) => 10.0,
+                0 if let Tail::Either(arms) = &path.tail => 10.0 * arms.len() as f64,
+                0 if path.is_between() => relation.versions * 0.003,
                 0 => relation.versions * 0.03,
                 used if used == keys.len() => {
                     (fan_out * relation.versions / alone.rows.max(1e-3)).max(1.0)

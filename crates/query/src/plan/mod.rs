@@ -5,8 +5,11 @@
 mod defer;
 mod explain;
 mod fence;
+mod first_page;
+mod implied;
 mod join;
 mod join_order;
+mod loose;
 mod path;
 mod scan;
 mod span;
@@ -197,14 +200,27 @@ impl<'a> Planner<'a> {
         let results = grouping.calls.iter().map(|(slot, _)| *slot).collect();
         let can_pass = !(grouping.keys.is_empty() || grouping.has_spellings);
         let held = wanted.hold_back(|condition| can_pass && !condition.reads_any(&results));
-        grouping.calls.retain(|(slot, _)| wanted.slots.contains(slot));
+        let is_whole = wanted.filter.is_empty() && !grouping.keys.is_empty();
+        let is_harmless =
+            |call: &AggregateCall| call.never_fails() && call.exprs().all(Expr::never_fails);
+        let may_keep = |(slot, call): &(Slot, _)| wanted.slots.contains(slot) || is_harmless(call);
+        grouping.twin.take_if(|twin| {
+            !(twin.has_others()
+                && is_whole
+                && grouping.calls.iter().all(may_keep)
+                && input.free(&[]).is_empty()
+                && slots_of(grouping.calls.iter().flat_map(|(_, call)| call.exprs()))
+                    .is_subset(&input.filled()))
+        });
+        grouping.calls.retain(|(slot, _)| grouping.twin.is_some() || wanted.slots.contains(slot));
         // One group would otherwise find its distinct values on one thread.
         if let ([], [(_, call @ AggregateCall { distinct: true, filter: None, .. })]) =
             (grouping.keys.as_slice(), grouping.calls.as_mut_slice())
             && let (&[Expr::Slot(slot)], true) = (call.args.as_slice(), call.order.is_empty())
         {
             call.distinct = false;
-            let grouping = Grouping { keys: vec![slot], has_spellings: true, calls: Vec::new() };
+            let grouping =
+                Grouping { keys: vec![slot], has_spellings: true, calls: Vec::new(), twin: None };
             input = Node::Group { input: Box::new(input), grouping };
         }
         self.fold(
@@ -299,7 +315,16 @@ impl<'a> Planner<'a> {
             .filter(|_| ties.is_empty());
         let carried = carried(&input, &wanted.slots);
         let top = Top::of_limit(&offset, &count).filter(|_| ties.is_empty());
-        let input = self.plan(input, Wanted { first, top, ..Wanted::in_order(wanted.slots) })?;
+        let wanted = Wanted { first, top, ..Wanted::in_order(wanted.slots) };
+        let page = first.zip(self.env).filter(|&(rows, env)| first_page::suits(&input, rows, env));
+        let page = page.map(|(rows, _)| (rows, input.clone(), wanted.clone()));
+        let mut input = self.plan(input, wanted)?;
+        if let Some((rows, node, wanted)) = page
+            && let Some(quick) = self.first_page(node, wanted, &input)?
+        {
+            let (quick, carried) = (Box::new(quick), carried.clone());
+            input = input.then(0.0, |whole| Op::FirstPage { quick, whole, rows, carried });
+        }
         let rows = known(&count).map_or(input.rows, |count| input.rows.min(count as f64));
         let step = input.then(0.0, |input| Op::Limit { input, offset, count, ties, carried });
         Ok(Step { rows, ..step }.filtered(held))

@@ -5,9 +5,13 @@ use daybook_format::{KeyRange, Space};
 use daybook_value::{Result, Value, key, like_prefix};
 
 use super::Span;
-use crate::expr::sorted_set;
+use super::loose::LooseBound;
+use crate::expr::{slots_of, sorted_set};
 use crate::tree::{Scan, Versions};
 use crate::{Comparison, Constant, Env, Expr, Slot, Slots, Test};
+
+/// An OR of more arms than this is not looked up arm by arm.
+pub(super) const MOST_ARMS: usize = 32;
 
 /// Values for the first columns of a key, then a limit on the next one.
 #[derive(Clone, Debug)]
@@ -33,8 +37,8 @@ pub(crate) struct Path {
 #[derive(Clone, Debug)]
 pub(crate) enum Tail {
     Any,
-    /// One or more comparisons.
-    Within(Vec<(Comparison, Expr)>),
+    /// One or more comparisons, exact or loose.
+    Within(Vec<(Comparison, Expr)>, Vec<LooseBound>),
     /// The items of an array.
     OneOf(Expr),
     /// What a LIKE pattern starts with.
@@ -46,7 +50,7 @@ pub(crate) enum Tail {
 }
 
 /// Whether an expression has one value throughout a scan that fills `own`.
-fn is_fixed(expr: &Expr, own: &Slots) -> bool {
+pub(super) fn is_fixed(expr: &Expr, own: &Slots) -> bool {
     !(expr.reads_any(own) || expr.is_volatile() || expr.has_failing_constant())
 }
 
@@ -76,6 +80,21 @@ pub(super) fn all_paths(scan: &Scan, conditions: &[Expr]) -> impl Iterator<Item 
     let serves = |index: &&Index| scan.versions == Versions::Live || index.covers_past;
     let indexes = [None].into_iter().chain(scan.table.valid_indexes().filter(serves).map(Some));
     indexes.map(move |index| Path::through(index, scan, conditions, &own))
+}
+
+/// A path for each OR whose every arm gives the start of a key or an index.
+pub(super) fn lookups_by_arm(scan: &Scan, conditions: &[Expr]) -> impl Iterator<Item = Path> {
+    conditions.iter().filter_map(|condition| {
+        let Expr::Or(arms) = condition else { return None };
+        let best = |arm: &Expr| {
+            let conditions = arm.clone().conjuncts();
+            let lookups = paths(scan, &conditions).filter(Path::is_lookup);
+            let of_outer_row = lookups.filter(|path| !slots_of(path.exprs()).is_empty());
+            of_outer_row.max_by_key(|path| (path.is_unique, path.equal.len()))
+        };
+        let arms = (arms.len() <= MOST_ARMS).then(|| arms.iter().map(best).collect::<Option<_>>());
+        Some(Path::either(scan, arms??))
+    })
 }
 
 impl Path {
@@ -112,13 +131,18 @@ impl Path {
                 .iter()
                 .enumerate()
                 .find_map(|(place, c)| Some((place, list_on(slot, c, own)?)));
+            let loose: Vec<_> =
+                conditions.iter().flat_map(|it| LooseBound::on(slot, it, own)).collect();
             if let Some((place, array)) = lists {
                 // The branches of an OR may ask for more than the value.
                 ensured.extend((!matches!(conditions[place], Expr::Or(_))).then_some(place));
                 tail = Tail::OneOf(array);
-            } else if bounds.clone().next().is_some() {
+            } else if bounds.clone().next().is_some() || !loose.is_empty() {
                 ensured.extend(bounds.clone().map(|(place, _)| place));
-                tail = Tail::Within(bounds.map(|(_, (op, value))| (op, value.clone())).collect());
+                tail = Tail::Within(
+                    bounds.map(|(_, (op, value))| (op, value.clone())).collect(),
+                    loose,
+                );
             } else if let Some(pattern) = conditions.iter().find_map(|c| pattern_on(slot, c, own)) {
                 tail = Tail::Like(pattern.clone());
             }
@@ -164,6 +188,22 @@ impl Path {
         }
     }
 
+    /// The comparisons on the column after those that are `equal`.
+    pub fn bounds(&self) -> impl Iterator<Item = (Comparison, &Expr)> {
+        let (exact, loose): (&[_], &[_]) = match &self.tail {
+            Tail::Within(exact, loose) => (exact, loose),
+            _ => (&[], &[]),
+        };
+        exact
+            .iter()
+            .map(|(op, value)| (*op, value))
+            .chain(loose.iter().map(|it| (it.op, &it.value)))
+    }
+
+    pub fn is_between(&self) -> bool {
+        self.bounds().nth(1).is_some()
+    }
+
     pub fn asks_for_null(&self, part: usize) -> bool {
         self.nulls >> part & 1 == 1
     }
@@ -175,7 +215,7 @@ impl Path {
     pub fn exprs(&self) -> Vec<&Expr> {
         let tail = match &self.tail {
             Tail::Any => Vec::new(),
-            Tail::Within(bounds) => bounds.iter().map(|(_, value)| value).collect(),
+            Tail::Within(..) => self.bounds().map(|(_, value)| value).collect(),
             Tail::OneOf(expr) | Tail::Like(expr) | Tail::StoredRow(expr) => vec![expr],
             Tail::Either(arms) => arms.iter().flat_map(Self::exprs).collect(),
         };
@@ -229,11 +269,13 @@ impl Path {
                 key::put_text_prefix(&mut prefix, &like_prefix(pattern));
                 vec![KeyRange::prefixed(&prefix)]
             }
-            Tail::Within(bounds) => {
+            Tail::Within(exact, loose) => {
                 let mut range =
                     KeyRange { start: prefix.clone(), end: of_value(&Value::Null).start };
-                for (op, value) in bounds {
-                    let value = value.value(row, env)?;
+                let exact = exact.iter().map(|(op, value)| (*op, value.eval(row, env)));
+                let loose = loose.iter().filter_map(|it| Some((it.op, Ok(it.limit(row, env)?))));
+                for (op, value) in exact.chain(loose) {
+                    let value = value?;
                     if value.is_null() {
                         return Ok(Vec::new());
                     }

@@ -2,10 +2,12 @@
 
 use daybook_value::Result;
 
-use super::path::{bound_on, paths};
+use super::join_order::is_key_of;
+use super::path::{MOST_ARMS, bound_on, paths};
 use super::step::selectivity;
 use super::{Op, Path, Planner, Span, Step, Tail, Wanted, cost};
 use crate::exec::{Rescan, ScanPlan};
+use crate::expr::slots_of;
 use crate::tree::{Scan, Versions};
 use crate::{Comparison, Env, Expr, Slots};
 
@@ -14,9 +16,6 @@ const BLIND_VERSIONS: f64 = 1e6;
 
 /// A list's size is estimated from this many of its items.
 const ESTIMATED_RANGES: usize = 8;
-
-/// An OR of more arms than this is not looked up arm by arm.
-const MOST_ARMS: usize = 32;
 
 /// Finding a time's position costs about as much as this.
 const LEAST_SPANNED_COST: f64 = 2.0 * cost::SEEK;
@@ -52,6 +51,12 @@ impl<'a> Planner<'a> {
         for mut path in
             paths(&scan, &wanted.filter).chain(self.either_paths(&scan, &wanted.filter)?)
         {
+            if yields_to_hashing(&scan, &path, &wanted.filter) {
+                match path.index {
+                    Some(_) => continue,
+                    None => path.tail = Tail::Any,
+                }
+            }
             let Reach { mut versions, ranges } = self.reach(&scan, &path)?;
             let mut cost = path_cost(&scan, &path, versions, ranges);
             if let Some(env) = self.env.filter(|_| !path.is_indirect() && cost > LEAST_SPANNED_COST)
@@ -163,7 +168,7 @@ impl<'a> Planner<'a> {
                     Tail::Any | Tail::Either(_) => Reach { versions: matching, ranges: 1.0 },
                     Tail::StoredRow(_) => Reach { versions: 1.0, ranges: 1.0 },
                     Tail::OneOf(_) => Reach { versions: 5.0 * matching.powf(0.25), ranges: 5.0 },
-                    Tail::Within(_) | Tail::Like(_) => {
+                    Tail::Within(..) | Tail::Like(_) => {
                         Reach { versions: matching * 0.03, ranges: 1.0 }
                     }
                 }
@@ -176,6 +181,16 @@ impl<'a> Planner<'a> {
             reach.versions *= ((to as f64 - from as f64) / retained as f64).clamp(0.0, 1.0);
         }
         Ok(reach)
+    }
+}
+
+/// Whether a path has only loose limits from an outer row, beside an equality that [`Rescan`] can use.
+fn yields_to_hashing(scan: &Scan, path: &Path, filter: &[Expr]) -> bool {
+    let is_loose =
+        path.equal.is_empty() && matches!(&path.tail, Tail::Within(exact, _) if exact.is_empty());
+    is_loose && !slots_of(path.exprs()).is_empty() && {
+        let own: Slots = scan.slots.all().collect();
+        filter.iter().any(|it| is_key_of(it, &own) && !it.slots().is_subset(&own))
     }
 }
 

@@ -100,6 +100,13 @@ pub(crate) enum Op {
         ties: Vec<Expr>,
         carried: Vec<Slot>,
     },
+    /// The first `rows` of `whole`. Those of `quick` are the same, if it has as many.
+    FirstPage {
+        quick: Box<Step>,
+        whole: Box<Step>,
+        rows: usize,
+        carried: Vec<Slot>,
+    },
     Number {
         input: Box<Step>,
         slot: Slot,
@@ -142,6 +149,15 @@ pub(crate) struct JoinStep {
     /// The outer side's, and the scan that some of them are yet to be decoded from.
     pub outer_carried: Vec<Slot>,
     pub deferred: Option<Scan>,
+    /// A LIMIT is likely to stop it early.
+    pub gives_few: bool,
+}
+
+impl JoinStep {
+    /// Whether any one inner row with the key settles the matter.
+    pub fn wants_one_match(&self) -> bool {
+        matches!(self.kind, JoinKind::Semi | JoinKind::Anti) && self.conditions.is_empty()
+    }
 }
 
 #[derive(Debug)]
@@ -212,6 +228,11 @@ impl Step {
     pub(super) fn is_sorted_by(&self, keys: &[SortKey]) -> bool {
         keys.len() <= self.order.len()
             && keys.iter().zip(&self.order).all(|(key, slot)| rising_slot(key) == Some(*slot))
+    }
+
+    pub fn rises_in(&self, exprs: &[Expr]) -> bool {
+        !exprs.is_empty()
+            && self.is_sorted_by(&Vec::from_iter(exprs.iter().cloned().map(SortKey::ascending)))
     }
 
     pub fn as_scan(&self) -> Option<&ScanPlan> {

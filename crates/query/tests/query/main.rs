@@ -1,6 +1,7 @@
 //! The query engine over a real store, without the layers above it.
 
 mod agreement;
+mod cliffs;
 mod database;
 mod distorted;
 mod limits;

@@ -111,7 +111,14 @@ fn ties_spellings_and_sums_of_floats_survive_many_runs_and_parts() {
         "SELECT lead(id, k % 9000) OVER w, ntile(7) OVER w, cume_dist() OVER w,
            last_value(id) OVER (w GROUPS BETWEEN 1 PRECEDING AND 40 FOLLOWING)
          FROM big WINDOW w AS (PARTITION BY id % 10 = 0 ORDER BY k / 3)",
+        "SELECT n + k % 3000, sum(id::float8 / 7), max(n), avg(1 / (id - 9)::float8) FROM big GROUP BY 1 LIMIT 2000",
         "SELECT x.id, y.id FROM big x JOIN big y USING (k)",
+        "SELECT x.id, y.id FROM big x LEFT JOIN big y USING (k) LIMIT 50000",
+        "SELECT x.id, y.id FROM big x LEFT JOIN big y ON repeat('x', 30) || x.k = repeat('x', 30) || y.k / 2 LIMIT 9000",
+        "SELECT x.id, y.id FROM big x LEFT JOIN big y ON x.id = y.k",
+        "SELECT x.id, y.id FROM (SELECT id, id / 3 AS k FROM big WHERE id < 7 ORDER BY 2) x
+         LEFT JOIN (SELECT id, k / 19000 AS k FROM big OFFSET 0) y USING (k)",
+        "SELECT id, (SELECT array_agg(y.id) FROM big y WHERE y.k = x.k AND y.n > 0) FROM big x",
         "SELECT x.id, x.n, y.n FROM big x FULL JOIN big y ON nullif(x.k, x.id % 900) = y.k + 5000",
         "SELECT x.id, y.id FROM big x LEFT JOIN big y ON x.k = y.k % 40 AND x.id % 7 = y.id % 7",
         "SELECT id FROM big x WHERE NOT EXISTS (SELECT FROM big y WHERE y.k / 2 = x.k)",

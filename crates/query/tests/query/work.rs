@@ -124,3 +124,19 @@ fn slow_rows_are_not_given_many_more_turns_after_the_deadline() {
     assert_eq!(value.unwrap_err().code.as_str(), "57014");
     assert!(calls <= 40, "{calls} calls");
 }
+
+#[test]
+fn the_uses_of_a_with_query_share_its_groups_unless_a_condition_narrows_them() {
+    let database = database();
+    let with = "WITH g AS (SELECT k / 100 AS band, count(*) n, min(id) FROM a WHERE seen(id) > 0 GROUP BY 1)";
+    for (query, expected, scans) in [
+        ("SELECT count(min) FROM g WHERE n = (SELECT max(n) FROM g)", 19, 1),
+        ("SELECT (SELECT sum(n) FROM g WHERE band = 0) + (SELECT sum(n) FROM g)", 2099, 2),
+    ] {
+        let (value, calls) = count(&database, &format!("{with} SELECT ({query})::int"), None);
+        assert_eq!((value, calls), (Ok(Value::Int(expected)), scans * ROWS), "{query}");
+    }
+    let by_row = "SELECT sum((WITH g AS (SELECT k, count(*) FROM b WHERE b.id <= a.id GROUP BY k)
+                  SELECT count(*) FROM g x, g y))::int FROM a WHERE id < 4";
+    assert_eq!(database.rows(by_row), ["14"]);
+}

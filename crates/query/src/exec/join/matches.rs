@@ -7,11 +7,10 @@ use super::table::inner_width;
 use crate::Env;
 use crate::exec::packing::Packed;
 use crate::exec::records::{Record, Records};
-use crate::exec::spill::{Pace, Runs, Spill, block_bytes};
+use crate::exec::spill::{Found, Pace, Runs, Spill, block_bytes};
 use crate::exec::{Flow, Out, Row};
 use crate::plan::JoinStep;
 use crate::scratch::Block;
-use crate::tree::JoinKind;
 
 // The first byte of packed matches. Each outer row has a copy of them, so no kind may grow with the
 // number of rows.
@@ -44,8 +43,7 @@ impl<'m, 'a> Matches<'m, 'a> {
     pub const ALL: &'static [u8] = &[EVERY_ROW];
 
     pub fn new(join: &JoinStep, shared: &'m Spill<'a>, env: &Env) -> Self {
-        let only_tests = matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
-        let wants_one = only_tests && join.conditions.is_empty();
+        let wants_one = join.wants_one_match();
         let (rows, later_blocks, packed) = Default::default();
         Self { shared, block_bytes: block_bytes(env), wants_one, rows, later_blocks, packed }
     }
@@ -132,7 +130,7 @@ pub(super) struct Candidates<'a> {
     shared: Spill<'a>,
     /// In their order.
     failed: Vec<(usize, Vec<u8>)>,
-    all: Option<Runs<'a>>,
+    all: Option<Runs>,
 }
 
 impl<'a> Candidates<'a> {
@@ -153,50 +151,59 @@ impl<'a> Candidates<'a> {
         row: &mut Row,
         found: &mut Out,
     ) -> Flow {
-        let mut failed = &self.failed[..];
         match matches.split_first().expect("matches start with their kind") {
-            (&COPIED, rows) => self.offer_rows(rows, &mut failed, row, found)?,
+            (&COPIED, rows) => self.offer_found(|each| self.split(rows, each), row, found),
             (&SHARED, places) => {
-                let (file, (places, _)) = (self.shared.file()?, places.as_chunks());
-                let mut offer_block = |place: &_| {
-                    file.read(Block::from_bytes(*place), buffer)?;
-                    self.offer_rows(buffer, &mut failed, row, found)
-                };
-                offer_block(&places[0])?;
-                if let Some(list) = places.get(1) {
-                    let mut later = Vec::new();
-                    file.read(Block::from_bytes(*list), &mut later)?;
-                    later.as_chunks().0.iter().try_for_each(offer_block)?;
-                }
+                self.offer_found(|each| self.read(places, buffer, each), row, found)
             }
-            _ => return self.offer_all(row, found),
+            _ => self.offer_all(row, found),
         }
-        failed.iter().try_for_each(|(_, it)| self.offer_one(&mut Packed::whole(it), row, found))
     }
 
-    /// Offers these rows, and among them the `failed` ones that come before their last.
-    fn offer_rows(
-        &self,
-        mut rows: &[u8],
-        failed: &mut &[(usize, Vec<u8>)],
-        row: &mut Row,
-        found: &mut Out,
-    ) -> Flow {
+    fn read(&self, places: &[u8], buffer: &mut Vec<u8>, each: &mut Found) -> Flow {
+        let (file, (places, _)) = (self.shared.file()?, places.as_chunks());
+        let mut read_block = |place: &_| {
+            file.read(Block::from_bytes(*place), buffer)?;
+            self.split(buffer, each)
+        };
+        read_block(&places[0])?;
+        let Some(list) = places.get(1) else { return Ok(()) };
+        let mut later = Vec::new();
+        file.read(Block::from_bytes(*list), &mut later)?;
+        later.as_chunks().0.iter().try_for_each(read_block)
+    }
+
+    fn split(&self, mut rows: &[u8], each: &mut Found) -> Flow {
         while let [ROW, rest @ ..] = rows {
             let mut values = Packed::whole(rest);
-            while let [(number, earlier), later @ ..] = *failed
-                && *number < trailer(self.join, values).0
-            {
-                *failed = later;
-                self.offer_one(&mut Packed::whole(earlier), row, found)?;
-            }
-            self.offer_one(&mut values, row, found)?;
+            each(&mut values)?;
             rows = values.bytes;
         }
         Ok(())
     }
 
-    fn offer_all(&self, row: &mut Row, found: &mut Out) -> Flow {
+    /// Offers the rows that `search` finds, and in their places among them those whose key failed.
+    #[inline]
+    pub fn offer_found(
+        &self,
+        search: impl FnOnce(&mut Found) -> Flow,
+        row: &mut Row,
+        found: &mut Out,
+    ) -> Flow {
+        let mut failed = &self.failed[..];
+        search(&mut |values| {
+            while let [(number, earlier), later @ ..] = failed
+                && *number < trailer(self.join, *values).0
+            {
+                failed = later;
+                self.offer_one(&mut Packed::whole(earlier), row, found)?;
+            }
+            self.offer_one(values, row, found)
+        })?;
+        failed.iter().try_for_each(|(_, it)| self.offer_one(&mut Packed::whole(it), row, found))
+    }
+
+    pub fn offer_all(&self, row: &mut Row, found: &mut Out) -> Flow {
         let all = self.all.as_ref().expect("an outer row's key has failed");
         for part in 0..all.parts() {
             let mut merger = all.part(part, self.env)?;

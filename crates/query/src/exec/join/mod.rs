@@ -3,7 +3,9 @@
 mod keys;
 mod matches;
 mod on_disk;
+mod streamed;
 mod table;
+mod thinning;
 
 use daybook_value::{Result, Value};
 use itertools::Itertools;
@@ -27,9 +29,18 @@ pub(super) fn open<'a>(
     let outer = open_for(&join.outer, work, row, env)?;
     Ok(match (&join.method, join.inner.as_scan()) {
         (Method::Hash { outer_keys, inner_keys }, _) => {
+            let wanted = thinning::outer_hashes(join, outer_keys, row, env);
             let inner = super::open(&join.inner, row, env)?;
-            let table = match Table::build(inner, inner_keys, join, row, env)? {
+            let table = match Table::build(inner, (inner_keys, wanted), join, row, env)? {
                 Inner::Held(table) => table,
+                Inner::Spilled(spill)
+                    if join.guards.is_empty() && join.outer.rises_in(outer_keys) =>
+                {
+                    return streamed::by_walking(join, outer, outer_keys, spill.finish()?, env);
+                }
+                Inner::Spilled(spill) if join.gives_few => {
+                    return streamed::by_lookups(join, outer, outer_keys, spill.finish()?, env);
+                }
                 Inner::Spilled(spill) => {
                     return on_disk::open(join, outer, outer_keys, spill, row, env);
                 }

@@ -6,10 +6,11 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_value::{Result, Value};
-use hashbrown::HashTable;
+use hashbrown::{HashSet, HashTable};
 use itertools::Itertools;
 
 use super::keys::{Keys, hash_keys, put_keys};
+use super::thinning::Recent;
 use crate::env::Mode;
 use crate::exec::pile::Pile;
 use crate::exec::records::{Entry, Records, values_in};
@@ -112,9 +113,10 @@ fn shard_of(hash: u64, shards: usize) -> usize {
 }
 
 impl Table {
+    /// Rows whose hash is not among the `wanted` are left out.
     pub fn build<'a>(
         inner: Stream,
-        keys: &[Expr],
+        (keys, wanted): (&[Expr], Option<HashSet<u64>>),
         join: &JoinStep,
         row: &Row,
         env: &'a Env,
@@ -124,14 +126,20 @@ impl Table {
             records.restore_heads();
             spill.write(records, inner_width(join))
         };
-        let start = <(Records, Vec<u8>, Numbering, Pace, usize)>::default;
+        let wants_one = join.wants_one_match();
+        let start = <(Records, Vec<u8>, Numbering, Pace, usize, Recent)>::default;
         let threads = inner.fold(
             row,
             env,
             start,
-            |(records, key, numbering, pace, counted), part, row| {
+            |(records, key, numbering, pace, counted, recent), part, row| {
                 let mut values = Keys::new();
                 let head = match (hash_keys(&mut values, keys, row, env), join.guards.is_empty()) {
+                    (Ok(Some(hash)), _)
+                        if wanted.as_ref().is_some_and(|it| !it.contains(&hash)) =>
+                    {
+                        return Ok(());
+                    }
                     (Ok(Some(hash)), _) => [hash, 0],
                     (none, true) => return none.map(drop),
                     (Ok(None), false) => NULL_KEY,
@@ -141,6 +149,9 @@ impl Table {
                 let key = if head[1] == 0 { &key[..] } else { &[] };
                 let carried = values_in(&join.carried, row);
                 if join.guards.is_empty() {
+                    if wants_one && recent.has(head[0], key, records) {
+                        return Ok(());
+                    }
                     records.push(head, part, key, key.len(), carried)?;
                 } else {
                     let more =

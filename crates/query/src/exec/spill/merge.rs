@@ -14,8 +14,8 @@ const BLOCKS_PER_RUN_AND_PART: usize = 4;
 const MOST_PARTS: usize = 4_096;
 
 /// All of a step's runs, few enough that a thread can hold a block of each.
-pub(in crate::exec) struct Runs<'a> {
-    file: SpillFile<'a>,
+pub(in crate::exec) struct Runs {
+    file: SpillFile,
     runs: Vec<Run>,
     /// The heads of the groups at which the parts after the first start.
     cuts: Vec<Head>,
@@ -25,8 +25,8 @@ fn bytes_to_read(runs: &[Run]) -> usize {
     runs.iter().map(|run| run.largest_block_bytes).sum()
 }
 
-impl<'a> Runs<'a> {
-    pub(super) fn new(mut file: SpillFile<'a>, mut runs: Vec<Run>, env: &'a Env) -> Result<Self> {
+impl Runs {
+    pub(super) fn new(mut file: SpillFile, mut runs: Vec<Run>, env: &Env) -> Result<Self> {
         let share = share_bytes(env);
         // Fewer threads are better than another pass, which takes the disk's room twice over.
         while runs.len() > 2 && bytes_to_read(&runs) > share * env.cores() {
@@ -39,6 +39,15 @@ impl<'a> Runs<'a> {
 
     pub fn parts(&self) -> usize {
         self.cuts.len() + 1
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.runs.iter().flat_map(|run| &run.blocks).map(|(_, block)| block.bytes).sum()
+    }
+
+    /// All the records whose groups have this head or a later one.
+    pub(super) fn starting_at<'r>(&'r self, head: Head, env: &'r Env) -> Result<Merger<'r>> {
+        Merger::new(&self.file, &self.runs, head, None, env)
     }
 
     pub fn part<'r>(&'r self, part: usize, env: &'r Env) -> Result<Merger<'r>> {
@@ -57,7 +66,7 @@ fn cuts(runs: &[Run]) -> Vec<Head> {
 }
 
 /// Merges neighbours into a new file. That keeps ties in their order.
-fn fewer<'a>(old: &SpillFile, runs: &[Run], env: &'a Env) -> Result<(SpillFile<'a>, Vec<Run>)> {
+fn fewer(old: &SpillFile, runs: &[Run], env: &Env) -> Result<(SpillFile, Vec<Run>)> {
     let file = env.context.scratch.expect("there are runs").create()?;
     let largest = runs.iter().map(|run| run.largest_block_bytes).max().unwrap_or(1);
     let at_once = share_bytes(env) / largest;

@@ -4,6 +4,7 @@
 //! merged, a range of keys to each part. Ties go by part and then by run, which is the order of
 //! arrival, so where the runs were cut changes nothing.
 
+mod lookup;
 mod merge;
 mod run;
 mod tape;
@@ -14,6 +15,7 @@ use daybook_memory::{Account, with_account};
 use daybook_value::{Result, interrupt};
 use parking_lot::Mutex;
 
+pub(super) use lookup::{Found, Shelf, Walker};
 pub(super) use merge::{Merger, Runs};
 pub(super) use tape::Tape;
 
@@ -67,7 +69,7 @@ fn crowds_other_reports(more_bytes: usize) -> bool {
 /// The runs of one step, while its threads write them.
 pub(super) struct Spill<'a> {
     env: &'a Env<'a>,
-    file: OnceLock<Result<SpillFile<'a>>>,
+    file: OnceLock<Result<SpillFile>>,
     /// Each thread's are in the order that it wrote them.
     runs: Mutex<Vec<Run>>,
 }
@@ -127,7 +129,7 @@ impl<'a> Spill<'a> {
         self.has_begun() || bytes >= LOOK_BYTES && self.is_pressed(more_bytes)
     }
 
-    pub fn file(&self) -> Result<&SpillFile<'a>> {
+    pub fn file(&self) -> Result<&SpillFile> {
         self.env.may_wait()?;
         let scratch = self.env.context.scratch.expect("nothing is due without a disk");
         self.file.get_or_init(|| scratch.create()).as_ref().map_err(Clone::clone)
@@ -171,7 +173,7 @@ impl<'a> Spill<'a> {
     }
 
     /// All that was written, and what the threads still hold.
-    pub fn sorted(self, held: Vec<Records>, width: usize) -> Result<Sorted<'a>> {
+    pub fn sorted(self, held: Vec<Records>, width: usize) -> Result<Sorted> {
         if !self.takes_the_rest(held.iter().map(Records::held_bytes).sum(), 0) {
             return Ok(Sorted::Held(Pile(held)));
         }
@@ -179,7 +181,7 @@ impl<'a> Spill<'a> {
         self.finish().map(Sorted::Spilled)
     }
 
-    pub fn finish(self) -> Result<Runs<'a>> {
+    pub fn finish(self) -> Result<Runs> {
         self.file()?;
         let file = self.file.into_inner().expect("it was just made")?;
         Runs::new(file, self.runs.into_inner(), self.env)

@@ -22,7 +22,7 @@ pub(super) struct Run {
 }
 
 pub(super) struct RunWriter<'w> {
-    file: &'w SpillFile<'w>,
+    file: &'w SpillFile,
     env: &'w Env<'w>,
     block_bytes: usize,
     run: Run,
@@ -32,7 +32,10 @@ pub(super) struct RunWriter<'w> {
 
 impl<'w> RunWriter<'w> {
     pub fn new(file: &'w SpillFile, env: &'w Env) -> Self {
-        let block_bytes = block_bytes(env);
+        Self::in_blocks_of(block_bytes(env), file, env)
+    }
+
+    pub fn in_blocks_of(block_bytes: usize, file: &'w SpillFile, env: &'w Env) -> Self {
         let buffer = Vec::with_capacity(block_bytes + block_bytes / 8);
         Self { file, env, block_bytes, run: Run::default(), buffer, first: Head::default() }
     }
@@ -59,6 +62,10 @@ impl<'w> RunWriter<'w> {
         if self.buffer.len() >= self.block_bytes { self.end_block() } else { Ok(()) }
     }
 
+    pub fn full_blocks(&self) -> usize {
+        self.run.blocks.len()
+    }
+
     fn end_block(&mut self) -> Result<()> {
         // Not memory: writing is what frees it.
         self.env.check_time(1)?;
@@ -79,7 +86,7 @@ impl<'w> RunWriter<'w> {
 
 /// A place in a run.
 pub(super) struct RunReader<'r> {
-    file: &'r SpillFile<'r>,
+    file: &'r SpillFile,
     blocks: std::slice::Iter<'r, (Head, Block)>,
     buffer: Vec<u8>,
     /// Of the record that it is at.
@@ -112,6 +119,11 @@ impl<'r> RunReader<'r> {
         self.key = start..start + key as usize;
         self.end = self.key.end + values as usize;
         Ok(true)
+    }
+
+    #[inline]
+    pub fn is_at_end_of_block(&self) -> bool {
+        self.end == self.buffer.len()
     }
 
     #[inline]

@@ -1,0 +1,134 @@
+//! The first few rows of a join or a grouping, without making all the others.
+//!
+//! If the rows go by a column that can be walked, those up to any value of it are the first ones.
+//! So the query is tried with such a limit, and is run whole only if that gives too few.
+
+use daybook_value::{Result, Value};
+
+use super::top::Top;
+use super::{MOST_TOP_ROWS, Op, Planner, Step, Wanted};
+use crate::exec::{self, Halt, Row};
+use crate::tree::{JoinKind, Node, Scan, SortKey, Versions};
+use crate::{Comparison, Env, Expr, Slot, Slots};
+
+/// A try must seem this many times cheaper than the whole.
+const LEAST_GAIN: f64 = 8.0;
+const LEAST_WHOLE_COST: f64 = 10e6;
+
+/// How many of the table's rows are let through for each row wanted.
+const ROWS_PER_WANTED: usize = 30;
+
+impl Planner<'_> {
+    /// Steps that give some of the first rows of `input`, and likely as many as `wanted.first`.
+    pub(super) fn first_page(
+        self,
+        input: Node,
+        mut wanted: Wanted,
+        whole: &Step,
+    ) -> Result<Option<Step>> {
+        let (Some(env), Some(rows @ 1..), Some(key)) =
+            (self.env, wanted.first, leading_key(&input))
+        else {
+            return Ok(None);
+        };
+        let slot = key.expr.as_slot().expect("a leading key is a slot");
+        let scan = input.nodes().find_map(|node| match node {
+            Node::Scan(scan) => Some((scan, scan.slots.place(slot)?)),
+            _ => None,
+        });
+        let Some((scan, place)) = scan.filter(|_| whole.cost >= LEAST_WHOLE_COST) else {
+            return Ok(None);
+        };
+        let (rank, most_cost) = (rows * ROWS_PER_WANTED, whole.cost / LEAST_GAIN);
+        let walk = self.walk(&input, scan, &key, rank.min(MOST_TOP_ROWS as usize))?;
+        if walk.cost > most_cost {
+            return Ok(None);
+        }
+        let Some(last) = last_value(&walk, scan, &key, env)? else { return Ok(None) };
+        let op = if key.descending { Comparison::GtEq } else { Comparison::LtEq };
+        let mut limit = Expr::compare(op, key.expr.clone(), Expr::constant(last));
+        let is_required = scan.table.columns[place].not_null || scan.table.key.contains(&place);
+        if key.nulls_first && (!is_required || is_optional(&input, slot)) {
+            limit = Expr::Or(vec![limit, Expr::IsNull(Box::new(key.expr))]);
+        }
+        wanted.filter.push(limit);
+        Ok(Some(self.plan(input, wanted)?).filter(|step| step.cost <= most_cost))
+    }
+
+    /// The first `rows` of the table by the key, among those that pass its own conditions.
+    fn walk(self, input: &Node, scan: &Scan, key: &SortKey, rows: usize) -> Result<Step> {
+        let own: Slots = scan.slots.all().collect();
+        let joins = input.nodes().filter(|node| matches!(node, Node::Join(_)));
+        let is_own =
+            |it: &&Expr| it.reads_any(&own) && it.slots().is_subset(&own) && !it.has_subquery();
+        let mut filter: Vec<_> = joins.flat_map(Node::exprs).filter(is_own).cloned().collect();
+        self.fold(&mut filter);
+        let (offset, count) = (Expr::NULL, Expr::constant(rows as i64));
+        let (first, top) = (Some(rows), Top::of_limit(&offset, &count));
+        let wanted = Wanted { filter, first, top, ..Wanted::in_order(key.expr.slots()) };
+        let sorted = self.sort(Node::Scan(scan.clone()), vec![key.clone()], None, wanted)?;
+        let (ties, carried) = (Vec::new(), Vec::from_iter(key.expr.slots()));
+        // A scan in the table's own order stops as soon as it has enough.
+        let stops =
+            sorted.as_scan().is_some_and(|it| !it.path.is_indirect() && it.shortcut.is_none());
+        let cost = sorted.cost * if stops { (rows as f64 / sorted.rows).min(1.0) } else { 1.0 };
+        Ok(Step {
+            cost,
+            ..sorted.then(0.0, |input| Op::Limit { input, offset, count, ties, carried })
+        })
+    }
+}
+
+/// Whether it is more than a scan, and no row that is left out could have given an error.
+pub(super) fn suits(input: &Node, rows: usize, env: &Env) -> bool {
+    let is_plain = |node: &Node| match node {
+        Node::Scan(scan) => scan.versions == Versions::Live,
+        Node::Group { grouping, .. } => grouping.calls.iter().all(|(_, call)| call.never_fails()),
+        Node::Join(_) | Node::Compute { .. } | Node::Sort { .. } | Node::Fence(_) => true,
+        _ => false,
+    };
+    let combines = |node: &Node| node.inputs().len() > 1 || matches!(node, Node::Group { .. });
+    if rows > MOST_TOP_ROWS as usize || !input.nodes().all(is_plain) || !input.nodes().any(combines)
+    {
+        return false;
+    }
+    let varying = input.filled();
+    let is_safe = |expr: &Expr| {
+        let mut folded = expr.clone();
+        folded.fold(env);
+        !(folded.can_fail(&varying) || folded.is_volatile())
+    };
+    input.nodes().flat_map(Node::exprs).all(is_safe) && input.free(&[]).is_empty()
+}
+
+/// The slot that a node's rows go by first.
+fn leading_key(node: &Node) -> Option<SortKey> {
+    let rising = |slot: Slot| SortKey::ascending(Expr::Slot(slot));
+    match node {
+        Node::Scan(scan) => Some(rising(scan.slots.column(*scan.table.key.first()?))),
+        Node::Group { grouping, .. } => grouping.keys.first().copied().map(rising),
+        Node::Sort { keys, .. } => keys.first().filter(|it| it.expr.as_slot().is_some()).cloned(),
+        Node::Compute { input, .. } | Node::Fence(input) => leading_key(input),
+        Node::Join(join) => {
+            leading_key(&join.members.first().filter(|it| it.kind == JoinKind::Inner)?.node)
+        }
+        _ => None,
+    }
+}
+
+/// Whether an outer join may leave the slot NULL.
+fn is_optional(input: &Node, slot: Slot) -> bool {
+    input.nodes().any(|node| {
+        matches!(node, Node::Join(join)
+            if join.members.iter().any(|it| it.kind != JoinKind::Inner && it.node.filled().contains(&slot)))
+    })
+}
+
+fn last_value(walk: &Step, scan: &Scan, key: &SortKey, env: &Env) -> Result<Option<Value>> {
+    let (row, mut last) = (&mut Row::new(scan.slots.first + scan.slots.width()), None);
+    Halt::finish(exec::project(walk, std::slice::from_ref(&key.expr), row, env, &mut |values| {
+        last = Some(std::mem::take(&mut values[0])).filter(|it| !it.is_null()).or(last.take());
+        Ok(())
+    }))?;
+    Ok(last)
+}
