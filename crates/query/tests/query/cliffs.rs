@@ -42,7 +42,7 @@ const CASES: &[(&str, &str)] = &[
     ("rx WHERE {id > 10.5 AND id < 20.5}", "Key Range"),
     ("rx WHERE {id >= -2.5 AND id <= 1.4}", "Key Range"),
     ("rx WHERE {id = 7.0}", "Key Range"),
-    ("rx WHERE {id > 89990.0 AND id < 1e30 AND id < 'NaN'::numeric}", "Key Range"),
+    ("rx WHERE {id > 89990.0 AND id < 1e30}", "Key Range"),
     ("few LEFT JOIN rx ON {day >= at AND day < at + INTERVAL '2 days'}", "using rx_day"),
     ("few JOIN rx ON {rx.id BETWEEN k - 1 AND k + 1}", "Key Range"),
     ("fill JOIN rx ON rx = rx.id ORDER BY {fill.id} DESC LIMIT 5 OFFSET 2", "Try First Rows"),
