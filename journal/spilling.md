@@ -91,5 +91,4 @@ Two joins were refused for want of disk that they did not need.
 - Any table over 64 KiB could spill while other statements held two thirds of the memory, and took every outer row with it. A step that spills holds 1/64 of its
   statement's memory anyway, so a smaller table now stays (`small_join_spills_beside_reports`).
 
-A `LIMIT` above a join on disk stays open (`limit_waits_for_spilled_join`). Taking outer rows in batches as large as the inner side would mend it, and bound the disk too,
-but a stream must know its parts when it opens.
+A `LIMIT` above a join on disk, and a correlated subquery, are in [cliffs.md](cliffs.md).

@@ -1,7 +1,7 @@
 """A correlated subquery on a column with no index is answered, also if its table is too large to keep in memory.
 
 Steps: with 32 MiB of memory, find for each of 200,000 fills the last one of its patient.
-Expected: the answer. Past a quarter of the statement's memory, the table is scanned again for each row.
+Expected: the answer, without a scan of the table for each row.
 
 CONTROL=1 leaves the memory as it is.
 """

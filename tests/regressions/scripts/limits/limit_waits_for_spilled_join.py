@@ -1,7 +1,7 @@
 """A `LIMIT` ends a join's outer side early, also if the join is on disk.
 
 Steps: with 32 MiB of memory and 200 of disk, find the first serial number that none of 200,000 packs has.
-Expected: 7. A join on disk makes all of its outer rows first, and so is refused for want of disk.
+Expected: 7. A join that made all of its outer rows first would be refused for want of disk.
 
 CONTROL=1 leaves the memory as it is.
 """
