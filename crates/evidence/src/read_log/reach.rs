@@ -10,7 +10,7 @@ use daybook_catalog::{Column, Relation, SYSTEM_SCHEMAS};
 use daybook_format::Space;
 use daybook_query::ast::{self, BinaryOperator, Expr, Visit, Visitor};
 use daybook_query::sqlparser::tokenizer::Token;
-use daybook_query::{Parsed, identifier, parse, type_from};
+use daybook_query::{Parsed, identifier, is_value_word, parse, type_from};
 use daybook_value::{Context, Type, Value, text};
 
 use super::meaning::Names;
@@ -306,7 +306,7 @@ fn conjuncts(condition: &Expr) -> Vec<&Expr> {
 /// The values that `test` allows the column, if it is a test of that column for equality.
 fn operands(test: &Expr, alias: &str, column: &Column) -> Option<Vec<Operand>> {
     let is_column = |expr: &Expr| match expr {
-        Expr::Identifier(name) => identifier(name) == column.name,
+        Expr::Identifier(name) => !is_value_word(name) && identifier(name) == column.name,
         Expr::CompoundIdentifier(parts) => matches!(&parts[..], [.., table, name]
             if identifier(table) == alias && identifier(name) == column.name),
         _ => false,
