@@ -3,6 +3,7 @@
 //! Every merge drops them. An old run may never merge again, so the tables that hold them are also
 //! written again by themselves. They lie together in key order, so those are few.
 
+use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,12 +14,19 @@ use crate::layout::Layout;
 use crate::run::{Run, Span};
 use crate::run_cursor::RunCursor;
 use crate::source::{Keyed, Source, Window};
-use crate::{FileId, Reader, Result, StoreError, View};
+use crate::{FileId, Reader, Result, Snapshot, StoreError, View};
 
 impl View {
     /// Histories leave out the batches up to here, and a lookup or a scan may lack them.
     pub fn reads_floor(&self) -> Position {
         self.head.reads_floor
+    }
+
+    /// A state whose blocks list every batch up to that floor. It is past the tip only if the view
+    /// has been [renewed](Snapshot::renewed).
+    pub fn with_blocks(&self) -> Snapshot {
+        let head = max_by_key(self.parts.layout.head, self.head, |head| head.tip.position);
+        Snapshot::new(Self { head, parts: self.parts.clone() }, head.tip.position)
     }
 
     /// The entry that last moved that floor.

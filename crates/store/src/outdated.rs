@@ -37,10 +37,11 @@ impl View {
 
 impl Snapshot {
     /// The same state with the same tip, read from the files and the tail of `newest`, under its
-    /// horizon and its floor of reads. `None` if that view does not have it.
+    /// horizon and those files' floor of reads. `None` if that view does not have it.
     pub fn renewed(&self, newest: &View) -> Option<Self> {
         let (own, horizon) = (self.view().head, self.horizon().max(newest.horizon()));
-        let head = Head { horizon, reads_floor: own.reads_floor.max(newest.reads_floor()), ..own };
+        let reads_floor = own.reads_floor.max(newest.parts.layout.head.reads_floor);
+        let head = Head { horizon, reads_floor, ..own };
         let view = View { parts: Arc::clone(&newest.parts), head };
         let has_it = horizon <= self.position() && own.tip.position <= newest.tip().position;
         has_it.then(|| Self::new(view, self.position()))

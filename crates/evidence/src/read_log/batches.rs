@@ -15,7 +15,7 @@ use super::readers::Sieve;
 use super::{ReadLogRows, Stored};
 
 /// How many entries are asked of the log at once.
-const FETCHED_TOGETHER: usize = 16;
+const FETCHED_TOGETHER: usize = 32;
 
 pub struct Batch {
     pub key: Vec<u8>,
@@ -57,7 +57,8 @@ impl<'a> Batches<'a> {
         has_sieve: bool,
     ) -> Result<Self> {
         let (view, keys) = (rows.snapshot.view(), keys_during(&times));
-        let (latest, half) = (view.latest(), if has_sieve { Half::Filter } else { Half::List });
+        let (latest, half) =
+            (view.with_blocks(), if has_sieve { Half::Filter } else { Half::List });
         let blocks = latest.scan(&half.during(&starts_during(&times)))?;
         let unlisted = rows.snapshot.scan_after(&keys, Ledger::of(view)?.listed)?;
         let [blocks, unlisted] = [blocks, unlisted].map(|it| Some((it, Timestamp(i64::MIN))));

@@ -125,10 +125,21 @@ fn records_that_cannot_be_had_are_refused_and_never_left_out() {
     assert_eq!(code(newest.latest(), None), "54000");
     let lacking = history.edited(|deeds| deeds[20].writes.clear());
     assert_eq!(code(newest.latest(), Some(&lacking)), "XX001");
+}
 
-    // Its blocks are later than its tip.
-    let early = settled(&history.edited(|deeds| deeds.truncate(50))).view().latest();
-    assert_eq!(code(early.renewed(&newest).unwrap(), Some(&history)), "40001");
+#[test]
+fn a_snapshot_keeps_its_records_on_files_that_lack_them() {
+    let history = with_blocks(400);
+    let newest = settled(&history).view();
+    for tip in [50, 95, 200, history.0.len() - 20] {
+        let early = settled(&history.edited(|deeds| deeds.truncate(tip))).view().latest();
+        let renewed = early.renewed(&newest).unwrap();
+        let (_, first, _) = batch(1, 1);
+        assert_eq!(renewed.get(&first).unwrap(), None);
+        assert!(records_bytes_of_left(renewed.view(), &first).unwrap().is_some());
+        let [found, expected] = [renewed, early].map(|it| all_reads(&it, Some(&history)).unwrap());
+        assert_eq!(found, expected);
+    }
 }
 
 #[test]

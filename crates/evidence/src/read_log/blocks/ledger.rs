@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use daybook_format::{Position, Timestamp};
-use daybook_store::{Reader, StoreError, View};
+use daybook_store::{Reader, View};
 use serde::{Deserialize, Serialize};
 
-use super::Result;
+use super::{INVALID, Result};
 
 /// The floor moves by about this share of the window. Each move rewrites a table in every store.
 pub const STEPS_IN_WINDOW: u64 = 8;
@@ -40,10 +40,10 @@ impl Ledger {
         Ok(found.transpose()?.unwrap_or_default())
     }
 
-    /// One that accounts for all that the view lacks. A renewed view may have none.
+    /// The one that accounts for all that the view lacks.
     pub fn of(view: &View) -> Result<Self> {
-        let (ledger, floor) = (Self::read(&view.latest())?, view.reads_floor());
-        if ledger.listed < floor { Err(StoreError::ReadsLeft { floor }.into()) } else { Ok(ledger) }
+        let ledger = Self::read(&view.with_blocks())?;
+        if ledger.listed < view.reads_floor() { Err(INVALID.into()) } else { Ok(ledger) }
     }
 
     /// Takes newly listed batches. Returns the floor that keeps the rest within the window, if it

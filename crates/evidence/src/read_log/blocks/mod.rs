@@ -98,7 +98,7 @@ pub fn records_bytes_of_left(view: &View, key: &[u8]) -> Result<Option<usize>> {
     if Some(time) > Ledger::of(view)?.latest_left {
         return Ok(None);
     }
-    let mut lists = view.latest().scan(&Half::List.during(&(time.0..=time.0)))?;
+    let mut lists = view.with_blocks().scan(&Half::List.during(&(time.0..=time.0)))?;
     while let Some(list) = lists.next()? {
         let batches = List::decode(list.key, list.value)?.batches;
         if let Some(found) = batches.iter().find(|batch| batch.key == key) {
