@@ -95,18 +95,22 @@ impl Part {
     /// The first entries of `after + 1..=last`. The part must cover or end at `after`.
     pub fn read(&self, after: Position, last: Position) -> Stretch {
         let started = self.stretches.partition_point(|it| it.before.position <= after);
-        let whole = &self.stretches[started - 1];
-        if whole.before.position == after && whole.after.position <= last {
-            return whole.clone();
-        }
-        let (mut input, mut tip) = (Decoder(whole.entries.bytes()), whole.before);
-        let mut skip_to = |position: Position| {
-            while tip.position < position.min(whole.after.position) {
-                tip = tip.extend(input.bytes().expect("it was decoded before"));
-            }
-            (tip, whole.entries.len_bytes() - input.0.len())
-        };
-        let ((before, start), (after, end)) = (skip_to(after), skip_to(last));
-        Stretch { before, entries: whole.entries.slice(start..end), after }
+        within(&self.stretches[started - 1], after, last)
     }
+}
+
+/// What a chained stretch has of `after + 1..=last`.
+pub(crate) fn within(whole: &Stretch, after: Position, last: Position) -> Stretch {
+    if whole.before.position == after && whole.after.position <= last {
+        return whole.clone();
+    }
+    let (mut input, mut tip) = (Decoder(whole.entries.bytes()), whole.before);
+    let mut skip_to = |position: Position| {
+        while tip.position < position.min(whole.after.position) {
+            tip = tip.extend(input.bytes().expect("it was decoded before"));
+        }
+        (tip, whole.entries.len_bytes() - input.0.len())
+    };
+    let ((before, start), (after, end)) = (skip_to(after), skip_to(last));
+    Stretch { before, entries: whole.entries.slice(start..end), after }
 }

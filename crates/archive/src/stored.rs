@@ -5,6 +5,7 @@ use daybook_format::protocol::Stretch;
 use daybook_format::{Batch, ClusterId, Hash, MAX_BODY_BYTES, Position, Tip};
 use daybook_proof::{Checkpoint, Frontier, Name, PublicKeys};
 use serde::{Deserialize, Serialize};
+use zstd::bulk::Decompressor;
 
 use crate::file::{self, File, Kind, part_name};
 use crate::keys::{Lock, TAG_BYTES};
@@ -46,17 +47,28 @@ struct PlainHeader {
 
 /// One of the pieces that follow the header, each compressed and encrypted by itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Section {
+pub(crate) struct Section {
     /// A reader passes over the kinds that it does not know, so a later release can add what it
     /// derives from the entries, such as filters.
-    kind: u8,
+    pub kind: u8,
     /// The last entry that it holds or describes.
-    after: Tip,
-    bytes: u32,
+    pub after: Tip,
+    pub bytes: u32,
 }
 
 /// The kind of a section that holds the entries since the last of its kind.
-const BLOCK: u8 = 0;
+pub(crate) const BLOCK: u8 = 0;
+
+/// A block's entries, whose length it takes off `room`.
+pub(crate) fn unpack(
+    with: &mut Decompressor<'_>,
+    packed: &[u8],
+    room: &mut usize,
+) -> Option<Batch> {
+    let size = zstd::zstd_safe::get_frame_content_size(packed).ok()??.try_into().ok()?;
+    *room = room.checked_sub(size)?;
+    with.decompress(packed, size).ok().map(|entries| Batch::new(entries.into()))
+}
 
 impl Header {
     /// The file that holds `blocks`, which go from `before` to `after`. It needs a key.
@@ -87,7 +99,7 @@ impl Header {
     }
 
     /// Every section is bound to it, so nothing in the header can be altered without the key.
-    fn digest(&self, sections: &[Section]) -> Hash {
+    pub(crate) fn digest(&self, sections: &[Section]) -> Hash {
         Hash::leaf(&postcard::to_stdvec(&(self, sections)).expect("a vector takes any value"))
     }
 
@@ -186,12 +198,8 @@ impl Stored {
     /// Each block's entries, unchecked, and where it is said to end.
     pub fn blocks(&self, keys: &Keyring) -> Result<Vec<(Batch, Tip)>, ArchiveError> {
         let (name, mut room) = (&self.file.name, MAX_ENTRIES_BYTES);
-        let mut decompressor = zstd::bulk::Decompressor::default();
-        let mut unpack = |packed: &[u8]| {
-            let size = zstd::zstd_safe::get_frame_content_size(packed).ok()??.try_into().ok()?;
-            room = room.checked_sub(size)?;
-            decompressor.decompress(packed, size).ok().map(|entries| Batch::new(entries.into()))
-        };
+        let mut decompressor = Decompressor::default();
+        let mut unpack = |packed: &[u8]| unpack(&mut decompressor, packed, &mut room);
         let unreadable = || Damage::Unreadable.of(name);
         let Some((sections, lock)) = &self.index else {
             return Ok(vec![(unpack(&self.body).ok_or_else(unreadable)?, self.header.after)]);

@@ -4,10 +4,12 @@
 //! - `trimmer` reads the oldest segments back from every archive, and then orders them unlinked.
 //! - `shelves` gives the replica's clients what it has unlinked, from any archive that answers.
 //! - `shelf` finds and checks the parts of one archive.
+//! - `excerpt` reads one block of a part.
 //! - `succession` lets an archive be left only for two others.
 //!
 //! Nothing here writes to an archive, or draws a conclusion about what one lacks.
 
+mod excerpt;
 mod shelf;
 mod shelves;
 mod succession;

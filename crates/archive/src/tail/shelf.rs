@@ -4,6 +4,7 @@ use daybook_format::probe::planted;
 use daybook_format::{ClusterId, Position, Tip};
 use daybook_proof::PublicKeys;
 
+use super::excerpt::{Excerpt, read_block};
 use crate::file::{File, Kind, part_name};
 use crate::head::Head;
 use crate::objects::{self, list_parts};
@@ -65,6 +66,19 @@ impl<O: Objects> Shelf<O> {
             }
             reach = reach.saturating_mul(REACH_FACTOR);
         }
+    }
+
+    /// The block that has the entry at `position`, if it can be read by itself. A part that reaches
+    /// `floor` cannot, since it must be [joined](join) there.
+    pub fn block(&self, floor: Tip, position: Position) -> Result<Option<Excerpt>, ArchiveError> {
+        let name = part_name(self.starts(position)?[0]);
+        let found = blocking(read_block((&self.objects, &self.keys), &name, position))?;
+        Ok(found.filter(|Excerpt { header, .. }| {
+            header.cluster == self.cluster
+                && header.after.position < floor.position
+                && header.is_vouched_for()
+                && self.signers.iter().all(|keys| header.check_signature(keys).is_ok())
+        }))
     }
 
     /// The part that has the entry at `position`. `is_first` hints that one begins with it.

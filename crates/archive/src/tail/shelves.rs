@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -12,12 +13,16 @@ use daybook_log::ArchivedLog;
 use daybook_proof::{Frontier, Name, PublicKeys};
 use parking_lot::Mutex;
 
+use super::excerpt::Excerpt;
 use super::shelf::{Shelf, join};
 use super::{Access, TrimError, Watch};
+use crate::part::within;
 use crate::{ArchiveError, End, Keyring, Part};
 
 /// Each takes about 50 MiB.
 const KEPT_PARTS: usize = 4;
+/// Once this many of the last twice as many single entries were in one part, it is loaded whole.
+const PICKS_BEFORE_WHOLE: usize = 64;
 
 pub struct Shelves<A: Access> {
     access: A,
@@ -28,7 +33,11 @@ pub struct Shelves<A: Access> {
     sources: Mutex<Vec<Arc<Source<A::Objects>>>>,
     /// The one used last comes first. Each has the floor under which it was loaded.
     parts: Mutex<VecDeque<(Arc<Part>, Position)>>,
+    /// The part of each entry that was lately read by itself, the latest first.
+    picked: Mutex<VecDeque<RangeInclusive<Position>>>,
 }
+
+type Joined<O> = Option<(Arc<Shelf<O>>, Tip)>;
 
 struct Source<O> {
     url: String,
@@ -37,7 +46,7 @@ struct Source<O> {
     keys: Option<Keyring>,
     /// `Some` once its part at that floor has joined this replica's chain, and until it next fails.
     /// It is locked while a part is loaded, so that many readers of one part load it once.
-    shelf: Mutex<Option<(Shelf<O>, Tip)>>,
+    shelf: Mutex<Joined<O>>,
     has_failed: AtomicBool,
 }
 
@@ -56,6 +65,7 @@ impl<A: Access> Shelves<A> {
             turn,
             sources: Mutex::default(),
             parts: Mutex::default(),
+            picked: Mutex::default(),
         }
     }
 
@@ -148,27 +158,56 @@ impl<A: Access> Shelves<A> {
         Err(if causes.is_empty() { "it knows of none yet".into() } else { causes.join("; ") })
     }
 
-    fn load(
+    /// One entry, without the rest of its part. `None` leaves it to [`Self::holding`].
+    fn pick(&self, floor: Tip, position: Position) -> Option<Stretch> {
+        let picks = self.picked.lock().iter().filter(|part| part.contains(&position)).count();
+        (picks < PICKS_BEFORE_WHOLE && self.kept(floor, position).is_none()).then_some(())?;
+        let source = self.sources.lock().iter().find(|it| !it.has_failed.load(Relaxed))?.clone();
+        let fail = |_: &TrimError| source.has_failed.store(true, Relaxed);
+        let shelf = {
+            let mut joined =
+                Some(source.shelf.lock()).filter(|_| !source.has_failed.load(Relaxed))?;
+            self.joined(&source, &mut joined, floor).inspect_err(fail).ok()?
+        };
+        let found = shelf.block(floor, position).map_err(TrimError::at(&source.url));
+        let Excerpt { header, block } = found.inspect_err(fail).ok()??;
+        reached("trim-block-read-alone");
+        let mut picked = self.picked.lock();
+        picked.push_front(header.before.position.next()..=header.after.position);
+        picked.truncate(2 * PICKS_BEFORE_WHOLE);
+        Some(within(&block, position.previous(), position))
+    }
+
+    fn joined(
         &self,
         source: &Source<A::Objects>,
-        joined: &mut Option<(Shelf<A::Objects>, Tip)>,
+        joined: &mut Joined<A::Objects>,
         floor: Tip,
-        position: Position,
-    ) -> Result<Arc<Part>, TrimError> {
+    ) -> Result<Arc<Shelf<A::Objects>>, TrimError> {
         let shelf = match joined.take() {
             Some((shelf, at)) if at == floor => shelf,
             _ => {
                 let shelf = self.open(source)?;
                 let last = shelf.holding(floor.position, false);
                 last.and_then(|part| join(&part, floor)).map_err(TrimError::at(&source.url))?;
-                shelf
+                Arc::new(shelf)
             }
         };
+        Ok(joined.insert((shelf, floor)).0.clone())
+    }
+
+    fn load(
+        &self,
+        source: &Source<A::Objects>,
+        joined: &mut Joined<A::Objects>,
+        floor: Tip,
+        position: Position,
+    ) -> Result<Arc<Part>, TrimError> {
+        let shelf = self.joined(source, joined, floor)?;
         let is_first =
             self.parts.lock().iter().any(|it| it.0.header.after.position.next() == position);
         let part = Arc::new(shelf.holding(position, is_first).map_err(TrimError::at(&source.url))?);
         join(&part, floor).map_err(TrimError::at(&source.url))?;
-        *joined = Some((shelf, floor));
         let mut parts = self.parts.lock();
         parts.push_front((part.clone(), floor.position));
         parts.truncate(KEPT_PARTS);
@@ -208,6 +247,11 @@ impl<A: Access> Shelves<A> {
 
 impl<A: Access> ArchivedLog for Shelves<A> {
     fn read(&self, floor: Tip, after: Position, last: Position) -> Result<Stretch, String> {
+        if last == after.next()
+            && let Some(entry) = self.pick(floor, last)
+        {
+            return Ok(entry);
+        }
         Ok(self
             .holding(floor, after.next().min(last).max(Position::ORIGIN.next()))?
             .read(after, last))

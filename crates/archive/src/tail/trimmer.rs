@@ -23,7 +23,7 @@ const SEARCH_BYTES: usize = 256 << 20;
 /// How a node reaches archives.
 pub trait Access: Send + Sync {
     /// They must block.
-    type Objects: Objects + Send;
+    type Objects: Objects + Send + Sync;
 
     fn open(&self, url: &str) -> Result<Self::Objects, ArchiveError>;
 

@@ -23,6 +23,8 @@ use crate::trimming::Trimming;
 /// Projections are clients under their own numbers, which are all below this.
 const OPERATOR: ClientId = ClientId(1 << 32);
 const READ_THREADS: usize = 4;
+/// They mostly wait for an archive's answer.
+const RECALL_THREADS: usize = 32;
 /// Once its steps take this much of a tick, they are left to the core's own thread.
 const BUSY: Duration = Duration::from_millis(2);
 /// So is a step whose inputs are this long together.
@@ -74,7 +76,7 @@ impl Orderer {
             writes: workers("write", 1, Priority::Normal, inbox, Inbox::deliver),
             reads: workers("read", READ_THREADS, Priority::Normal, inbox, Inbox::leave),
             chores: workers("seal", 1, Priority::Background, inbox, Inbox::leave),
-            recalls: workers("recall", READ_THREADS, Priority::Normal, inbox, Inbox::leave),
+            recalls: workers("recall", RECALL_THREADS, Priority::Normal, inbox, Inbox::leave),
             queries: BTreeMap::new(),
             commit_asks: BTreeMap::new(),
             last_ask: 0,
