@@ -16,6 +16,8 @@ const UNDER_TEST: &[&str] = &[
     "../query/src",
     "../write/src",
     "../system/src",
+    "../evidence/src/read_log",
+    "../read-log/src",
 ];
 
 fn main() -> io::Result<()> {

@@ -211,9 +211,10 @@ fn store(page: &mut Page, handle: &ProjectionHandle) {
     page.add("store_versions", stats.disk_versions, "Versions in its files.");
     page.add("store_runs", stats.runs, "Sorted runs. It rises when merging falls behind.");
     page.add("store_cleaned_position", stats.cleaned, "The horizon that cleanup has caught up with.");
+    page.add("store_reads_floor_position", handle.projection.view().reads_floor(), "The last entry whose records of reads it leaves to the log.");
     page.add("store_flushed_bytes_total", stats.flushed_bytes, "Bytes written from memory.");
     page.add("store_merged_bytes_total", stats.merged_bytes, "Bytes written by merges.");
-    page.add("store_dropped_versions_total", stats.dropped_versions, "Versions removed below the horizon.");
+    page.add("store_dropped_versions_total", stats.dropped_versions, "Versions removed below the horizon or that floor.");
     page.add("store_damage_total", handle.health.damages.load(Relaxed), "Times that a damaged file was found.");
     page.flag("store_troubled", handle.health.problem().is_some(), "Whether writing or checking its files is failing.");
 }

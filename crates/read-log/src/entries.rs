@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use daybook_evidence::read_log::{KEY_BYTES, Stored, records_bytes_of_left};
+use daybook_format::probe::planted;
 use daybook_format::{Label, Position};
 use daybook_projection::{Ack, Finish, Projection, Transaction};
 use daybook_runtime::sleep;
@@ -21,10 +22,11 @@ pub fn insert(txn: &mut Transaction, batch: &[u8]) -> Result<bool> {
     let (key, value) = batch.split_at(KEY_BYTES);
     let own = Stored::new(key, value)?;
     let reach = |key: &[u8]| -> Result<_> {
-        let Some(found) = txn.get(key)? else {
-            return Ok(records_bytes_of_left(txn.snapshot().view(), key)?);
-        };
-        Ok(Some(Stored::new(key, &found.value)?.records_bytes()?))
+        Ok(match txn.get(key)? {
+            Some(found) => Some(Stored::new(key, &found.value)?.records_bytes()?),
+            None if planted("reads-that-left-commit-again") => None,
+            None => records_bytes_of_left(txn.snapshot().view(), key)?,
+        })
     };
     let Some(Piece { key, from }) = Piece::missing(key, own.records_bytes()?, reach)? else {
         return Ok(false);

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use daybook_format::probe;
 
-use crate::{FIRST_ARCHIVED_SEED, FIRST_SQL_SEED, FIRST_WITNESSED_SEED, campaign, run};
+use crate::{
+    FIRST_ARCHIVED_SEED, FIRST_SQL_SEED, FIRST_WITNESSED_SEED, OLD_READS_SEEDS, campaign, run,
+};
 
 /// Every name that the log, the store and the projection pass to [`probe::planted`].
 pub const PLANTED_BUGS: &[&str] = &include!(concat!(env!("OUT_DIR"), "/planted_bugs.rs"));
@@ -21,6 +23,7 @@ pub fn first_seed_for(bug: &str) -> u64 {
         Some(("witness", _)) => FIRST_WITNESSED_SEED,
         Some(("trim", _)) => FIRST_ARCHIVED_SEED,
         Some(("sql", _)) => FIRST_SQL_SEED,
+        Some(("reads", _)) => OLD_READS_SEEDS.start,
         _ => 0,
     }
 }

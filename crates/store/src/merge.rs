@@ -400,7 +400,10 @@ impl Writing {
             hash: KeyHash([0; 8]),
             held: Held::default(),
             held_tally: None,
-            reads_floor: layout.head.reads_floor,
+            reads_floor: match probe::planted("reads-leave-above-floor") {
+                true => layout.head.reads_floor.next(),
+                false => layout.head.reads_floor,
+            },
         })
     }
 

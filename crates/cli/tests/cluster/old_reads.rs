@@ -89,7 +89,8 @@ async fn records_are_the_same_from_the_stores_the_log_the_archives_and_a_restore
     let is_lean = async |cluster: &Cluster, name| {
         let has_dropped = cluster.counter(name, "daybook_store_dropped_versions_total").await > 0;
         let bytes = cluster.counter(name, "daybook_store_disk_bytes").await;
-        (has_dropped && bytes < 4 << 20).then_some(())
+        let floor = cluster.counter(name, "daybook_store_reads_floor_position").await;
+        (has_dropped && floor >= early && bytes < 4 << 20).then_some(())
     };
     let writes = ledger.stop().await;
     until("the records to leave", async || is_lean(&cluster, "proj2").await).await;

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use daybook_format::{Time, reads};
 use daybook_projection::ReadAt;
 use daybook_read_log::make_blocks;
 use daybook_session::Session;
-use daybook_store::Reader;
+use daybook_store::{Progress, Reader};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -41,6 +42,17 @@ impl Cluster {
             let fresh = projection.read(ReadAt::Fresh, Duration::from_secs(60)).await.unwrap();
             make_blocks(projection, window_bytes).await.unwrap();
             assert!(window_bytes > 0 || projection.view().reads_floor() >= fresh.position());
+        }
+        for projection in [0, 1].map(|index| self.running.projection(index)) {
+            projection.read(ReadAt::Fresh, Duration::from_secs(60)).await.unwrap();
+            let store = projection.store();
+            store.flush().unwrap();
+            while store.merge_step(Time::default()).unwrap() == Progress::Worked {}
+            let view = store.view();
+            let mut kept = view.latest().scan(&reads::batches()).unwrap();
+            while let Some(batch) = kept.next().unwrap() {
+                assert!(!reads::has_left(batch.key, batch.position, view.reads_floor()));
+            }
         }
     }
 }

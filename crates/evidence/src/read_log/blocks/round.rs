@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use daybook_format::probe::planted;
 use daybook_format::{DecodeError, Position, key, reads};
 use daybook_store::{Reader, Snapshot};
 
@@ -44,6 +45,7 @@ impl Round {
         let bytes = batches.iter().map(|(it, value)| (it.key.len() + value.len()) as u64).sum();
         let latest = *times.last().expect("a round has a batch");
         let floor = ledger.add(Step { through, bytes, latest }, window_bytes);
+        let floor = planted("reads-floor-passes-blocks").then(|| snapshot.position()).or(floor);
         writes.extend(floor.map(|it| (reads::FLOOR.to_vec(), key::horizon_value(it).to_vec())));
         writes.insert(Ledger::KEY.to_vec(), super::encode(&ledger));
         Ok(Some(Self { before, writes }))
