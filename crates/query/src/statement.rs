@@ -1,14 +1,18 @@
 //! A bound query, ready to run any number of times.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
+use daybook_catalog::Table;
+use daybook_memory::{Account, with_account};
+use daybook_queue::Resource;
 use daybook_runtime::Instant;
-use daybook_value::{Result, Text, Type, Value};
+use daybook_value::{Result, Text, Type, Value, interrupt};
 
 use crate::env::Mode;
 use crate::exec::{self, Halt, Row};
 use crate::plan::{self, Planner, Step};
-use crate::tree::{Branch, Generator, Node, Source};
+use crate::tree::{Branch, Generator, JoinKind, Node, Source, Versions};
 use crate::{Env, Expr};
 
 /// Takes a query's rows, in order, on the thread that runs it. It may block, or fail.
@@ -23,7 +27,7 @@ pub struct OutputColumn {
     pub ty: Type,
 }
 
-/// It depends on one catalog, and on no role, setting or position.
+/// It depends on one catalog and one set of policies, and on no role, setting or position.
 #[derive(Debug)]
 pub struct Plan {
     columns: Vec<OutputColumn>,
@@ -31,6 +35,8 @@ pub struct Plan {
     /// Every slot's name, for EXPLAIN. Its length is the row's width.
     names: Vec<Text>,
     is_volatile: bool,
+    /// Whether it is under any policy.
+    is_guarded: bool,
     /// Steps chosen without estimates, for a query that is likely to be a short lookup.
     direct: Option<Step>,
     /// The terms of conditions that are the same for every row, and that may fail. If one does,
@@ -45,7 +51,7 @@ impl Plan {
         columns: Vec<OutputColumn>,
         query: Branch,
         names: Vec<Text>,
-        is_volatile: bool,
+        [is_volatile, is_guarded]: [bool; 2],
     ) -> Result<Self> {
         let mut direct = None;
         if !is_volatile && is_simple(&query) {
@@ -55,7 +61,16 @@ impl Plan {
         let in_place =
             |(index, expr): (usize, &Expr)| expr.as_slot().is_some_and(|slot| slot.0 == index);
         let outputs_in_place = query.outputs.iter().enumerate().all(in_place);
-        Ok(Self { columns, query, names, is_volatile, direct, constants, outputs_in_place })
+        Ok(Self {
+            columns,
+            query,
+            names,
+            is_volatile,
+            is_guarded,
+            direct,
+            constants,
+            outputs_in_place,
+        })
     }
 
     /// Digests of what the query's names stand for: one for its rows, then one for each column.
@@ -65,6 +80,21 @@ impl Plan {
 
     pub fn columns(&self) -> &[OutputColumn] {
         &self.columns
+    }
+
+    /// The first table of its `FROM`, if each row of the result comes from just one live row there.
+    pub fn driver(&self) -> Option<&Arc<Table>> {
+        let mut node = &self.query.node;
+        loop {
+            node = match node {
+                Node::Scan(scan) if scan.versions == Versions::Live => return Some(&scan.table),
+                Node::Compute { input, .. } | Node::Fence(input) => input,
+                Node::Join(join) => {
+                    &join.members.first().filter(|it| it.kind == JoinKind::Inner)?.node
+                }
+                _ => return None,
+            };
+        }
     }
 
     /// Whether [`Plan::try_direct`] is likely to succeed: the query reads each of its few tables
@@ -109,8 +139,10 @@ impl Plan {
             return Ok(count);
         }
         let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Parallel });
-        let planned = Planner::new(env).branch(self.query.clone())?;
-        self.run(&planned.step, &planned.outputs, env, sink)
+        in_queue(|| {
+            let planned = Planner::new(env).branch(self.query.clone())?;
+            self.run(&planned.step, &planned.outputs, env, sink)
+        })
     }
 
     /// The same, for a caller that wants bytes. `sink` gets them in order, cut anywhere between rows.
@@ -121,26 +153,34 @@ impl Plan {
         sink: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<()> {
         let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Parallel });
-        let planned = Planner::new(env).branch(self.query.clone())?;
-        let row = &mut Row::new(self.names.len());
-        Halt::finish(exec::open(&planned.step, row, env)?.packed(
-            &planned.outputs,
-            row,
-            env,
-            pack,
-            sink,
-        ))
+        in_queue(|| {
+            let planned = Planner::new(env).branch(self.query.clone())?;
+            let row = &mut Row::new(self.names.len());
+            Halt::finish(exec::open(&planned.step, row, env)?.packed(
+                &planned.outputs,
+                row,
+                env,
+                pack,
+                sink,
+            ))
+        })
     }
 
     /// The steps that this execution would take, one to a line. With `analyze` it takes them.
+    ///
+    /// Estimates count the rows that policies hide, and a step's own count can depend on those. So under
+    /// any policy it has neither.
     pub fn explain(&self, env: &Env, analyze: bool) -> Result<Vec<String>> {
         let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Analyze });
         let started = Instant::now();
-        let planned = Planner::new(env).branch(self.query.clone())?;
-        let mut totals = Vec::new();
+        let planner = if self.is_guarded { Planner::blind() } else { Planner::new(env) };
+        let planned = planner.branch(self.query.clone())?;
+        let note = "Row Security: planned without the tables' sizes";
+        let mut totals = Vec::from_iter(self.is_guarded.then(|| note.to_owned()));
         if analyze {
             let planning = started.elapsed();
-            let count = self.run(&planned.step, &planned.outputs, env, &mut |_| Ok(()))?;
+            let count =
+                in_queue(|| self.run(&planned.step, &planned.outputs, env, &mut |_| Ok(())))?;
             let times = [("Planning", planning), ("Execution", started.elapsed() - planning)];
             totals.push(format!("Rows: {count}"));
             totals
@@ -148,7 +188,7 @@ impl Plan {
                     format!("{what} Time: {:.3} ms", time.as_secs_f64() * 1e3)
                 }));
         }
-        let counted = analyze && env.mode == Mode::Analyze;
+        let counted = analyze && env.mode == Mode::Analyze && !self.is_guarded;
         Ok([plan::explain(&planned.step, &self.names, counted), totals].concat())
     }
 
@@ -169,6 +209,16 @@ impl Plan {
     }
 }
 
+/// Runs work that waits for other reports, if it turns out to be long and its thread has a ticket.
+fn in_queue<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let Some(ticket) = interrupt::ticket() else { return work() };
+    ticket.queued(work).inspect_err(|_| {
+        if with_account(|account| account.is_some_and(Account::is_crowded_out)) {
+            ticket.was_crowded_out(Resource::Memory);
+        }
+    })
+}
+
 fn fallible_constants(node: &Node) -> Vec<Expr> {
     let joins = node.nodes().filter(|node| matches!(node, Node::Join(_)));
     let (mut pending, mut found) = (Vec::from_iter(joins.flat_map(Node::exprs)), Vec::new());
@@ -183,12 +233,13 @@ fn fallible_constants(node: &Node) -> Vec<Expr> {
 }
 
 /// Whether a query has few sources of rows, and nothing whose cost is hard to foresee.
-fn is_simple(query: &Branch) -> bool {
+pub(crate) fn is_simple(query: &Branch) -> bool {
     const MOST_SOURCES: usize = 4;
     let is_source = |node: &&Node| matches!(node, Node::Scan(_) | Node::Generate(_));
     let is_plain = |node: &Node| match node {
         Node::Generate(Generator { source, .. }) => matches!(source, Source::Values),
         Node::Append { .. } | Node::Recursive { .. } => false,
+        Node::Scan(scan) => scan.guard.as_ref().is_none_or(|guard| guard.is_brief()),
         _ => true,
     };
     let mut exprs = query.node.nodes().flat_map(Node::exprs).chain(&query.outputs);

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, RoleId};
-use daybook_query::{Binder, Bound, Extensions, OutputColumn, RelationUse};
+use daybook_catalog::{Catalog, RoleId, Table};
+use daybook_query::{Binder, Bound, Extensions, OutputColumn, RelationUse, Viewer};
 use daybook_value::{Result, SqlError, Type};
 use sqlparser::ast::{self, Statement};
 
@@ -24,6 +24,11 @@ pub fn is_insert(statement: &Statement) -> bool {
     matches!(without_with(statement).1, Statement::Insert(_))
 }
 
+pub fn not_for_parts() -> SqlError {
+    SqlError::unsupported("this statement, in parts,")
+        .with_hint("Give daybook.in_parts one UPDATE, DELETE or INSERT ... SELECT.")
+}
+
 /// The parser reads `WITH ... INSERT` and its like as a query.
 fn without_with(statement: &Statement) -> (Option<&ast::With>, &Statement) {
     use ast::SetExpr::{Delete, Insert, Update};
@@ -38,8 +43,8 @@ fn without_with(statement: &Statement) -> (Option<&ast::With>, &Statement) {
     }
 }
 
-/// It depends on no role or setting. It may only run in a transaction that sees the catalog that
-/// it was made with.
+/// It depends on one set of policies, and on no role or setting. It may only run in a transaction that
+/// sees the catalog that it was made with.
 pub struct Plan {
     catalog: Arc<Catalog>,
     bound: Bound,
@@ -58,14 +63,14 @@ enum Work {
 }
 
 impl Plan {
-    /// `declared` has the types that the client gave its parameters.
+    /// `declared` has the types that the client gave its parameters. It has no policies.
     pub fn new(
         statement: &Statement,
         catalog: &Arc<Catalog>,
         extensions: &dyn Extensions,
         declared: Vec<Option<Type>>,
     ) -> Result<Self> {
-        Self::bind(statement, (catalog, None), extensions, declared)
+        Self::bind(statement, (catalog, None), (extensions, None), declared)
     }
 
     /// The same, but with a `past` catalog for the query of an `INSERT`, if that has `AS OF`.
@@ -73,10 +78,11 @@ impl Plan {
     pub fn bind(
         statement: &Statement,
         (catalog, past): (&Arc<Catalog>, Option<&Catalog>),
-        extensions: &dyn Extensions,
+        (extensions, viewer): (&dyn Extensions, Option<Viewer>),
         declared: Vec<Option<Type>>,
     ) -> Result<Self> {
-        let mut binder = Binder::new(past.unwrap_or(catalog), extensions, declared);
+        let mut binder =
+            Binder::new(past.unwrap_or(catalog), extensions, declared).with_viewer(viewer);
         let (with, statement) = without_with(statement);
         with.into_iter().try_for_each(|with| binder.add_with(with))?;
         let work = match (statement, ddl::command(statement)) {
@@ -114,6 +120,19 @@ impl Plan {
     /// `None` unless it writes the rows of one table.
     pub fn target(&self) -> Option<crate::Target<'_>> {
         if let Work::Rows(dml) = &self.work { Some(dml.target()) } else { None }
+    }
+
+    /// The table whose rows it goes through one by one, if it can be run again on just some.
+    pub fn driver_for_mending(&self) -> Option<&Arc<Table>> {
+        let Work::Rows(dml) = &self.work else { return None };
+        dml.driver_for_mending(&self.bound)
+    }
+
+    /// The table whose rows it goes through one by one, if it means the same when each range of
+    /// them has a transaction of its own.
+    pub fn driver_for_parts(&self) -> Result<&Arc<Table>> {
+        let Work::Rows(dml) = &self.work else { return Err(not_for_parts()) };
+        dml.driver_for_parts(&self.bound, &self.catalog)
     }
 
     /// The columns of `RETURNING`. Empty if there is none.
@@ -168,6 +187,9 @@ impl Plan {
     /// of its writes, and must discard them.
     pub fn execute(&self, run: &mut Execution<'_>) -> Result<Outcome> {
         self.check(run.role)?;
+        if !self.bound.guards.is_empty() {
+            self.bound.guards.enter(&run.env())?;
+        }
         if !self.bound.history.is_empty() {
             self.bound.history.check(run.past.unwrap_or(&run.env()), false)?;
         }

@@ -4,6 +4,7 @@
 mod dump;
 mod functions;
 mod loads;
+mod policies;
 mod reads;
 mod receipt;
 mod requests;
@@ -17,7 +18,7 @@ use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
 use daybook_format::Position;
 use daybook_pgcatalog::{Dump, FIRST_ID, Listing, PgCatalog, Server};
 use daybook_projection::ReadAt;
-use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, VirtualTable};
+use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, Occasion, VirtualTable};
 use daybook_store::{Reader, Snapshot};
 use daybook_system::{System, SystemNames};
 use daybook_value::{Result, Type, Value, interrupt};
@@ -81,7 +82,10 @@ impl Extensions for HostNames {
     }
 
     fn hides_column(&self, table: u32, place: usize) -> bool {
+        let is_activity = |it: &SessionTable| it.name == sessions::ACTIVITY.name;
         PgCatalog.hides_column(table, place)
+            || TABLES.get(table as usize).is_some_and(is_activity)
+                && place >= sessions::SHOWN_COLUMNS
     }
 
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
@@ -209,7 +213,7 @@ impl SessionHost<'_> {
         Listing {
             catalog: self.catalog,
             today: self.today,
-            role: self.job.caller.role,
+            role: self.job.role(),
             path: self.path(),
             server: Some(self),
             dump: settings.is_dumping.then_some(dump),
@@ -226,11 +230,11 @@ impl SessionHost<'_> {
             snapshot: self.view.snapshot(),
             depend_on: &|rows| self.view.depend_on(rows.range()),
             today: self.today,
-            role: job.caller.role,
+            role: job.role(),
             search_path: &job.settings.search_path,
             context: job.context(),
             waits: &self.budget.log_waits,
-            check: &interrupt::check,
+            check: &|| interrupt::advance(1),
         })
     }
 
@@ -248,7 +252,8 @@ impl SessionHost<'_> {
     }
 
     fn check_may_read_reads(&self, today: &Catalog) -> Result<()> {
-        today.check(self.job.caller.role, spaces::READ_LOG, "daybook.reads", Privileges::SELECT)
+        today.check(self.job.role(), spaces::READ_LOG, "daybook.reads", Privileges::SELECT)?;
+        today.check_never_guarded(self.job.role(), "the record of reads")
     }
 }
 
@@ -283,11 +288,11 @@ impl Host for SessionHost<'_> {
         }
         if ReadLogNames::has(id) {
             self.check_may_read_reads(self.today)?;
-            let (catalogs, check) = (&self.job.shared().catalogs, &interrupt::check);
+            let (catalogs, check) = (&self.job.shared().catalogs, &|| interrupt::advance(1));
             // Later reads, its own among them, come after the transaction. So do their batches.
             self.view.depend_on(keys_before(self.job.now.into()));
             let snapshot = &self.snapshot_of_records()?;
-            let (set, role) = (&self.job.settings.search_path, self.job.caller.role);
+            let (set, role) = (&self.job.settings.search_path, self.job.role());
             let path =
                 &self.job.path(&*catalogs.definitions_under(snapshot, set, role)?, self.today);
             let entries = &|positions: &[Position]| self.entries(positions);
@@ -302,6 +307,10 @@ impl Host for SessionHost<'_> {
 
     fn entries(&self, positions: &[Position]) -> Result<Vec<Vec<u8>>> {
         self.with_log(|log| log.entries(positions))
+    }
+
+    fn occasion(&self) -> Option<&dyn Occasion> {
+        Some(self)
     }
 
     fn edition(&self) -> Result<Edition> {

@@ -18,9 +18,11 @@ mod loader;
 mod moved;
 mod new_keys;
 mod point;
+mod policies;
 mod rebase;
 pub(crate) mod reload;
 mod returning;
+mod row_wise;
 mod rules;
 mod staging;
 mod update;
@@ -96,7 +98,7 @@ impl Dml {
         if dml.returning.exprs().any(|expr| reads_table(expr, dml.returning.slots)) {
             dml.privileges |= Privileges::SELECT;
         }
-        dml.is_direct &= dml.returning.exprs().all(is_brief);
+        dml.is_direct &= dml.returning.exprs().all(is_brief) && dml.rules.policies.are_brief();
         dml.is_direct &= matches!(dml.verb, Verb::Delete(_))
             || dml.rules.checks.iter().all(|check| is_brief(&check.test));
         Ok(dml)
@@ -147,6 +149,7 @@ impl Dml {
             Verb::Update(update) => update.stage(run, &mut staging).map(|()| "UPDATE"),
             Verb::Delete(delete) => delete.stage(run, &mut staging).map(|()| "DELETE"),
         }?;
+        run.txn.end_picking();
         staging.write(run)?;
         let (late, moved, has_skipped) = (staging.late.take(), staging.moved, staging.has_skipped);
         let (count, rows) = staging.into_results();
