@@ -16,7 +16,8 @@ and for one prescription it listed 5 certain readers and 30,853 possible ones, n
 
 The list also closes the trap that I feared most. A batch is committed once because its committer looks its key up, and an old folder can offer one after any time. A key that is not found is now sought in the lists.
 I found a second way in while reading: a paused committer's reads are checked against its own store, where the batch may have come and gone. So below the floor a batch's key counts as written.
-A third: a long transaction's snapshot is moved onto newer files, and keeps its old tip. Those files may lack batches whose lists are past that tip, which would have been a short answer. It is refused.
+A third: a long transaction's snapshot is moved onto newer files, and keeps its old tip. Those files may lack batches whose lists are past that tip, which would have been a short answer.
+At first that got `40001`, which a transaction that only reads must never get: with a window of 1 MiB, most that paused for eight seconds did. The files that lack a batch also have its list, so lists are now read at the files' own tip.
 
 Cleanup rewrites every old run, which is far too much for a floor that moves every ten minutes. The batches lie together in key order, so only their tables are written again.
 
@@ -44,6 +45,21 @@ The review proposed testing the row at the read's position. I test against every
 It lists a search for the record's earlier patient in vain. A read that may have met an expired version stays listed, so once the horizon moves, every earlier `history()` by patient is "possible" again.
 Even a record whose first version is an insert may have had an earlier life under its key, and nothing in the store says that it did not.
 
+The judgment is by words, and took the bare word `current_role` for a column of that name. A query that showed every row was then cleared. It now asks the binder's own list of such words.
+
+## Fetching from an archive
+
+Each old entry cost its whole part of 32 MiB, and a replica loaded one part at a time. By my count, one prescription of 10 million has its readers in about 20 of the 70 parts that 100 million reads fill.
+With two requests of 60 ms for each, that is over the floor of 2 s before any byte is decoded.
+
+| Option | Verdict |
+|---|---|
+| Load several parts at once | 50 MiB each, with no bound but the readers |
+| Spread the entries over the replicas | At most five times as fast, and a slow answer is soon asked of every replica anyway |
+| **Read the header, and then one block** | Taken. Blocks are encrypted by themselves and bound to the header, which has their hashes. 32 are read at once |
+
+Whatever goes wrong with a block leaves it to the whole part, which has the parity. The gain has not been measured.
+
 ## A short diff
 
 | Option | Verdict |
@@ -55,4 +71,16 @@ Even a record whose first version is an insert may have had an earlier life unde
 I first rounded positions to multiples of eight, so that keys written in order would share a mark. The experiment's ten rows lie between entries of 100,000, which then shared their marks, and it ruled out nothing.
 Positions are now exact, and zstd takes care of keys in order.
 
-No time was taken on a quiet machine, for this or for `readers()`. `scripts/benchmark old-reads short-diff` takes them.
+## Figures
+
+On 32 cores of an AMD EPYC, with five log replicas and twelve projections, beside another cluster's preload:
+
+```sh
+scripts/benchmark --preload 200000 --rates 10000 --seconds 200 --reads 1000000 old-reads
+```
+
+1,999,246 lookups took 26.8 bytes each in an archive and 3.2 in a store. That is **46.0 for each archive, which misses the floor of 40.** The window of 1 MiB is about 3 of that, and fades in a longer run.
+The cause is the filter's 18 bits, which six stores and the archive each pay for. Four bits fewer would meet the floor, but each bit doubles either the batches fetched in vain or those in a group. That trade needs the time of `readers()` first.
+
+**That time, and the short diff's, are still unmeasured.** The run of 100 million reads ended before its first read: with `--delay 60 --preload 10000000`, trimming was asked for before the archives had caught up.
+`short-diff` had printed no time when I stopped it after 150 s.
