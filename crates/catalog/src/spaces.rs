@@ -30,6 +30,8 @@ pub const PASSWORDS: Space = Space(16);
 /// A key for each index that was dropped unfinished, so that a repeat of its request is told so
 /// after that history has expired.
 pub const ABANDONED: Space = Space(17);
+/// How far each named piece of work in parts has got, from cluster version 6.
+pub const PARTS: Space = Space(18);
 /// Holds no keys. Names `daybook.changes` in grants, from cluster version 6.
 pub const FEED: Space = Space(20);
 /// Holds no keys. Names the database in grants, from cluster version 6.

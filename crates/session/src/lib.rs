@@ -36,6 +36,7 @@ mod job;
 mod lockout;
 mod login;
 mod outcome;
+mod parts;
 mod pass;
 mod past_insert;
 mod permit;

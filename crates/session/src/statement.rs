@@ -1,19 +1,21 @@
 //! Statements that are ready to be given arguments, and calls that have them.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use daybook_copy::CopyOptions;
 use daybook_format::Position;
 use daybook_lock::Mutex;
-use daybook_value::{Result, Type, Value};
+use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 
 use crate::arguments::{Arguments, Origin};
 use crate::copy::Invited;
 use crate::job::Job;
+use crate::parts::Parts;
 use crate::plans::Source;
 use crate::request::SettingsRead;
 use crate::settings::Settings;
-use crate::syntax::Command;
+use crate::syntax::{Command, Operand};
 use crate::witness::Asked;
 use crate::{Column, Expected, Freshness};
 
@@ -191,6 +193,8 @@ pub struct Call {
     pub(crate) copy: Option<Arc<CopyOptions>>,
     /// Set for a query that someone else may have written, which must act on nothing.
     pub(crate) only_looks: bool,
+    /// Set for a write that does only the next of these.
+    pub(crate) parts: Option<Arc<Parts>>,
 }
 
 impl Call {
@@ -212,6 +216,7 @@ impl Call {
             settings_read,
             copy: None,
             only_looks: false,
+            parts: None,
         }
     }
 
@@ -234,6 +239,23 @@ impl Call {
         &self.statement.0.action
     }
 
+    /// The text of one of its command's operands, unless that is NULL.
+    pub(crate) fn text_of<'a>(&'a self, operand: &'a Operand, context: &Context) -> Result<Option<Cow<'a, str>>> {
+        let (types, values) = self.arguments.given();
+        match *operand {
+            Operand::Constant(ref constant) => Ok(constant.as_deref().map(Cow::from)),
+            Operand::Parameter(place) => match values.get(place) {
+                Some(Value::Null) => Ok(None),
+                Some(value) if types[place] == Type::Text => Ok(value.as_str().map(Cow::from)),
+                Some(value) => Ok(Some(text::to_string(types[place], value, context).into())),
+                None => Err(SqlError::new(
+                    SqlState::UNDEFINED_PARAMETER,
+                    format!("there is no parameter ${}", place + 1),
+                )),
+            },
+        }
+    }
+
     pub(crate) fn asking<'a>(&'a self, source: &'a Source) -> Asked<'a> {
         let (types, arguments) = self.arguments.typed();
         Asked {
@@ -254,8 +276,8 @@ impl Call {
 
     /// Whether it can change what a later query of its transaction sees.
     pub fn may_write(&self) -> bool {
-        use Command::{CopyFrom, Execute};
-        self.is_write() || matches!(self.action(), Action::Command(CopyFrom(_) | Execute { .. }))
+        use Command::{CopyFrom, Execute, InParts};
+        self.is_write() || matches!(self.action(), Action::Command(CopyFrom(_) | Execute { .. } | InParts(_)))
     }
 
     /// The cursor's name and the count, if it is a `MOVE`.

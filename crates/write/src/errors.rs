@@ -24,7 +24,8 @@ pub fn commit_error(error: CommitError) -> SqlError {
         CommitError::Outrun { .. } => {
             return SqlError::new(SqlState::WAIT_LIMIT, error.to_string()).with_hint(
                 "Nothing was written. Read the busy tables AS OF a position, or change fewer rows \
-                 in each transaction. A table's owner can make its writers wait, with LOCK TABLE.",
+                 in each transaction, as CALL daybook.in_parts does. A table's owner can make its \
+                 writers wait, with LOCK TABLE.",
             );
         }
         CommitError::Changed | CommitError::Lapsed | CommitError::Deadlock => {
@@ -50,7 +51,10 @@ pub fn write_error(error: WriteError) -> SqlError {
 }
 
 pub(crate) fn too_large(error: TooLarge) -> SqlError {
-    SqlError::limit(error.to_string())
+    SqlError::limit(error.to_string()).with_hint(
+        "Nothing was written. CALL daybook.in_parts('a name', $$UPDATE ...$$) runs an UPDATE, a \
+         DELETE or an INSERT ... SELECT as many transactions.",
+    )
 }
 
 pub(crate) fn denied(message: impl Into<String>) -> SqlError {

@@ -20,7 +20,7 @@ use daybook_format::{Actor, Position, Space, Timestamp};
 use daybook_store::{Reader, Stamp};
 use daybook_value::{Result, SqlError, SqlState, Type, Value, binary};
 
-pub use self::circumstances::{SettingsRead, UsualDigest};
+pub use self::circumstances::{Circumstances, SettingsRead, UsualDigest};
 pub use self::fingerprint::Fingerprint;
 pub use self::record::{Part, Record, Recorded, Relied};
 pub use self::repeat::Repeat;

@@ -174,19 +174,8 @@ impl Session {
 
     /// Makes any change that the function asks for, and gives the setting's name.
     fn setting_call<'a>(&mut self, each: &'a SettingCall, call: &'a Call) -> Result<Cow<'a, str>> {
-        let (context, (types, values)) = (self.context(), call.arguments.given());
-        let text_of = |operand: &'a Operand| match *operand {
-            Operand::Constant(ref constant) => Ok(constant.as_deref().map(Cow::from)),
-            Operand::Parameter(place) => match values.get(place) {
-                Some(Value::Null) => Ok(None),
-                Some(value) if types[place] == Type::Text => Ok(value.as_str().map(Cow::from)),
-                Some(value) => Ok(Some(text::to_string(types[place], value, &context).into())),
-                None => Err(SqlError::new(
-                    SqlState::UNDEFINED_PARAMETER,
-                    format!("there is no parameter ${}", place + 1),
-                )),
-            },
-        };
+        let context = self.context();
+        let text_of = |operand| call.text_of(operand, &context);
         let name = text_of(&each.name)?.unwrap_or_default();
         if let SettingUse::Set { value, is_local } = &each.action {
             let is_local = text_of(is_local)?.map_or(Ok(false), |text| boolean(&text))?;

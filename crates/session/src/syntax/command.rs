@@ -73,6 +73,8 @@ pub enum Command {
     /// Asks for the end of something that Daybook never has, so it is already done.
     Vacuous(&'static str),
     Lock(TableLock),
+    /// `CALL daybook.in_parts`, with the name and the statement.
+    InParts([Operand; 2]),
     CopyFrom(Arc<CopyFrom>),
     CopyTo {
         sql: String,
@@ -166,6 +168,9 @@ impl Command {
                     .with_hint("Read daybook.changes(position) to follow what is written."));
             }
             b"lock" => lock(words)?,
+            b"call" if words.dotted_name().is_ok_and(|name| name == ["daybook", "in_parts"]) => {
+                in_parts(words)?
+            }
             b"do" => return Err(super::refusal("DO")),
             b"copy" => copy::parse(words)?,
             _ => return Ok(None),
@@ -251,6 +256,14 @@ fn lock(words: &mut Words<'_>) -> Result<Command> {
         }
     };
     Ok(Command::Lock(TableLock { tables, mode, may_wait: !words.eat("nowait") }))
+}
+
+fn in_parts(words: &mut Words<'_>) -> Result<Command> {
+    let operands = words.bracketed(operand).ok().and_then(|all| all.try_into().ok());
+    operands.map(Command::InParts).ok_or_else(|| {
+        SqlError::syntax("daybook.in_parts takes two strings or parameters")
+            .with_hint("Write CALL daybook.in_parts('a name', $$UPDATE ...$$).")
+    })
 }
 
 fn savepoint_name(words: &mut Words<'_>) -> Result<String> {

@@ -54,7 +54,7 @@ impl Work {
             self.run = Current::Own(run);
             return Ok(false);
         };
-        for (Standing { place, .. }, (before, now)) in
+        for (Standing { place, order, .. }, (before, now)) in
             sweeps.iter().zip(before.into_iter().zip(now))
         {
             if before != now && *place < self.steps.seen() {
@@ -65,6 +65,11 @@ impl Work {
             let counts = tagged.into_iter().chain(effect.matched.as_mut().map(|it| &mut it.rows));
             counts.for_each(|count| *count = *count - before + now);
             effect.is_mended |= before + now > 0;
+            if let Some(parts) = &order.job.call.parts {
+                let mut progress = parts.start.or_stored(&parts.name, &run.txn)?;
+                progress.rows = progress.rows - before + now;
+                progress.store(&parts.name, &mut run.txn)?;
+            }
         }
         self.run = Current::Own(run);
         Ok(true)

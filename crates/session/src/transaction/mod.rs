@@ -23,6 +23,7 @@ mod streaming;
 mod transcript;
 mod tries;
 mod vouching;
+mod writing;
 
 use std::sync::Arc;
 

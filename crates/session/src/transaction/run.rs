@@ -96,7 +96,7 @@ pub struct Order {
 }
 
 impl Order {
-    fn past(&self) -> Option<&Past> {
+    pub(super) fn past(&self) -> Option<&Past> {
         self.past.as_deref()?.as_ref().ok()
     }
 
@@ -214,7 +214,7 @@ impl Attempt {
                     self.needs.insert(job.number, Arc::clone(&planned.needs));
                 }
                 match &planned.plan {
-                    Plan::Write(plan) if pace == Pace::Brief && !self.is_direct(plan) => Ok(None),
+                    Plan::Write(plan) if pace == Pace::Brief && (!self.is_direct(plan) || job.call.parts.is_some()) => Ok(None),
                     Plan::Write(plan) => {
                         let Some(arguments) = job.arguments(&planned, &job.context(), pace)? else {
                             return Ok(None);
@@ -374,13 +374,9 @@ impl Attempt {
             return Err(stamp_too_early());
         }
         let standing = (self.position(), self.sight().has_own_schema);
-        let is_long = pace == Pace::Patient;
-        let sweep = is_long.then(|| self.begin_sweep(order, (planned, plan), None)).flatten();
-        let done =
-            job.write(Target { pace, ..self.target(order) }, arguments, |run| plan.execute(run));
-        let done = done.inspect_err(|_| self.txn.end_picking());
-        let matched = job.witness_write((plan, done.as_ref()), standing);
-        let done = done?;
+        let done = self.execute(order, (planned, plan), arguments, pace);
+        let matched = job.witness_write((plan, done.as_ref().map(|(done, _)| done)), standing);
+        let (done, sweep) = done.inspect_err(|_| self.txn.end_picking())?;
         let binding = (!order.is_alone).then(|| {
             let bind = || Arc::new(Binding::of_plan(plan, &self.committed, order.past.is_some()));
             let binding = planned.binding.clone().unwrap_or_else(bind);

@@ -33,7 +33,7 @@ fn check_clauses(create: &ast::CreateTable) -> Result<()> {
     refuse_if(create.temporary || create.unlogged, "a temporary or unlogged table")?;
     if create.query.is_some() {
         return Err(SqlError::unsupported("CREATE TABLE ... AS")
-            .with_hint("Create the table, then use INSERT ... SELECT."));
+            .with_hint("Create the table, then use INSERT ... SELECT, through daybook.in_parts if it is large."));
     }
     let plain = CreateTableBuilder::new(create.name.clone())
         .if_not_exists(create.if_not_exists)

@@ -69,6 +69,8 @@ pub struct Target<'a> {
     pub table: &'a Table,
     /// The places of the columns that an insert gives values for, in order.
     pub given: &'a [usize],
+    /// The places of those that an update sets.
+    pub assigned: &'a [usize],
 }
 
 /// What binding any of them needs.
@@ -109,14 +111,15 @@ impl Dml {
 
     pub fn target(&self) -> Target<'_> {
         let given = if let Verb::Insert(it) = &self.verb { &it.layout.given[..] } else { &[] };
-        Target { table: &self.rules.table, given }
+        let assigned = if let Verb::Update(it) = &self.verb { &it.assignments.places[..] } else { &[] };
+        Target { table: &self.rules.table, given, assigned }
     }
 
     /// For a statement whose query was bound against `past`.
     pub fn check_pairing(&self, bound: &Bound, past: &Catalog, today: &Catalog) -> Result<()> {
         let Verb::Insert(insert) = &self.verb else { return Ok(()) };
         let Some(outputs) = insert.outputs_by_place() else { return Ok(()) };
-        let Target { table: target, given } = self.target();
+        let Target { table: target, given, .. } = self.target();
         moved::Pairing { outputs, target, given }.check(bound, past, today)
     }
 

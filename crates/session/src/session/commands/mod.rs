@@ -1,5 +1,7 @@
 //! Carrying out the statements that are about the session itself.
 
+mod in_parts;
+
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
@@ -61,6 +63,9 @@ impl Session {
                 return self.savepoint(command, call).await;
             }
             Command::Lock(lock) => return self.lock_tables(lock, call).await,
+            Command::InParts(operands) => {
+                return Box::pin(self.in_parts(operands, call, then)).await.map(Reply::Done);
+            }
             Command::Execute { name, arguments } => {
                 let inner = self.bind_expressions(call, name, arguments).await?;
                 return Box::pin(self.execute(inner, then)).await;
@@ -169,6 +174,7 @@ impl Session {
             }
             Command::ShowAll => Some(["name", "setting", "description"].map(text).into()),
             Command::Settings(calls) => Some(calls.iter().map(|call| text(&call.column)).collect()),
+            Command::InParts(_) => Some(in_parts::columns()),
             Command::Execute { name, .. } => self.statement(name)?.0.description.clone()?,
             Command::Fetch { name, is_move: false, .. } => {
                 self.cursors.get(name).map(|cursor| Arc::clone(&cursor.rows.layout().columns))

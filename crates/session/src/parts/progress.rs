@@ -1,0 +1,133 @@
+//! What is stored under the name of work in parts. A name stands for one statement for ever.
+
+use daybook_catalog::spaces;
+use daybook_format::{KeyRange, Space};
+use daybook_projection::Transaction;
+use daybook_store::Reader;
+use daybook_value::{Result, SqlError, Timestamp};
+use daybook_write::{Plan, write_error};
+use serde::{Deserialize, Serialize};
+
+use crate::job::Job;
+use crate::request::{Circumstances, Fingerprint};
+use crate::syntax::Outline;
+
+/// The first byte of the stored value. The rest is postcard.
+const VERSION: u8 = 1;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Progress {
+    statement: Fingerprint,
+    role: u32,
+    /// What `now()` gives in every part, in microseconds.
+    now: i64,
+    /// `None` before the first part.
+    meaning: Option<Meaning>,
+    /// The driver's first key that no part has covered, less its space. `None` once all is done.
+    pub next: Option<Vec<u8>>,
+    /// The sum of the parts' counts.
+    pub rows: u64,
+}
+
+/// What a statement's text stood for, and the settings that it used.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Meaning {
+    /// The target's id, and those of the tables and views read.
+    relations: Vec<u32>,
+    /// The table and the cell of each column that it reads or gives a value.
+    columns: Vec<(u32, u16)>,
+    zone: String,
+    circumstances: Circumstances,
+}
+
+impl Progress {
+    /// For work that `call` is the first to ask for.
+    pub fn new(call: &Job, sql: &str) -> Self {
+        Self {
+            statement: Fingerprint::text(call.shared(), &Outline::of(sql)),
+            role: call.role().0,
+            now: call.now.0,
+            meaning: None,
+            next: Some(Vec::new()),
+            rows: 0,
+        }
+    }
+
+    pub fn now(&self) -> Timestamp {
+        Timestamp(self.now)
+    }
+
+    /// What is stored under `name`, or else a copy of this. Refuses a name that stands for other work.
+    pub fn or_stored(&self, name: &str, reader: &dyn Reader) -> Result<Self> {
+        let Some(found) = reader.get(&key(name))? else { return Ok(self.clone()) };
+        let stored = found.value.strip_prefix(&[VERSION]).and_then(|it| postcard::from_bytes(it).ok());
+        let stored: Self = stored
+            .ok_or_else(|| SqlError::internal(format!("the progress of \"{name}\" is unreadable")))?;
+        if (stored.statement, stored.role) != (self.statement, self.role) {
+            let message = format!("\"{name}\" is the name of another statement, or another role's");
+            return Err(SqlError::invalid_parameter(message)
+                .with_hint("Give new work a new name. To go on, send the first call again."));
+        }
+        Ok(stored)
+    }
+
+    pub fn store(&self, name: &str, txn: &mut Transaction) -> Result<()> {
+        let value = postcard::to_extend(self, vec![VERSION]).expect("a vector has room");
+        txn.put(key(name), value).map_err(write_error)
+    }
+
+    /// Refuses to go on with a statement that no longer means what it did in the earlier parts.
+    pub fn check_meaning(&self, job: &Job, plan: &Plan) -> Result<()> {
+        let Some(was) = &self.meaning else { return Ok(()) };
+        let is = Meaning::of(job, plan)?;
+        if (&was.relations, &was.columns) != (&is.relations, &is.columns) {
+            let message = "the statement's names stand for other tables or columns than they did";
+            return Err(SqlError::invalid_parameter(message).with_hint(
+                "Undo the renaming, or do the rest under a new name, with a WHERE that leaves out \
+                 the rows that are done.",
+            ));
+        }
+        if was.zone != is.zone || !was.circumstances.hold_for(job) {
+            let message = "the statement's earlier parts ran under other settings";
+            return Err(SqlError::invalid_parameter(message).with_hint(format!(
+                "Go on in the time zone {}, with the same login, daybook.person and search_path, \
+                 and the same value in each setting that it reads.",
+                was.zone
+            )));
+        }
+        was.circumstances.note_in(&job.settings_read);
+        Ok(())
+    }
+
+    /// The keys that no part has covered, if the driver's rows are in this space.
+    pub fn rest_of(&self, rows: Space) -> KeyRange {
+        let KeyRange { start, end } = rows.range();
+        let start = self.next.as_ref().map_or_else(|| end.clone(), |it| [&start[..], it].concat());
+        KeyRange { start, end }
+    }
+
+    /// After a part that has covered the driver's keys up to `end`.
+    pub fn after(self, (rows, end): (Space, &[u8]), count: u64, meaning: Meaning) -> Self {
+        let next = end.strip_prefix(&rows.prefix()).map(<[u8]>::to_vec);
+        Self { meaning: Some(meaning), next, rows: self.rows + count, ..self }
+    }
+}
+
+impl Meaning {
+    pub fn of(job: &Job, plan: &Plan) -> Result<Self> {
+        let (bound, target) = (plan.bound(), plan.target().expect("a part writes one table"));
+        let (table, read) = (target.table, bound.relations.iter().map(|used| used.id.0));
+        let written = target.given.iter().chain(target.assigned);
+        let written = written.map(|&place| (table.id.0, table.columns[place].cell));
+        Ok(Self {
+            relations: [table.id.0].into_iter().chain(read).collect(),
+            columns: written.chain(bound.columns.iter().map(|it| (it.table.0, it.cell))).collect(),
+            zone: job.settings.get("timezone")?.1.to_owned(),
+            circumstances: Circumstances::of(job),
+        })
+    }
+}
+
+fn key(name: &str) -> Vec<u8> {
+    [&spaces::PARTS.prefix(), name.as_bytes()].concat()
+}
