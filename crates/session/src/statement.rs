@@ -240,7 +240,11 @@ impl Call {
     }
 
     /// The text of one of its command's operands, unless that is NULL.
-    pub(crate) fn text_of<'a>(&'a self, operand: &'a Operand, context: &Context) -> Result<Option<Cow<'a, str>>> {
+    pub(crate) fn text_of<'a>(
+        &'a self,
+        operand: &'a Operand,
+        context: &Context,
+    ) -> Result<Option<Cow<'a, str>>> {
         let (types, values) = self.arguments.given();
         match *operand {
             Operand::Constant(ref constant) => Ok(constant.as_deref().map(Cow::from)),
@@ -277,7 +281,8 @@ impl Call {
     /// Whether it can change what a later query of its transaction sees.
     pub fn may_write(&self) -> bool {
         use Command::{CopyFrom, Execute, InParts};
-        self.is_write() || matches!(self.action(), Action::Command(CopyFrom(_) | Execute { .. } | InParts(_)))
+        self.is_write()
+            || matches!(self.action(), Action::Command(CopyFrom(_) | Execute { .. } | InParts(_)))
     }
 
     /// The cursor's name and the count, if it is a `MOVE`.

@@ -1,12 +1,13 @@
 //! What one projection's writing statements share, and the work that follows a commit.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, CatalogCache, ClusterKey, Replay};
 use daybook_format::probe::planted;
 use daybook_format::{Label, Position, Space, Timestamp};
-use daybook_projection::{Projection, ReadAt, Transaction};
+use daybook_projection::{CommitError, Projection, ReadAt, Transaction};
 use daybook_runtime::random;
 use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, interrupt};
@@ -24,7 +25,7 @@ pub struct Writer {
     /// Counts the rows that it inserts in tables with no key, from a random start.
     pub(crate) hidden_keys: AtomicU64,
     /// For the transactions that this crate starts itself.
-    pub(crate) catalogs: CatalogCache,
+    pub(crate) catalogs: Arc<CatalogCache>,
     pub(crate) sweep: Mutex<sweep::Progress>,
     pub(crate) check_setting: SettingCheck,
 }
@@ -79,13 +80,21 @@ pub enum Stopped {
     Unknown,
 }
 
-/// The terms of the transactions that follow a commit. Each has the whole wait limit, since their
-/// number grows with the table.
+/// A statement whose transaction has committed.
 pub(crate) struct AfterCommit<'a> {
     pub writer: &'a Writer,
+    pub terms: Terms,
+}
+
+/// The terms of the transactions that follow a commit. Each has the whole wait limit, since their
+/// number grows with the table.
+#[derive(Clone)]
+pub(crate) struct Terms {
+    projection: Projection,
     /// Of the statement's latest entry.
     pub position: Position,
-    label: Label<'a>,
+    actor: String,
+    reason: String,
     wait_limit: Duration,
 }
 
@@ -93,17 +102,26 @@ impl AfterCommit<'_> {
     /// A state with the statement's entries. The projection's own view may lack them, since one
     /// that finds damage starts again from an older state.
     pub async fn latest(&self) -> Result<Snapshot> {
-        let at = ReadAt::AtLeast(self.position);
-        self.writer.projection.read(at, self.wait_limit).await.map_err(read_error)
+        let at = ReadAt::AtLeast(self.terms.position);
+        self.writer.projection.read(at, self.terms.wait_limit).await.map_err(read_error)
     }
+}
 
+impl Terms {
     pub async fn transact<T>(
         &self,
         work: impl FnMut(&mut Transaction) -> Result<T>,
     ) -> Result<(T, Position)> {
         interrupt::check()?;
-        self.writer.transact(self.position, self.label, self.wait_limit, work).await
+        // A request id names one entry, and the statement's own has had it.
+        let label = Label { actor: &self.actor, request_id: "", reason: &self.reason };
+        as_sql(self.projection.transact((self.position, label, self.wait_limit), work).await)
     }
+}
+
+fn as_sql<T>(done: Result<(Result<T>, Position), CommitError>) -> Result<(T, Position)> {
+    let (result, position) = done.map_err(commit_error)?;
+    Ok((result?, position))
 }
 
 impl Writer {
@@ -113,7 +131,7 @@ impl Writer {
             key,
             reserves: Reserves::default(),
             hidden_keys: AtomicU64::new(random::<u64>() >> 1),
-            catalogs: CatalogCache::default(),
+            catalogs: Arc::default(),
             sweep: Mutex::default(),
             check_setting: |_, _| Err(SqlError::unsupported("ALTER ROLE ... SET")),
         }
@@ -148,18 +166,19 @@ impl Writer {
         if work.everywhere {
             self.projection.await_everywhere(position).await;
         }
-        // A request id names one entry, and the statement's own has had it.
-        let label = Label { request_id: "", ..*label };
-        let mut after = AfterCommit { writer: self, position, label, wait_limit };
+        let (projection, actor, reason) =
+            (self.projection.clone(), label.actor.into(), label.reason.into());
+        let terms = Terms { projection, position, actor, reason, wait_limit };
+        let mut after = AfterCommit { writer: self, terms };
         let mut builds = work.builds;
         if work.has_unlisted_builds {
             let begun = after.latest().await.and_then(|it| backfill::begun_at(self, &it, position));
             builds = begun.map_err(backfill::interrupted)?.ok_or(Stopped::Unknown)?;
         }
         for build in builds {
-            after.position = build.finish(position, &after).await?;
+            after.terms.position = build.finish(position, &after).await?;
         }
-        Ok(after.position)
+        Ok(after.terms.position)
     }
 
     /// Writes [`Catalog::mended`], in the transaction that upgrades an older release's log.
@@ -184,8 +203,6 @@ impl Writer {
         wait_limit: Duration,
         work: impl FnMut(&mut Transaction) -> Result<T>,
     ) -> Result<(T, Position)> {
-        let done = self.projection.transact((floor, label, wait_limit), work).await;
-        let (result, position) = done.map_err(commit_error)?;
-        Ok((result?, position))
+        as_sql(self.projection.transact((floor, label, wait_limit), work).await)
     }
 }

@@ -60,9 +60,11 @@ impl Progress {
     /// What is stored under `name`, or else a copy of this. Refuses a name that stands for other work.
     pub fn or_stored(&self, name: &str, reader: &dyn Reader) -> Result<Self> {
         let Some(found) = reader.get(&key(name))? else { return Ok(self.clone()) };
-        let stored = found.value.strip_prefix(&[VERSION]).and_then(|it| postcard::from_bytes(it).ok());
-        let stored: Self = stored
-            .ok_or_else(|| SqlError::internal(format!("the progress of \"{name}\" is unreadable")))?;
+        let stored =
+            found.value.strip_prefix(&[VERSION]).and_then(|it| postcard::from_bytes(it).ok());
+        let stored: Self = stored.ok_or_else(|| {
+            SqlError::internal(format!("the progress of \"{name}\" is unreadable"))
+        })?;
         if (stored.statement, stored.role) != (self.statement, self.role) {
             let message = format!("\"{name}\" is the name of another statement, or another role's");
             return Err(SqlError::invalid_parameter(message)

@@ -214,7 +214,12 @@ impl Attempt {
                     self.needs.insert(job.number, Arc::clone(&planned.needs));
                 }
                 match &planned.plan {
-                    Plan::Write(plan) if pace == Pace::Brief && (!self.is_direct(plan) || job.call.parts.is_some()) => Ok(None),
+                    Plan::Write(plan)
+                        if pace == Pace::Brief
+                            && (!self.is_direct(plan) || job.call.parts.is_some()) =>
+                    {
+                        Ok(None)
+                    }
                     Plan::Write(plan) => {
                         let Some(arguments) = job.arguments(&planned, &job.context(), pace)? else {
                             return Ok(None);

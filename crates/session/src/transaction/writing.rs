@@ -54,7 +54,8 @@ impl Attempt {
         let read = order.past().map_or(self.txn.snapshot(), |past| &past.snapshot);
         let range = parts.cut(&progress, rows, read)?;
         let sweep = self.begin_sweep(order, (planned, plan), Some(&range));
-        let done = job.write(self.target(order), &[], |run| execute_on(&range, order, plan, run))?;
+        let done =
+            job.write(self.target(order), &[], |run| execute_on(&range, order, plan, run))?;
         parts.check_size(self.txn.written_bytes())?;
         let (count, meaning) = (done.count.unwrap_or_default(), Meaning::of(job, plan)?);
         progress.after((rows, &range.end), count, meaning).store(&parts.name, &mut self.txn)?;

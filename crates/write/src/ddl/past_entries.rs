@@ -18,16 +18,16 @@ const BATCH_VERSIONS: usize = 1 << 18;
 const BATCH_BYTES: usize = 1 << 20;
 
 pub(super) enum Tracing {
-    /// It goes on from this version of this key.
-    From(Vec<u8>, Position),
+    /// It goes on through these rows, from this version of the first.
+    From(KeyRange, Position),
     Done,
     /// A trace would not fit. The index will serve only the rows that are live at the position read.
     Impossible,
 }
 
 impl Tracing {
-    pub fn of(rows: Space) -> Self {
-        Self::From(rows.range().start, Position::ORIGIN)
+    pub fn of(rows: KeyRange) -> Self {
+        Self::From(rows, Position::ORIGIN)
     }
 }
 
@@ -39,12 +39,12 @@ pub(super) fn at_once(
     index: &Index,
     may_change: bool,
 ) -> Result<bool> {
-    let mut tracing = Tracing::of(table.space());
-    while let Tracing::From(key, position) = tracing {
+    let mut tracing = Tracing::of(table.space().range());
+    while let Tracing::From(rest, position) = tracing {
         if txn.written_bytes() > MAX_BODY_BYTES / 2 {
             return Ok(false);
         }
-        tracing = trace(txn, table, index, (&key, position), may_change)?;
+        tracing = trace(txn, table, index, (&rest, position), may_change)?;
     }
     Ok(matches!(tracing, Tracing::Done))
 }
@@ -54,11 +54,11 @@ pub(super) fn trace(
     txn: &mut Transaction,
     table: &Table,
     index: &Index,
-    from: (&[u8], Position),
+    (range, first): (&KeyRange, Position),
     with_live: bool,
 ) -> Result<Tracing> {
-    let range = KeyRange { start: from.0.to_vec(), ..table.space().range() };
-    let (mut versions, before) = (txn.snapshot().history(&range)?, txn.written_bytes());
+    let from = (&range.start[..], first);
+    let (mut versions, before) = (txn.snapshot().history(range)?, txn.written_bytes());
     let wanted: Vec<_> = (0..table.columns.len()).map(|p| index.columns.contains(&p)).collect();
     let trace_of = |key: &[u8], value: &[u8]| -> Result<Vec<u8>> {
         let (mut values, mut trace) = (Vec::new(), Vec::new());
@@ -90,7 +90,10 @@ pub(super) fn trace(
         }
         count += 1;
         if count > BATCH_VERSIONS || txn.written_bytes() - before >= BATCH_BYTES {
-            return Ok(Tracing::From(key.to_vec(), position));
+            return Ok(Tracing::From(
+                KeyRange { start: key.to_vec(), end: range.end.clone() },
+                position,
+            ));
         }
         (if op == Op::Delete { &[] } else { key }).clone_into(&mut last_key);
         value.clone_into(&mut last_value);

@@ -111,7 +111,8 @@ impl Dml {
 
     pub fn target(&self) -> Target<'_> {
         let given = if let Verb::Insert(it) = &self.verb { &it.layout.given[..] } else { &[] };
-        let assigned = if let Verb::Update(it) = &self.verb { &it.assignments.places[..] } else { &[] };
+        let assigned =
+            if let Verb::Update(it) = &self.verb { &it.assignments.places[..] } else { &[] };
         Target { table: &self.rules.table, given, assigned }
     }
 

@@ -54,7 +54,10 @@ impl Session {
         let at = Some(TrueAt::present(position));
         self.note_position(at);
         let (layout, row) = (Layout { columns: columns(), context }, [Value::Int(rows as i64)]);
-        Ok(Outcome { at, ..Outcome::with_rows(Tag::new("CALL", None), layout, [row].iter().collect()) })
+        Ok(Outcome {
+            at,
+            ..Outcome::with_rows(Tag::new("CALL", None), layout, [row].iter().collect())
+        })
     }
 
     fn check_alone(&self, then: Then) -> Result<()> {
@@ -126,7 +129,11 @@ impl Session {
         if !call.is_write() {
             return Err(not_for_parts());
         }
-        Ok(Call { parts: Some(Arc::clone(parts)), settings_read: Some(SettingsRead::kept()), ..call })
+        Ok(Call {
+            parts: Some(Arc::clone(parts)),
+            settings_read: Some(SettingsRead::kept()),
+            ..call
+        })
     }
 
     async fn progress_of(&self, parts: &Parts, floor: Position) -> Result<(Progress, Position)> {
@@ -142,7 +149,8 @@ impl Session {
         (before, floor): (&Progress, Position),
     ) -> Result<(Progress, Position)> {
         let has_shrunk = error.code == SqlState::PROGRAM_LIMIT_EXCEEDED && parts.shrink();
-        let has_lost = [SqlState::WAIT_LIMIT, SqlState::SERIALIZATION_FAILURE].contains(&error.code);
+        let has_lost =
+            [SqlState::WAIT_LIMIT, SqlState::SERIALIZATION_FAILURE].contains(&error.code);
         if (has_shrunk || has_lost)
             && let Ok((now, position)) = self.progress_of(parts, floor).await
             && (has_shrunk || now.next != before.next)
@@ -161,6 +169,12 @@ impl Session {
 fn stopped(name: &str, cause: &SqlError) -> SqlError {
     let message = format!("some parts of \"{name}\" have committed, and then it stopped");
     SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
-        .with_detail([cause.to_string()].into_iter().chain(cause.detail.clone()).collect::<Vec<_>>().join("\n"))
+        .with_detail(
+            [cause.to_string()]
+                .into_iter()
+                .chain(cause.detail.clone())
+                .collect::<Vec<_>>()
+                .join("\n"),
+        )
         .with_hint("Remove the cause, and send the same call again. It goes on from there.")
 }

@@ -9,11 +9,13 @@
 //! it fails exactly the batch that would write a stale entry. It also writes the row's new entry,
 //! which the next try finds and skips. So each row costs at most one conflict.
 
+mod lanes;
+
 use daybook_catalog::{Catalog, Index, Lineage, Table};
-use daybook_format::{KeyRange, Position, Space};
+use daybook_format::{Position, Space};
 use daybook_projection::Transaction;
 use daybook_store::{Reader, Snapshot, VersionRef};
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::past_entries::{self, Tracing};
 use crate::dml::reload::left_behind;
@@ -21,10 +23,6 @@ use crate::errors::{too_large, write_error};
 use crate::limits::{self, MAX_KEY_BYTES};
 use crate::writer::AfterCommit;
 use crate::{Execution, Stopped, Writer, keys};
-
-/// One transaction stops at whichever it reaches first.
-const BATCH_ROWS: usize = 4096;
-const BATCH_BYTES: usize = 1 << 20;
 
 /// An index that is maintained, but not yet valid.
 #[derive(Clone, Copy, Debug)]
@@ -66,10 +64,14 @@ pub(crate) fn begun_at(
 pub(super) fn at_once(run: &mut Execution<'_>, table: &Table, index: Space) -> Result<bool> {
     let index = table.index(index).expect("the caller has added the index");
     let mut rows = run.txn.scan(&table.space().range())?;
+    let mut entries = Entries::of(table, index);
     let old = left_behind(run, table, Some(index.space))?;
     while let Some(row) = rows.next()? {
         crate::run::count_row()?;
-        if let Some((key, value)) = missing_entry(run.txn, table, index, row)? {
+        let (key, value) = entries.of_row(row)?;
+        if let Some(entry) = run.txn.get(&key)? {
+            check_holder(index, &entry.value, &value)?;
+        } else {
             let advice = "Create the index, or add the constraint, in a statement of its own.";
             match old {
                 Some(old) => run.txn.put_back(key, value, old).map_err(write_error),
@@ -81,31 +83,40 @@ pub(super) fn at_once(run: &mut Execution<'_>, table: &Table, index: Space) -> R
     past_entries::at_once(run.txn, table, index, !run.alone)
 }
 
-/// A row's entry, unless `reader` has it already.
-fn missing_entry(
-    reader: &dyn Reader,
-    table: &Table,
-    index: &Index,
-    row: VersionRef<'_>,
-) -> Result<Option<(Vec<u8>, Vec<u8>)>> {
-    let wanted: Vec<_> = (0..table.columns.len()).map(|p| index.columns.contains(&p)).collect();
-    let (mut values, mut key) = (Vec::new(), Vec::new());
-    table.decode(row.key, row.value, Some(&wanted), &mut values)?;
-    let value = index.encode_entry(&values, row.key, &mut key);
-    limits::check(key.len(), MAX_KEY_BYTES, "an index entry", "bytes")?;
-    Ok(is_missing(reader, index, &key, value)?.then(|| (key, value.to_vec())))
+/// Makes one index's entries from stored rows.
+struct Entries<'a> {
+    table: &'a Table,
+    index: &'a Index,
+    wanted: Vec<bool>,
+    values: Vec<Value>,
 }
 
-fn is_missing(reader: &dyn Reader, index: &Index, key: &[u8], value: &[u8]) -> Result<bool> {
-    match reader.get(key)? {
-        Some(entry) if entry.value != value => {
-            let message = format!("could not create unique index \"{}\"", index.name);
-            Err(SqlError::new(SqlState::UNIQUE_VIOLATION, message)
-                .with_detail("Two rows have the same values in its columns.")
-                .with_constraint(&index.name))
-        }
-        entry => Ok(entry.is_none()),
+impl<'a> Entries<'a> {
+    fn of(table: &'a Table, index: &'a Index) -> Self {
+        let wanted = (0..table.columns.len()).map(|place| index.columns.contains(&place));
+        Self { table, index, wanted: wanted.collect(), values: Vec::new() }
     }
+
+    fn of_row(&mut self, row: VersionRef<'_>) -> Result<(Vec<u8>, Vec<u8>)> {
+        const USUAL_KEY_BYTES: usize = 48;
+        self.values.clear();
+        self.table.decode(row.key, row.value, Some(&self.wanted), &mut self.values)?;
+        let mut key = Vec::with_capacity(USUAL_KEY_BYTES);
+        let value = self.index.encode_entry(&self.values, row.key, &mut key);
+        limits::check(key.len(), MAX_KEY_BYTES, "an index entry", "bytes")?;
+        Ok((key, value.to_vec()))
+    }
+}
+
+/// Refuses if these values, of entries with one key, stand for two rows.
+fn check_holder(index: &Index, found: &[u8], own: &[u8]) -> Result<()> {
+    if found == own {
+        return Ok(());
+    }
+    let message = format!("could not create unique index \"{}\"", index.name);
+    Err(SqlError::new(SqlState::UNIQUE_VIOLATION, message)
+        .with_detail("Two rows have the same values in its columns.")
+        .with_constraint(&index.name))
 }
 
 impl Build {
@@ -151,75 +162,29 @@ impl Build {
         let latest = after.latest().await.map_err(interrupted)?;
         let today = writer.catalogs.of(&latest).map_err(interrupted)?;
         if let Some(position) = self.finished_at(begun, &latest, &today).map_err(interrupted)? {
-            return Ok(after.position.max(position));
+            return Ok(after.terms.position.max(position));
         }
         // `TRUNCATE` cannot move the rows during a build.
         let rows = today.table_by_id(self.table).map_or(self.table, |table| table.space());
+        let ranges = lanes::cut(&latest, rows).map_err(interrupted)?;
         drop(latest);
-        let mut left = Some(rows.range());
-        let mut filled = Ok(());
-        while let Some(range) = left.take() {
-            match after.transact(|txn| self.fill(writer, txn, &range)).await {
-                Ok((rest, _)) => left = rest,
-                Err(error) if is_final(&error) => filled = Err(error),
-                Err(error) => return Err(interrupted(error)),
-            }
-        }
-        let mut tracing = Tracing::of(rows);
-        while let (Tracing::From(key, position), Ok(())) = (&tracing, &filled) {
-            let batch = |txn: &mut Transaction| {
-                let catalog = writer.catalogs.of(txn.snapshot())?;
-                let (table, index) = self.find(&catalog)?;
-                past_entries::trace(txn, table, index, (key, *position), false)
-            };
-            match after.transact(batch).await {
-                Ok((rest, _)) => tracing = rest,
-                Err(error) if is_final(&error) => filled = Err(error),
-                Err(error) => return Err(interrupted(error)),
-            }
-        }
-        let outcome = (filled.is_ok(), matches!(tracing, Tracing::Done));
-        match after.transact(|txn| self.end(writer, txn, outcome)).await {
-            Ok((_, position)) => filled.map(|()| position).map_err(Stopped::Undone),
+        let filled = match lanes::fill(self, ranges, after).await {
+            Err(error) if !is_final(&error) => return Err(interrupted(error)),
+            filled => filled,
+        };
+        let outcome = (filled.is_ok(), filled == Ok(true));
+        match after.terms.transact(|txn| self.end(writer, txn, outcome)).await {
+            Ok((_, position)) => filled.map(|_| position).map_err(Stopped::Undone),
             // It is as if it had been dropped just after, unless its success would vouch for rows.
             Err(error) if error.code == SqlState::UNDEFINED_OBJECT => {
                 if self.is_required {
                     Err(Stopped::Undone(error))
                 } else {
-                    Ok(after.position)
+                    Ok(after.terms.position)
                 }
             }
             Err(error) => Err(interrupted(error)),
         }
-    }
-
-    /// Gives the first rows of `range` their entries, and returns the rest of it.
-    fn fill(
-        self,
-        writer: &Writer,
-        txn: &mut Transaction,
-        range: &KeyRange,
-    ) -> Result<Option<KeyRange>> {
-        let catalog = writer.catalogs.of(txn.snapshot())?;
-        let (table, index) = self.find(&catalog)?;
-        if Space::of(&range.start) != Some(table.space()) {
-            return Err(SqlError::internal("the table's rows moved during a build"));
-        }
-        let mut rows = txn.snapshot().scan(range)?;
-        let mut count = 0;
-        while let Some(row) = rows.next()? {
-            if count == BATCH_ROWS || txn.written_bytes() >= BATCH_BYTES {
-                return Ok(Some(KeyRange { start: row.key.to_vec(), end: range.end.clone() }));
-            }
-            count += 1;
-            // An entry that is there stays right without us, so that read is not recorded.
-            if let Some((key, value)) = missing_entry(txn.snapshot(), table, index, row)?
-                && is_missing(txn, index, &key, &value)?
-            {
-                txn.insert(key, value).map_err(too_large)?;
-            }
-        }
-        Ok(None)
     }
 
     fn end(
