@@ -110,7 +110,9 @@ impl Editor<'_, '_> {
         let default = bind_default(&self.catalog, self.run.extensions, column)?;
         if column.identity.is_some() || default.as_ref().is_some_and(Expr::is_volatile) {
             let clause = "adding an identity column or a volatile default to a table with rows";
-            return refuse_if(!is_empty()?, clause);
+            let hint = "Add a plain column, set its default, and fill it with UPDATE, through \
+                        daybook.in_parts if the table is large.";
+            return refuse_if(!is_empty()?, clause).map_err(|error| error.with_hint(hint));
         }
         let value =
             default.map_or(Ok(Value::Null), |default| default.eval(&[], &self.run.env()))?;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use daybook_catalog::CatalogCache;
 use daybook_format::{KeyRange, Space};
 use daybook_projection::Transaction;
-use daybook_runtime::{block_on, spawn_thread};
+use daybook_runtime::{block_on, lower_priority, spawn_thread};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, interrupt};
 
@@ -39,6 +39,7 @@ pub(super) async fn fill(
     let start = |range| {
         let (lanes, interrupt) = (Arc::clone(&lanes), interrupt::current());
         spawn_thread("db-index", move || {
+            lower_priority();
             let work = || block_on(lanes.run(range));
             let done = if let Some(interrupt) = interrupt { interrupt.watch(work) } else { work() };
             done.inspect_err(|_| lanes.has_failed.store(true, Relaxed))
