@@ -25,6 +25,11 @@ impl SettingsRead {
         Self((!settings.request_id.is_empty()).then(Arc::default))
     }
 
+    /// For work in parts, which needs them too.
+    pub fn kept() -> Self {
+        Self(Some(Arc::default()))
+    }
+
     pub fn note(&self, name: &str) {
         let Some(names) = &self.0 else { return };
         let name = name.to_ascii_lowercase();
@@ -51,6 +56,11 @@ impl Circumstances {
         let names = job.settings_read.0.as_ref();
         let settings = names.map_or_else(Vec::new, |it| it.lock().iter().cloned().collect());
         Self { digest: digest(job, &settings), settings }
+    }
+
+    /// Counts its settings as read by a job that goes on with the same work.
+    pub fn note_in(&self, read: &SettingsRead) {
+        self.settings.iter().for_each(|name| read.note(name));
     }
 
     pub fn hold_for(&self, job: &Job) -> bool {

@@ -448,6 +448,9 @@ fn command_parameters(command: &Command, declared: &[Type]) -> Vec<Type> {
             types[place] = if types[place] == Type::Unknown { ty } else { types[place] };
         }
     };
+    if let Command::InParts(operands) = command {
+        operands.iter().for_each(|operand| infer(operand, Type::Text));
+    }
     for call in if let Command::Settings(calls) = command { &calls[..] } else { &[] } {
         infer(&call.name, Type::Text);
         if let SettingUse::Set { value, is_local } = &call.action {

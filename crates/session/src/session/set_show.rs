@@ -4,12 +4,12 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use daybook_value::setting::{boolean, invalid};
-use daybook_value::{Result, SqlError, SqlState, Type, Value, text};
+use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::{Session, TransactionStatus};
 use crate::errors::needs_block;
 use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, Settings};
-use crate::syntax::{Command, Operand, SettingCall, SettingUse};
+use crate::syntax::{Command, SettingCall, SettingUse};
 use crate::transaction::Work;
 use crate::{Call, Layout, Notice, Outcome, Rows, Tag};
 

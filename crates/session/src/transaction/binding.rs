@@ -39,7 +39,7 @@ enum Changed {
 
 impl Binding {
     /// `committed` is the catalog without the transaction's own changes.
-    pub fn of_rows(Target { table, given }: Target<'_>, committed: &Catalog) -> Self {
+    pub fn of_rows(Target { table, given, .. }: Target<'_>, committed: &Catalog) -> Self {
         let given = given.iter().map(|&place| &table.columns[place]);
         Self {
             target: committed.relation_by_id(table.id).cloned(),

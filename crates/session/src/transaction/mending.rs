@@ -49,7 +49,7 @@ impl Work {
         let is_whole = sweeps.len() == numbers.len();
         let pass =
             move || (if is_whole { run.mend(&sweeps, &view) } else { Ok(None) }, sweeps, run);
-        let (counts, sweeps, run) = self.caller.on_thread(pass).await?;
+        let (counts, sweeps, mut run) = self.caller.on_thread(pass).await?;
         let Some([before, now]) = counts? else {
             self.run = Current::Own(run);
             return Ok(false);

@@ -65,7 +65,7 @@ impl Unsent {
     }
 
     /// An error has replaced every result that had not been released.
-    pub(super) fn forget_unreleased(&self) {
+    pub fn forget_unreleased(&self) {
         self.unreleased.store(0, Relaxed);
     }
 }

@@ -9,7 +9,8 @@ use tokio::sync::mpsc;
 
 use crate::{Cluster, say};
 
-const SCHEMA: &str = "CREATE TABLE rx (id INT PRIMARY KEY, kind INT, n INT, bumps INT, at TIMESTAMPTZ);
+const SCHEMA: &str =
+    "CREATE TABLE rx (id INT PRIMARY KEY, kind INT, n INT, bumps INT, at TIMESTAMPTZ);
     CREATE INDEX ON rx (kind); CREATE TABLE copy (id INT, at TIMESTAMPTZ);
     CREATE TABLE kinds (kind INT PRIMARY KEY, step INT);
     INSERT INTO kinds SELECT g, 1 FROM generate_series(0, 2) g;
@@ -32,7 +33,11 @@ const WORKS: [(&str, u32, &str); 6] = [
         3000,
         "SELECT bool_and(n = 1 - kind / 3) FROM rx",
     ),
-    ("DELETE FROM rx WHERE kind = 1", 1000, "SELECT count(*) = 3000 AND bool_and(kind <> 1) FROM rx"),
+    (
+        "DELETE FROM rx WHERE kind = 1",
+        1000,
+        "SELECT count(*) = 3000 AND bool_and(kind <> 1) FROM rx",
+    ),
     (
         "INSERT INTO copy SELECT id + 0 * bumps, now() FROM rx LEFT JOIN kinds USING (kind)",
         4000,
@@ -86,7 +91,10 @@ async fn race(seed: u64) -> u32 {
     spawn(async move {
         for _ in 0..60 {
             let id = Random.random_range(1..=1000) * 4;
-            writer.query(&format!("UPDATE rx SET bumps = bumps + 1 WHERE id = {id}")).await.unwrap();
+            writer
+                .query(&format!("UPDATE rx SET bumps = bumps + 1 WHERE id = {id}"))
+                .await
+                .unwrap();
         }
         ended.send(()).await.unwrap();
     });

@@ -37,7 +37,8 @@ fn check_index(cluster: &Cluster) -> bool {
 
 async fn build_beside_writers(seed: u64) {
     let cluster = Cluster::with_delay(Options::default(), Duration::from_micros(100));
-    let (mut admin, mut writer) = (cluster.session(0, "admin").await, cluster.session(1, "admin").await);
+    let (mut admin, mut writer) =
+        (cluster.session(0, "admin").await, cluster.session(1, "admin").await);
     let setup = format!(
         "CREATE TABLE rx (id INT PRIMARY KEY, code INT);
         INSERT INTO rx SELECT g, g * 7919 % {ROWS} FROM generate_series(1, {ROWS}) g"

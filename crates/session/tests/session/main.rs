@@ -12,6 +12,8 @@ mod gaps;
 mod groups;
 mod holdings;
 mod host_reads;
+mod in_parts;
+mod index_builds;
 mod lifting;
 mod limits;
 mod lock_promises;

@@ -19,7 +19,7 @@ use super::{Editor, checks};
 use crate::dml::{bind_check, bind_default};
 use crate::errors::refuse_if;
 
-const COPY_INSTEAD: &str = "Add a new column, fill it with UPDATE, and drop the old one.";
+const COPY_INSTEAD: &str = "Add a new column, fill it with UPDATE, and drop the old one. CALL daybook.in_parts runs an UPDATE of any size.";
 
 impl Editor<'_, '_> {
     /// Only live rows must fit a shorter `varchar`. Earlier versions read as they were written.

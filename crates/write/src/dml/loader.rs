@@ -51,7 +51,7 @@ impl Loader {
     }
 
     pub fn target(&self) -> super::Target<'_> {
-        super::Target { table: &self.rules.table, given: &self.layout.given }
+        super::Target { table: &self.rules.table, given: &self.layout.given, assigned: &[] }
     }
 
     /// Inserts one batch, and counts it. Foreign keys must hold at the batch's end. With no rows,

@@ -17,7 +17,7 @@ use daybook_projection::Transaction;
 use daybook_store::{Reader, Snapshot, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Value};
 
-use super::past_entries::{self, Tracing};
+use super::past_entries;
 use crate::dml::reload::left_behind;
 use crate::errors::{too_large, write_error};
 use crate::limits::{self, MAX_KEY_BYTES};
