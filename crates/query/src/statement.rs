@@ -1,6 +1,7 @@
 //! A bound query, ready to run any number of times.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daybook_catalog::Table;
@@ -71,12 +72,15 @@ impl Plan {
         &self.columns
     }
 
-    /// The first table of its `FROM`, if each row of the result comes from just one live row there.
+    /// The first table of its `FROM`, if each row of the result comes from just one live row there,
+    /// and nothing else in it reads that table.
     pub fn driver(&self) -> Option<&Arc<Table>> {
         let mut node = &self.query.node;
         loop {
             node = match node {
-                Node::Scan(scan) if scan.versions == Versions::Live => return Some(&scan.table),
+                Node::Scan(scan) if scan.versions == Versions::Live => {
+                    return (scans_of(&self.query, &scan.table) == 1).then_some(&scan.table);
+                }
                 Node::Compute { input, .. } | Node::Fence(input) => input,
                 Node::Join(join) => {
                     &join.members.first().filter(|it| it.kind == JoinKind::Inner)?.node
@@ -201,6 +205,26 @@ fn in_queue<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
             ticket.was_crowded_out(Resource::Memory);
         }
     })
+}
+
+/// A WITH query that is bound once can stand in several places.
+fn scans_of(query: &Branch, table: &Table) -> usize {
+    let (mut pending, mut seen, mut count) =
+        (vec![(&query.node, &query.outputs)], BTreeSet::new(), 0);
+    while let Some((root, outputs)) = pending.pop() {
+        count += root
+            .nodes()
+            .filter(|it| matches!(it, Node::Scan(scan) if scan.table.id == table.id))
+            .count();
+        for term in root.nodes().flat_map(Node::exprs).chain(outputs).flat_map(Expr::terms) {
+            if let Expr::Subquery { query, .. } = term
+                && seen.insert(query.id)
+            {
+                pending.push((&query.node, &query.outputs));
+            }
+        }
+    }
+    count
 }
 
 fn fallible_constants(node: &Node) -> Vec<Expr> {

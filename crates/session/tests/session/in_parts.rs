@@ -29,7 +29,7 @@ const WORKS: [(&str, u32, &str); 6] = [
         "SELECT bool_and(n = id % 4 / 3) FROM rx",
     ),
     (
-        "UPDATE rx SET n = n + step FROM kinds WHERE kinds.kind = rx.kind AND random() < 2",
+        "UPDATE rx SET n = n + step FROM kinds WHERE kinds.kind = rx.kind AND gen_random_uuid() IS NOT NULL",
         3000,
         "SELECT bool_and(n = 1 - kind / 3) FROM rx",
     ),
@@ -219,7 +219,7 @@ async fn stopped_work_goes_on_only_as_what_it_was() {
         assert_eq!(say(&mut admin, &raise).await, ["error 22023"], "{change}");
         admin.query(undo).await.unwrap();
     }
-    assert_eq!(say(&mut admin, &with_reason).await, ["| 4000"]);
+    assert_eq!(say(&mut admin, &with_reason).await, ["SET", "| 4000"]);
     let each = "SELECT n, _reason, count(*), count(DISTINCT _position) > 3 FROM rx GROUP BY 1, 2";
     assert_eq!(say(&mut admin, each).await, ["| 1 | recall | 4000 | t"]);
     assert_eq!(say(&mut admin, "DROP TABLE rx").await, ["error 55000"]);

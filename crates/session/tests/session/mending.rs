@@ -167,6 +167,13 @@ async fn a_run_is_mended_only_if_nothing_else_in_it_depends_on_the_changed_rows(
             raise,
             ("COMMIT", true),
         ),
+        // A shared WITH query reads the whole table for each row.
+        (
+            "INSERT INTO old WITH r AS MATERIALIZED (SELECT id, n FROM rx)
+             SELECT id, (SELECT max(n) FROM r) FROM r",
+            raise,
+            ("COMMIT", false),
+        ),
         // Its client has seen a count that is no longer true.
         (all, "DELETE FROM rx WHERE id = 1", ("error 40001", false)),
         // Neither stored row passes the filter, but the mended one would.
