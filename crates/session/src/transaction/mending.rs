@@ -168,7 +168,8 @@ fn sweep_only(
         let (job, plan) = (&order.job, sweep.plan());
         let arguments = job.arguments(&sweep.planned, &job.context(), Pace::Patient).ok()??;
         run.begin_sweep(order, (&sweep.planned, plan), None);
-        run.txn.pick_among(Portion { range: sweep.range.clone(), keys: Some(Arc::clone(rows)) });
+        let (range, keys) = (sweep.range.clone(), Some(Arc::clone(rows)));
+        run.txn.pick_among(Portion { rows: sweep.driver.space(), range, keys });
         counts.push(job.write(run.target(order), &arguments, |it| plan.execute(it)).ok()?.count?);
     }
     run.host_reads.pass_to(&run.txn, |_| true);

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use daybook_format::KeyRange;
 use daybook_projection::{CommitError, Portion, Transaction};
 use daybook_query::Env;
 use daybook_value::{Result, Value};
@@ -54,8 +53,9 @@ impl Attempt {
         let read = order.past().map_or(self.txn.snapshot(), |past| &past.snapshot);
         let range = parts.cut(&progress, rows, read)?;
         let sweep = self.begin_sweep(order, (planned, plan), Some(&range));
+        let portion = Portion { rows, range: range.clone(), keys: None };
         let done =
-            job.write(self.target(order), &[], |run| execute_on(&range, order, plan, run))?;
+            job.write(self.target(order), &[], |run| execute_on(portion, order, plan, run))?;
         parts.check_size(self.txn.written_bytes())?;
         let (count, meaning) = (done.count.unwrap_or_default(), Meaning::of(job, plan)?);
         progress.after((rows, &range.end), count, meaning).store(&parts.name, &mut self.txn)?;
@@ -63,14 +63,13 @@ impl Attempt {
     }
 }
 
-/// Executes `plan` as if its driver had only the rows in `range`.
+/// Executes `plan` as if its driver had only this portion.
 fn execute_on(
-    range: &KeyRange,
+    portion: Portion,
     order: &Order,
     plan: &Plan,
     run: &mut Execution<'_>,
 ) -> Result<Outcome> {
-    let portion = Portion { range: range.clone(), keys: None };
     let Some((past, whole)) = order.past().zip(run.past) else {
         run.txn.pick_among(portion);
         return plan.execute(run);

@@ -11,7 +11,8 @@ use super::{MakeWatch, Transaction};
 
 #[derive(Clone, Debug)]
 pub struct Portion {
-    /// Starts in the space of the table's rows.
+    /// The space of the table's rows.
+    pub rows: Space,
     pub range: KeyRange,
     /// If given, only these of that range.
     pub keys: Option<Arc<BTreeSet<Vec<u8>>>>,
@@ -19,7 +20,7 @@ pub struct Portion {
 
 impl Portion {
     fn is_about(&self, key: &[u8]) -> bool {
-        Space::of(key) == Space::of(&self.range.start)
+        Space::of(key) == Some(self.rows)
     }
 
     pub(super) fn hides(&self, key: &[u8]) -> bool {

@@ -1,0 +1,27 @@
+# Work in parts
+
+## The problem
+
+One transaction is one entry of at most 64 MiB. An `UPDATE` of 10 million rows was refused, and one of a million made everyone wait a second. The hint for narrowing a column named an `UPDATE` that was then refused.
+
+## Options
+
+| Option | Why or why not |
+|---|---|
+| A transaction that spans entries | Atomic, but every reader would have to know of rows that are stored and not yet visible |
+| A loop in a client, with request ids | Every driver would need it, and ids expire |
+| Add a condition on the key to the statement's text | A table may have no key that SQL can name, and the text that is recorded would not be the user's |
+| **Show the unchanged plan one range of keys** | Chosen. [Mending](mending.md) does that already, and privileges, policies and records of reads take their usual path |
+
+Each part reads the progress and writes it, so the certifier keeps two callers apart. They duplicate each other's work, and neither is told to wait.
+
+**Parts are sized by bytes, not by time.** A statement that hashes a large table in each part takes as long for one row as for all, and would have shrunk to one. A part halves only when it keeps losing.
+
+**An error after a part has committed is `40003`,** since every other code says that nothing was written.
+
+**A name is the cluster's, not a role's.** Otherwise a colleague who finished the job would change every row again.
+
+## What I got wrong
+
+- A portion knew its table by its range's first key. The empty range of finished work starts in the next space, so a caller that lost the last part was shown the whole table, and changed every row again. The seeded test found it in 7 seeds.
+- I took the binder's count of scans to say that a table is read once. A `MATERIALIZED` query is bound once and stands in two places. The tree is now searched too.
