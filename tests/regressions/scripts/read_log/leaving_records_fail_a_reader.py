@@ -13,7 +13,6 @@ import secrets
 import time
 
 import psycopg
-
 from rig import Cluster, run
 
 QUESTIONS = [
