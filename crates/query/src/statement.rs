@@ -1,6 +1,7 @@
 //! A bound query, ready to run any number of times.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daybook_catalog::Table;
@@ -27,7 +28,7 @@ pub struct OutputColumn {
     pub ty: Type,
 }
 
-/// It depends on one catalog, and on no role, setting or position.
+/// It depends on one catalog and one set of policies, and on no role, setting or position.
 #[derive(Debug)]
 pub struct Plan {
     columns: Vec<OutputColumn>,
@@ -35,6 +36,8 @@ pub struct Plan {
     /// Every slot's name, for EXPLAIN. Its length is the row's width.
     names: Vec<Text>,
     is_volatile: bool,
+    /// Whether it is under any policy.
+    is_guarded: bool,
     /// Steps chosen without estimates, for a query that is likely to be a short lookup.
     direct: Option<Step>,
     /// The terms of conditions that are the same for every row, and that may fail. If one does,
@@ -49,7 +52,7 @@ impl Plan {
         columns: Vec<OutputColumn>,
         query: Branch,
         names: Vec<Text>,
-        is_volatile: bool,
+        [is_volatile, is_guarded]: [bool; 2],
     ) -> Result<Self> {
         let mut direct = None;
         if !is_volatile && is_simple(&query) {
@@ -59,7 +62,16 @@ impl Plan {
         let in_place =
             |(index, expr): (usize, &Expr)| expr.as_slot().is_some_and(|slot| slot.0 == index);
         let outputs_in_place = query.outputs.iter().enumerate().all(in_place);
-        Ok(Self { columns, query, names, is_volatile, direct, constants, outputs_in_place })
+        Ok(Self {
+            columns,
+            query,
+            names,
+            is_volatile,
+            is_guarded,
+            direct,
+            constants,
+            outputs_in_place,
+        })
     }
 
     /// Digests of what the query's names stand for: one for its rows, then one for each column.
@@ -71,12 +83,15 @@ impl Plan {
         &self.columns
     }
 
-    /// The first table of its `FROM`, if each row of the result comes from just one live row there.
+    /// The first table of its `FROM`, if each row of the result comes from just one live row there,
+    /// and nothing else in it reads that table.
     pub fn driver(&self) -> Option<&Arc<Table>> {
         let mut node = &self.query.node;
         loop {
             node = match node {
-                Node::Scan(scan) if scan.versions == Versions::Live => return Some(&scan.table),
+                Node::Scan(scan) if scan.versions == Versions::Live => {
+                    return (scans_of(&self.query, &scan.table) == 1).then_some(&scan.table);
+                }
                 Node::Compute { input, .. } | Node::Fence(input) => input,
                 Node::Join(join) => {
                     &join.members.first().filter(|it| it.kind == JoinKind::Inner)?.node
@@ -156,11 +171,16 @@ impl Plan {
     }
 
     /// The steps that this execution would take, one to a line. With `analyze` it takes them.
+    ///
+    /// Estimates count the rows that policies hide, and a step's own count can depend on those. So under
+    /// any policy it has neither.
     pub fn explain(&self, env: &Env, analyze: bool) -> Result<Vec<String>> {
         let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Analyze });
         let started = Instant::now();
-        let planned = Planner::new(env).branch(self.query.clone())?;
-        let mut totals = Vec::new();
+        let planner = if self.is_guarded { Planner::blind() } else { Planner::new(env) };
+        let planned = planner.branch(self.query.clone())?;
+        let note = "Row Security: planned without the tables' sizes";
+        let mut totals = Vec::from_iter(self.is_guarded.then(|| note.to_owned()));
         if analyze {
             let planning = started.elapsed();
             let count =
@@ -172,7 +192,7 @@ impl Plan {
                     format!("{what} Time: {:.3} ms", time.as_secs_f64() * 1e3)
                 }));
         }
-        let counted = analyze && env.mode == Mode::Analyze;
+        let counted = analyze && env.mode == Mode::Analyze && !self.is_guarded;
         Ok([plan::explain(&planned.step, &self.names, counted), totals].concat())
     }
 
@@ -203,6 +223,26 @@ fn in_queue<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     })
 }
 
+/// A WITH query that is bound once can stand in several places.
+fn scans_of(query: &Branch, table: &Table) -> usize {
+    let (mut pending, mut seen, mut count) =
+        (vec![(&query.node, &query.outputs)], BTreeSet::new(), 0);
+    while let Some((root, outputs)) = pending.pop() {
+        count += root
+            .nodes()
+            .filter(|it| matches!(it, Node::Scan(scan) if scan.table.id == table.id))
+            .count();
+        for term in root.nodes().flat_map(Node::exprs).chain(outputs).flat_map(Expr::terms) {
+            if let Expr::Subquery { query, .. } = term
+                && seen.insert(query.id)
+            {
+                pending.push((&query.node, &query.outputs));
+            }
+        }
+    }
+    count
+}
+
 fn fallible_constants(node: &Node) -> Vec<Expr> {
     let joins = node.nodes().filter(|node| matches!(node, Node::Join(_)));
     let (mut pending, mut found) = (Vec::from_iter(joins.flat_map(Node::exprs)), Vec::new());
@@ -217,12 +257,13 @@ fn fallible_constants(node: &Node) -> Vec<Expr> {
 }
 
 /// Whether a query has few sources of rows, and nothing whose cost is hard to foresee.
-fn is_simple(query: &Branch) -> bool {
+pub(crate) fn is_simple(query: &Branch) -> bool {
     const MOST_SOURCES: usize = 4;
     let is_source = |node: &&Node| matches!(node, Node::Scan(_) | Node::Generate(_));
     let is_plain = |node: &Node| match node {
         Node::Generate(Generator { source, .. }) => matches!(source, Source::Values),
         Node::Append { .. } | Node::Recursive { .. } => false,
+        Node::Scan(scan) => scan.guard.as_ref().is_none_or(|guard| guard.is_brief()),
         _ => true,
     };
     let mut exprs = query.node.nodes().flat_map(Node::exprs).chain(&query.outputs);

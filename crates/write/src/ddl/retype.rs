@@ -19,7 +19,7 @@ use super::{Editor, checks};
 use crate::dml::{bind_check, bind_default};
 use crate::errors::refuse_if;
 
-const COPY_INSTEAD: &str = "Add a new column, fill it with UPDATE, and drop the old one.";
+const COPY_INSTEAD: &str = "Add a new column, fill it with UPDATE, and drop the old one. CALL daybook.in_parts runs an UPDATE of any size.";
 
 impl Editor<'_, '_> {
     /// Only live rows must fit a shorter `varchar`. Earlier versions read as they were written.
@@ -103,6 +103,9 @@ impl Editor<'_, '_> {
             return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
                 .with_detail(format!("view {} depends on it", view.name))
                 .with_hint("Drop the view, and create it again afterwards."));
+        }
+        if from != to {
+            self.check_unused_by_policies(id, table.columns[place].cell)?;
         }
         let before = table.clone();
         let same_keys = in_place || from.base() == to.base();
