@@ -8,6 +8,7 @@ const UNDER_TEST: &[&str] = &[
     "../fetch/src",
     "../log/src",
     "../archive/src/tail",
+    "../snapshots/src",
     "../store/src",
     "../projection/src",
     "../proof/src",
@@ -16,6 +17,21 @@ const UNDER_TEST: &[&str] = &[
     "../query/src",
     "../write/src",
     "../system/src",
+];
+
+/// The tests of the store and the archive plant the other bugs of caches and snapshots.
+const OF_CACHES: &[&str] = &[
+    "cache-advance-not-kept",
+    "cache-borrows-dictionary",
+    "cache-drops-unpublished",
+    "cache-forgets-readers",
+    "cache-merges-under-adoption",
+    "cache-miss-is-damage",
+    "cache-takes-no-lease",
+    "cache-trusts-fetch",
+    "lease-ignored",
+    "names-reused",
+    "unlisted-uploads-collected",
 ];
 
 fn main() -> io::Result<()> {
@@ -34,10 +50,11 @@ fn main() -> io::Result<()> {
     fs::write(out.join("rare_paths.rs"), format!("{:?}", arguments(&source, "reached(")))?;
     // The fetch's bugs cost only time, which its own tests measure. A ring's lose a record only if a
     // restart falls within one recovery, which seeds seldom draw, so its own tests plant those.
-    // The store's tests plant those of caching.
     let mut bugs = arguments(&source, "planted(");
     bugs.retain(|bug| !["fetch-", "ring-", "cache-"].iter().any(|it| bug.starts_with(it)));
+    bugs.extend(OF_CACHES);
     fs::write(out.join("planted_bugs.rs"), format!("{bugs:?}"))?;
+    fs::write(out.join("bugs_of_caches.rs"), format!("{OF_CACHES:?}"))?;
     fs::write(out.join("scenarios.rs"), format!("{scenarios:?}"))
 }
 

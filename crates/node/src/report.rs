@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use daybook_cluster::{Member, Peer};
 use daybook_evidence::compare::Finding;
 use daybook_proof::TreeStatus;
+pub use daybook_snapshots::CacheReport;
 use serde::{Deserialize, Serialize};
 
 pub use crate::archiver::state::{ArchiveReport, ArchiveState};
-pub use crate::caching::CacheReport;
 pub use crate::trimming::TrimReport;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

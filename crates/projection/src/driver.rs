@@ -208,6 +208,11 @@ impl Projection {
         self.0.peers.lock().adopt(&self.0, published, effects)
     }
 
+    /// Stops serving and empties a caching store, so that it can adopt an earlier state.
+    pub fn start_again(&self, effects: &mut Vec<Effect>) -> Result<(), StoreError> {
+        self.0.peers.lock().start_again(&self.0, effects)
+    }
+
     /// Collects the messages that clients have left. Call it after [`Host::wake`].
     pub fn flush(&self, effects: &mut Vec<Effect>) {
         self.0.desk.lock().flush(self.0.host.now(), effects);

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use daybook_format::protocol::ToLog;
 use daybook_format::pull::{Piece, Pull};
-use daybook_format::{LogId, Position, ProjectionId};
+use daybook_format::{Hash, LogId, Position, ProjectionId};
 use daybook_store::Chunk;
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +64,10 @@ pub enum Wanted {
     Bytes(Chunk),
     /// The positions of the entries that say which snapshots there are.
     Namings,
+    /// The manifest of its own store, if that has reached this position. It then keeps those files.
+    Advance { from: Position },
+    /// That it go on keeping the files of the manifest with this hash.
+    Renewal(Hash),
 }
 
 impl PeerMessage {

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
+use std::time::Duration;
 
 use daybook_catalog::RoleId;
 use daybook_format::Timestamp;
@@ -15,6 +16,7 @@ use daybook_projection::ReadAt;
 use daybook_runtime::{Random, first, random, timeout};
 use daybook_store::{Snapshot, View};
 use daybook_value::interrupt::Interrupt;
+use daybook_value::patience;
 use daybook_value::{Result, SqlError};
 use daybook_write::WaitBudget;
 use rand::Rng;
@@ -72,6 +74,7 @@ pub(crate) struct Caller {
 }
 
 /// Lets whoever holds a session's connection stop its work when the client has gone.
+#[derive(Clone)]
 pub struct Interrupter(pub(crate) Arc<Caller>);
 
 impl Interrupter {
@@ -88,6 +91,12 @@ impl Interrupter {
     /// Names the task to wake when that happens.
     pub fn set_task(&self, task: Waker) {
         *self.0.task.lock() = Some(task);
+    }
+
+    /// Runs a turn of the connection, so that its reads of the store heed the session's limits.
+    #[inline]
+    pub fn serve<T>(&self, turn: impl FnOnce() -> T) -> T {
+        patience::serving(self.0.clone(), turn)
     }
 
     /// As a cancel request.
@@ -150,6 +159,24 @@ impl Caller {
             Err(errors::canceled())
         };
         first(wait, canceled).await
+    }
+}
+
+impl patience::Client for Caller {
+    fn wait_left(&self) -> Duration {
+        self.waits.left()
+    }
+
+    fn note_vain_wait(&self, waited: Duration) {
+        self.waits.take(waited);
+    }
+
+    /// A connection's turns have no clock, and nearly all of their time is in waits.
+    fn interrupt(&self) -> Arc<Interrupt> {
+        let (timeout, waited) =
+            (self.statement_timeout(), self.waits.limit().saturating_sub(self.waits.left()));
+        let least = timeout.min(Duration::from_micros(1));
+        Caller::interrupt(self, None, timeout.saturating_sub(waited).max(least))
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a projection does unasked: committing its read log and its blocks, moving the retention
 //! horizon, and deleting old request ids and the keys of dropped tables.
 //!
-//! Every projection does each. The work is in ordinary transactions, so two at once is harmless.
+//! Every full projection does each. The work is in ordinary transactions, so two at once is harmless.
 
 use std::time::Duration;
 
@@ -61,16 +61,13 @@ impl Engine {
         let read_log = self.0.read_log.deliver(&self.0.projection, &self.0.catalogs);
         let (lockouts, pins) = (self.end_locked_out_sessions(), self.limit_pins());
         let blocks = keep_making_blocks(&self.0.projection, self.0.options.read_window_bytes);
-        tokio::join!(
-            read_log,
-            blocks,
-            retention,
-            leftovers,
-            sweeps,
-            lockouts,
-            pins,
-            self.guard_disk()
-        );
+        // These share a task with the read log. A cache's fetch for one would hold up every strict read.
+        let for_cluster = async {
+            if !self.0.projection.store().is_caching() {
+                tokio::join!(blocks, retention, leftovers, sweeps);
+            }
+        };
+        tokio::join!(read_log, for_cluster, lockouts, pins, self.guard_disk());
     }
 
     /// Takes back the room that statements have spilled to, if the disk comes to need it.

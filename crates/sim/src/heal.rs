@@ -15,7 +15,8 @@ const LOG_RECOVERY: Duration = Duration::from_secs(10);
 /// `A - w` in the catch-up bound, in entries a second. Tiny windows and files, the slowest
 /// simulated disk and the longest round trip set it.
 const CATCH_UP_RATE: f64 = 500.0;
-/// A damaged store is outside the bound: it must first be found and replaced.
+/// A damaged store is outside the bound: it must first be found and replaced. So is a cache, which
+/// may first need a snapshot.
 const REPAIR: Duration = Duration::from_secs(10);
 /// How long a replacement that its old process displaced waits, to be sure that it is alone.
 const REJOIN: Duration = Duration::from_secs(3);
@@ -149,7 +150,8 @@ impl World {
     pub fn catch_up_deadlines(&self, from: Time, rate: f64) -> Vec<Deadline> {
         let commit = self.checker.borrow().commit();
         let deadline = |index: usize| {
-            let repair = if self.projections[index].needs_repair { REPAIR } else { Duration::ZERO };
+            let is_repaired = self.projections[index].needs_repair || self.profile.caches(index);
+            let repair = if is_repaired { REPAIR } else { Duration::ZERO };
             let bound = repair + Duration::from_secs_f64(1.0 + self.backlog(index) as f64 / rate);
             Deadline { index, commit, from, bound }
         };

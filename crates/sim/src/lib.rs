@@ -7,6 +7,7 @@
 //! - `check` knows the right answers, and shares no code with the store.
 //! - `witnesses` records the reads of later seeds, and recovers those records.
 //! - `archives` archives the log of still later seeds, and has the replicas trim it.
+//! - `caches` adds snapshots to some of those, and projections that rest on them.
 //! - `sql` gives the projections of the last seeds their engines, and clients that send SQL.
 //! - `heal` ends each run by requiring progress from a healed majority.
 //! - `script` runs the named scenarios, under the same checks.
@@ -16,6 +17,7 @@
 //! either into a violation.
 
 mod archives;
+mod caches;
 mod campaign;
 mod check;
 mod contention;
@@ -35,6 +37,7 @@ mod workload;
 mod world;
 
 pub use archives::FIRST_ARCHIVED_SEED;
+pub use caches::CACHED_SEEDS;
 pub use campaign::campaign;
 pub use planted::{Catch, PLANTED_BUGS, first_seed_for, hunt, with_bug};
 pub use run::{RARE_PATHS, Report, Tally, run};

@@ -75,6 +75,7 @@ pub struct Profile {
     pub duration: Duration,
     pub witnessing: Option<Witnessing>,
     pub archiving: Option<Archiving>,
+    pub has_caches: bool,
     pub sql: Option<Sql>,
 }
 
@@ -112,6 +113,7 @@ impl Profile {
             duration: Duration::ZERO,
             witnessing: None,
             archiving: None,
+            has_caches: false,
             sql: None,
         }
     }

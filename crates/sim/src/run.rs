@@ -7,6 +7,7 @@ use std::time::Duration;
 use daybook_format::probe;
 
 use crate::archives::FIRST_ARCHIVED_SEED;
+use crate::caches::CACHED_SEEDS;
 use crate::check::count_to;
 use crate::profile::{Plot, Profile};
 use crate::sql::{FIRST_SQL_SEED, OLD_READS_SEEDS};
@@ -62,6 +63,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
     let draw = match seed {
         ..FIRST_WITNESSED_SEED => Profile::draw,
         FIRST_WITNESSED_SEED..FIRST_ARCHIVED_SEED => Profile::witnessed,
+        _ if CACHED_SEEDS.contains(&seed) => Profile::cached,
         FIRST_ARCHIVED_SEED..FIRST_SQL_SEED => Profile::archived,
         _ if OLD_READS_SEEDS.contains(&seed) => Profile::with_old_reads,
         FIRST_SQL_SEED.. => Profile::with_sql,
@@ -81,6 +83,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         world.heal_and_check();
         world.check_records_commit();
         world.check_signs(world.members()[0]);
+        world.count_deleted_snapshots();
         world.end_archived_run();
     })
 }

@@ -29,7 +29,7 @@ fn fixed_seeds_keep_every_promise() {
         },
     );
     let mut never = tally.never_reached();
-    never.retain(|path| !path.starts_with("witness-") && !path.starts_with("trim-"));
+    never.retain(|path| !["witness-", "trim-", "cache-"].iter().any(|it| path.starts_with(it)));
     assert!(never.len() <= MOST_UNREACHED, "the faults no longer reach {never:?}");
 }
 

@@ -26,6 +26,8 @@ thread_local! {
 pub struct Interrupt {
     /// The statement that it is for, among those of its session.
     pub statement: Option<u64>,
+    /// For each read of the store. It is what the thread that made this had left.
+    pub(crate) wait_limit: Duration,
     is_canceled: Arc<AtomicBool>,
     made: Instant,
     /// In microseconds from `made`, like `limit_at`.
@@ -45,6 +47,7 @@ impl Interrupt {
     pub fn new(statement: Option<u64>, is_canceled: Arc<AtomicBool>) -> Arc<Self> {
         Arc::new(Self {
             statement,
+            wait_limit: crate::patience::wait_left(),
             is_canceled,
             made: Instant::now(),
             timeout_at: NEVER.into(),

@@ -20,6 +20,7 @@ mod json;
 pub mod key;
 mod layout;
 mod numeric;
+pub mod patience;
 mod reading;
 pub mod setting;
 mod store_error;

@@ -2,7 +2,7 @@
 
 use daybook_store::StoreError;
 
-use crate::{SqlError, SqlState};
+use crate::{SqlError, SqlState, patience};
 
 impl From<StoreError> for SqlError {
     #[cold]
@@ -14,6 +14,7 @@ impl From<StoreError> for SqlError {
             StoreError::ReadsLeft { .. } => SqlState::SERIALIZATION_FAILURE,
             StoreError::Damaged { .. } => SqlState::DATA_CORRUPTED,
             StoreError::DiskFull { .. } => SqlState::DISK_FULL,
+            StoreError::Unfetched { .. } if let Err(stop) = patience::check() => return stop,
             StoreError::Unfetched { .. } => SqlState::WAIT_LIMIT,
             _ => SqlState::IO_ERROR,
         };

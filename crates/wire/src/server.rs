@@ -147,11 +147,12 @@ impl Client {
         footprint.add(&*self);
         self.input.add_to(&mut footprint);
         self.connection.add_to(&mut footprint);
+        let interrupter = self.connection.interrupter.clone();
         let mut run = pin!(self.connection.run(&mut self.input, may_go_on));
         let turn = poll_fn(move |task| {
             prefetch_whole(&*run);
             footprint.prefetch();
-            run.as_mut().poll(task)
+            interrupter.serve(|| run.as_mut().poll(task))
         });
         turn.await
     }

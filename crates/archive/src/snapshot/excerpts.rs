@@ -30,6 +30,15 @@ impl<O: Objects> Excerpts<O> {
         &self.manifest
     }
 
+    fn listing(&self, name: &str) -> Option<&Listing> {
+        let files = &self.manifest.files;
+        files.binary_search_by(|it| (*it.name).cmp(name)).ok().map(|at| &files[at])
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.listing(name).is_some()
+    }
+
     /// Unless `is_sure`, the cipher shows only that the bytes are some piece's, so the caller must
     /// check them. If it is, or that way fails, whole pieces are read, mended and checked by their hash.
     pub async fn read(
@@ -38,9 +47,8 @@ impl<O: Objects> Excerpts<O> {
         (mut offset, length): (u64, u32),
         is_sure: bool,
     ) -> Result<Bytes, ArchiveError> {
-        let (files, end) = (&self.manifest.files, offset.saturating_add(length.into()));
-        let file = files.binary_search_by(|it| (*it.name).cmp(name)).ok().map(|at| &files[at]);
-        let file = file.filter(|it| end <= it.bytes);
+        let end = offset.saturating_add(length.into());
+        let file = self.listing(name).filter(|it| end <= it.bytes);
         let file =
             file.ok_or_else(|| ArchiveError::failed("read", name)("it has no such bytes"))?;
         let (size, mut bytes) = (u64::from(self.manifest.piece_bytes), Vec::new());

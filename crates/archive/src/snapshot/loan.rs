@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use daybook_format::probe::planted;
-use daybook_format::{Position, ProjectionId};
+use daybook_format::{Hash, Position, ProjectionId};
 use serde::{Deserialize, Serialize};
 
 use super::{Named, Register, Registry};
@@ -19,6 +19,16 @@ pub struct Loan {
     pub publisher: Option<ProjectionId>,
     /// For the wrapped keys.
     pub settings: Settings,
+    pub advance: Option<Advance>,
+}
+
+/// A full projection's later state, which stands in for the snapshot's. Only that one has all its files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advance {
+    pub lender: ProjectionId,
+    pub position: Position,
+    /// The hash of the store's manifest, by which the lender knows it.
+    pub manifest: Hash,
 }
 
 impl Loan {
@@ -31,7 +41,7 @@ impl Loan {
     }
 
     pub fn position(&self) -> Position {
-        self.named.tip.position
+        self.advance.map_or(self.named.tip.position, |it| it.position)
     }
 
     /// What to move to, best first. `registers` are those of the places in `settings`.
@@ -54,10 +64,17 @@ impl Loan {
             .filter(|(place, it)| is_own(place) || own.is_none_or(|(_, own)| is_ahead(it, own)));
         let newest = open.filter_map(|(place, register)| {
             let (named, publisher) = (register.kept().last()?, register.preferred);
-            Some(Self { place: place.clone(), named, publisher, settings: settings.clone() })
+            Some(Self {
+                place: place.clone(),
+                named,
+                publisher,
+                settings: settings.clone(),
+                advance: None,
+            })
         });
-        let follows =
-            |new: &Self, old: &Self| new.named != old.named && new.position() >= old.position();
+        let follows = |new: &Self, old: &Self| {
+            (new.named != old.named || old.advance.is_some()) && new.position() >= old.position()
+        };
         let mut later =
             Vec::from_iter(newest.filter(|it| current.is_none_or(|old| follows(it, old))));
         later.sort_by_key(|it| (!is_own(&it.place), Reverse(it.position())));

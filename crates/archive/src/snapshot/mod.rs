@@ -30,7 +30,7 @@ use daybook_format::{Position, Tip};
 pub use excerpts::Excerpts;
 pub use find::{Found, Namings};
 pub use lease::Lease;
-pub use loan::{Loan, hold};
+pub use loan::{Advance, Loan, hold};
 pub use manifest::{Listing, Manifest};
 pub use mounted::Mounted;
 pub use piece::PIECE_BYTES;

@@ -92,6 +92,12 @@ impl Register {
         (self.retired.len() < before || has_undated).then_some(())
     }
 
+    /// Has the newest snapshot read again at once, since a reader has met damage in this one.
+    pub fn doubt(&mut self, named: Named) -> Option<()> {
+        let is_news = self.held().any(|it| it == named) && !self.checked_at.is_zero();
+        is_news.then(|| self.checked_at = Duration::ZERO)
+    }
+
     /// Retires a kept snapshot that has lost a file.
     pub(super) fn condemn(&mut self, named: Named, why: &str, now: Duration) -> Option<()> {
         let at = self.kept.iter().position(|it| it.named == named)?;

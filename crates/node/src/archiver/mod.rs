@@ -1,8 +1,7 @@
 //! A projection's part in archiving. It follows the settings in the log, and has threads for each
 //! archive. Nothing waits for those, so no fault of an archive holds up a client, or another archive.
 
-mod registry;
-mod rows;
+mod request;
 mod settings;
 pub mod state;
 mod workers;
@@ -13,8 +12,9 @@ use std::time::Duration;
 use daybook_archive::Settings;
 use daybook_cluster::KeyFile;
 use daybook_lock::Mutex;
+use daybook_snapshots::{agreed_time, read_register};
 
-pub(crate) use registry::{InLog, agreed_time, request as request_snapshot};
+pub(crate) use request::request_snapshot;
 pub use settings::{Change, wrapped_for};
 pub(crate) use settings::{read_fresh, store};
 use state::{ArchiveReport, Gauges};
@@ -72,8 +72,8 @@ impl Archiver {
             }
             let all = self.0.lock().clone().unwrap_or_default();
             for (place, gauges) in found.places.iter().zip(all) {
-                if let Ok(seen) = registry::read(&rows, membership.cluster(), place) {
-                    gauges.note_snapshots(&seen, registry::agreed_time(projection));
+                if let Ok(seen) = read_register(&rows, membership.cluster(), place) {
+                    gauges.note_snapshots(&seen, agreed_time(projection));
                 }
             }
             drop(rows);

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
-use daybook_archive::snapshot::{PIECE_BYTES, Seat, Snapshotter, TERM};
+use daybook_archive::snapshot::{PIECE_BYTES, Registry, Seat, Snapshotter, TERM};
 use daybook_archive::{
     Archive, ArchiveError, Copies, Keyring, Log, PART_BYTES, Place, Upkeep, Uploader, Writer,
     blocking,
@@ -12,12 +12,12 @@ use daybook_archive::{
 use daybook_cluster::{Membership, Network, Peer};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
 use daybook_format::{ClusterId, Hash, Position};
-use daybook_projection::{Projection, State};
+use daybook_projection::Projection;
 use daybook_proof::{EntriesError, Evidence, Name, PublicKeys};
+use daybook_runtime::block_on;
+use daybook_snapshots::{InLog, OwnRows, commit_in_touch};
 use tokio::runtime::Handle;
 
-use super::registry::{InLog, agreed_time};
-use super::rows::OwnRows;
 use super::state::{Failure, Gauges};
 use crate::process::{Priority, spawn_worker};
 
@@ -33,9 +33,9 @@ const SNAPSHOTS: usize = 2;
 pub struct Surroundings {
     pub projection: Projection,
     pub membership: Arc<Membership>,
-    pub network: Network,
+    network: Network,
     signers: PublicKeys,
-    pub runtime: Handle,
+    runtime: Handle,
 }
 
 /// The key that signs this cluster's checkpoints.
@@ -59,10 +59,8 @@ impl Surroundings {
         }
     }
 
-    /// The highest commit point that it has heard of, if it is in touch with the log.
     pub fn commit(&self) -> Option<Position> {
-        let status = self.projection.status();
-        (status.state == State::Serving && !status.is_cut_off).then_some(status.commit)
+        commit_in_touch(&self.projection)
     }
 
     fn seat(&self) -> Seat {
@@ -204,22 +202,22 @@ impl Worker {
     fn take_snapshots(&self) {
         let (around, place) = (&*self.around, &*self.url);
         let (store, keys) = (around.projection.store().clone(), self.keys.clone());
-        let mut snapshotter =
-            Snapshotter::new(OwnRows { store, place: place.into(), keys }, PIECE_BYTES);
+        let url = self.url.clone();
+        let open = Box::new(move || Place::open(Path::new(&url)));
+        let mut snapshotter = Snapshotter::new(OwnRows { store, open, keys }, PIECE_BYTES);
         let mut in_touch_at = Instant::now();
         self.run(SNAPSHOTS, |objects, _| {
-            let now = around.commit().and_then(|_| agreed_time(&around.projection));
-            if now.is_some() {
+            let registry = InLog::new(&around.projection, around.cluster(), place);
+            if registry.is_some() {
                 in_touch_at = Instant::now();
             } else if in_touch_at.elapsed() >= TERM {
                 // To serve again, it may need the room of the files that its turn keeps.
                 snapshotter.give_up_turn();
             }
-            let begun_at = now.filter(|&now| snapshotter.is_due(now))?;
-            let (writer, registry) =
-                (self.writer(objects, around), InLog { around, place, begun_at });
+            let registry = registry.filter(|it| snapshotter.is_due(it.now()))?;
+            let writer = self.writer(objects, around);
             let had_deleted = snapshotter.undeleted().is_none();
-            let outcome = blocking(snapshotter.step(&writer, &registry, around.seat()));
+            let outcome = block_on(snapshotter.step(&writer, &registry, around.seat()));
             if let Some(problem) = snapshotter.undeleted().filter(|_| had_deleted) {
                 tracing::info!(archive = self.url, problem, "old snapshots are left in place");
             }

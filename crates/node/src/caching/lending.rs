@@ -1,4 +1,4 @@
-//! What caching projections ask of their peers. Every projection answers, and no answer is trusted.
+//! Carries what caching projections ask of their peers, and the answers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,17 +9,24 @@ use bytes::Bytes;
 use daybook_cluster::{Lane, Network, Peer};
 use daybook_format::ProjectionId;
 use daybook_lock::Mutex;
-use daybook_projection::{PeerMessage, Projection, State, Wanted};
+use daybook_projection::{PeerMessage, Projection, Wanted};
+use daybook_snapshots::Lender;
+use daybook_value::patience::Patience;
+use tokio::sync::oneshot;
 
-use super::tenant::namings;
 use crate::process::{Priority, spawn_worker};
 
-/// A few times what the archive takes.
+/// For what others have too. It is a few times what the archive takes.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// A peer that was silent for that long is not asked for this long.
+/// A peer that was silent for that long is not asked for such things for this long.
 const SHUNNED_FOR: Duration = Duration::from_secs(2);
+/// A manifest may have megabytes, and a change of lender leaves a cache cold.
+const ADVANCE_PATIENCE: Duration = Duration::from_secs(2);
 /// Questions beyond this many are refused at once.
-const QUEUE: usize = 256;
+const QUEUE: usize = 1024;
+/// So that one read of the disk does not hold up all the others.
+const THREADS: usize = 4;
+const TICK_GAP: Duration = Duration::from_secs(1);
 
 type Question = (ProjectionId, u64, Wanted);
 
@@ -33,7 +40,7 @@ pub(crate) struct Lending {
 #[derive(Default)]
 struct Asked {
     last: u64,
-    waiting: BTreeMap<(ProjectionId, u64), SyncSender<Option<Bytes>>>,
+    waiting: BTreeMap<(ProjectionId, u64), oneshot::Sender<Option<Bytes>>>,
     shunned_until: BTreeMap<ProjectionId, Instant>,
 }
 
@@ -46,12 +53,22 @@ impl Lending {
     }
 
     pub fn start(&self, projection: &Projection, queue: Receiver<Question>) {
-        let (lending, projection) = (self.clone(), projection.clone());
-        spawn_worker("lend", Priority::Normal, move || {
-            for (from, ask, wanted) in queue {
-                lending.answer(from, ask, find(&projection, wanted));
-            }
-        });
+        let (shared, started) = (
+            Arc::new((self.clone(), Lender::new(projection.clone()), Mutex::new(queue))),
+            Instant::now(),
+        );
+        for shared in std::iter::repeat_n(shared, THREADS) {
+            spawn_worker("lend", Priority::Normal, move || {
+                let (lending, lender, queue) = &*shared;
+                loop {
+                    let question = queue.lock().recv_timeout(TICK_GAP);
+                    if let Ok((from, ask, wanted)) = question {
+                        lending.answer(from, ask, lender.answer(wanted, started.elapsed()));
+                    }
+                    lender.tick(started.elapsed());
+                }
+            });
+        }
     }
 
     fn answer(&self, to: ProjectionId, ask: u64, bytes: Option<Bytes>) {
@@ -65,42 +82,38 @@ impl Lending {
     }
 
     pub fn hear_answer(&self, from: ProjectionId, ask: u64, bytes: Option<Bytes>) {
-        if let Some(waiter) = self.asked.lock().waiting.remove(&(from, ask)) {
-            _ = waiter.try_send(bytes);
+        let mut asked = self.asked.lock();
+        if let Some(waiter) = asked.waiting.remove(&(from, ask)) {
+            asked.shunned_until.remove(&from);
+            drop(asked);
+            _ = waiter.send(bytes);
         }
     }
 
-    /// The projections that are connected, and have not been silent lately.
     pub fn peers(&self) -> Vec<ProjectionId> {
-        let (mut peers, now) = (self.network.connected_projections(), Instant::now());
-        let asked = self.asked.lock();
-        peers.retain(|peer| asked.shunned_until.get(peer).is_none_or(|&until| until <= now));
-        peers
+        self.network.connected_projections()
     }
 
     /// It blocks.
-    pub fn ask(&self, peer: ProjectionId, wanted: Wanted) -> Option<Bytes> {
-        let ((waiter, answer), mut asked) = (sync_channel(1), self.asked.lock());
+    pub fn ask(&self, peer: ProjectionId, wanted: Wanted, patience: &Patience) -> Option<Bytes> {
+        let ((waiter, answer), mut asked) = (oneshot::channel(), self.asked.lock());
+        let longest = match wanted {
+            Wanted::Advance { .. } | Wanted::Renewal(_) => ADVANCE_PATIENCE,
+            _ if asked.shunned_until.get(&peer).is_some_and(|&it| Instant::now() < it) => {
+                return None;
+            }
+            Wanted::Bytes(_) | Wanted::Namings => PATIENCE,
+        };
         asked.last += 1;
         let ask = asked.last;
         asked.waiting.insert((peer, ask), waiter);
         drop(asked);
         self.network.send(Peer::Projection(peer), Lane::Main, &PeerMessage::Borrow { ask, wanted });
-        answer.recv_timeout(PATIENCE).unwrap_or_else(|_| {
-            let mut asked = self.asked.lock();
+        patience.wait(Some(longest), answer).and_then(Result::ok).unwrap_or_else(|| {
+            let (was_silent, mut asked) = (!patience.has_ended(), self.asked.lock());
             asked.waiting.remove(&(peer, ask));
-            asked.shunned_until.insert(peer, Instant::now() + SHUNNED_FOR);
+            asked.shunned_until.extend(was_silent.then(|| (peer, Instant::now() + SHUNNED_FOR)));
             None
         })
-    }
-}
-
-fn find(projection: &Projection, wanted: Wanted) -> Option<Bytes> {
-    match wanted {
-        Wanted::Bytes(chunk) => projection.store().lend(chunk),
-        Wanted::Namings if projection.status().state == State::Serving => {
-            postcard::to_stdvec(&namings(&projection.view().latest()).ok()?).ok().map(Into::into)
-        }
-        Wanted::Namings => None,
     }
 }

@@ -1,44 +1,32 @@
-//! A projection that caches: where its store gets published bytes, and which snapshot it rests on.
+//! The threads of a projection that caches.
 
 mod lending;
-mod supply;
-mod tenant;
+mod reach;
 
 use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
-use daybook_archive::snapshot::Loan;
-use daybook_cluster::{KeyFile, Membership};
-use daybook_lock::Mutex;
+use daybook_cluster::{Membership, Network};
+use daybook_format::ClusterId;
+use daybook_projection::Projection;
+use daybook_runtime::block_on;
+use daybook_snapshots::{CacheReport, InLog, Supply, Tenant};
 use daybook_store::{Caching, Store};
-use serde::{Deserialize, Serialize};
 
 pub(crate) use lending::Lending;
-use supply::Supply;
+use reach::Outside;
 
 use crate::NodeError;
-use crate::archiver::Surroundings;
+use crate::process::{Priority, spawn_worker};
+use crate::projection_driver::send;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CacheReport {
-    /// Of the snapshot that it rests on. Zero until it has one.
-    pub snapshot_position: u64,
-    pub archive: Option<String>,
-    pub limit_bytes: u64,
-    pub kept_bytes: u64,
-    /// These count from when the process started.
-    pub peer_fetches: u64,
-    pub archive_fetches: u64,
-    pub failed_fetches: u64,
-    pub wrong_reads: u64,
-    /// Why it cannot read its snapshot, or move to the next.
-    pub problem: Option<String>,
-}
+const RENEWAL_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(crate) struct Cache {
     bytes: u64,
-    supply: Arc<Supply>,
-    unadopted: Arc<Mutex<Option<String>>>,
+    supply: Arc<Supply<Outside>>,
 }
 
 impl Cache {
@@ -46,9 +34,8 @@ impl Cache {
     pub fn new(membership: &Arc<Membership>, lending: &Lending) -> Result<Option<Self>, NodeError> {
         let mib = membership.roster().member(membership.me()).and_then(|it| it.cache_mib);
         let Some(mib) = mib else { return Ok(None) };
-        let seed = membership.home().secret(membership.me(), KeyFile::Signing)?.expose();
-        let supply = Arc::new(Supply::new(membership.clone(), lending.clone(), seed)?);
-        Ok(Some(Self { bytes: u64::from(mib) << 20, supply, unadopted: Arc::default() }))
+        let supply = Supply::new(Outside::new(membership.clone(), lending.clone())?.into());
+        Ok(Some(Self { bytes: u64::from(mib) << 20, supply: supply.into() }))
     }
 
     pub fn for_store(&self) -> Caching {
@@ -59,29 +46,31 @@ impl Cache {
         }
     }
 
-    pub fn start(&self, around: Surroundings) {
-        tenant::start(self.clone(), Arc::new(around));
+    /// Leases have a thread of their own, so that no archive holds them up.
+    pub fn start(&self, projection: &Projection, cluster: ClusterId, network: &Network) {
+        let (own, network, started) = (projection.clone(), network.clone(), Instant::now());
+        let mut tenant = Tenant::new(self.supply.clone(), own.clone(), cluster);
+        spawn_worker("adopt", Priority::Normal, move || {
+            let registry = |place: &str| InLog::new(&own, cluster, place);
+            loop {
+                let (mut effects, rest) = block_on(tenant.step(|| started.elapsed(), registry));
+                send(&network, &mut effects);
+                sleep(rest);
+            }
+        });
+        let (own, supply) = (projection.clone(), self.supply.clone());
+        spawn_worker("lease", Priority::Normal, move || {
+            let registry = |place: &str| InLog::new(&own, cluster, place);
+            loop {
+                if let Err(error) = block_on(supply.renew(&own, registry)) {
+                    tracing::debug!(%error, "a snapshot's lease was not renewed");
+                }
+                sleep(RENEWAL_GAP);
+            }
+        });
     }
 
     pub fn report(&self, store: &Store) -> CacheReport {
-        let (stats, loan) = (store.cache_stats().unwrap_or_default(), current(store));
-        let [peer_fetches, archive_fetches] = self.supply.counts();
-        let unread = loan.as_ref().and_then(|it| self.supply.problem(&it.encode()));
-        CacheReport {
-            snapshot_position: stats.base.get(),
-            archive: loan.map(|it| it.place),
-            limit_bytes: stats.limit_bytes,
-            kept_bytes: stats.kept_bytes,
-            peer_fetches,
-            archive_fetches,
-            failed_fetches: stats.failed_fetches,
-            wrong_reads: stats.wrong_reads,
-            problem: unread.or_else(|| self.unadopted.lock().clone()),
-        }
+        self.supply.report(store)
     }
-}
-
-/// What the store's newest view rests on.
-fn current(store: &Store) -> Option<Loan> {
-    Loan::decode(&store.label()?)
 }

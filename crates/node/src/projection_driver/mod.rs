@@ -151,14 +151,13 @@ impl ProjectionHandle {
             shedding: shedding.clone(),
             lending,
         };
-        let around = Surroundings::new(&projection, membership, network);
         // A cache only reads the archives.
         let archiver = match &cache {
             Some(cache) => {
-                cache.start(around);
+                cache.start(&projection, membership.cluster(), network);
                 Archiver::default()
             }
-            None => Archiver::start(around)?,
+            None => Archiver::start(Surroundings::new(&projection, membership, network))?,
         };
         let threads = ClientThreads::start(most_threads)?;
         Ok((

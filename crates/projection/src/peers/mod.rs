@@ -33,13 +33,18 @@ pub(crate) struct Peers {
     rebuild: Rebuild,
 }
 
+/// Its data is then kept as evidence.
+fn has_failed(shared: &Shared) -> bool {
+    matches!(shared.desk.lock().state(), State::Failed(_))
+}
+
 impl Peers {
     pub fn new(now: Time, is_empty: bool, feed: Arc<Mutex<Feed>>) -> Self {
         Self { donor: Donor::default(), rebuild: Rebuild::new(now, is_empty, feed) }
     }
 
     pub fn step(&mut self, shared: &Shared, input: PeerInput, effects: &mut Vec<Effect>) {
-        if matches!(shared.desk.lock().state(), State::Failed(_)) {
+        if has_failed(shared) {
             return;
         }
         let is_piece = matches!(&input, PeerInput::FromPeer(_, message) if message.is_bulk());
@@ -76,11 +81,15 @@ impl Peers {
         published: Published,
         effects: &mut Vec<Effect>,
     ) -> Result<(), StoreError> {
-        // Its data is kept as evidence.
-        if matches!(shared.desk.lock().state(), State::Failed(_)) {
-            return Ok(());
-        }
-        self.rebuild.adopt(shared, published, effects)
+        if has_failed(shared) { Ok(()) } else { self.rebuild.adopt(shared, published, effects) }
+    }
+
+    pub fn start_again(
+        &mut self,
+        shared: &Shared,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), StoreError> {
+        if has_failed(shared) { Ok(()) } else { self.rebuild.empty(shared, effects).map(drop) }
     }
 
     fn hear(

@@ -143,7 +143,11 @@ impl Rebuild {
     }
 
     /// Stops answering, and returns whether the store has been emptied.
-    fn empty(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<bool, StoreError> {
+    pub fn empty(
+        &mut self,
+        shared: &Shared,
+        effects: &mut Vec<Effect>,
+    ) -> Result<bool, StoreError> {
         let (now, mut desk) = (shared.host.now(), shared.desk.lock());
         if !desk.is_repairing() {
             desk.begin_repair();

@@ -34,7 +34,7 @@ impl World {
     }
 
     fn check_commits(&mut self) {
-        let index = self.random_member();
+        let index = Some(self.random_member()).filter(|&it| !self.profile.caches(it)).unwrap_or(0);
         let receipt = self.transact(index, Program::put(0, 0));
         self.run_until(LIMIT * 2, |_| receipt.outcome().is_some());
         let has_committed = matches!(receipt.outcome(), Some(Outcome::Acknowledged(_)));

@@ -106,7 +106,8 @@ impl World {
     /// As if a copy of the cluster had run on from a position that no replica has trimmed.
     fn swap_for_a_fork(&mut self, place: usize, until: Time) -> bool {
         let (trimmed, commit) = (self.archives().trimmed, self.checker.borrow().commit());
-        if trimmed >= commit {
+        // What snapshots had added meanwhile would be lost as the old files came back.
+        if trimmed >= commit || self.profile.has_caches {
             return false;
         }
         let (mut fork, mut tip) = (Fork(Vec::new()), Tip::ORIGIN);

@@ -17,7 +17,8 @@ use daybook_format::Position;
 use rand::Rng;
 
 pub use operator::REASON;
-pub use replicas::TrimNode;
+pub use places::{Signing, keys, signers};
+pub use replicas::{Link, Links, TrimNode};
 
 use crate::faults::FaultKind;
 use crate::profile::{Profile, millis, pick};
@@ -26,7 +27,7 @@ use places::Site;
 
 /// This seed and later ones have archives. Earlier ones draw nothing for them.
 pub const FIRST_ARCHIVED_SEED: u64 = 3_000_000_000_000;
-const PLACES: usize = 4;
+pub const PLACES: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Archiving {

@@ -13,7 +13,7 @@ pub const REASON: &str = "archive settings";
 
 impl World {
     /// The archives of the settings in force at a committed position.
-    pub(super) fn listed_at(&self, position: Position) -> Vec<usize> {
+    pub fn listed_at(&self, position: Position) -> Vec<usize> {
         let checker = self.checker.borrow();
         let row = checker.model.get(Settings::KEY, position);
         let settings = row.and_then(|row| Settings::decode(&row.value, CLUSTER));

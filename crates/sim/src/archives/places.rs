@@ -73,6 +73,10 @@ impl Log for Signing<'_> {
 }
 
 impl World {
+    pub fn bucket(&self, place: usize, is_faulty: bool) -> Bucket {
+        self.archives().sites[place].bucket.link(false, is_faulty)
+    }
+
     /// So a new archive is filled, and a lost part made again, through a replica that has trimmed.
     pub(super) fn upload_from(&mut self, index: usize) {
         let listed = self.listed_at(self.checker.borrow().commit());

@@ -30,7 +30,7 @@ pub struct TrimNode {
 
 pub struct Links(Vec<Link>);
 
-/// A replica's way to a bucket, which is only to read.
+/// A replica's or a cache's way to a bucket, which is only to read.
 pub struct Link(Bucket, Arc<AtomicU8>);
 
 impl Access for Links {
@@ -61,7 +61,7 @@ impl Link {
 }
 
 fn forbidden() -> ! {
-    panic!("a log replica does more to an archive than read its parts")
+    panic!("a log replica or a cache does more to an archive than read it")
 }
 
 impl Objects for Link {
@@ -114,11 +114,14 @@ impl fmt::Display for Link {
 }
 
 impl World {
+    pub fn links(&self) -> Links {
+        let sites = self.archives().sites.iter();
+        Links(sites.map(|it| Link(it.bucket.link(false, true), it.outage.clone())).collect())
+    }
+
     /// For a replica that is starting.
     pub fn open_archives(&mut self, index: usize) -> Option<Arc<dyn ArchivedLog>> {
-        let sites = self.archives.as_ref()?.sites.iter();
-        let links =
-            Links(sites.map(|it| Link(it.bucket.link(false, true), it.outage.clone())).collect());
+        let links = self.archives.is_some().then(|| self.links())?;
         let shelves = Arc::new(Shelves::new(links, CLUSTER, Some(note_key().public_key()), index));
         let log = &mut self.logs[index];
         let trimmer = Trimmer::new(shelves.clone(), Arc::new(log.machine.disk.clone()));

@@ -54,6 +54,10 @@ impl CommittedLog {
         self.hashes[1..].iter().map(|hash| &self.held[hash].bytes[..])
     }
 
+    pub fn tip_at(&self, position: Position) -> Tip {
+        Tip { position, hash: self.hashes[count_to(position)] }
+    }
+
     pub fn has(&self, tip: Tip) -> bool {
         self.hashes.get(count_to(tip.position)) == Some(&tip.hash)
     }

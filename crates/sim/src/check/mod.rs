@@ -44,6 +44,8 @@ pub struct Checker {
     pub sql: Option<sql::Ledger>,
     /// A horizon that a client has been told is in force on every projection.
     pub horizon_everywhere: Position,
+    /// Whether there are caches, and faults that may fail their fetches.
+    pub may_fail_fetches: bool,
     /// How many requests ended in each way.
     pub outcomes: BTreeMap<&'static str, u64>,
     /// When each position committed, from position 1.
@@ -66,6 +68,7 @@ impl Checker {
                 .as_ref()
                 .map(|it| sql::Ledger::new(!profile.faults.is_empty(), it.is_clerk_synced)),
             horizon_everywhere: Position::ORIGIN,
+            may_fail_fetches: profile.has_caches && !profile.faults.is_empty(),
             outcomes: BTreeMap::new(),
             committed_at: Vec::new(),
         }
@@ -102,7 +105,8 @@ impl Checker {
             } else if is_of_records {
                 self.records.committed(&entry);
             } else if matches!(entry.header.kind, Kind::Transaction { .. })
-                && entry.body.label.reason != crate::archives::REASON
+                && ![crate::archives::REASON, daybook_snapshots::LABEL]
+                    .contains(&entry.body.label.reason)
             {
                 self.transactions.committed(&entry, &self.model);
             }

@@ -46,7 +46,9 @@ impl World {
 
     pub(super) fn remove_random_projection(&mut self) -> bool {
         let index = self.random_member();
-        (self.members().len() > 1).then(|| self.remove_projection(index)).is_some()
+        let is_spare =
+            self.profile.caches(index) || !self.profile.has_caches && self.members().len() > 1;
+        is_spare.then(|| self.remove_projection(index)).is_some()
     }
 
     /// Starts a replica under the same name on a new machine, and returns that machine.

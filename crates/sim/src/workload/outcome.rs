@@ -28,6 +28,7 @@ pub enum Outcome {
     BeyondCommit,
     BeforeHorizon,
     WaitLimit,
+    Unfetched,
     /// The projection met damage, or has stopped.
     Unable,
     /// The projection's process ended first, or was not running.
@@ -50,6 +51,7 @@ impl Outcome {
             Self::BeyondCommit => "refused: beyond the commit point (YD001)",
             Self::BeforeHorizon => "refused: before the horizon (YD002)",
             Self::WaitLimit => "refused: wait limit (YD003)",
+            Self::Unfetched => "refused: not fetched (YD003)",
             Self::Unable => "refused: damaged or stopped",
             Self::Disconnected => "disconnected",
         }
@@ -65,6 +67,9 @@ impl Outcome {
             // The projections' checker decides whether it had cause to stop.
             ReadError::Failed(_) => Self::Unable,
             ReadError::Store(StoreError::Damaged { .. }) if was_damaged => Self::Unable,
+            ReadError::Store(StoreError::Unfetched { .. }) if checker.may_fail_fetches => {
+                Self::Unfetched
+            }
             ReadError::Store(_) | ReadError::Canceled | ReadError::TimedOut => {
                 panic!("a request was refused without cause: {refusal}")
             }

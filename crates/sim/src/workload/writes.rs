@@ -278,7 +278,7 @@ impl Client {
             Outcome::Lapsed | Outcome::Deadlock | Outcome::Locked => {
                 assert!(run.as_ref().is_some_and(Transaction::has_locks), "it asked for no lock");
             }
-            Outcome::Unchanged | Outcome::Unable | Outcome::Failed => {}
+            Outcome::Unchanged | Outcome::Unable | Outcome::Unfetched | Outcome::Failed => {}
             _ => panic!("a transaction at the newest position was {}", outcome.name()),
         }
         checker.transactions.told_not_written(self.number);

@@ -19,6 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::archives::Archives;
+use crate::caches::Contents;
 use crate::check::Checker;
 use crate::faults::{Ambush, FaultKind, Undo};
 use crate::profile::{Profile, up_to};
@@ -91,6 +92,7 @@ pub struct World {
     pub logs: Vec<LogNode>,
     pub projections: Vec<ProjectionNode>,
     pub archives: Option<Archives>,
+    pub snapshots: Contents,
     pub checker: Rc<RefCell<Checker>>,
     /// Whether clients keep making requests.
     pub loaded: bool,
@@ -120,6 +122,7 @@ impl World {
         let world = Self {
             projections: projections.collect(),
             archives: profile.archiving.map(|how| Archives::new(&mut rng, how)),
+            snapshots: Contents::default(),
             network: Network::new(&profile),
             checker: Rc::new(RefCell::new(Checker::new(&profile))),
             now: Time::default(),

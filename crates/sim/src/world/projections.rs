@@ -18,6 +18,7 @@ use rand::Rng;
 
 use super::tasks::{Surroundings, Tasks};
 use super::{Machine, Node, Work, World};
+use crate::caches::SnapshotNode;
 use crate::profile::{Profile, pick};
 use crate::sql::Server;
 use crate::witnesses::Recorder;
@@ -36,6 +37,7 @@ pub struct ProjectionNode {
     pub largest_batch: u64,
     pub recorder: Option<Rc<RefCell<Recorder>>>,
     pub server: Option<Server>,
+    pub snapshots: SnapshotNode,
     process: Option<Process>,
 }
 
@@ -73,6 +75,7 @@ impl ProjectionNode {
             largest_batch: 0,
             recorder: None,
             server: None,
+            snapshots: SnapshotNode::default(),
             process: None,
         }
     }
@@ -87,7 +90,7 @@ impl ProjectionNode {
     }
 
     pub(super) fn stop(&mut self) {
-        (self.process, self.recorder) = (None, None);
+        (self.process, self.recorder, self.snapshots) = Default::default();
     }
 }
 
@@ -107,13 +110,15 @@ impl World {
     }
 
     pub(super) fn start_projection(&mut self, index: usize) -> Result<(), String> {
-        let peers = self.member_ids();
+        let (peers, caching) = (self.member_ids(), self.prepare_snapshots(index));
         let (node, profile) = (&mut self.projections[index], &self.profile);
         let mut options = profile.store_options();
         if profile.tiny && self.rng.random_bool(0.2) {
             options.max_runs = 8;
         }
-        let open = || Store::open(Arc::new(node.machine.disk.clone()), options.clone());
+        let open = || {
+            Store::open_as(Arc::new(node.machine.disk.clone()), options.clone(), caching.clone())
+        };
         let store = match open() {
             Err(error @ StoreError::Damaged { .. }) => {
                 assert!(node.machine.damaged, "{} found a healthy disk damaged: {error}", node.id);
@@ -136,14 +141,18 @@ impl World {
         let projection = Projection::new(config, store, clock.clone());
         node.process = Some(Process {
             tasks: Tasks::default(),
-            projection,
+            projection: projection.clone(),
             clock,
             inbox,
             donated_at: self.now,
         });
         if !node.machine.damaged {
-            check_whole_state(&recovered, &self.checker.borrow()).expect("a recovered store reads");
+            let read = check_whole_state(&recovered, &self.checker.borrow());
+            let is_excused = self.checker.borrow().may_fail_fetches
+                && matches!(read, Err(StoreError::Unfetched { .. }));
+            assert!(read.is_ok() || is_excused, "a recovered store does not read: {read:?}");
         }
+        self.start_snapshots(index, &projection);
         self.projections[index].recorder = self.new_recorder();
         self.start_server(index);
         for work in [Work::Flush, Work::Merge, Work::Scrub] {
@@ -200,6 +209,7 @@ impl World {
                 self.schedule_own(node, TICK, Work::Tick);
                 projection.step(Input::Tick, &mut effects);
                 projection.step_peers(PeerInput::Tick, &mut effects);
+                self.tick_snapshots(index);
             }
             Work::ProjectionStep => {
                 let input = process.inbox.pop_front().expect("an input is in hand");
@@ -263,6 +273,7 @@ impl World {
                 self.schedule_own(node, pause, Work::Resume(task));
             }
         }
+        effects.append(&mut self.projections[index].snapshots.effects.take());
         self.step_recorder(index);
         self.step_server(index, &mut effects);
         projection.flush(&mut effects);

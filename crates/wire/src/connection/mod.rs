@@ -68,7 +68,7 @@ pub enum Habit {
 pub struct Connection {
     stream: Stream,
     session: Session,
-    interrupter: Interrupter,
+    pub interrupter: Interrupter,
     out: Messages,
     /// What was leaving when its query's time ran out. It may begin inside a message, so it is kept
     /// from all that cuts `out`, and leaves first.

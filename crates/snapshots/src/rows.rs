@@ -1,17 +1,17 @@
 //! A projection's store, as snapshots need it: to publish from, and to compare with.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use daybook_archive::snapshot::{self, Manifest, Mounted, Rows, Verdict};
-use daybook_archive::{ArchiveError, Keyring, Place};
+use daybook_archive::{ArchiveError, Keyring, Objects};
 use daybook_format::Tip;
 use daybook_store::{Chunk, Export, FileId, Progress, Store, StoreError, Vetting, VettingError};
 
-pub struct OwnRows {
+pub struct OwnRows<O> {
     pub store: Store,
-    pub place: String,
+    /// Opens the archive, for one comparison.
+    pub open: Box<dyn Fn() -> Result<O, ArchiveError>>,
     pub keys: Keyring,
 }
 
@@ -36,14 +36,14 @@ impl snapshot::Export for Exported {
     }
 }
 
-pub struct Comparison {
-    mounted: Mounted<Place>,
+pub struct Comparison<O> {
+    mounted: Mounted<O>,
     vetting: Result<Vetting, Option<VettingError>>,
 }
 
-impl Rows for OwnRows {
+impl<O: Objects + Send + Sync + 'static> Rows for OwnRows<O> {
     type Export = Exported;
-    type Comparison = Comparison;
+    type Comparison = Comparison<O>;
 
     fn export(&self) -> Exported {
         let export = self.store.export();
@@ -55,9 +55,8 @@ impl Rows for OwnRows {
         &self,
         snapshot: &Manifest,
         base: Option<&Manifest>,
-    ) -> Result<Comparison, ArchiveError> {
-        let place = Place::open(Path::new(&self.place))?;
-        let mounted = Mounted::new(place, self.keys.clone(), snapshot.clone());
+    ) -> Result<Comparison<O>, ArchiveError> {
+        let mounted = Mounted::new((self.open)()?, self.keys.clone(), snapshot.clone());
         let (disk, base) = (Arc::new(mounted.clone()), base.map(|it| &it.layout[..]));
         let vetting = Vetting::new(disk, (&snapshot.layout, snapshot.tip), base, self.store.view());
         // Each run is read in order, and its index beside it.
@@ -65,7 +64,7 @@ impl Rows for OwnRows {
         Ok(Comparison { mounted, vetting: vetting.map_err(Some) })
     }
 
-    async fn step(&self, comparison: &mut Comparison) -> Result<Option<Verdict>, ArchiveError> {
+    async fn step(&self, comparison: &mut Comparison<O>) -> Result<Option<Verdict>, ArchiveError> {
         let outcome = match &mut comparison.vetting {
             Ok(vetting) => vetting.step(),
             Err(error) => Err(error.take().expect("it is not called again")),
