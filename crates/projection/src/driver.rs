@@ -295,7 +295,7 @@ impl Projection {
         self.0.desk.lock().fail(failure);
     }
 
-    pub(crate) fn failure(&self) -> Option<Failure> {
+    pub fn failure(&self) -> Option<Failure> {
         match self.0.desk.lock().state() {
             State::Failed(failure) => Some(failure.clone()),
             State::Recovering | State::Serving => None,
