@@ -70,6 +70,13 @@ impl Outcome {
             ReadError::Store(StoreError::Unfetched { .. }) if checker.may_fail_fetches => {
                 Self::Unfetched
             }
+            // A cache's reads write pages, so its process may have died in this very request.
+            ReadError::Store(error)
+                if projection.store().is_caching()
+                    && error.to_string().ends_with("the simulated process has crashed") =>
+            {
+                Self::Unable
+            }
             ReadError::Store(_) | ReadError::Canceled | ReadError::TimedOut => {
                 panic!("a request was refused without cause: {refusal}")
             }

@@ -273,6 +273,9 @@ impl World {
                 self.schedule_own(node, pause, Work::Resume(task));
             }
         }
+        if store.is_caching() && self.machine(node).disk.has_crashed() {
+            return;
+        }
         effects.append(&mut self.projections[index].snapshots.effects.take());
         self.step_recorder(index);
         self.step_server(index, &mut effects);
