@@ -322,13 +322,15 @@ time_new_cache() {
   await answers "$name"
   echo "cache-start, $1: first answer after $(($(now_ms) - started)) ms, from a store of" \
     "$(($(metric proj1 store_disk_bytes) / 1000000)) MB and" \
-    "$(($(metric "$name" projection_applied_position) - $(metric "$name" cache_snapshot_position))) entries after its snapshot"
+    "$(($(metric "$name" projection_applied_position) - $(metric "$name" cache_snapshot_position))) entries after its snapshot;" \
+    "lender $(nodes ".[] | select(.name == \"$name\").cache.lender")"
   "$server" member --config "$db" remove "$name" >/dev/null
 }
 
 experiment_cache_start() {
   publish_store
   time_new_cache idle
+  is_narrow || run_load "cache-start, filling" --rate "${rates[-1]}" --seconds $((behind / rates[-1] + 1))
   beside_load time_new_cache "under load"
 }
 

@@ -4,10 +4,14 @@ use std::ops::Range;
 
 use daybook_format::probe;
 
-use crate::{FIRST_ARCHIVED_SEED, FIRST_SQL_SEED, FIRST_WITNESSED_SEED, campaign, run};
+use crate::{
+    CACHED_SEEDS, FIRST_ARCHIVED_SEED, FIRST_SQL_SEED, FIRST_WITNESSED_SEED, campaign, run,
+};
 
 /// Every name that the log, the store and the projection pass to [`probe::planted`].
 pub const PLANTED_BUGS: &[&str] = &include!(concat!(env!("OUT_DIR"), "/planted_bugs.rs"));
+
+const OF_CACHES: &[&str] = &include!(concat!(env!("OUT_DIR"), "/bugs_of_caches.rs"));
 
 #[derive(Clone, Debug)]
 pub struct Catch {
@@ -18,6 +22,7 @@ pub struct Catch {
 /// Where the seeds begin that can meet this bug.
 pub fn first_seed_for(bug: &str) -> u64 {
     match bug.split_once('-') {
+        _ if OF_CACHES.contains(&bug) => CACHED_SEEDS.start,
         Some(("witness", _)) => FIRST_WITNESSED_SEED,
         Some(("trim", _)) => FIRST_ARCHIVED_SEED,
         Some(("sql", _)) => FIRST_SQL_SEED,
