@@ -32,6 +32,31 @@ Nothing here has been timed on a quiet machine. Sizes below are calculated unles
 - The test of decayed pages scanned a table of several times the cache, and counted no wrong read, though its answers were right. I take it that the scan evicted those pages first. It now reads rows that it has seen to be kept.
 - The planted bug that calls a wrong fetch damage was expected to show in `Store::damage`. The read's own error shows it first.
 
+A reader who did not write these three found each as strict as before. The first still checks every answer and the disk, the second gained a check, and the third changes only which words are expected.
+
+- The simulator made the first guess too, in 4 of its first 324 seeds with caches. It now allows that error only in a cache, and such a process sends nothing more.
+
+## Testing it as a user
+
+Kills, pauses, emptied disks, scribbled pages and a moving horizon under load gave no wrong answer. Nor did 25,000 statements of 26 kinds against an archive that failed every few milliseconds. Four faults cost time:
+
+| Fault | Cause | Rule now |
+|---|---|---|
+| A cache never left an archive that hung | The thread that moves it repeated the hung read itself | Every visit to an archive is on that archive's own threads, with a limit |
+| A spoiled piece gave `YD003` for days, and `archive snapshot` did not help | A new snapshot lists old pieces unread | The cache has the snapshot read again, once for each. Only a full projection condemns it, since the cache's own mount may be at fault |
+| Kept rows got `YD003` while the archive hung | Moving the horizon fetched, on the task that serves the read log | A cache does none of the cluster's chores |
+| A lookup waited 10 s with a limit of 1 s | It fetched twice, for a fixed 5 s each | A fetch goes by its thread's statement, and a vain one uses up the limit |
+
+## Starting within ten seconds
+
+A new cache replayed all that followed its snapshot, which is 15 million entries after ten minutes at 25,000 a second.
+
+| Option | Why not |
+|---|---|
+| More frequent snapshots | One merge of 8 GB takes over four minutes to publish at 4 MiB for two requests of 60 ms, and the largest merges grow with the store |
+| Copy the later runs from the publisher | 1.6 GB for those ten minutes, and more once they are merged with older ones |
+| **Rest on a full peer's present files** | Chosen. The time depends on neither. The cost is that this one peer's death fails misses for a few seconds, so it is done only in place of a long replay, and only until the next snapshot |
+
 ## Planted bugs
 
 `cargo test -p daybook-store --features planted-bugs --test store planted`. Seed 0 caught each of these.
@@ -49,11 +74,12 @@ Nothing here has been timed on a quiet machine. Sizes below are calculated unles
 
 A cache that takes no lease is planted in `crates/archive`'s seeded tests.
 
+The simulator plants six of those, that one, and three about deleting snapshots. From its first seed with caches each was caught, the slowest after 40.
+It first missed a lender that lets go of an advance, since only faults bring one about, and they excuse a failed fetch. It now checks the lender's files at each renewal.
+
 ## Open
 
-- The store and the leases are each under seeded faults, but not together, and not in `crates/sim`. The node's threads are tested only on real processes.
-- A new cache replays all that follows the snapshot: up to 15 million entries at 25,000 a second, unless the one that `member add` asks for comes first. That may pass ten seconds.
 - The publisher could keep its last snapshot's files for its peers, at up to twice its disk. Until then a cleanup sends every miss to the archive until the next snapshot, and that one starts every cache cold.
-- One thread lends, so a publisher that reads from its disk answers one miss at a time.
-- A fetch heeds neither a cancel nor `daybook.wait_limit`. A silent bucket holds up the move to another archive for a minute or two.
-- A cache that finds a piece lost does not condemn the snapshot. The listing does, within ten minutes.
+- No cache in the simulator has SQL sessions, and a fetch there takes no time.
+- A statement whose lender has died is not run again on the next one.
+- The console's queries, and logins, wait the default five seconds for a fetch.

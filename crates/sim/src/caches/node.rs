@@ -19,7 +19,7 @@ use daybook_store::Caching;
 use rand::Rng;
 
 use super::check::Owed;
-use super::reach::Outside;
+use super::reach::{Outside, Peer};
 use super::{FULL, HASTE};
 use crate::archives::{PLACES, Signing, keys, signers};
 use crate::check::{Checker, count_to};
@@ -146,7 +146,7 @@ impl World {
     }
 
     /// The other projections that would answer it now.
-    fn lenders(&self, index: usize) -> impl Iterator<Item = (ProjectionId, &Arc<Lender>)> {
+    fn lenders(&self, index: usize) -> impl Iterator<Item = Peer> {
         let is_open = |from, to| {
             let route = (Node::Projection(from), Node::Projection(to));
             !self.network.cut.contains(&route) && !self.network.clogged.contains_key(&route)
@@ -155,7 +155,13 @@ impl World {
             let answers =
                 node.machine.held.is_none() && is_open(index, peer) && is_open(peer, index);
             let lender = node.snapshots.lender.as_ref().filter(|_| answers && peer != index)?;
-            Some((ProjectionId(peer as u16), lender))
+            let (store, disk) = (node.projection()?.store().clone(), node.machine.disk.clone());
+            Some(Peer {
+                id: ProjectionId(peer as u16),
+                lender: Arc::downgrade(lender),
+                store,
+                disk,
+            })
         })
     }
 
@@ -171,7 +177,7 @@ impl World {
                 .for_each(|it| self.step_snapshotter(index, it));
         };
         let mut routes = cache.outside.routes();
-        routes.lenders = self.lenders(index).map(|(id, it)| (id, Arc::downgrade(it))).collect();
+        routes.lenders = self.lenders(index).collect();
         routes.weather = self.network.weather;
         drop(routes);
         self.step_tenant(index, cache.tenant);
@@ -182,7 +188,7 @@ impl World {
         let node = &self.projections[index].snapshots;
         let (clock, slot) = (node.clock.clone(), node.snapshotters[place].clone());
         let Some(mut snapshotter) = slot.take() else { return };
-        let full = |end| self.lenders(index).filter(|it| it.0.index() < end).count() as u32;
+        let full = |end| self.lenders(index).filter(|it| it.id.index() < end).count() as u32;
         let seat = Seat { me: ProjectionId(index as u16), rank: full(index), others: full(FULL) };
         let (objects, log) = (self.bucket(place, true), Committed(self.checker.clone()));
         let steps = self.rng.random_range(1..100);

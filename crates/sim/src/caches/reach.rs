@@ -1,13 +1,16 @@
 //! A cache's way to its peers and the archives. A fetch is answered or fails at once.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use bytes::Bytes;
 use daybook_archive::tail::Access;
 use daybook_archive::{ArchiveError, Keyring, Settings};
-use daybook_format::ProjectionId;
+use daybook_disk::{Disk, SimDisk};
+use daybook_format::{Hash, ProjectionId};
 use daybook_projection::Wanted;
 use daybook_snapshots::{Lender, Peers, Reach};
+use daybook_store::Store;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -21,11 +24,21 @@ pub struct Outside {
     links: Links,
     clock: Arc<Clock>,
     routes: Mutex<Routes>,
+    /// The files of each advance, by its manifest's hash.
+    advances: Mutex<BTreeMap<[u8; 32], Vec<String>>>,
+}
+
+#[derive(Clone)]
+pub struct Peer {
+    pub id: ProjectionId,
+    pub lender: Weak<Lender>,
+    pub store: Store,
+    pub disk: SimDisk,
 }
 
 /// As they were at the cache's last tick.
 pub struct Routes {
-    pub lenders: Vec<(ProjectionId, Weak<Lender>)>,
+    pub lenders: Vec<Peer>,
     pub weather: Weather,
     rng: ChaCha8Rng,
 }
@@ -34,11 +47,35 @@ impl Outside {
     pub fn new(links: Links, clock: Arc<Clock>, seed: u64) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(seed);
         let routes = Mutex::new(Routes { lenders: Vec::new(), weather: Weather::CALM, rng });
-        Self { links, clock, routes }
+        Self { links, clock, routes, advances: Mutex::default() }
     }
 
     pub fn routes(&self) -> MutexGuard<'_, Routes> {
         self.routes.lock().expect("one thread")
+    }
+
+    /// A lender that renews an advance has all of its files.
+    fn check(&self, peer: &Peer, wanted: Wanted, answer: &[u8]) {
+        let mut advances = self.advances.lock().expect("one thread");
+        match wanted {
+            Wanted::Advance { .. } => {
+                let files = peer.store.export().files().map(|it| it.0.to_string()).collect();
+                advances.insert(Hash::leaf(answer).0, files);
+            }
+            Wanted::Renewal(manifest) if let Ok(present) = peer.disk.list() => {
+                let lost = advances
+                    .get(&manifest.0)
+                    .into_iter()
+                    .flatten()
+                    .find(|it| !present.contains(it));
+                assert_eq!(
+                    lost, None,
+                    "{} renews an advance, and has removed a file of it",
+                    peer.id
+                );
+            }
+            _ => {}
+        }
     }
 }
 
@@ -64,13 +101,14 @@ impl Reach for Outside {
     fn peers(&self) -> Peers {
         let Routes { lenders, rng, .. } = &mut *self.routes();
         lenders.shuffle(rng);
-        let (full, caches) = lenders.iter().map(|it| it.0).partition(|it| it.index() < FULL);
+        let (full, caches) = lenders.iter().map(|it| it.id).partition(|it| it.index() < FULL);
         Peers { full, caches }
     }
 
     fn ask(&self, peer: ProjectionId, wanted: Wanted, (): &()) -> Option<Bytes> {
-        let lender = self.routes().lenders.iter().find(|it| it.0 == peer)?.1.upgrade()?;
-        let mut answer = lender.answer(wanted, self.clock.now())?.to_vec();
+        let peer = self.routes().lenders.iter().find(|it| it.id == peer)?.clone();
+        let mut answer = peer.lender.upgrade()?.answer(wanted, self.clock.now())?.to_vec();
+        self.check(&peer, wanted, &answer);
         let Routes { weather, rng, .. } = &mut *self.routes();
         if !answer.is_empty() && rng.random_bool(weather.garbling) {
             let at = rng.random_range(0..answer.len());
