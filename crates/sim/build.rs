@@ -17,6 +17,8 @@ const UNDER_TEST: &[&str] = &[
     "../query/src",
     "../write/src",
     "../system/src",
+    "../evidence/src/read_log",
+    "../read-log/src",
 ];
 
 /// The tests of the store and the archive plant the other bugs of caches and snapshots.
