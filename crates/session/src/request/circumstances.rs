@@ -47,6 +47,11 @@ impl SettingsRead {
         Self((!settings.request_id.is_empty()).then(Arc::default))
     }
 
+    /// For work in parts, which needs them too.
+    pub fn kept() -> Self {
+        Self(Some(Arc::default()))
+    }
+
     pub fn note(&self, name: &str) {
         let Some(read) = &self.0 else { return };
         let name = name.to_ascii_lowercase();
@@ -105,6 +110,11 @@ impl Circumstances {
         let read = job.settings_read.0.as_ref().map(|it| it.lock().clone()).unwrap_or_default();
         let settings = Vec::from_iter(read.names);
         Self { digest: digest(job, &settings), settings, policies: read.policies.map(Box::new) }
+    }
+
+    /// Counts its settings as read by a job that goes on with the same work.
+    pub fn note_in(&self, read: &SettingsRead) {
+        self.settings.iter().for_each(|name| read.note(name));
     }
 
     pub fn hold_for(&self, job: &Job) -> bool {
