@@ -38,6 +38,7 @@ pub struct Options {
     /// Versions that one step samples or surveys.
     pub step_versions: usize,
     /// Versions that one step of a flush or a merge writes. Clients may wait for its core meanwhile.
+    /// Fewer cost more for each: see `journal/lookups-first.md`.
     pub written_versions: usize,
     /// Bytes in one chunk of a transfer, or checked by one step of a scrub or an import.
     pub chunk_bytes: usize,
@@ -67,7 +68,7 @@ impl Default for Options {
             old_run_versions: 32 << 20,
             max_runs: 256,
             step_versions: 4096,
-            written_versions: 512,
+            written_versions: 4096,
             chunk_bytes: MIB,
             cleanup_delay: Duration::from_secs(5),
             lull: Duration::from_secs(10),
