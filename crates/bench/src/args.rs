@@ -79,6 +79,10 @@ pub struct Args {
     #[arg(long)]
     pub logins: bool,
 
+    /// With --logins: put the pharmacies under a policy that looks up each login's rows
+    #[arg(long, requires = "logins")]
+    pub policies: bool,
+
     /// With --logins: how many passwords change each second [default: 1]
     #[arg(long, value_name = "RATE", requires = "logins", value_parser = value_parser!(u32).range(0..=100))]
     pub password_changes: Option<u32>,

@@ -11,7 +11,7 @@ use crate::error::{Error, Result, code};
 use crate::load::sql::Dialect;
 use crate::load::{Flow, Load, Marks, Plan, Position, Question, Rows, Serial};
 use crate::logins::{self, Password};
-use crate::preload;
+use crate::{policies, preload};
 
 /// With fewer pharmacies than this to a thread, one thread's are often all busy while another's idle.
 const CONNECTIONS_A_THREAD: u32 = 32;
@@ -62,6 +62,7 @@ impl Bench {
         preload::set_foreign_key(&cluster, args.careful)?;
         if args.logins {
             logins::create(&cluster, args.connections)?;
+            policies::set(&cluster, args.policies.then_some(args.connections))?;
         }
         audit::await_catch_up(&cluster, cluster.persistently(|writer| cluster.position(writer))?)?;
         Ok(Self { cluster, rows: Rows::new(seed), marks, ledger, team, threads: args.threads })

@@ -152,7 +152,7 @@ impl Cluster {
     pub fn holds_other_tables(&self) -> Result<bool> {
         const OTHERS: &str = "SELECT count(*) FROM information_schema.tables \
             WHERE table_schema = 'public' AND table_type = 'BASE TABLE' AND table_name NOT IN \
-            ('prescriptions', 'dispensings', 'bench_scratch', 'bench_marker')";
+            ('prescriptions', 'dispensings', 'bench_scratch', 'bench_marker', 'bench_staff')";
         if self.dialect == Dialect::Postgres {
             return Ok(false);
         }

@@ -19,6 +19,7 @@ mod logins;
 mod modes;
 mod output;
 mod pg;
+mod policies;
 mod preload;
 
 use std::sync::Arc;
