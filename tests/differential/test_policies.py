@@ -1,4 +1,4 @@
-"""Row security: the stories of policies.sql, and random policies under random statements."""
+"""The stories of policies.sql and privileges.sql, and random policies under random statements."""
 
 import os
 from pathlib import Path
@@ -8,7 +8,11 @@ import pytest
 from roles import ROLES, Pairs, compare, tell
 
 FIRST, END = map(int, os.environ.get("DAYBOOK_SEEDS", "0:6").split(":"))
-STORIES = Path(__file__).with_name("policies.sql").read_text().split("\n\n")[1:]
+STORIES = [
+    story
+    for name in ("policies.sql", "privileges.sql")
+    for story in Path(__file__).with_name(name).read_text().split("\n\n")[1:]
+]
 SETUP = """
     CREATE TABLE rx (id int PRIMARY KEY, shop text, n int CHECK (n >= 0), note text);
     CREATE INDEX ON rx (shop, n);

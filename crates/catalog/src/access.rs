@@ -6,7 +6,7 @@ use daybook_format::Space;
 use daybook_value::SqlError;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, ClusterKey, Relation, Verifier, View, spaces};
+use crate::{Catalog, ClusterKey, DefaultGrants, Grants, Relation, Verifier, View, spaces};
 
 /// Names a role for good: a new role with an old name gets none of its grants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -37,8 +37,13 @@ pub struct Role {
     /// From [`ClusterKey::seal`]. A role without one cannot log in. In a catalog it may be
     /// out of date: see [`Role::with_current_password`].
     pub sealed_verifier: Option<String>,
-    /// The roles whose privileges it inherits. Invariant: there is no cycle.
+    /// The roles that it may act as. Invariant: there is no cycle.
     pub member_of: BTreeSet<RoleId>,
+    /// `NOINHERIT`: it has their privileges only after `SET ROLE`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub inherits_nothing: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub defaults: Vec<DefaultGrants>,
     /// Values that its sessions start with, by setting.
     pub settings: BTreeMap<String, String>,
 }
@@ -59,6 +64,8 @@ impl Role {
             bypasses_policies: false,
             sealed_verifier: None,
             member_of: BTreeSet::new(),
+            inherits_nothing: false,
+            defaults: Vec::new(),
             settings: BTreeMap::new(),
         }
     }
@@ -136,6 +143,7 @@ bitflags::bitflags! {
 
 impl Privileges {
     pub const ON_SCHEMA: Self = Self::CREATE.union(Self::USAGE);
+    pub const ON_COLUMN: Self = Self::ON_TABLE.difference(Self::DELETE.union(Self::TRUNCATE));
     pub const ON_TABLE: Self = Self::all().difference(Self::ON_SCHEMA);
 }
 
@@ -149,8 +157,10 @@ pub struct Access {
     /// The role whose privileges a view reads with, if that is not its owner.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reads_as: Option<RoleId>,
-    /// Invariant: none is empty.
-    pub grants: BTreeMap<RoleId, Privileges>,
+    pub grants: Grants,
+    /// Those on single columns of a table, by cell. Invariant: none is empty.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub columns: BTreeMap<u16, Grants>,
     /// The last name of a dropped table or view.
     pub dropped_as: Option<String>,
     /// Whether it is a dropped view that had more than one query.
@@ -173,6 +183,7 @@ impl Access {
             schema: first_schema(),
             reads_as: None,
             grants: BTreeMap::new(),
+            columns: BTreeMap::new(),
             dropped_as: None,
             was_replaced: false,
         }
@@ -188,11 +199,16 @@ impl Access {
         self.reads_as.unwrap_or(self.owner)
     }
 
-    /// What a role holds in its own name, as the owner or by a grant.
+    /// What a role holds in its own name, as the owner or by a grant, even one on a single column.
     pub fn given_to(&self, role: RoleId) -> Privileges {
         match role == self.owner {
             true => Privileges::all(),
-            false => self.grants.get(&role).copied().unwrap_or_default(),
+            false => self
+                .columns
+                .values()
+                .chain([&self.grants])
+                .filter_map(|it| it.get(&role).copied())
+                .collect(),
         }
     }
 }
@@ -203,8 +219,37 @@ impl Catalog {
     }
 
     /// Whether `role` is `group`, or a member of it through any chain.
+    pub fn is_member(&self, role: RoleId, group: RoleId) -> bool {
+        self.role(role).is_some_and(|role| {
+            role.member_of.contains(&group) || self.any_group(role, |_| true, |it| it == group)
+        })
+    }
+
+    /// The same through a chain that passes privileges on.
     pub fn inherits(&self, role: RoleId, group: RoleId) -> bool {
         self.role(role).is_some_and(|role| self.any_inherited(role, |inherited| inherited == group))
+    }
+
+    /// `pg_has_role`, whose list of `kinds` has `MEMBER`, `SET` or `USAGE`.
+    pub fn has_role(&self, role: RoleId, group: &str, kinds: &str) -> Result<bool, SqlError> {
+        let Some(group) = self.role_named(group) else { return Ok(false) };
+        kinds.split(',').try_fold(self.is_superuser(role), |has, kind| {
+            match &*kind.trim().to_ascii_lowercase() {
+                "member" | "set" => Ok(has || self.is_member(role, group.id)),
+                "usage" => Ok(has || self.inherits(role, group.id)),
+                other if other.ends_with(" option") => Ok(has),
+                _ => Err(SqlError::invalid_parameter(format!(
+                    "unrecognized privilege type: \"{kind}\""
+                ))),
+            }
+        })
+    }
+
+    /// Whether a session of `login` may take the role. `SUPERUSER` never comes by membership.
+    pub fn may_act_as(&self, login: RoleId, role: RoleId) -> bool {
+        self.role(role).is_some_and(|role| {
+            self.is_superuser(login) || !role.superuser && self.is_member(login, role.id)
+        })
     }
 
     /// Who may alter a relation.
@@ -240,7 +285,20 @@ impl Catalog {
     }
 
     /// Visits `role` and each role that it inherits, until `found` says to stop.
-    pub(crate) fn any_inherited(&self, role: &Role, mut found: impl FnMut(RoleId) -> bool) -> bool {
+    pub(crate) fn any_inherited(&self, role: &Role, found: impl FnMut(RoleId) -> bool) -> bool {
+        self.any_group(role, |member| !member.inherits_nothing, found)
+    }
+
+    /// The same for the groups of each member that it `passes`.
+    fn any_group(
+        &self,
+        role: &Role,
+        passes: impl Fn(&&Role) -> bool,
+        mut found: impl FnMut(RoleId) -> bool,
+    ) -> bool {
+        if !passes(&role) {
+            return found(role.id);
+        }
         // Most checks end here, without allocating.
         if found(role.id) || role.member_of.iter().any(|&group| found(group)) {
             return true;
@@ -248,7 +306,9 @@ impl Catalog {
         let mut seen = role.member_of.clone();
         let mut waiting: Vec<RoleId> = seen.iter().copied().collect();
         while let Some(member) = waiting.pop() {
-            for &group in self.role(member).into_iter().flat_map(|member| &member.member_of) {
+            for &group in
+                self.role(member).filter(&passes).into_iter().flat_map(|member| &member.member_of)
+            {
                 if seen.insert(group) {
                     if found(group) {
                         return true;

@@ -11,7 +11,9 @@ mod access;
 mod added_key;
 mod cache;
 mod catalog;
+mod columns;
 mod decision;
+mod defaults;
 mod genesis;
 mod lineage;
 mod names;
@@ -34,7 +36,9 @@ mod view;
 pub use access::{Access, Privileges, ReadLogMode, Role, RoleId};
 pub use cache::CatalogCache;
 pub use catalog::{Catalog, Relation};
+pub use columns::Grants;
 pub use decision::{Denial, Route};
+pub use defaults::{DefaultGrants, NewObjects};
 pub use genesis::{genesis, genesis_after, is_key_of_genesis, is_password_of_genesis};
 pub use lineage::{
     Lineage, all_definitions, bearers, defined_by, existed_before, meant_since, namesakes,

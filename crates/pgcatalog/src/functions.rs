@@ -9,7 +9,10 @@ use daybook_value::{Result, Type, Value, quote_identifier};
 
 use crate::comments::Comment;
 use crate::objects::all_places;
-use crate::privileges::{default_acl, has_schema_privilege, has_table_privilege};
+use crate::privileges::{
+    default_acl, has_any_column_privilege, has_column_privilege, has_schema_privilege,
+    has_table_privilege,
+};
 use crate::{Listing, Sequence, definitions};
 
 type Call = fn(Listing<'_>, &[Value]) -> Result<Value>;
@@ -93,6 +96,20 @@ pub static FUNCTIONS: &[Function] = &[
     function("pg_get_serial_sequence", &[Text, Text], Text, serial_sequence),
     function("has_table_privilege", &[RegClass, Text], Bool, has_table_privilege),
     function("has_table_privilege", &[Unknown, RegClass, Text], Bool, has_table_privilege),
+    function("has_any_column_privilege", &[RegClass, Text], Bool, has_any_column_privilege),
+    function(
+        "has_any_column_privilege",
+        &[Unknown, RegClass, Text],
+        Bool,
+        has_any_column_privilege,
+    ),
+    function("has_column_privilege", &[RegClass, Unknown, Text], Bool, has_column_privilege),
+    function(
+        "has_column_privilege",
+        &[Unknown, RegClass, Unknown, Text],
+        Bool,
+        has_column_privilege,
+    ),
     function("has_schema_privilege", &[Unknown, Text], Bool, has_schema_privilege),
     function("has_schema_privilege", &[Unknown, Unknown, Text], Bool, has_schema_privilege),
     function("acldefault", &[Char, Oid], Type::TEXT_ARRAY, default_acl),
@@ -114,8 +131,7 @@ pub static FUNCTIONS: &[Function] = &[
         Ok(text(&args[1]).split(',').any(is_held).into())
     }),
     function("pg_has_role", &[Name, Text], Bool, |listing, args| {
-        let role = listing.today.role_named(text(&args[0]));
-        Ok(role.is_some_and(|role| listing.acts_as(role.id)).into())
+        listing.today.has_role(listing.role, text(&args[0]), text(&args[1])).map(Value::from)
     }),
     function("row_security_active", &[RegClass], Bool, |listing, args| {
         let table = listing.relation(int(&args[0]));

@@ -38,6 +38,8 @@ pub const RULE: Oid = 254;
 const DEFAULT: Oid = 255;
 /// The same for a policy.
 const POLICY: Oid = 253;
+/// The same for a set of default privileges.
+pub const DEFAULT_GRANTS: Oid = 252;
 /// With this, the administrator has the OID of PostgreSQL's first superuser.
 const ROLE_OFFSET: Oid = 9;
 
@@ -128,6 +130,7 @@ impl<'a> Listing<'a> {
     /// A role sees the tables and views on which it holds any privilege today.
     pub(crate) fn sees(self, relation: Space) -> bool {
         Privileges::all().iter().any(|one| self.today.holds(self.role, relation, one))
+            || self.today.holds_columns(self.role, relation, Privileges::ON_COLUMN, [])
     }
 
     pub(crate) fn relations(self) -> impl Iterator<Item = &'a Relation> {

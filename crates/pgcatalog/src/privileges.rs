@@ -1,10 +1,13 @@
 //! Grants, as PostgreSQL spells them and as its functions ask about them.
 
-use daybook_catalog::{Privileges, RoleId};
+use std::collections::BTreeMap;
+
+use daybook_catalog::{DefaultGrants, Privileges, Role, RoleId};
 use daybook_format::Space;
 use daybook_value::{Result, SqlError, SqlState, Value, quote_identifier};
 
 use crate::Listing;
+use crate::objects::attnum;
 
 type Grant = (RoleId, Privileges);
 
@@ -44,6 +47,23 @@ impl Listing<'_> {
         all.filter(move |&(role, _)| owns || role == owner || self.acts_as(role))
     }
 
+    /// Those on single columns, each with its cell.
+    pub(crate) fn all_column_grants(self, table: Space) -> impl Iterator<Item = (u16, Grant)> {
+        let columns = self.catalog.access(table).into_iter().flat_map(|access| &access.columns);
+        columns.flat_map(|(&cell, all)| all.iter().map(move |(&role, &held)| (cell, (role, held))))
+    }
+
+    pub(crate) fn column_grants(self, table: Space) -> impl Iterator<Item = (u16, Grant)> {
+        let owns = self.today.owns(self.role, table);
+        self.all_column_grants(table).filter(move |(_, (role, _))| owns || self.acts_as(*role))
+    }
+
+    pub(crate) fn column_acl(self, table: Space, cell: u16) -> Value {
+        let grants =
+            Vec::from_iter(self.column_grants(table).filter(|it| it.0 == cell).map(|it| it.1));
+        (!grants.is_empty()).then(|| self.spell_from(self.catalog.owner(table), &grants)).into()
+    }
+
     /// NULL if nothing has been granted.
     pub(crate) fn acl(self, object: Space) -> Value {
         self.unless_default(self.grants(object).collect())
@@ -53,8 +73,9 @@ impl Listing<'_> {
     /// `USAGE` for that, so a restored role needs it.
     pub(crate) fn serial_acl(self, table: Space) -> Value {
         let writes = Privileges::INSERT | Privileges::UPDATE;
-        let writers = self.grants(table).skip(1).filter(|(_, held)| held.intersects(writes));
-        let users = writers.map(|(role, _)| (role, Privileges::USAGE));
+        let all = self.grants(table).skip(1).chain(self.column_grants(table).map(|it| it.1));
+        let writers = all.filter(|(_, held)| held.intersects(writes));
+        let users = BTreeMap::from_iter(writers.map(|(role, _)| (role, Privileges::USAGE)));
         let owner = (self.catalog.owner(table), ON_SEQUENCE);
         self.unless_default([owner].into_iter().chain(users).collect())
     }
@@ -65,18 +86,28 @@ impl Listing<'_> {
 
     /// An array of `grantee=letters/owner`. The first grantee is the owner.
     pub(crate) fn spell(self, grants: &[Grant]) -> Value {
+        self.spell_from(grants.first().map_or(RoleId::PUBLIC, |owner| owner.0), grants)
+    }
+
+    pub(crate) fn spell_from(self, owner: RoleId, grants: &[Grant]) -> Value {
         let name =
             |id| self.catalog.role(id).map_or(String::new(), |it| quote_identifier(&it.name));
         let item = |&(role, held): &Grant| {
             let letters = LETTERS.iter().filter(|(one, _)| held.contains(*one)).map(|one| one.1);
-            format!("{}={}/{}", name(role), String::from_iter(letters), name(grants[0].0)).into()
+            format!("{}={}/{}", name(role), String::from_iter(letters), name(owner)).into()
         };
         grants.iter().map(item).collect::<Vec<Value>>().into()
     }
 
     /// Whether a role holds any of the listed privileges today. The arguments are the role, unless
     /// it is the session's, the object and the list. NULL for a role whose grants may not be known.
-    fn holds_any(self, object: Option<Space>, args: &[Value], known: Privileges) -> Result<Value> {
+    /// A grant on any one of `cells` counts too.
+    fn holds_any(
+        self,
+        (object, cells): (Option<Space>, &[u16]),
+        args: &[Value],
+        known: Privileges,
+    ) -> Result<Value> {
         let role = match args {
             [Value::Int(oid), _, _] => self.role(*oid).map(|role| role.id),
             [name, _, _] if name.as_str() == Some("public") => Some(RoleId::PUBLIC),
@@ -93,15 +124,32 @@ impl Listing<'_> {
             })?;
             is_held |= match object {
                 Some(object) if role == RoleId::PUBLIC => {
-                    let today = Self { catalog: self.today, ..self }.all_grants(object);
-                    today.iter().any(|grant| grant.0 == role && grant.1.contains(one))
+                    let today = Self { catalog: self.today, ..self };
+                    let on_columns =
+                        today.all_column_grants(object).filter(|it| cells.contains(&it.0));
+                    let mut all = on_columns.map(|it| it.1).chain(today.all_grants(object));
+                    all.any(|grant| grant.0 == role && grant.1.contains(one))
                 }
-                Some(object) => self.today.holds(role, object, one),
+                Some(object) => {
+                    self.today.holds(role, object, one)
+                        || cells
+                            .iter()
+                            .any(|&cell| self.today.holds_columns(role, object, one, [cell]))
+                }
                 // A schema of the system's.
                 None => one == Privileges::USAGE,
             };
         }
         Ok(is_held.into())
+    }
+}
+
+impl<'a> Listing<'a> {
+    /// Those of the roles that it acts as.
+    pub(crate) fn default_grants(self) -> impl Iterator<Item = (&'a Role, &'a DefaultGrants)> {
+        let all =
+            self.catalog.roles().flat_map(|role| role.defaults.iter().map(move |it| (role, it)));
+        all.filter(move |(role, _)| self.acts_as(role.id))
     }
 }
 
@@ -119,9 +167,40 @@ pub fn default_acl(listing: Listing, args: &[Value]) -> Result<Value> {
 
 pub fn has_table_privilege(listing: Listing, args: &[Value]) -> Result<Value> {
     match args[args.len() - 2].as_int().and_then(|oid| listing.relation(oid)) {
-        Some(relation) => listing.holds_any(Some(relation.id()), args, Privileges::ON_TABLE),
+        Some(relation) => listing.holds_any((Some(relation.id()), &[]), args, Privileges::ON_TABLE),
         None => Ok(Value::Null),
     }
+}
+
+pub fn has_any_column_privilege(listing: Listing, args: &[Value]) -> Result<Value> {
+    let relation = args[args.len() - 2].as_int().and_then(|oid| listing.relation(oid));
+    let Some(id) = relation.map(|it| it.id()) else { return Ok(Value::Null) };
+    let cells = listing.today.access(id).into_iter().flat_map(|it| it.columns.keys().copied());
+    listing.holds_any((Some(id), &Vec::from_iter(cells)), args, Privileges::ON_COLUMN)
+}
+
+/// The column is a name or a number.
+pub fn has_column_privilege(listing: Listing, args: &[Value]) -> Result<Value> {
+    let mut args = args.to_vec();
+    let column = args.remove(args.len() - 2);
+    let relation = args[args.len() - 2].as_int().and_then(|oid| listing.relation(oid));
+    let Some(relation) = relation else { return Ok(Value::Null) };
+    let mut cell = None;
+    if let Some(table) = relation.as_table() {
+        let mut all = table.columns.iter();
+        let found =
+            all.find(|it| column.as_str() == Some(&it.name) || column.as_int() == Some(attnum(it)));
+        cell = match (found, column.as_str()) {
+            (Some(found), _) => Some(found.cell),
+            (None, None) => return Ok(Value::Null),
+            (None, Some(name)) => {
+                let message =
+                    format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
+                return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
+            }
+        };
+    }
+    listing.holds_any((Some(relation.id()), cell.as_slice()), &args, Privileges::ON_COLUMN)
 }
 
 pub fn has_schema_privilege(listing: Listing, args: &[Value]) -> Result<Value> {
@@ -132,7 +211,7 @@ pub fn has_schema_privilege(listing: Listing, args: &[Value]) -> Result<Value> {
         (None, Some(name)) => Some(listing.catalog.schema(name).ok_or_else(|| no_schema(name))?),
         (None, None) => return Ok(Value::Null),
     };
-    listing.holds_any(schema.map(|it| it.id), args, Privileges::ON_SCHEMA)
+    listing.holds_any((schema.map(|it| it.id), &[]), args, Privileges::ON_SCHEMA)
 }
 
 pub fn no_schema(name: &str) -> SqlError {

@@ -158,3 +158,15 @@ SELECT pg_schema_name(c.relnamespace) AS schemaname, c.relname AS tablename, pol
                    WHEN 'd' THEN 'DELETE' ELSE 'ALL' END AS cmd,
        polqual AS qual, polwithcheck AS with_check
 FROM pg_catalog.pg_policy JOIN pg_catalog.pg_class c ON c.oid = polrelid;
+
+CREATE VIEW information_schema.column_privileges AS
+SELECT DISTINCT pg_get_userbyid(relowner) AS grantor, g.grantee,
+       'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
+       relname AS table_name, attname AS column_name, privilege AS privilege_type,
+       CASE WHEN g.grantee = pg_get_userbyid(relowner) THEN 'YES' ELSE 'NO' END AS is_grantable
+FROM (SELECT relid, attnum, grantee, privilege FROM pg_catalog.pg_column_grants
+      UNION ALL SELECT relid, NULL, grantee, privilege FROM pg_catalog.pg_table_grants
+      WHERE privilege NOT IN ('DELETE', 'TRUNCATE')) g
+JOIN pg_class c ON c.oid = relid
+JOIN pg_attribute a ON attrelid = relid AND a.attnum = coalesce(g.attnum, a.attnum)
+WHERE NOT attisdropped;

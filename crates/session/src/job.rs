@@ -75,7 +75,7 @@ impl Job {
 
     /// The role whose privileges and policies apply.
     pub fn role(&self) -> RoleId {
-        self.caller.role
+        self.caller.role_under(&self.settings)
     }
 
     pub fn context(&self) -> Context {
@@ -302,7 +302,7 @@ impl Job {
         if pace == Pace::Brief && (is_long() || self.caller.must_wait_to_read(sight.today)) {
             return Ok(false);
         }
-        self.caller.check_role(sight.today)?;
+        self.caller.check_acting_as(self.role(), sight.today)?;
         plan.needs.note(&self.caller, sight.today, sight.snapshot)?;
         plan.bound.check(sight.today, self.role())?;
         if plan.explain.is_some() {
@@ -375,7 +375,7 @@ impl Job {
         params: &[Value],
         work: impl FnOnce(&mut Execution<'_>) -> Result<T>,
     ) -> Result<T> {
-        self.caller.check_role(target.catalog)?;
+        self.caller.check_acting_as(self.role(), target.catalog)?;
         target.drawn.enter(self.number, target.pace == Pace::Brief);
         let budget = &Budget::new(self, target.pace);
         let Some(past) = target.past else {
@@ -410,6 +410,7 @@ impl Job {
                     writer: &self.shared().writer,
                     txn,
                     role: self.role(),
+                    login: self.caller.role,
                     params,
                     context,
                     extensions: &HostNames(self.path(catalog, catalog)),

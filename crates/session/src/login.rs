@@ -15,6 +15,7 @@ use ring::hmac;
 
 use crate::caller::Seat;
 use crate::engine::Shared;
+use crate::settings::ROLE;
 use crate::witness::Event;
 use crate::{Engine, Pass, Session};
 
@@ -131,6 +132,14 @@ pub(crate) fn open(seat: Seat, role: &Role, asked: &[(String, String)]) -> Resul
         }
     }
     asked.iter().try_for_each(|(name, value)| settings.set(name, value))?;
+    if let Err(error) = settings.take_first_role(&seat.0) {
+        // Only a superuser could mend its own setting. Any other must not get more than was meant.
+        if !role.superuser || asked.iter().any(|(name, _)| name.eq_ignore_ascii_case(ROLE)) {
+            return Err(error);
+        }
+        tracing::warn!(role = role.name, %error, "a role's setting does not apply");
+        settings.fix(ROLE, "none");
+    }
     Ok(Session::new(seat, settings))
 }
 

@@ -8,7 +8,7 @@ use daybook_catalog::{Catalog, Privileges, Relation, RoleId, Route, View, spaces
 use daybook_evidence::read_log::ReadLogNames;
 use daybook_format::{Position, Space};
 use daybook_projection::ReadAt;
-use daybook_query::{Bound, Guards, RelationUse, Viewer};
+use daybook_query::{Bound, ColumnUse, Guards, RelationUse, Viewer};
 use daybook_store::Snapshot;
 use daybook_system::SystemNames;
 use daybook_value::{Result, SqlError, SqlState};
@@ -174,10 +174,15 @@ fn keep_allowed(bound: &mut Bound, catalog: &Catalog, role: RoleId) {
     let is_allowed = |used: &RelationUse| {
         let mut one = Bound::default();
         one.relations.push(used.clone());
+        one.columns.clone_from(&bound.columns);
         one.check(catalog, role).is_ok()
     };
     bound.relations.retain(is_allowed);
-    bound.locked.retain(|locked| catalog.allows(role, locked.table.id, Privileges::UPDATE));
+    bound.locked.retain(|locked| {
+        catalog
+            .decide_columns(role, locked.table.id, (Privileges::UPDATE, []), Route::Direct)
+            .is_ok()
+    });
     bound.views.retain(|view| !catalog.has_replaced(view, true));
     if bound.guards.check(Viewer { today: catalog, role }).is_err() {
         bound.guards = Guards::default();
@@ -225,7 +230,9 @@ pub(crate) fn check_nothing_lost(
     let mut seen = BTreeSet::new();
     // Each relation comes with the roles that it was read as then, and would be today.
     while let Some(reading @ (id, was, is, route)) = waiting.pop() {
-        if then.decide(was, id, Privileges::SELECT, route).is_err() || !seen.insert(reading) {
+        if then.decide_columns(was, id, (Privileges::SELECT, []), route).is_err()
+            || !seen.insert(reading)
+        {
             continue;
         }
         let view = view_in(then, id).filter(|_| beyond == Beyond::Anything);
@@ -238,7 +245,13 @@ pub(crate) fn check_nothing_lost(
                 && !view.sources.iter().all(|it| is_own(it.id))
         });
         let guard = then.guard(was, id);
-        let is_kept = today.decide(is, id, Privileges::SELECT, route).is_ok()
+        let granted = then.access(id).into_iter().flat_map(|it| it.columns.keys().copied());
+        let reads = |it: &Catalog, role, cell| {
+            it.decide_columns(role, id, (Privileges::SELECT, [cell]), route).is_ok()
+        };
+        let is_kept = granted
+            .chain([ColumnUse::REASON])
+            .all(|cell| !reads(then, was, cell) || reads(today, is, cell))
             && (!today.is_guarded(is, id) || today.has_guard(is, id, guard.as_ref()))
             || today.reads_whole(role, id);
         if is_narrowed || !is_kept {
@@ -263,6 +276,8 @@ fn lost_privilege() -> SqlError {
 /// Goes with one result.
 pub(crate) struct Permit {
     caller: Arc<Caller>,
+    /// The one that its query ran as.
+    role: RoleId,
     needs: Option<Arc<Needs>>,
     standing: Standing,
     /// The entry of its transaction, if that changed the catalog.
@@ -271,10 +286,11 @@ pub(crate) struct Permit {
 
 impl Permit {
     /// Call before the session's next query.
-    pub fn new(caller: &Arc<Caller>, needs: Option<Arc<Needs>>) -> Box<Self> {
+    pub fn new((caller, role): (&Arc<Caller>, RoleId), needs: Option<Arc<Needs>>) -> Box<Self> {
         let standing = caller.standing.lock().clone();
         Box::new(Self {
             caller: Arc::clone(caller),
+            role,
             needs,
             standing,
             committed_by: Position::ORIGIN,
@@ -290,13 +306,18 @@ impl Permit {
 
     /// Like any read, it waits if this projection has not heard from the log lately.
     pub async fn check(&self) -> Result<()> {
-        let (caller, role) = (&self.caller, self.caller.role);
+        let (caller, role) = (&self.caller, self.role);
         let snapshot = caller.snapshot(ReadAt::AtLeast(self.committed_by)).await?;
         let today = caller.engine.0.catalogs.of(&snapshot)?;
-        caller.check_role(&today)?;
+        caller.check_acting_as(role, &today).or_else(|error| {
+            // Its own transaction may have made it a member.
+            let was_member =
+                self.standing.committed.as_ref().is_none_or(|it| it.may_act_as(caller.role, role));
+            if was_member { Err(error) } else { caller.check_role(&today) }
+        })?;
         let Some(needs) = &self.needs else { return Ok(()) };
         let Standing { allowed_by, committed, is_superuser, .. } = &self.standing;
-        if needs.shows_sessions && *is_superuser && !today.is_superuser(role) {
+        if needs.shows_sessions && *is_superuser && !today.is_superuser(caller.role) {
             return Err(lost_privilege());
         }
         if let Some(then) = committed.as_ref().or(allowed_by.as_ref()) {
@@ -306,7 +327,7 @@ impl Permit {
     }
 
     fn check_named(&self, needs: &Needs, today: &Catalog) -> Result<()> {
-        let (mut bound, role) = (needs.known_to(today), self.caller.role);
+        let (mut bound, role) = (needs.known_to(today), self.role);
         if bound.check(today, role).is_ok() {
             return Ok(());
         }

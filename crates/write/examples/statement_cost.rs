@@ -58,6 +58,7 @@ fn main() -> Result<()> {
             writer: &writer,
             txn,
             role: RoleId::ADMINISTRATOR,
+            login: RoleId::ADMINISTRATOR,
             params,
             context: &context,
             extensions: &NoExtensions,

@@ -180,7 +180,11 @@ impl Plan {
     /// Whether `role` may use every table whose rows the statement reads or writes.
     pub fn check(&self, role: RoleId) -> Result<()> {
         self.bound.check(&self.catalog, role)?;
-        if let Work::Rows(dml) = &self.work { dml.check(&self.catalog, role) } else { Ok(()) }
+        if let Work::Rows(dml) = &self.work {
+            dml.check(&self.catalog, role, &self.bound)
+        } else {
+            Ok(())
+        }
     }
 
     /// Checks privileges, then runs the statement. After an error the transaction may hold part

@@ -23,7 +23,10 @@ pub(crate) fn count_row() -> Result<()> {
 pub struct Execution<'a> {
     pub writer: &'a Writer,
     pub txn: &'a mut Transaction,
+    /// The one whose privileges apply.
     pub role: RoleId,
+    /// The one that logged in, which is the actor.
+    pub login: RoleId,
     pub params: &'a [Value],
     pub context: &'a Context<'a>,
     pub extensions: &'a (dyn Extensions + Sync),
@@ -77,9 +80,9 @@ impl Execution<'_> {
         Env::new(&*self.txn, self.params, self.context)
     }
 
-    /// The current role's name, as entries record it.
+    /// As entries record it.
     pub(crate) fn actor<'c>(&self, catalog: &'c Catalog) -> &'c str {
-        catalog.role(self.role).map_or("", |role| &role.name)
+        catalog.role(self.login).map_or("", |role| &role.name)
     }
 
     pub(crate) fn require_superuser(&self, catalog: &Catalog, action: &str) -> Result<()> {

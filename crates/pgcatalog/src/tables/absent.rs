@@ -67,11 +67,6 @@ pub(super) const TABLES: &[Declaration] = &[
     ),
     empty("pg_conversion", 2607, "oid oid, conname name, connamespace oid, conowner oid"),
     empty(
-        "pg_default_acl",
-        826,
-        "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl text[]",
-    ),
-    empty(
         "pg_event_trigger",
         3466,
         "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char,

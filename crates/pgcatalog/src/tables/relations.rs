@@ -37,9 +37,11 @@ pub(super) const TABLES: &[Declaration] = &[
             attnum int2, attndims int4 = 0, atttypmod int4, attstorage char, attcompression char =,
             attnotnull bool, atthasdef bool, atthasmissing bool = f, attidentity char,
             attgenerated char =, attisdropped bool, attislocal bool = t, attinhcount int4 = 0,
-            attcollation oid, attacl text[] = null, attoptions text[] = null,
+            attcollation oid, attacl text[], attoptions text[] = null,
             attfdwoptions text[] = null; attalign char = i, attmissingval text[] = null",
-        rows: |listing| rows(listing.sought_relations().flat_map(attributes)),
+        rows: |listing| {
+            rows(listing.sought_relations().flat_map(move |it| attributes(listing, it)))
+        },
     },
     Declaration {
         name: "pg_attrdef",
@@ -156,10 +158,10 @@ fn classes(listing: Listing, relation: &Relation) -> Vec<Row> {
     all
 }
 
-fn attributes(relation: &Relation) -> Vec<Row> {
+fn attributes(listing: Listing, relation: &Relation) -> Vec<Row> {
     let oid = oid_of(relation.id());
     let bare = |oid, (cell, name, ty): (u16, &String, _)| {
-        attribute_row(oid, &Column { cell, ..Column::new(name.clone(), ty) })
+        attribute_row(oid, &Column { cell, ..Column::new(name.clone(), ty) }, Value::Null)
     };
     match relation {
         Relation::Sequence(_) => Vec::new(),
@@ -171,7 +173,7 @@ fn attributes(relation: &Relation) -> Vec<Row> {
             for column in &table.columns {
                 let gap = rows.len() as i64 + 1..attnum(column);
                 rows.extend(gap.map(|number| dropped_row(oid, number)));
-                rows.push(attribute_row(oid, column));
+                rows.push(attribute_row(oid, column, listing.column_acl(table.id, column.cell)));
             }
             for index in indexes(table) {
                 let oid = index_oid(table.id, index.space);
@@ -184,7 +186,7 @@ fn attributes(relation: &Relation) -> Vec<Row> {
     }
 }
 
-fn attribute_row(relation: Oid, column: &Column) -> Row {
+fn attribute_row(relation: Oid, column: &Column, acl: Value) -> Row {
     let (ty, identity) = (column.ty, column.identity.filter(|identity| !identity.is_serial));
     row![
         relation,
@@ -199,13 +201,14 @@ fn attribute_row(relation: Oid, column: &Column) -> Row {
         identity.map_or("", |identity| if identity.always { "a" } else { "d" }),
         false,
         collation(ty),
+        acl
     ]
 }
 
 /// A cell that no column has any more. pg_dump stops at a gap in the numbers.
 fn dropped_row(relation: Oid, number: i64) -> Row {
     let name = format!("........pg.dropped.{number}........");
-    row![relation, name, 0, -1, number, -1, "p", false, false, "", true, 0]
+    row![relation, name, 0, -1, number, -1, "p", false, false, "", true, 0, Value::Null]
 }
 
 fn defaults(listing: Listing<'_>) -> Rows<'_> {

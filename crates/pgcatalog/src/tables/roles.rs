@@ -1,13 +1,14 @@
 //! Roles, and their grants. No password verifier is ever shown.
 
-use daybook_catalog::{PUBLIC, Role, RoleId};
+use daybook_catalog::{NewObjects, PUBLIC, Privileges, Role, RoleId, spaces};
+use daybook_format::Space;
 use daybook_value::{SqlError, SqlState, Value};
 
 use super::{Declaration, Row, Rows, array, row, rows};
 use crate::Listing;
-use crate::objects::{class, oid_of, role_oid};
+use crate::objects::{DEFAULT_GRANTS, class, oid_of, role_oid};
 
-const ROLE: &str = "rolname name, rolsuper bool, rolinherit bool = t, rolcreaterole bool,
+const ROLE: &str = "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool,
     rolcreatedb bool = f, rolcanlogin bool, rolreplication bool = f,
     rolconnlimit int4 = -1, rolpassword text = ********, rolvaliduntil timestamptz = null,
     rolbypassrls bool, rolconfig text[], oid oid";
@@ -69,6 +70,19 @@ pub(super) const TABLES: &[Declaration] = &[
         columns: "relid oid, grantee name, privilege text",
         rows: table_grants,
     },
+    // The same beneath `column_privileges`.
+    Declaration {
+        name: "pg_column_grants",
+        oid: 12003,
+        columns: "relid oid, attnum int2, grantee name, privilege text",
+        rows: column_grants,
+    },
+    Declaration {
+        name: "pg_default_acl",
+        oid: 826,
+        columns: "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl text[]",
+        rows: default_grants,
+    },
 ];
 
 fn settings(listing: Listing, role: &Role) -> Option<Value> {
@@ -81,6 +95,7 @@ fn role_row(listing: Listing, role: &Role) -> Row {
     row![
         &*role.name,
         role.superuser,
+        !role.inherits_nothing,
         role.superuser,
         role.login,
         role.bypasses_policies,
@@ -109,6 +124,33 @@ fn namespaces(listing: Listing<'_>) -> Rows<'_> {
             _ => listing.acl(id),
         });
         row![it.oid, it.name, role_oid(owner), acl]
+    }))
+}
+
+/// As in PostgreSQL, only a list that holds in every schema has the owner's own privileges.
+fn default_grants(listing: Listing<'_>) -> Rows<'_> {
+    let numbered = listing.default_grants().zip(spaces::FIRST_USER.0..);
+    rows(numbered.filter_map(move |((owner, defaults), count)| {
+        let (namespace, kind, own) = match defaults.on {
+            NewObjects::Tables => (0, "r", Some(Privileges::ON_TABLE)),
+            NewObjects::Schemas => (0, "n", Some(Privileges::ON_SCHEMA)),
+            NewObjects::TablesIn(id) => {
+                (listing.namespace_of(&listing.catalog.schema_by_id(id)?.name), "r", None)
+            }
+        };
+        let grants = own.map(|all| (owner.id, all)).into_iter().chain(defaults.grants.clone());
+        let acl = listing.spell_from(owner.id, &Vec::from_iter(grants));
+        Some(row![oid_of(Space(count)) + DEFAULT_GRANTS, role_oid(owner.id), namespace, kind, acl])
+    }))
+}
+
+fn column_grants(listing: Listing<'_>) -> Rows<'_> {
+    rows(listing.tables().flat_map(move |table| {
+        listing.column_grants(table.id).flat_map(move |(cell, (role, held))| {
+            let grantee = listing.catalog.role(role).map_or("PUBLIC", |role| &role.name);
+            let (oid, number) = (oid_of(table.id), i64::from(cell) + 1);
+            held.iter_names().map(move |(name, _)| row![oid, number, grantee, name])
+        })
     }))
 }
 

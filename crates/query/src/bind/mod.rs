@@ -201,6 +201,19 @@ pub struct ColumnUse {
     pub through: Option<Space>,
 }
 
+impl ColumnUse {
+    /// Stands for `_reason`, which may tell of any column. No grant on a column covers it.
+    pub const REASON: u16 = u16::MAX;
+}
+
+impl RelationUse {
+    /// The privilege that reading it takes, and the cells among `columns` that it must cover.
+    pub fn needs(&self, columns: &BTreeSet<ColumnUse>) -> (Privileges, impl Iterator<Item = u16>) {
+        let own = columns.iter().filter(|it| (it.table, it.through) == (self.id, self.through));
+        (Privileges::SELECT, own.map(|it| it.cell))
+    }
+}
+
 /// A query's rows and its columns.
 #[derive(Clone)]
 struct Query {
@@ -234,11 +247,13 @@ impl Bound {
             let (reader, route) =
                 view.map_or((role, Route::Direct), |view| (today.reader(view), Route::View));
             today
-                .decide(reader, used.id, Privileges::SELECT, route)
+                .decide_columns(reader, used.id, used.needs(&self.columns), route)
                 .map_err(|it| it.error(&used.name))
         })?;
         for Locked { table, .. } in &self.locked {
-            today.check(role, table.id, &table.name, Privileges::UPDATE)?;
+            let decision =
+                today.decide_columns(role, table.id, (Privileges::UPDATE, []), Route::Direct);
+            decision.map_err(|it| it.error(&table.name))?;
         }
         self.guards.check(Viewer { today, role })?;
         // A grant on a view stands for today's query. An earlier one may have shown more.
@@ -402,6 +417,12 @@ impl<'a> Binder<'a> {
             let own = slots_of(table.columns.iter().map(|column| &column.value.expr));
             columns.retain(|column| !column.value.expr.reads_any(&own));
         }
+    }
+
+    /// Notes that the statement compares these columns of an added table.
+    pub fn use_columns(&mut self, table: &Table, places: &[usize]) {
+        let cells = places.iter().map(|&place| table.columns[place].cell);
+        self.columns.extend(cells.map(|cell| ColumnUse { table: table.id, cell, through: None }));
     }
 
     /// Makes a statement's WITH queries visible to all that is bound later.

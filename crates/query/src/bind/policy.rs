@@ -127,11 +127,12 @@ impl<'a> Binder<'a> {
             _ => error,
         })?;
         self.terms = own.terms;
-        let Bound { relations, views, uses_clock, guards: inner, .. } = own.finish()?;
+        let Bound { relations, columns, views, uses_clock, guards: inner, .. } = own.finish()?;
         let guards = &mut self.guards;
         guards.uses_clock |= uses_clock || inner.uses_clock;
         guards.tables.extend(inner.tables);
         guards.tests.extend(inner.tests);
+        guards.columns.extend(columns.into_iter().chain(inner.columns));
         guards.views.extend(views.into_iter().chain(inner.views));
         for used in relations.into_iter().chain(inner.lookups) {
             guards.definitions_id = Some(today.definitions_id());

@@ -317,6 +317,8 @@ impl Binder<'_> {
         } else if [slots.position(), slots.time()].contains(&slot) || slots.label().contains(&slot)
         {
             self.stamped_tables.insert(table.id);
+            let reason = ColumnUse { table: table.id, cell: ColumnUse::REASON, through: *through };
+            self.columns.extend((slot == slots.reason()).then_some(reason));
         }
     }
 

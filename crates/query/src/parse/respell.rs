@@ -291,3 +291,19 @@ pub(super) fn random_uuids(tokens: &mut Vec<TokenWithSpan>) {
         }
     }
 }
+
+/// The parser lacks `GRANT ALL (a, b)`, so each privilege of a column gets the list.
+pub(super) fn all_on_columns(tokens: &mut Vec<TokenWithSpan>) {
+    if !(starts_with(tokens, "grant all") || starts_with(tokens, "revoke all")) {
+        return;
+    }
+    let start = 2 + usize::from(starts_with(&tokens[2..], "privileges"));
+    let end = tokens.iter().position(|it| it.token == Token::RParen);
+    let Some(end) = end.filter(|&end| end > start && tokens[start].token == Token::LParen) else {
+        return;
+    };
+    let each = ["SELECT", "INSERT", "UPDATE", "REFERENCES"].map(|privilege| {
+        [&[TokenWithSpan::wrap(Token::make_keyword(privilege))], &tokens[start..=end]].concat()
+    });
+    tokens.splice(1..=end, each.join(&TokenWithSpan::wrap(Token::Comma)));
+}

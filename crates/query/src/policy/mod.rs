@@ -10,9 +10,10 @@ mod lookups;
 mod occasion;
 mod row_test;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Guard, Privileges, RoleId, Route, View};
+use daybook_catalog::{Catalog, Guard, RoleId, Route, View};
 use daybook_format::Space;
 use daybook_value::{Result, SqlError, SqlState};
 
@@ -21,7 +22,7 @@ pub use self::occasion::Occasion;
 pub(crate) use self::occasion::{PolicyNames, call};
 pub use self::row_test::RowTest;
 pub(crate) use self::row_test::Term;
-use crate::{Env, RelationUse};
+use crate::{ColumnUse, Env, RelationUse};
 
 /// Whom a statement is bound for.
 #[derive(Clone, Copy)]
@@ -46,6 +47,7 @@ pub struct Guards {
     pub(crate) tests: Vec<Arc<RowTest>>,
     /// The tables and views that the policies read.
     pub lookups: Vec<RelationUse>,
+    pub(crate) columns: BTreeSet<ColumnUse>,
     /// The views among those.
     pub(crate) views: Vec<Arc<View>>,
     /// That of the catalog which they were bound to.
@@ -104,9 +106,13 @@ impl Guards {
                 return Err(changed(&table.name));
             }
         }
-        for RelationUse { id, name, through } in &self.lookups {
-            let decision =
-                today.decide(viewer.reader(*through), *id, Privileges::SELECT, Route::View);
+        for used @ RelationUse { id, name, through } in &self.lookups {
+            let decision = today.decide_columns(
+                viewer.reader(*through),
+                *id,
+                used.needs(&self.columns),
+                Route::View,
+            );
             decision.map_err(|denial| denial.error(name).with_detail("A policy reads it."))?;
         }
         match self.views.iter().any(|view| today.has_replaced(view, true)) {

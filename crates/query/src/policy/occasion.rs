@@ -82,19 +82,12 @@ fn setting(occasion: &dyn Occasion, args: &[Value]) -> Result<Value> {
     })
 }
 
-/// Every member inherits, and may `SET ROLE`.
 fn has_role(occasion: &dyn Occasion, args: &[Value]) -> Result<Value> {
     let (Some(name), Some(kind)) = (args[0].as_str(), args[1].as_str()) else {
         return Ok(Value::Null);
     };
-    if !["member", "usage", "set"].iter().any(|known| kind.trim().eq_ignore_ascii_case(known)) {
-        return Err(SqlError::invalid_parameter(format!(
-            "unrecognized privilege type: \"{kind}\""
-        )));
-    }
     let Viewer { today, role } = occasion.viewer();
-    let has = |group| today.is_superuser(role) || today.inherits(role, group);
-    Ok(today.role_named(name).is_some_and(|group| has(group.id)).into())
+    today.has_role(role, name, kind).map(Value::from)
 }
 
 /// Calls one of these, or else one of the host's own functions.

@@ -25,7 +25,7 @@ const fn function(
 pub(super) static FUNCTIONS: &[SessionFunction] = &[
     function("current_user", &[], Type::Name, role),
     function("current_role", &[], Type::Name, role),
-    function("session_user", &[], Type::Name, role),
+    function("session_user", &[], Type::Name, |host, _| Ok(Value::text(&host.job.caller.name))),
     function("user", &[], Type::Name, role),
     function("current_database", &[], Type::Name, |_, _| Ok("daybook".into())),
     function("current_catalog", &[], Type::Name, |_, _| Ok("daybook".into())),
@@ -101,7 +101,7 @@ pub(super) const KEYWORDS: SessionTable = SessionTable {
 };
 
 fn role(host: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
-    Ok(Value::text(&host.job.caller.name))
+    Ok(Value::text(host.today.role(host.job.role()).map_or(&host.job.caller.name, |it| &it.name)))
 }
 
 /// A number that no other table of the cluster has had, or will. NULL if there is no such table.

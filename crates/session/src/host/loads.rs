@@ -99,7 +99,7 @@ fn target(host: &SessionHost<'_>, name: &str) -> Result<Arc<Table>> {
     let table = host.table_called(&catalog, name)?.ok_or_else(|| {
         SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
     })?;
-    host.today.check(host.job.role(), table.id, &table.name, Privileges::INSERT)?;
+    host.today.check_columns(host.job.role(), table, Privileges::INSERT, &[])?;
     Ok(Arc::clone(table))
 }
 

@@ -51,7 +51,7 @@ fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let (Some(table), Some(Repeat { position: at, .. })) = (table, find(host, &args[0])?) else {
         return Ok(Value::Null);
     };
-    host.today.check(host.job.role(), table.id, &table.name, Privileges::INSERT)?;
+    host.today.check_columns(host.job.role(), table, Privileges::INSERT, &[])?;
     // Rows that `TRUNCATE` has left behind are in another space.
     let (range, now) = (table.space().range(), host.view.snapshot().position());
     let recent = host.view.snapshot().history_within(&range, at.previous(), now)?;

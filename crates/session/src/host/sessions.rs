@@ -74,8 +74,8 @@ pub(super) const TERMINATE: SessionFunction = SessionFunction {
 };
 
 fn governs(host: &SessionHost<'_>, other: &Caller) -> bool {
-    let role = host.job.caller.role;
-    role == other.role || host.today.is_superuser(role)
+    let role = host.job.role();
+    role == other.role || other.key == host.job.caller.key || host.today.is_superuser(role)
 }
 
 fn signal(host: &SessionHost<'_>, pid: &Value, send: fn(&Caller)) -> Result<Value> {

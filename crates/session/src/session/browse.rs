@@ -36,7 +36,7 @@ impl Session {
         let snapshot = self.snapshot(Some(ReadPoint::AtLeast(Position::ORIGIN))).await?;
         let today = self.shared().catalogs.of(&snapshot)?;
         let may_read =
-            |table: &&Arc<Table>| today.allows(self.caller().role, table.id, Privileges::SELECT);
+            |table: &&Arc<Table>| today.allows(self.role(), table.id, Privileges::SELECT);
         let with_lineage =
             |table: &Arc<Table>| Ok((table.clone(), Lineage::read(&snapshot, table.id)?));
         today.tables().filter(may_read).map(with_lineage).collect()
@@ -44,7 +44,7 @@ impl Session {
 
     /// Since when a table has had every column that the role's policies use, unless it always has.
     pub fn readable_since(&self, table: &Table, lineage: &Lineage) -> Result<Position> {
-        let guard = self.shared().local_catalog()?.guard(self.caller().role, table.id);
+        let guard = self.shared().local_catalog()?.guard(self.role(), table.id);
         let for_reads =
             guard.iter().flatten().filter(|it| it.command.is_none_or(|it| it == Command::Select));
         let used = for_reads.flat_map(|it| &it.using).flat_map(|it| &it.table.columns);

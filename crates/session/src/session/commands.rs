@@ -11,6 +11,7 @@ use daybook_write::DeferredModes;
 
 use super::{Freshness, Session, Then, TransactionStatus};
 use crate::errors::needs_block;
+use crate::settings::ROLE;
 use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::syntax::Command;
@@ -35,6 +36,10 @@ impl Session {
             Command::Begin { tag, is_read_only } => self.begin(tag, *is_read_only)?,
             Command::Commit { chains } => self.end_block(true, *chains).await?,
             Command::Rollback { chains } => Box::pin(self.end_block(false, *chains)).await?,
+            Command::Set { name, value, is_local, tag } if name.eq_ignore_ascii_case(ROLE) => {
+                Box::pin(self.set_role(value.as_deref(), *is_local)).await?;
+                Outcome::of(tag)
+            }
             Command::Set { name, value, is_local, tag } => {
                 self.set(name, value.as_deref(), *is_local, tag)?
             }
@@ -86,7 +91,7 @@ impl Session {
                 Outcome::of("DEALLOCATE ALL")
             }
             Command::SetSnapshot(position) => self.set_snapshot(position)?,
-            Command::DiscardAll => self.discard_all()?,
+            Command::DiscardAll => self.discard_all().await?,
             Command::Declare { name, sql, with_hold } => {
                 self.declare(name, sql, *with_hold, call, then).await?
             }
@@ -126,7 +131,7 @@ impl Session {
             None => Arc::clone(&today),
             past => self.definitions_at(past).await?,
         };
-        let (role, lock) = (self.caller().role, lock.clone());
+        let (role, lock) = (self.role(), lock.clone());
         let path = self.settings().search_path.clone();
         let checked = lock.check(&catalog, &today, (role, &path));
         let check = move |own: &Arc<Catalog>, _: &Catalog| lock.check(own, &today, (role, &path));
@@ -147,7 +152,7 @@ impl Session {
     /// All that `SET CONSTRAINTS` has to do in such a transaction.
     pub(super) async fn check_constraint_names(&mut self, call: &Call) -> Result<Outcome> {
         let Action::Planned(source) = call.action() else { unreachable!("it is no command") };
-        let (source, role) = (Arc::clone(source), self.caller().role);
+        let (source, role) = (Arc::clone(source), self.role());
         let path = self.settings().search_path.clone();
         let check = move |catalog: &Arc<Catalog>, today: &Catalog| {
             let parsed = daybook_query::parse(&source.sql)?;
@@ -231,7 +236,7 @@ impl Session {
         Ok(())
     }
 
-    fn discard_all(&mut self) -> Result<Outcome> {
+    async fn discard_all(&mut self) -> Result<Outcome> {
         if self.status != TransactionStatus::Idle {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
@@ -239,6 +244,7 @@ impl Session {
         self.forget_named_statements();
         self.close(None)?;
         self.positions.clear();
+        self.set_role(None, false).await?;
         self.reset_all("DISCARD ALL")
     }
 }

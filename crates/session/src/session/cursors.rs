@@ -108,7 +108,7 @@ impl Session {
 
     /// Counts rows that the client has left for later.
     pub fn set_aside(&self, rows: &mut RowStream) -> Result<()> {
-        rows.set_aside(self.caller())
+        rows.set_aside(self.caller(), self.role())
     }
 
     /// The number from which portals have ended since the last call, if any have.
@@ -286,9 +286,7 @@ impl Session {
         then: Then,
     ) -> Result<RowStream> {
         let call = match outer.statement.parameters() {
-            [] => {
-                unprepared(self.shared(), sql, (self.caller().role, &self.settings().search_path))?
-            }
+            [] => unprepared(self.shared(), sql, (self.role(), &self.settings().search_path))?,
             types => {
                 let action = Action::Planned(self.shared().sources.get(sql, types)?);
                 let statement = Statement::new(action, types.to_vec(), Ok(None));

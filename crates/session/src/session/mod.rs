@@ -526,6 +526,11 @@ impl Session {
         &self.seat.0
     }
 
+    /// The role whose privileges and policies apply.
+    fn role(&self) -> daybook_catalog::RoleId {
+        self.caller().role_under(self.settings())
+    }
+
     fn shared(&self) -> &Shared {
         &self.seat.0.engine.0
     }

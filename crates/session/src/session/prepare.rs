@@ -112,7 +112,7 @@ impl Session {
         };
         if repeated.is_none() && !self.may_read_past(&source) {
             let (asked, bytes) = (Arc::clone(&source), source.memory_bytes());
-            let (role, path) = (self.caller().role, self.settings().search_path.clone());
+            let (role, path) = (self.role(), self.settings().search_path.clone());
             let plan = move |own: &Arc<Catalog>, _: &Catalog| {
                 asked.plan(own, &path.in_effect(role, own, own))
             };
@@ -264,11 +264,11 @@ impl Session {
 
     pub(super) async fn definitions_at(&self, point: Option<ReadPoint>) -> Result<Arc<Catalog>> {
         let (snapshot, path) = (self.snapshot(point).await?, &self.settings().search_path);
-        self.shared().catalogs.definitions_under(&snapshot, path, self.caller().role)
+        self.shared().catalogs.definitions_under(&snapshot, path, self.role())
     }
 
     fn path(&self, catalog: &Catalog, today: &Catalog) -> SearchPath {
-        self.settings().search_path.in_effect(self.caller().role, catalog, today)
+        self.settings().search_path.in_effect(self.role(), catalog, today)
     }
 
     async fn plan_under(
@@ -336,7 +336,8 @@ impl Session {
 
     /// Reads a whole script before any of it runs. Names in it are looked up only as it runs.
     pub async fn parse_script(&mut self, script: &str) -> Result<Vec<Call>> {
-        let (role, path) = (self.caller().role, self.settings().search_path.clone());
+        let (role, path) = (self.role(), self.settings().search_path.clone());
+        let login = self.caller().role;
         let parsed = self.with_text(script, move |shared, script| {
             if syntax::split(script).nth(MAX_STATEMENTS).is_some() {
                 let message = format!("a script may have at most {MAX_STATEMENTS} statements");
@@ -347,7 +348,7 @@ impl Session {
                 let call = calls.push_mut(unprepared(shared, sql, (role, &path))?);
                 bytes += size_of::<Call>() + call.statement.own_bytes() + call.memory_bytes();
                 let counted = bytes.saturating_sub(ASSURED_BYTES).next_multiple_of(ASSURED_BYTES);
-                shared.holdings.statements.cover(&mut share, role, counted)?;
+                shared.holdings.statements.cover(&mut share, login, counted)?;
             }
             Ok((calls, share))
         });

@@ -8,7 +8,7 @@ use daybook_value::{Result, SqlError, SqlState, Type, Value, text};
 
 use super::{Session, TransactionStatus};
 use crate::errors::needs_block;
-use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, Settings};
+use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, Settings};
 use crate::syntax::{Command, Operand, SettingCall, SettingUse};
 use crate::transaction::Work;
 use crate::{Call, Layout, Notice, Outcome, Rows, Tag};
@@ -37,6 +37,21 @@ impl Session {
         })?;
         self.usage.note_set(name, is_local, &self.scopes.current);
         Ok(Outcome::of(tag))
+    }
+
+    /// `None` is the role that the session began with.
+    pub(super) async fn set_role(&mut self, name: Option<&str>, is_local: bool) -> Result<()> {
+        let role = match name {
+            None => self.baseline.taken(),
+            Some(name) => match self.caller().role_to_take(name, &*self.catalog(true).await?) {
+                Err(_) => self.caller().role_to_take(name, &*self.catalog(false).await?)?,
+                Ok(role) => role,
+            },
+        };
+        self.change(is_local, |settings| {
+            settings.take(&role);
+            Ok(())
+        })
     }
 
     fn change(
@@ -108,7 +123,10 @@ impl Session {
     pub(super) fn reset_all(&mut self, tag: &'static str) -> Result<Outcome> {
         let baseline = Arc::clone(&self.baseline);
         self.change(false, |settings| {
+            // As in PostgreSQL, the role stays.
+            let role = settings.taken();
             settings.clone_from(&baseline);
+            settings.take(&role);
             Ok(())
         })?;
         self.usage.note_reset_all();
@@ -124,7 +142,7 @@ impl Session {
                 self.has_queried = true;
                 let mut row = Vec::with_capacity(calls.len());
                 for each in calls {
-                    let name = self.setting_call(each, call)?;
+                    let name = self.setting_call(each, call).await?;
                     row.push(self.setting(&name).await?);
                 }
                 (Tag::counted("SELECT", 1), [row].iter().collect())
@@ -173,7 +191,11 @@ impl Session {
     }
 
     /// Makes any change that the function asks for, and gives the setting's name.
-    fn setting_call<'a>(&mut self, each: &'a SettingCall, call: &'a Call) -> Result<Cow<'a, str>> {
+    async fn setting_call<'a>(
+        &mut self,
+        each: &'a SettingCall,
+        call: &'a Call,
+    ) -> Result<Cow<'a, str>> {
         let (context, (types, values)) = (self.context(), call.arguments.given());
         let text_of = |operand: &'a Operand| match *operand {
             Operand::Constant(ref constant) => Ok(constant.as_deref().map(Cow::from)),
@@ -190,7 +212,11 @@ impl Session {
         let name = text_of(&each.name)?.unwrap_or_default();
         if let SettingUse::Set { value, is_local } = &each.action {
             let is_local = text_of(is_local)?.map_or(Ok(false), |text| boolean(&text))?;
-            self.set(&name, text_of(value)?.as_deref(), is_local, "SET")?;
+            let value = text_of(value)?;
+            match name.eq_ignore_ascii_case(ROLE) {
+                true => Box::pin(self.set_role(value.as_deref(), is_local)).await?,
+                false => drop(self.set(&name, value.as_deref(), is_local, "SET")?),
+            }
         }
         Ok(name)
     }

@@ -117,7 +117,8 @@ pub static KNOWN: &[Known] = &[
     setting("max_index_keys", "32", Rule::Fixed),
     setting("password_encryption", "scram-sha-256", Rule::Met(&[])),
     setting("quote_all_identifiers", "off", Rule::Parsed(quote_all_identifiers)),
-    setting("role", "none", Rule::Met(&[])),
+    // It takes effect through `Settings::take`.
+    setting(super::ROLE, "none", Rule::Free),
     setting("row_security", "on", Rule::Parsed(row_security)),
     setting("search_path", "\"$user\", public", Rule::Parsed(search_path)),
     reported("server_encoding", "UTF8", Rule::Fixed),

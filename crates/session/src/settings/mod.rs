@@ -2,13 +2,14 @@
 
 mod known;
 mod label;
+mod role;
 mod size;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_catalog::{ReadLogMode, SearchPath};
+use daybook_catalog::{ReadLogMode, RoleId, SearchPath};
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
@@ -16,6 +17,7 @@ use self::known::{KNOWN, Known, REASON, REQUEST_ID, Rule};
 pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, SERVER_VERSION};
 use self::label::Spent;
 pub use self::label::Usage;
+pub use self::role::ROLE;
 
 const MAX_CUSTOM_SETTINGS: usize = 1000;
 const MAX_SETTING_BYTES: usize = 8192;
@@ -30,6 +32,8 @@ pub struct Settings {
     custom: Arc<BTreeMap<String, Text>>,
     /// Invariant: the sum of the sizes of those.
     custom_bytes: usize,
+    /// The one that `SET ROLE` has taken.
+    role: Option<RoleId>,
     pub zone: TimeZone,
     pub search_path: SearchPath,
     pub request_id: Text,
@@ -65,6 +69,7 @@ impl Default for Settings {
             texts: Arc::new(KNOWN.iter().map(|known| Text::new_static(known.default)).collect()),
             custom: Arc::default(),
             custom_bytes: 0,
+            role: None,
             zone: TimeZone::default(),
             search_path: SearchPath::default(),
             request_id: Text::default(),

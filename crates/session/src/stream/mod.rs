@@ -120,7 +120,7 @@ pub(crate) async fn start(
     rest._arguments = read_bytes.map(|bytes| Claim::new(&job.caller, bytes)).transpose()?;
     let rest = (!is_last).then(|| Box::new(rest));
     let needs = Some(Arc::clone(&plan.needs));
-    let permit = Some(Permit::new(&job.caller, needs.clone()));
+    let permit = Some(Permit::new((&job.caller, job.role()), needs.clone()));
     let rows = RowStream {
         layout,
         tag,
@@ -327,8 +327,12 @@ impl RowStream {
     }
 
     /// Counts its rows among what the session holds, now that the client has left it open.
-    pub(crate) fn set_aside(&mut self, caller: &Arc<Caller>) -> Result<()> {
-        self.permit.get_or_insert_with(|| Permit::new(caller, self.needs.clone()));
+    pub(crate) fn set_aside(
+        &mut self,
+        caller: &Arc<Caller>,
+        role: daybook_catalog::RoleId,
+    ) -> Result<()> {
+        self.permit.get_or_insert_with(|| Permit::new((caller, role), self.needs.clone()));
         self.pause();
         if self.rows.claim.is_none() {
             self.rows.claim = Some(Claim::new(caller, self.rows.memory_bytes())?);

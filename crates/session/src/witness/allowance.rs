@@ -1,6 +1,6 @@
 //! Which allowance a session's records and writes count against, and what happens past it.
 
-use daybook_catalog::{Catalog, Privileges};
+use daybook_catalog::{Catalog, Privileges, Role};
 use daybook_evidence::read_log::Record;
 use daybook_format::{Label, Position};
 use daybook_lock::Mutex;
@@ -60,9 +60,13 @@ impl Caller {
         if version.replace(today.version()) != Some(today.version()) {
             let may_use = |(object, _)| {
                 today.holds(self.role, object, Privileges::CREATE)
+                    || today.holds_columns(self.role, object, Privileges::ON_COLUMN, [])
                     || Privileges::ON_TABLE.iter().any(|it| today.allows(self.role, object, it))
             };
-            let is_granted = today.is_superuser(self.role) || today.accesses().any(may_use);
+            let takes_roles = |it: &Role| it.inherits_nothing && !it.member_of.is_empty();
+            let is_granted =
+                today.role(self.role).is_some_and(|it| it.superuser || takes_roles(it))
+                    || today.accesses().any(may_use);
             *allowance = if is_granted { Allowance::Usual } else { Allowance::Ungranted };
         }
         *allowance

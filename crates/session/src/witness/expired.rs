@@ -104,7 +104,10 @@ impl Expired<'_> {
             let has_same_grants = self.is_unchanged(RecordOf::Access(id))?;
             let was_never_allowed = has_same_roles
                 && has_same_grants
-                && !self.today.allows(self.role, id, Privileges::SELECT);
+                && self
+                    .today
+                    .decide_columns(self.role, id, (Privileges::SELECT, []), Route::Direct)
+                    .is_err();
             let is_harmless = match self.today.relation_by_id(id) {
                 None => has_same_grants,
                 Some(_) if self.is_unchanged(RecordOf::Definition(id))? => true,

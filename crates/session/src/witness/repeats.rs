@@ -159,6 +159,9 @@ impl Job {
         let (catalogs, latest) =
             (&self.shared().catalogs, self.shared().projection.view().latest());
         let (today, role, entry) = (catalogs.of(&latest)?, self.role(), repeat.true_at());
+        if let Err(denial) = self.caller.check_acting_as(role, &today) {
+            return Ok(Some(denial));
+        }
         if !has_same_lookups(repeat, &latest)? {
             let message = "permission denied: a policy may no longer admit the first try's rows";
             return Ok(Some(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)));

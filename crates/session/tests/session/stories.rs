@@ -83,6 +83,8 @@ stories!(
     schemas,
     settings,
     statements,
+    taken_roles,
+    column_grants,
     truncate,
     view_secrets
 );

@@ -187,6 +187,7 @@ impl Editor<'_, '_> {
         table.checks.retain(|check| !reading.contains(check));
         table.indexes.retain(|index| !has_it(index));
         table.remove_column(place);
+        self.catalog.access_mut(id).columns.remove(&cell);
         self.catalog.put_relation(table);
         self.drop_disowned_sequences();
         self.drop_views(self.views_broken(id), &change, cascade)

@@ -230,10 +230,14 @@ impl Editor<'_, '_> {
         let mut table = self.table(id);
         limits::check(table.foreign_keys.len() + 1, MAX_INDEXES, "a table", "foreign keys")?;
         let parent = self.table_named(foreign_table)?;
-        self.catalog.check(self.run.role, parent.id, &parent.name, Privileges::REFERENCES)?;
+        let may_refer = |places| {
+            self.catalog.check_columns(self.run.role, parent, Privileges::REFERENCES, places)
+        };
+        may_refer(&[])?;
         let own = names::places(&table, columns.iter().map(identifier))?;
         let referred = names::places(parent, referred_columns.iter().map(identifier))?;
         let (space, columns) = pair_up(&table, &own, parent, &referred)?;
+        may_refer(parent.places_of(space).expect("the parent has that key"))?;
         let position = |place| columns.iter().position(|it| it == place);
         let mut declared = Vec::from_iter(own.iter().filter_map(position));
         if declared.is_sorted() || !self.has_schemas()? {

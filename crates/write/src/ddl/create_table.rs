@@ -16,6 +16,7 @@ impl Editor<'_, '_> {
             return self.skip_if(create.if_not_exists, already_exists(&name.name));
         }
         let id = self.new_relation(&name)?;
+        self.catalog.give_default_grants(id);
         self.catalog.put_relation(Table { schema: name.schema, ..Table::new(id, name.name) });
         let mut constraints = Vec::new();
         for column in &create.columns {

@@ -1,11 +1,11 @@
-//! `GRANT` and `REVOKE` on tables, views, schemas and the database, and changes of owner.
+//! `GRANT` and `REVOKE` on tables, their columns, views, schemas and the database, and changes of owner.
 
 use daybook_catalog::{
     Privileges, QualifiedName, Relation, RoleId, SYSTEM_SCHEMAS, Schema, bearers, spaces,
 };
 use daybook_format::Space;
 use daybook_format::probe::planted;
-use daybook_query::Edition;
+use daybook_query::{Edition, identifier};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 
@@ -14,7 +14,7 @@ use crate::errors::{denied, refuse_if};
 use crate::names;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Direction {
+pub(super) enum Direction {
     Grant,
     Revoke,
 }
@@ -66,7 +66,7 @@ impl Editor<'_, '_> {
         }
         for (relation, name) in self.objects(direction, objects)? {
             let is_revoke = direction == Direction::Revoke;
-            let mut changed = self.privileges_on(relation, privileges, direction)?;
+            let (mut changed, on_columns) = self.privileges_on(relation, privileges, direction)?;
             let schema = self.catalog.schema_by_id(relation).cloned();
             let is_dropped = self.catalog.is_dropped(relation)
                 || schema.as_ref().is_some_and(|it| it.is_dropped);
@@ -85,7 +85,8 @@ impl Editor<'_, '_> {
                 let Some(access) = dropped else {
                     return Err(denied(format!("must be owner of {name}")));
                 };
-                if grantees.iter().any(|&grantee| access.given_to(grantee).intersects(changed)) {
+                let named = changed | on_columns.iter().map(|it| it.1).collect();
+                if grantees.iter().any(|&grantee| access.given_to(grantee).intersects(named)) {
                     return Err(denied(format!("must be owner of the dropped relation {name}"))
                         .with_detail("The role would keep its access to that relation's past.")
                         .with_hint("A superuser can run this REVOKE."));
@@ -102,8 +103,43 @@ impl Editor<'_, '_> {
                     }
                 }
                 access.grants.entry(grantee).or_default().set(changed, !is_revoke);
+                if is_revoke {
+                    access.revoke_on_columns(grantee, changed);
+                }
             }
             access.grants.retain(|_, held| !held.is_empty());
+            for (column, changed) in on_columns {
+                self.change_on_column(direction, (relation, &column), changed, &grantees)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn change_on_column(
+        &mut self,
+        direction: Direction,
+        (relation, column): (Space, &str),
+        changed: Privileges,
+        grantees: &[RoleId],
+    ) -> Result<()> {
+        self.require_schemas()?;
+        let cell = match self.catalog.table_by_id(relation) {
+            Some(table) => Some(table.columns[names::place(table, column)?].cell),
+            // Its columns' names are gone, so all of them lose the privilege.
+            None if direction == Direction::Revoke && self.catalog.is_dropped(relation) => None,
+            None => {
+                return Err(SqlError::unsupported("a grant on a column of anything but a table")
+                    .with_hint("Grant a view that has only those columns."));
+            }
+        };
+        let access = self.catalog.access_mut(relation);
+        for &grantee in grantees {
+            match cell {
+                Some(cell) => {
+                    access.set_on_column(cell, grantee, changed, direction == Direction::Grant)
+                }
+                None => access.revoke_on_columns(grantee, changed),
+            }
         }
         Ok(())
     }
@@ -294,7 +330,7 @@ impl Editor<'_, '_> {
         let access = self.catalog.access_mut(relation.id());
         if old != owner && !planted("sql-old-owner-keeps-access") {
             // What was granted to the owner could be neither seen nor revoked.
-            access.grants.remove(&old);
+            access.forget(old);
         }
         (access.owner, access.reads_as) = (owner, None);
         self.follow_up().everywhere = true;
@@ -306,43 +342,56 @@ impl Editor<'_, '_> {
         relation: Space,
         privileges: &ast::Privileges,
         direction: Direction,
-    ) -> Result<Privileges> {
+    ) -> Result<Named> {
         let possible = match relation {
             spaces::DATABASE => Privileges::CREATE,
             _ if self.catalog.schema_by_id(relation).is_some() => Privileges::ON_SCHEMA,
             system if system < spaces::FIRST_USER => Privileges::SELECT,
             _ => Privileges::ON_TABLE,
         };
-        let ast::Privileges::Actions(actions) = privileges else {
-            if (relation, direction) == (spaces::DATABASE, Direction::Revoke) {
-                return Err(SqlError::unsupported("revoking CONNECT, as REVOKE ALL would,")
-                    .with_hint("Revoke CREATE, or use ALTER ROLE ... NOLOGIN."));
+        match (relation, direction, privileges) {
+            (spaces::DATABASE, Direction::Revoke, ast::Privileges::All { .. }) => {
+                Err(SqlError::unsupported("revoking CONNECT, as REVOKE ALL would,")
+                    .with_hint("Revoke CREATE, or use ALTER ROLE ... NOLOGIN."))
             }
-            return Ok(possible);
-        };
-        actions.iter().try_fold(Privileges::empty(), |named, action| {
-            let privilege = match action {
-                ast::Action::Select { columns: None } => Privileges::SELECT,
-                ast::Action::Insert { columns: None } => Privileges::INSERT,
-                ast::Action::Update { columns: None } => Privileges::UPDATE,
-                ast::Action::Delete => Privileges::DELETE,
-                ast::Action::Truncate => Privileges::TRUNCATE,
-                ast::Action::References { columns: None } => Privileges::REFERENCES,
-                ast::Action::Create { obj_type: None } => Privileges::CREATE,
-                ast::Action::Usage => Privileges::USAGE,
-                // Every role has it, and none can lose it.
-                ast::Action::Connect
-                    if (relation, direction) == (spaces::DATABASE, Direction::Grant) =>
-                {
-                    Privileges::empty()
-                }
-                other => return Err(SqlError::unsupported(format_args!("the privilege {other}"))),
-            };
-            if !possible.contains(privilege) {
-                let message = format!("invalid privilege type {action} for this object");
-                return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message));
+            // Every role has `CONNECT`, and none can lose it.
+            (spaces::DATABASE, Direction::Grant, ast::Privileges::Actions(actions)) => {
+                let others = actions.iter().filter(|it| **it != ast::Action::Connect);
+                privileges_among(possible, &ast::Privileges::Actions(others.cloned().collect()))
             }
-            Ok(named | privilege)
-        })
+            _ => privileges_among(possible, privileges),
+        }
     }
+}
+
+/// The privileges that a statement names on a whole object, and on each of some columns.
+type Named = (Privileges, Vec<(String, Privileges)>);
+
+pub(super) fn privileges_among(possible: Privileges, written: &ast::Privileges) -> Result<Named> {
+    let ast::Privileges::Actions(actions) = written else { return Ok((possible, Vec::new())) };
+    let (mut whole, mut on_columns) = Named::default();
+    for action in actions {
+        let (privilege, columns) = match action {
+            ast::Action::Select { columns } => (Privileges::SELECT, columns),
+            ast::Action::Insert { columns } => (Privileges::INSERT, columns),
+            ast::Action::Update { columns } => (Privileges::UPDATE, columns),
+            ast::Action::References { columns } => (Privileges::REFERENCES, columns),
+            ast::Action::Delete => (Privileges::DELETE, &None),
+            ast::Action::Truncate => (Privileges::TRUNCATE, &None),
+            ast::Action::Create { obj_type: None } => (Privileges::CREATE, &None),
+            ast::Action::Usage => (Privileges::USAGE, &None),
+            other => return Err(SqlError::unsupported(format_args!("the privilege {other}"))),
+        };
+        if !possible.contains(privilege) {
+            let message = format!("invalid privilege type {action} for this object");
+            return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message));
+        }
+        match columns {
+            Some(columns) => {
+                on_columns.extend(columns.iter().map(|it| (identifier(it), privilege)))
+            }
+            None => whole |= privilege,
+        }
+    }
+    Ok((whole, on_columns))
 }

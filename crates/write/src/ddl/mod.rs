@@ -12,6 +12,7 @@ mod columns;
 mod comments;
 mod constraints;
 mod create_table;
+mod defaults;
 mod dependents;
 mod drop;
 mod grants;
@@ -70,6 +71,7 @@ pub(crate) fn command(statement: &Statement) -> Option<&'static str> {
         Statement::CreatePolicy(_) => "CREATE POLICY",
         Statement::AlterPolicy(_) => "ALTER POLICY",
         Statement::DropPolicy(_) => "DROP POLICY",
+        Statement::AlterDefaultPrivileges(_) => "ALTER DEFAULT PRIVILEGES",
         Statement::Grant(_) => "GRANT",
         Statement::Revoke(_) => "REVOKE",
         Statement::GrantRole(_) => "GRANT ROLE",
@@ -172,6 +174,7 @@ impl Editor<'_, '_> {
             Statement::CreatePolicy(create) => self.create_policy(create),
             Statement::AlterPolicy(alter) => self.alter_policy(alter),
             Statement::DropPolicy(drop) => self.drop_policy(drop),
+            Statement::AlterDefaultPrivileges(alter) => self.alter_defaults(alter),
             Statement::Grant(grant) => self.grant(grant),
             Statement::Revoke(revoke) => self.revoke(revoke),
             Statement::GrantRole(grant) => self.grant_role(grant),

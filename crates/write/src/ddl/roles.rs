@@ -98,7 +98,8 @@ impl Editor<'_, '_> {
         let stored = self.role(name)?.clone();
         let mut role = stored.with_current_password(self.run.txn)?;
         let only_password = options.iter().all(|o| matches!(o, ast::RoleOption::Password(_)));
-        if !(only_password && role.id == self.run.role) {
+        // With the password of a role that it has taken, it could log in as another actor.
+        if !(only_password && [self.run.role, self.run.login] == [role.id; 2]) {
             self.require_superuser("alter a role, except for its own password")?;
         }
         options.iter().try_for_each(|option| self.set_option(&mut role, option))?;
@@ -140,7 +141,7 @@ impl Editor<'_, '_> {
             Reset { config_name: ResetConfig::ALL, in_database: None } => role.settings.clear(),
             _ => return Err(SqlError::unsupported("this form of ALTER ROLE")),
         }
-        if role.read_log_mode() < recorded && role.id == self.run.role {
+        if role.read_log_mode() < recorded && role.id == self.run.login {
             return Err(denied("a role cannot weaken the recording of its own reads")
                 .with_hint("Another superuser can."));
         }
@@ -157,15 +158,16 @@ impl Editor<'_, '_> {
                 bypasses.then(|| self.require_schemas()).transpose()?;
                 role.bypasses_policies = *bypasses;
             }
+            O::Inherit(inherits) => {
+                (!inherits).then(|| self.require_schemas()).transpose()?;
+                role.inherits_nothing = !inherits;
+            }
             O::Password(password) => {
                 let key = &self.run.writer.key;
                 role.sealed_verifier = verifier(password)?.map(|new| key.seal(&role.name, &new));
             }
             // Every role is like this already.
-            O::Inherit(true)
-            | O::CreateDB(false)
-            | O::CreateRole(false)
-            | O::Replication(false) => {}
+            O::CreateDB(false) | O::CreateRole(false) | O::Replication(false) => {}
             other => return Err(SqlError::unsupported(format_args!("the role option {other}"))),
         }
         Ok(())
@@ -177,7 +179,7 @@ impl Editor<'_, '_> {
         let Some(id) = self.catalog.role_named(&name).map(|role| role.id) else {
             return self.skip_if(if_exists, no_role(&name));
         };
-        if id == self.run.role || id == RoleId::ADMINISTRATOR {
+        if [self.run.role, self.run.login, RoleId::ADMINISTRATOR].contains(&id) {
             let message = "the current user and the administrator cannot be dropped";
             return Err(SqlError::new(SqlState::OBJECT_IN_USE, message));
         }
@@ -197,6 +199,7 @@ impl Editor<'_, '_> {
             );
         }
         forget(&mut self.catalog, id);
+        self.retain_default_grants(|_, grantee| grantee != id);
         keys::set(self.run.txn, id.password_key(), None)?;
         Ok(())
     }
@@ -263,9 +266,8 @@ impl Editor<'_, '_> {
     pub(super) fn role(&self, name: &ast::Ident) -> Result<&Role> {
         let written = identifier(name);
         let found = match (written.as_str(), name.quote_style) {
-            ("current_user" | "current_role" | "session_user", None) => {
-                self.catalog.role(self.run.role)
-            }
+            ("current_user" | "current_role", None) => self.catalog.role(self.run.role),
+            ("session_user", None) => self.catalog.role(self.run.login),
             _ => self.catalog.role_named(&written),
         };
         found.ok_or_else(|| no_role(&written))
@@ -300,9 +302,9 @@ fn forget(catalog: &mut Catalog, id: RoleId) {
     for member in members.map(|role| role.id).collect::<Vec<_>>() {
         edit(catalog, member, |member| member.member_of.remove(&id));
     }
-    let granting = catalog.accesses().filter(|(_, access)| access.grants.contains_key(&id));
+    let granting = catalog.accesses().filter(|(_, access)| !access.given_to(id).is_empty());
     for relation in granting.map(|(relation, _)| relation).collect::<Vec<_>>() {
-        catalog.access_mut(relation).grants.remove(&id);
+        catalog.access_mut(relation).forget(id);
     }
 }
 

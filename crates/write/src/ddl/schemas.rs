@@ -1,6 +1,6 @@
 //! `CREATE`, `ALTER` and `DROP SCHEMA`, and moving a relation to another.
 
-use daybook_catalog::{Privileges, Relation, RoleId, SYSTEM_SCHEMAS, Schema, spaces};
+use daybook_catalog::{NewObjects, Privileges, Relation, RoleId, SYSTEM_SCHEMAS, Schema, spaces};
 use daybook_pgcatalog::classes_of;
 use daybook_query::{Carried, Edition, identifier};
 use daybook_value::{Result, SqlError, SqlState};
@@ -47,7 +47,7 @@ impl Editor<'_, '_> {
         limits::check(self.catalog.schemas().count() + 1, MAX_SCHEMAS, "a cluster", "schemas")?;
         let id = self.new_space()?;
         self.catalog.access_mut(id).owner = owner;
-        self.put_schema(Schema::new(id, name))
+        self.put_schema(Schema::new(id, name)).map(|()| self.catalog.give_default_grants(id))
     }
 
     pub(super) fn alter_schema(&mut self, statement: &Carried) -> Result<()> {
@@ -103,6 +103,7 @@ impl Editor<'_, '_> {
             dropped.push((relation.id(), change.clone()));
         }
         self.remove_relations(&dropped, cascade)?;
+        self.retain_default_grants(|on, _| on != NewObjects::TablesIn(schema.id));
         self.put_schema(Schema { is_dropped: true, comment: None, ..schema })
     }
 

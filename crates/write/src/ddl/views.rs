@@ -78,7 +78,7 @@ impl Editor<'_, '_> {
         }
         let id = match &replaced {
             Some(old) => self.check_replacement(old, &columns, &read)?,
-            None => self.new_relation(&name)?,
+            None => self.new_relation(&name).inspect(|&id| self.catalog.give_default_grants(id))?,
         };
         let old = replaced.as_ref().and_then(Relation::as_view);
         // One that no longer binds agrees with nothing.

@@ -53,6 +53,11 @@ impl OnConflict {
         self.update.iter().flat_map(|update| update.assignments.exprs().chain(&update.condition))
     }
 
+    /// The places that `DO UPDATE` sets.
+    pub fn assigned(&self) -> &[usize] {
+        self.update.as_ref().map_or(&[], |update| &update.assignments.places)
+    }
+
     pub fn bind(
         written: &ast::OnInsert,
         rules: &Rules,
@@ -66,6 +71,9 @@ impl OnConflict {
         let arbiters = arbiters(table, conflict_target.as_ref())?;
         let mut privileges = Privileges::empty();
         privileges.set(Privileges::SELECT, conflict_target.is_some());
+        for (_, places) in arbiters.iter().filter(|_| conflict_target.is_some()) {
+            scope.binder.use_columns(table, places);
+        }
         let ast::OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action
         else {
             return Ok(Self { arbiters, update: None, privileges, is_brief: true });

@@ -117,7 +117,7 @@ impl Loader {
     /// Checks the privileges, and adds the role's policies.
     fn rules_for(&self, run: &Execution<'_>) -> Result<Rules> {
         let table = &self.rules.table;
-        self.catalog.check(run.role, table.id, &table.name, Privileges::INSERT)?;
+        self.catalog.check_columns(run.role, table, Privileges::INSERT, &self.layout.given)?;
         let viewer = Viewer { today: &self.catalog, role: run.role };
         let mut binder =
             Binder::new(&self.catalog, run.extensions, Vec::new()).with_viewer(Some(viewer));

@@ -29,8 +29,8 @@ mod update;
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, RoleId, Table};
-use daybook_query::{Binder, Bound, Expr, Extensions, TableSlots, identifier};
+use daybook_catalog::{Catalog, Privileges, RoleId, Route, Table};
+use daybook_query::{Binder, Bound, Expr, Extensions, RelationUse, TableSlots, identifier};
 use daybook_value::{Result, SqlError};
 use sqlparser::ast::{self, Statement};
 
@@ -137,9 +137,33 @@ impl Dml {
         self.is_direct
     }
 
-    pub fn check(&self, catalog: &Catalog, role: RoleId) -> Result<()> {
+    /// `bound` is that of its statement.
+    pub fn check(&self, catalog: &Catalog, role: RoleId, bound: &Bound) -> Result<()> {
         let table = &self.rules.table;
-        catalog.check(role, table.id, &table.name, self.privileges)
+        if catalog.allows(role, table.id, self.privileges) {
+            return Ok(());
+        }
+        self.privileges.iter().try_for_each(|needed| {
+            let places = match (needed, &self.verb) {
+                (Privileges::SELECT, _) => {
+                    let used = RelationUse { id: table.id, name: String::new(), through: None };
+                    let decision = catalog.decide_columns(
+                        role,
+                        table.id,
+                        used.needs(&bound.columns),
+                        Route::Direct,
+                    );
+                    return decision.map_err(|denial| denial.error(&table.name));
+                }
+                (Privileges::INSERT, Verb::Insert(insert)) => &insert.layout.given[..],
+                (_, Verb::Insert(insert)) => {
+                    insert.on_conflict.as_ref().map_or(&[][..], |it| it.assigned())
+                }
+                (_, Verb::Update(update)) => &update.assignments.places,
+                (_, Verb::Delete(_)) => &[],
+            };
+            catalog.check_columns(role, table, needed, places)
+        })
     }
 
     pub fn execute(&self, catalog: &Catalog, run: &mut Execution<'_>) -> Result<Outcome> {

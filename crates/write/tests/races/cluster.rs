@@ -198,6 +198,7 @@ impl Open<'_> {
             writer: &self.node.writer,
             txn: &mut self.txn,
             role,
+            login: role,
             params: &[],
             context,
             extensions: &NoExtensions,
