@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::SearchPath;
+use daybook_catalog::{RoleId, SearchPath};
 use daybook_format::{KeyRange, Position, Space};
 use daybook_lock::Mutex;
 use daybook_query::Guards;
@@ -47,6 +47,11 @@ impl SettingsRead {
         Self((!settings.request_id.is_empty()).then(Arc::default))
     }
 
+    /// For work in parts, which needs them too.
+    pub fn kept() -> Self {
+        Self(Some(Arc::default()))
+    }
+
     pub fn note(&self, name: &str) {
         let Some(read) = &self.0 else { return };
         let name = name.to_ascii_lowercase();
@@ -87,9 +92,9 @@ impl SettingsRead {
     }
 }
 
-/// A session's latest digest of a statement that read no setting, with its person and path.
+/// A session's latest digest of a statement that read no setting, with its role, person and path.
 #[derive(Default)]
-pub struct UsualDigest(Mutex<Option<(Text, SearchPath, Fingerprint)>>);
+pub struct UsualDigest(Mutex<Option<(RoleId, Text, SearchPath, Fingerprint)>>);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Circumstances {
@@ -107,6 +112,11 @@ impl Circumstances {
         Self { digest: digest(job, &settings), settings, policies: read.policies.map(Box::new) }
     }
 
+    /// Counts its settings as read by a job that goes on with the same work.
+    pub fn note_in(&self, read: &SettingsRead) {
+        self.settings.iter().for_each(|name| read.note(name));
+    }
+
     pub fn hold_for(&self, job: &Job) -> bool {
         self.digest == digest(job, &self.settings)
     }
@@ -119,6 +129,6 @@ fn digest(job: &Job, settings: &[String]) -> Fingerprint {
     }
     let (mut usual, person) = (job.caller.usual_digest.0.lock(), &job.settings.person);
     let path = &job.settings.search_path;
-    usual.take_if(|known| (&known.0, &known.1) != (person, path));
-    usual.get_or_insert_with(|| (person.clone(), path.clone(), hash())).2
+    usual.take_if(|known| (known.0, &known.1, &known.2) != (job.role(), person, path));
+    usual.get_or_insert_with(|| (job.role(), person.clone(), path.clone(), hash())).3
 }

@@ -49,12 +49,12 @@ impl Work {
         let is_whole = sweeps.len() == numbers.len();
         let pass =
             move || (if is_whole { run.mend(&sweeps, &view) } else { Ok(None) }, sweeps, run);
-        let (counts, sweeps, run) = self.caller.on_thread(pass).await?;
+        let (counts, sweeps, mut run) = self.caller.on_thread(pass).await?;
         let Some([before, now]) = counts? else {
             self.run = Current::Own(run);
             return Ok(false);
         };
-        for (Standing { place, .. }, (before, now)) in
+        for (Standing { place, order, .. }, (before, now)) in
             sweeps.iter().zip(before.into_iter().zip(now))
         {
             if before != now && *place < self.steps.seen() {
@@ -65,6 +65,11 @@ impl Work {
             let counts = tagged.into_iter().chain(effect.matched.as_mut().map(|it| &mut it.rows));
             counts.for_each(|count| *count = *count - before + now);
             effect.is_mended |= before + now > 0;
+            if let Some(parts) = &order.job.call.parts {
+                let mut progress = parts.start.or_stored(&parts.name, &run.txn)?;
+                progress.rows = progress.rows - before + now;
+                progress.store(&parts.name, &mut run.txn)?;
+            }
         }
         self.run = Current::Own(run);
         Ok(true)
@@ -163,7 +168,8 @@ fn sweep_only(
         let (job, plan) = (&order.job, sweep.plan());
         let arguments = job.arguments(&sweep.planned, &job.context(), Pace::Patient).ok()??;
         run.begin_sweep(order, (&sweep.planned, plan), None);
-        run.txn.pick_among(Portion { range: sweep.range.clone(), keys: Some(Arc::clone(rows)) });
+        let (range, keys) = (sweep.range.clone(), Some(Arc::clone(rows)));
+        run.txn.pick_among(Portion { rows: sweep.driver.space(), range, keys });
         counts.push(job.write(run.target(order), &arguments, |it| plan.execute(it)).ok()?.count?);
     }
     run.host_reads.pass_to(&run.txn, |_| true);
