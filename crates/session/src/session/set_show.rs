@@ -191,7 +191,11 @@ impl Session {
     }
 
     /// Makes any change that the function asks for, and gives the setting's name.
-    async fn setting_call<'a>(&mut self, each: &'a SettingCall, call: &'a Call) -> Result<Cow<'a, str>> {
+    async fn setting_call<'a>(
+        &mut self,
+        each: &'a SettingCall,
+        call: &'a Call,
+    ) -> Result<Cow<'a, str>> {
         let context = self.context();
         let text_of = |operand| call.text_of(operand, &context);
         let name = text_of(&each.name)?.unwrap_or_default();

@@ -60,7 +60,9 @@ impl Editor<'_, '_> {
             (Kind::Schemas, _) => return Err(invalid("cannot use IN SCHEMA with ON SCHEMAS")),
             (Kind::Sequences, Direction::Grant) => return self.grant_on_sequences(privileges, &[]),
             _ => {
-                return Err(SqlError::unsupported(format_args!("this default privilege on {kind}")));
+                return Err(SqlError::unsupported(format_args!(
+                    "this default privilege on {kind}"
+                )));
             }
         };
         schemas.extend(schemas.is_empty().then_some(everywhere));

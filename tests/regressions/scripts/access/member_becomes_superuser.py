@@ -2,8 +2,8 @@
 
 Steps: ana is a member of dba, which is a superuser, and may create views. She is refused the table rx.
 She makes a view of it and gives that view to dba, or replaces a view that dba owns.
-Expected: docs/roles.md says "A member inherits privileges and ownership, but not SUPERUSER", and there is no
-SET ROLE. So one of her statements is refused.
+Expected: docs/roles.md says that a member never gets SUPERUSER, and she cannot
+SET ROLE to it. So one of her statements is refused.
 Got: she reads rx, which belongs to another role. The view reads with its owner's SUPERUSER.
 """
 
