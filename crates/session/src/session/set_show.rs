@@ -14,7 +14,7 @@ use crate::transaction::Work;
 use crate::{Call, Layout, Notice, Outcome, Rows, Tag};
 
 impl Session {
-    pub(super) fn set(
+    pub(super) async fn set(
         &mut self,
         name: &str,
         value: Option<&str>,
@@ -26,6 +26,9 @@ impl Session {
             self.set_mode(Some(value.map_or(Ok(default), boolean)?), true)?;
             return Ok(Outcome::of(tag));
         }
+        if name.eq_ignore_ascii_case(ROLE) {
+            return Box::pin(self.set_role(value, is_local)).await.map(|()| Outcome::of(tag));
+        }
         if is_local && Settings::is_daybooks(name) {
             self.check_block_is_not_drivers()?;
         }
@@ -36,6 +39,10 @@ impl Session {
             None => settings.reset(name, &baseline),
         })?;
         self.usage.note_set(name, is_local, &self.scopes.current);
+        // A pool that keeps its prepared statements sends this in place of `DISCARD ALL`.
+        if name.eq_ignore_ascii_case("session_authorization") {
+            Box::pin(self.set_role(None, is_local)).await?;
+        }
         Ok(Outcome::of(tag))
     }
 
@@ -87,7 +94,7 @@ impl Session {
         Ok(())
     }
 
-    pub(super) fn set_snapshot(&mut self, position: &str) -> Result<Outcome> {
+    pub(super) async fn set_snapshot(&mut self, position: &str) -> Result<Outcome> {
         if self.status == TransactionStatus::Idle {
             return Err(needs_block("SET TRANSACTION SNAPSHOT"));
         }
@@ -98,7 +105,7 @@ impl Session {
         if position.is_empty() {
             return Err(invalid(position, "a position"));
         }
-        self.set("daybook.as_of_position", Some(position), true, "SET")
+        self.set("daybook.as_of_position", Some(position), true, "SET").await
     }
 
     /// For a command that ends its request.
@@ -201,11 +208,7 @@ impl Session {
         let name = text_of(&each.name)?.unwrap_or_default();
         if let SettingUse::Set { value, is_local } = &each.action {
             let is_local = text_of(is_local)?.map_or(Ok(false), |text| boolean(&text))?;
-            let value = text_of(value)?;
-            match name.eq_ignore_ascii_case(ROLE) {
-                true => Box::pin(self.set_role(value.as_deref(), is_local)).await?,
-                false => drop(self.set(&name, value.as_deref(), is_local, "SET")?),
-            }
+            self.set(&name, text_of(value)?.as_deref(), is_local, "SET").await?;
         }
         Ok(name)
     }

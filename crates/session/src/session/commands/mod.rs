@@ -13,7 +13,6 @@ use daybook_write::DeferredModes;
 
 use super::{Freshness, Session, Then, TransactionStatus};
 use crate::errors::needs_block;
-use crate::settings::ROLE;
 use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::syntax::Command;
@@ -38,12 +37,8 @@ impl Session {
             Command::Begin { tag, is_read_only } => self.begin(tag, *is_read_only)?,
             Command::Commit { chains } => self.end_block(true, *chains).await?,
             Command::Rollback { chains } => Box::pin(self.end_block(false, *chains)).await?,
-            Command::Set { name, value, is_local, tag } if name.eq_ignore_ascii_case(ROLE) => {
-                Box::pin(self.set_role(value.as_deref(), *is_local)).await?;
-                Outcome::of(tag)
-            }
             Command::Set { name, value, is_local, tag } => {
-                self.set(name, value.as_deref(), *is_local, tag)?
+                self.set(name, value.as_deref(), *is_local, tag).await?
             }
             Command::SetMode { is_read_only, is_local } => {
                 self.set_mode(*is_read_only, *is_local)?;
@@ -95,7 +90,7 @@ impl Session {
                 self.forget_named_statements();
                 Outcome::of("DEALLOCATE ALL")
             }
-            Command::SetSnapshot(position) => self.set_snapshot(position)?,
+            Command::SetSnapshot(position) => self.set_snapshot(position).await?,
             Command::DiscardAll => self.discard_all().await?,
             Command::Declare { name, sql, with_hold } => {
                 self.declare(name, sql, *with_hold, call, then).await?
