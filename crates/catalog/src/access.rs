@@ -245,6 +245,16 @@ impl Catalog {
         })
     }
 
+    /// Whether [`Catalog::has_role`] still holds for a role wherever it did `then`.
+    pub fn keeps_roles(&self, then: &Self, role: RoleId) -> bool {
+        let is_lost = |group| {
+            !self.is_member(role, group)
+                || then.inherits(role, group) && !self.inherits(role, group)
+        };
+        let has_lost = |was: &Role| was.superuser || then.any_group(was, |_| true, is_lost);
+        self.is_superuser(role) || !then.role(role).is_some_and(has_lost)
+    }
+
     /// Whether a session of `login` may take the role. `SUPERUSER` never comes by membership.
     pub fn may_act_as(&self, login: RoleId, role: RoleId) -> bool {
         self.role(role).is_some_and(|role| {

@@ -46,7 +46,7 @@ pub(crate) enum Beyond {
 /// How things stood when a session's last query began, as far as its permit will need to know.
 #[derive(Clone, Default)]
 pub(crate) struct Standing {
-    /// The catalog that allowed it, if it shows more than it names.
+    /// The catalog that allowed it, if it shows more than it names, or its policies ask about roles.
     allowed_by: Option<Arc<Catalog>>,
     /// That catalog without its transaction's changes, for as long as those have not committed.
     committed: Option<Arc<Catalog>>,
@@ -99,7 +99,7 @@ impl Needs {
             is_uncommitted.then(|| caller.engine.0.catalogs.of(snapshot)).transpose()?;
         let mut kept = caller.standing.lock();
         let same = kept.allowed_by.take().filter(|it| it.version() == today.version());
-        let allowed_by = (self.beyond != Beyond::Nothing)
+        let allowed_by = (self.beyond != Beyond::Nothing || self.bound.guards.asks_roles)
             .then(|| same.filter(|_| !is_uncommitted).unwrap_or_else(|| Arc::new(today.clone())));
         let is_of_past_view = self.bound.views.iter().any(|view| today.has_replaced(view, false));
         let is_superuser = self.shows_sessions && today.is_superuser(caller.role);
@@ -149,6 +149,17 @@ impl Needs {
             follow_widening(bound.to_mut(), today);
         }
         bound.check(today, role)
+    }
+
+    /// Checks the memberships by which its policies may have admitted rows `then`.
+    pub(crate) fn check_roles(
+        &self,
+        (then, today): (&Catalog, &Catalog),
+        role: RoleId,
+    ) -> Result<()> {
+        let may_ask = self.bound.guards.asks_roles
+            || self.beyond == Beyond::Anything && then.has_row_security();
+        if may_ask && !today.keeps_roles(then, role) { Err(lost_privilege()) } else { Ok(()) }
     }
 
     fn known_to(&self, today: &Catalog) -> Cow<'_, Bound> {
@@ -322,6 +333,7 @@ impl Permit {
         }
         if let Some(then) = committed.as_ref().or(allowed_by.as_ref()) {
             check_nothing_lost((then, &today), role, needs.beyond)?;
+            needs.check_roles((then, &today), role)?;
         }
         self.check_named(needs, &today)
     }

@@ -192,6 +192,7 @@ impl Binder<'_> {
                 first.ty = Type::Text;
             }
             self.is_volatile |= function.volatile;
+            self.guards.asks_roles |= name == "pg_has_role" && !self.open_policies.is_empty();
             let args = self.coerce_all(args, function.parameters.iter().copied())?;
             return Ok(Typed {
                 ty: function.result,

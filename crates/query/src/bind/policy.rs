@@ -130,6 +130,7 @@ impl<'a> Binder<'a> {
         let Bound { relations, columns, views, uses_clock, guards: inner, .. } = own.finish()?;
         let guards = &mut self.guards;
         guards.uses_clock |= uses_clock || inner.uses_clock;
+        guards.asks_roles |= inner.asks_roles;
         guards.tables.extend(inner.tables);
         guards.tests.extend(inner.tests);
         guards.columns.extend(columns.into_iter().chain(inner.columns));

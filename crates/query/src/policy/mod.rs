@@ -54,6 +54,8 @@ pub struct Guards {
     pub(crate) definitions_id: Option<u64>,
     /// Whether a policy may ask what time it is.
     pub uses_clock: bool,
+    /// Whether one may call `pg_has_role`.
+    pub asks_roles: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

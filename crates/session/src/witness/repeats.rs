@@ -197,6 +197,11 @@ impl Job {
         // Its own transaction may have made the table.
         let planned = first.or_else(|| source.plan(&then, &self.path(&then, &then)).ok());
         let needs = planned.as_ref().map(|planned| &planned.needs);
+        if let Some((needs, rules)) = needs.zip(rules.as_ref())
+            && let Err(denial) = needs.check_roles((rules, &today), role)
+        {
+            return Ok(Some(denial));
+        }
         let beyond = match needs {
             Some(needs) if is_clear || needs.is_nothing() => needs.beyond,
             _ => Beyond::Anything,
