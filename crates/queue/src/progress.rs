@@ -17,6 +17,8 @@ pub struct Progress {
     pub percent_done: Option<u64>,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
+    /// Whether these tell of rows that its role may not see.
+    pub is_of_hidden_rows: bool,
 }
 
 #[derive(Debug, Default)]
@@ -24,6 +26,8 @@ pub(crate) struct Meter {
     pub rows: AtomicU64,
     /// Of each resource.
     pub bytes: [AtomicU64; 2],
+    /// It outlasts a reset.
+    pub is_of_hidden_rows: AtomicBool,
     passes: AtomicU64,
     parts: AtomicU64,
     parts_done: AtomicU64,
@@ -35,7 +39,9 @@ impl Meter {
         let [memory_bytes, disk_bytes] = self.bytes.each_ref().map(|it| it.load(Relaxed));
         let [rows, passes, parts, done] = self.counts().map(|it| it.load(Relaxed));
         let percent_done = (100 * done.min(parts)).checked_div(parts);
-        Progress { rows, passes, percent_done, memory_bytes, disk_bytes }
+        // Last, since it is set before such a row is counted.
+        let is_of_hidden_rows = self.is_of_hidden_rows.load(Relaxed);
+        Progress { rows, passes, percent_done, memory_bytes, disk_bytes, is_of_hidden_rows }
     }
 
     pub fn reset(&self) {
@@ -44,6 +50,13 @@ impl Meter {
 
     fn counts(&self) -> [&AtomicU64; 4] {
         [&self.rows, &self.passes, &self.parts, &self.parts_done]
+    }
+}
+
+impl Ticket {
+    /// Call before it meets a row that its role may not see.
+    pub fn note_hidden_rows(&self) {
+        self.meter.is_of_hidden_rows.store(true, Relaxed);
     }
 }
 

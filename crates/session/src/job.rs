@@ -7,9 +7,9 @@ use daybook_catalog::{Catalog, RoleId, SearchPath};
 use daybook_format::Position;
 use daybook_pgcatalog::Names;
 use daybook_projection::Transaction;
-use daybook_query::{Env, ReadClause, Sink, Viewer};
+use daybook_query::{Bound, Env, ReadClause, Sink, Viewer};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Context, Result, Timestamp, Value};
+use daybook_value::{Context, Result, Timestamp, Value, interrupt};
 use daybook_write::{Drawn, Execution};
 
 use crate::arguments::read_briefly;
@@ -314,6 +314,7 @@ impl Job {
             let Some(arguments) = &self.arguments(planned, context.settings, pace)? else {
                 return Ok(false);
             };
+            self.guard_progress(&plan.bound, sight.today);
             let own = Env::new(sight.reader, arguments, context);
             let (settings, of_policies, lookups, guarded);
             let env = if plan.bound.guards.is_empty() {
@@ -360,6 +361,13 @@ impl Job {
                 }
             })
         })
+    }
+
+    /// Call on a query's thread before it runs. Its progress may count only what `EXPLAIN ANALYZE` may.
+    pub fn guard_progress(&self, bound: &Bound, today: &Catalog) {
+        if !bound.guards.is_empty() || bound.check_explain(today, self.role()).is_err() {
+            interrupt::ticket().inspect(|ticket| ticket.note_hidden_rows());
+        }
     }
 
     /// What the reader of a query's rows at `snapshot` is told besides.

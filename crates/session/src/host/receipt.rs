@@ -81,6 +81,7 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     };
     host.job.witness_inner_read(asked, (at, &today))?;
     let (answer, policies) = host.job.within(snapshot, &today, |context| {
+        host.job.guard_progress(&prepared.bound, &today);
         let occasion = &Recording::of(context.host.occasion().expect("a session has one"));
         // In whole seconds, so that projections can agree on it.
         let now = Timestamp(host.job.began.0 - host.job.began.0.rem_euclid(1_000_000));

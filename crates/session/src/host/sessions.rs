@@ -46,7 +46,7 @@ pub(super) const ACTIVITY: SessionTable = SessionTable {
             callers
                 .iter()
                 .filter(|it| it.is_admitted() && governs(host, it))
-                .map(|it| row(it).into())
+                .map(|it| row(it, host.today.is_superuser(host.job.role())).into())
                 .collect()
         });
         for row in rows.iter() {
@@ -94,7 +94,7 @@ fn signal(host: &SessionHost<'_>, pid: &Value, send: fn(&Caller)) -> Result<Valu
     Ok(true.into())
 }
 
-fn row(caller: &Caller) -> [Value; 21] {
+fn row(caller: &Caller, is_for_superuser: bool) -> [Value; 21] {
     let activity = caller.activity.lock().clone();
     let state = match activity.idle_in {
         None => "active",
@@ -109,7 +109,8 @@ fn row(caller: &Caller) -> [Value; 21] {
     let application = activity.settings.as_ref().and_then(|it| it.get("application_name").ok());
     let ticket = activity.ticket.upgrade();
     let wait = ticket.as_ref().and_then(|ticket| ticket.wait()).map(wait_event);
-    let progress = ticket.map(|ticket| ticket.progress());
+    let progress =
+        ticket.map(|it| it.progress()).filter(|it| is_for_superuser || !it.is_of_hidden_rows);
     let figure = |of: fn(Progress) -> Option<u64>| progress.and_then(of).map(|it| it as i64).into();
     let time = |time: Option<_>| time.map_or(Value::Null, Value::TimestampTz);
     [
