@@ -20,6 +20,9 @@ Casting a date after the year 294276 failed, which would now depend on the plan.
 **A join on disk** sorted its outer rows twice. If they already rise in the key, as a table's own key does, they now pass beside the sorted inner rows. Under a `LIMIT`, the inner rows are rewritten
 in blocks of 2 KiB and looked up. A correlated subquery's table uses the same lookups. Not taken: batches of outer rows, since a stream must know its parts when it opens.
 
+**A subquery on a helping thread** ran on that thread alone, since a thread of the pool that waits for the pool takes up other statements' work. It now starts threads of its own, if its work is long.
+Giving the scan more plain runs before its table is built made things worse: 4.2 s on ten million fills, against PostgreSQL's 0.4.
+
 **A small outer side runs twice,** the first time for its keys, so that the inner side keeps only rows that can match. Swapping the sides would lose the order of the rows.
 
 **Sums of floats** must be added in the rows' order, and every row was sorted for that. Now threads note each row's group, and one at a time adds the notes. Groups beyond the first 16,384 are still sorted,

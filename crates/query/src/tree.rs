@@ -281,17 +281,20 @@ pub(crate) struct AggregateCall {
     pub order: Vec<SortKey>,
 }
 
+/// Short of a sum of 131,072 digits.
+pub(crate) fn never_fails(function: &Aggregate) -> bool {
+    let is_exact = |ty: &Type| ty.is_integer() || matches!(ty, Type::Numeric(_));
+    let adds = ["sum", "avg"].contains(&function.name) && function.args.iter().all(is_exact);
+    adds || ["count", "min", "max"].contains(&function.name)
+}
+
 impl AggregateCall {
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         self.args.iter().chain(&self.filter).chain(self.order.iter().map(|key| &key.expr))
     }
 
-    /// Whether it merges, and cannot fail short of a sum of 131,072 digits.
     pub fn never_fails(&self) -> bool {
-        let is_exact = |ty: &Type| ty.is_integer() || matches!(ty, Type::Numeric(_));
-        let adds =
-            ["sum", "avg"].contains(&self.function.name) && self.function.args.iter().all(is_exact);
-        self.merges() && (adds || ["count", "min", "max"].contains(&self.function.name))
+        self.merges() && never_fails(&self.function)
     }
 
     /// Whether parts of a group may be summed up apart, and merged in any order.

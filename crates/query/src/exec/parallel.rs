@@ -9,7 +9,8 @@ use daybook_value::{Result, Value, interrupt};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use super::pool::Permits;
+use super::pool::{Permits, is_helper};
+use super::spill::share_bytes;
 use super::{Flow, Halt, Out, Row, Stream};
 use crate::limits::RowBytes;
 use crate::{Env, Expr, Pack, Slot};
@@ -20,8 +21,15 @@ pub(crate) type Consume<'a> = dyn FnMut(&mut [Value]) -> Flow + 'a;
 /// Rows pass between threads in batches of about this size.
 const BATCH_BYTES: usize = 64 << 10;
 
-/// How far one part may run ahead of the consumer, in batches.
-const BATCHES_AHEAD: usize = 16;
+/// How far one part may run ahead of the consumer, in batches. Parts that come from disk are long,
+/// and would otherwise run one at a time.
+fn batches_ahead(env: &Env) -> usize {
+    let has_spilled = interrupt::ticket().is_some_and(|it| it.progress().disk_bytes > 0);
+    (if has_spilled { share_bytes(env) / 8 / BATCH_BYTES } else { 0 }).clamp(16, 128)
+}
+
+/// A subquery's work is shared out, from one of several threads, only if it has this many jobs.
+const LEAST_NESTED_JOBS: usize = 32;
 
 /// Does `jobs` numbered jobs, each thread with a state of its own, and returns the states. A
 /// thread's jobs come in rising order. Of several errors, the earliest job's is returned.
@@ -46,7 +54,7 @@ pub(super) fn share<S: Send>(
         Ok(state)
     };
     let helpers = env.cores().min(jobs).saturating_sub(1);
-    if helpers == 0 {
+    if helpers == 0 || is_helper() && jobs < LEAST_NESTED_JOBS {
         return worker(&mut || {}).map(|state| vec![state]).map_err(|(_, error)| error);
     }
     let outcomes = Mutex::new(Vec::new());
@@ -54,7 +62,7 @@ pub(super) fn share<S: Send>(
         let outcome = worker(after_job);
         outcomes.lock().push(outcome);
     };
-    Permits::take(helpers).run_with_more(
+    Permits::take_anywhere(helpers).run_with_more(
         || report(&mut || {}),
         |recruit| report(&mut || recruit(helpers.min(jobs - next.load(Relaxed)))),
     );
@@ -254,12 +262,13 @@ impl Stream<'_> {
         put: &(impl Fn(&mut Vec<T>, &Row) -> Result<usize> + Sync),
         take: &mut dyn FnMut(Batch<T>) -> Flow,
     ) -> Flow {
-        let (queue, channels) = sync_channel::<Receiver<Result<Batch<T>>>>(2 * permits.count());
+        let (queue, channels) = sync_channel::<Receiver<Result<Batch<T>>>>(permits.count() + 2);
+        let ahead = batches_ahead(env);
         let dispenser = Mutex::new((first..self.parts, queue));
         let worker = || {
             let mut row = row.clone();
             loop {
-                let (sender, receiver) = sync_channel(BATCHES_AHEAD);
+                let (sender, receiver) = sync_channel(ahead);
                 let mut guard = dispenser.lock();
                 let Some(part) = guard.0.next().filter(|_| guard.1.send(receiver).is_ok()) else {
                     return;
@@ -268,7 +277,7 @@ impl Stream<'_> {
                 // A send fails only when the consumer has gone, and then nobody wants the rest.
                 let send = &mut |batch: Batch<T>| {
                     // A wide row takes the places of as many batches as it is worth.
-                    let places = (batch.size() / BATCH_BYTES).min(BATCHES_AHEAD + 1);
+                    let places = (batch.size() / BATCH_BYTES).min(ahead + 1);
                     let mut all = [batch].into_iter().chain((1..places).map(|_| Batch::default()));
                     all.try_for_each(|batch| sender.send(Ok(batch))).map_err(|_| Halt::Enough)
                 };

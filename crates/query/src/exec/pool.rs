@@ -3,6 +3,7 @@
 //! A stage may wait for a slow client, so its work never queues behind another's: it takes
 //! permits for threads that are free now, and without any it runs on its caller's.
 
+use std::cell::Cell;
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +15,7 @@ use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
 use crate::limits::MACHINE_CORES;
 
+const NAME: &str = "query";
 const STACK_BYTES: usize = 4 << 20;
 
 /// `None` if the system would not start its threads. They let every other thread go first, so that
@@ -22,13 +24,21 @@ const STACK_BYTES: usize = 4 << 20;
 static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     let pool = ThreadPoolBuilder::new().num_threads((4 * *MACHINE_CORES).max(16));
     pool.start_handler(|_| lower_priority())
-        .thread_name(|_| "query".to_owned())
+        .thread_name(|_| NAME.to_owned())
         .stack_size(STACK_BYTES)
         .build()
         .ok()
 });
 
 static THREADS_IN_USE: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    static IS_HELPER: Cell<bool> = const { Cell::new(false) };
+}
+
+pub(super) fn is_helper() -> bool {
+    IS_HELPER.get()
+}
 
 pub(super) struct Permits {
     count: usize,
@@ -37,10 +47,13 @@ pub(super) struct Permits {
 
 impl Permits {
     pub fn take(wanted: usize) -> Self {
+        Self::take_anywhere(if IS_HELPER.get() { 0 } else { wanted })
+    }
+
+    /// Even on a thread that is itself helping. That one must start new threads, so the work should be long.
+    pub fn take_anywhere(wanted: usize) -> Self {
         // Starting the pool takes far longer than a small query.
-        let pool = (wanted > 0 && is_parallel()).then(|| POOL.as_ref()).flatten();
-        // A thread of the pool that waited for others would pick up unrelated work meanwhile.
-        let Some(pool) = pool.filter(|pool| pool.current_thread_index().is_none()) else {
+        let Some(pool) = (wanted > 0 && is_parallel()).then(|| POOL.as_ref()).flatten() else {
             return Self { count: 0, _of_role: None };
         };
         let most = pool.current_num_threads();
@@ -62,27 +75,39 @@ impl Permits {
     }
 
     /// The same, where `ours` is given a way to bring the threads up to some number, if any are free.
+    #[expect(clippy::disallowed_methods, reason = "it asks whether the runtime is parallel")]
     pub fn run_with_more<T>(
         self,
         theirs: impl Fn() + Sync,
         ours: impl FnOnce(&mut dyn FnMut(usize)) -> T,
     ) -> T {
-        let pool = is_parallel().then(|| POOL.as_ref()).flatten();
-        let Some(pool) = pool.filter(|pool| pool.current_thread_index().is_none()) else {
+        let Some(pool) = is_parallel().then(|| POOL.as_ref()).flatten() else {
             return ours(&mut |_| {});
         };
         let (theirs, mut held) = (interrupt::inherited(theirs), Vec::new());
+        let lead = |spawn: &dyn Fn()| {
+            let mut start = |permits: Self| {
+                let count = permits.count;
+                (0..count).for_each(|_| spawn());
+                held.extend((count > 0).then_some(permits));
+                count
+            };
+            let mut count = start(self);
+            ours(&mut |wanted| count += start(Self::take_anywhere(wanted.saturating_sub(count))))
+        };
         daybook_memory::with_account(|account| {
-            let theirs = || account.map_or_else(&theirs, |account| account.charge(&theirs));
-            pool.in_place_scope(|scope| {
-                let mut start = |permits: Self| {
-                    let count = permits.count;
-                    (0..count).for_each(|_| scope.spawn(|_| theirs()));
-                    held.extend((count > 0).then_some(permits));
-                    count
-                };
-                let mut count = start(self);
-                ours(&mut |wanted| count += start(Self::take(wanted.saturating_sub(count))))
+            let theirs = || {
+                IS_HELPER.set(true);
+                account.map_or_else(&theirs, |account| account.charge(&theirs))
+            };
+            if !IS_HELPER.get() {
+                return pool.in_place_scope(|scope| lead(&|| scope.spawn(|_| theirs())));
+            }
+            // A thread of the pool that waited for the pool would pick up unrelated work meanwhile.
+            std::thread::scope(|scope| {
+                let thread =
+                    || std::thread::Builder::new().name(NAME.into()).stack_size(STACK_BYTES);
+                lead(&|| drop(thread().spawn_scoped(scope, theirs)))
             })
         })
     }
@@ -90,6 +115,8 @@ impl Permits {
 
 impl Drop for Permits {
     fn drop(&mut self) {
-        THREADS_IN_USE.fetch_sub(self.count, Relaxed);
+        if self.count > 0 {
+            THREADS_IN_USE.fetch_sub(self.count, Relaxed);
+        }
     }
 }

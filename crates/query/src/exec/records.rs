@@ -109,11 +109,16 @@ impl Records {
         Ok(daybook_memory::check()?)
     }
 
-    /// Adds a record whose values are strings of bytes. Equal keys must all come from one thread.
+    /// Adds a record whose values are strings of bytes. Its key must be the only one of its kind.
     pub fn push_bytes(&mut self, key: &[u8], group: usize, values: &[&[u8]]) -> Result<()> {
         self.push(head_of(key), 0, key, group, [])?;
-        values.iter().for_each(|value| put_bytes(&mut self.bytes, value));
+        values.iter().for_each(|value| self.add_bytes(value));
         Ok(())
+    }
+
+    /// Gives the last record one more value.
+    pub fn add_bytes(&mut self, value: &[u8]) {
+        put_bytes(&mut self.bytes, value);
     }
 
     /// Makes each entry's head that of its key, in place of a hash.

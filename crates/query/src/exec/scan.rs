@@ -4,7 +4,7 @@ use daybook_format::{KeyRange, Position};
 use daybook_store::{Cursor, Version, VersionRef};
 use daybook_value::{Result, Value};
 
-use super::by_key::{ByKey, Visit};
+use super::by_key::ByKey;
 use super::decode::{Decoder, Held};
 use super::eras::Spliced;
 use super::past::{Ends, Past};
@@ -119,6 +119,15 @@ impl ScanPlan {
         };
     }
 
+    /// The same path under another filter. It decodes only `wanted`, and holds each version for this
+    /// plan to be offered later.
+    pub(super) fn holding(&self, filter: Vec<Expr>, wanted: &Slots) -> Self {
+        let mut plan = Self::new(self.scan.clone(), self.path.clone(), filter, wanted);
+        let own: Slots = self.scan.slots.all().collect();
+        plan.defer(wanted, &(&(&(&self.used | &slots_of(&self.filter)) & &own) - wanted));
+        plan
+    }
+
     /// Whether it is likely to read few rows, however large the table is.
     pub fn is_short(&self) -> bool {
         match self.scan.versions {
@@ -221,13 +230,7 @@ impl ScanPlan {
         self.offer(&found.with_key(key), None, row, env, out)
     }
 
-    pub(super) fn offer_held(
-        &self,
-        versions: &[Held],
-        row: &mut Row,
-        env: &Env,
-        out: &mut Out,
-    ) -> Flow {
+    fn offer_held(&self, versions: &[Held], row: &mut Row, env: &Env, out: &mut Out) -> Flow {
         versions.iter().try_for_each(|held| self.offer(&held.get(), held.until, row, env, out))
     }
 
@@ -393,17 +396,6 @@ impl ScanPlan {
         let cursor = self.cursor_for(Some(row), range, row, env)?;
         self.each_version(cursor, row, env, |version, until, row| {
             self.offer(version, until, row, env, out)
-        })
-    }
-
-    /// Visits each version on a path that is not indirect, whether or not it passes the filter.
-    pub(super) fn each_on_path(&self, row: &mut Row, env: &Env, visit: &mut Visit) -> Flow {
-        if let Some(by_key) = ByKey::of(self, 1, row, env)? {
-            return by_key.run(row, visit);
-        }
-        let ranges = self.path.ranges(row, env)?;
-        ranges.iter().try_for_each(|range| {
-            self.each_version(self.cursor(range, row, env)?, row, env, &mut *visit)
         })
     }
 

@@ -1,4 +1,4 @@
-//! The first few rows of a join or a grouping, without making all the others.
+//! The first few rows of a join, a grouping or a window, without making all the others.
 //!
 //! If the rows go by a column that can be walked, those up to any value of it are the first ones.
 //! So the query is tried with such a limit, and is run whole only if that gives too few.
@@ -8,7 +8,10 @@ use daybook_value::{Result, Value};
 use super::top::Top;
 use super::{MOST_TOP_ROWS, Op, Planner, Step, Wanted};
 use crate::exec::{self, Halt, Row};
-use crate::tree::{JoinKind, Node, Scan, SortKey, Versions};
+use crate::tree::{
+    Edge, Frame, Join, JoinKind, Member, Node, Scan, SortKey, Versions, WindowCall, WindowFunction,
+    never_fails,
+};
 use crate::{Comparison, Env, Expr, Slot, Slots};
 
 /// A try must seem this many times cheaper than the whole.
@@ -22,7 +25,7 @@ impl Planner<'_> {
     /// Steps that give some of the first rows of `input`, and likely as many as `wanted.first`.
     pub(super) fn first_page(
         self,
-        input: Node,
+        mut input: Node,
         mut wanted: Wanted,
         whole: &Step,
     ) -> Result<Option<Step>> {
@@ -49,9 +52,13 @@ impl Planner<'_> {
         let mut limit = Expr::compare(op, key.expr.clone(), Expr::constant(last));
         let is_required = scan.table.columns[place].not_null || scan.table.key.contains(&place);
         if key.nulls_first && (!is_required || is_optional(&input, slot)) {
-            limit = Expr::Or(vec![limit, Expr::IsNull(Box::new(key.expr))]);
+            limit = Expr::Or(vec![limit, Expr::IsNull(Box::new(key.expr.clone()))]);
         }
-        wanted.filter.push(limit);
+        if !has_window(&input) {
+            wanted.filter.push(limit);
+        } else if !limit_below_windows(&mut input, &key, limit) {
+            return Ok(None);
+        }
         Ok(Some(self.plan(input, wanted)?).filter(|step| step.cost <= most_cost))
     }
 
@@ -84,10 +91,16 @@ pub(super) fn suits(input: &Node, rows: usize, env: &Env) -> bool {
     let is_plain = |node: &Node| match node {
         Node::Scan(scan) => scan.versions == Versions::Live,
         Node::Group { grouping, .. } => grouping.calls.iter().all(|(_, call)| call.never_fails()),
-        Node::Join(_) | Node::Compute { .. } | Node::Sort { .. } | Node::Fence(_) => true,
+        Node::Join(_)
+        | Node::Compute { .. }
+        | Node::Sort { .. }
+        | Node::Fence(_)
+        | Node::Window { .. } => true,
         _ => false,
     };
-    let combines = |node: &Node| node.inputs().len() > 1 || matches!(node, Node::Group { .. });
+    let combines = |node: &Node| {
+        node.inputs().len() > 1 || matches!(node, Node::Group { .. } | Node::Window { .. })
+    };
     if rows > MOST_TOP_ROWS as usize || !input.nodes().all(is_plain) || !input.nodes().any(combines)
     {
         return false;
@@ -108,11 +121,72 @@ fn leading_key(node: &Node) -> Option<SortKey> {
         Node::Scan(scan) => Some(rising(scan.slots.column(*scan.table.key.first()?))),
         Node::Group { grouping, .. } => grouping.keys.first().copied().map(rising),
         Node::Sort { keys, .. } => keys.first().filter(|it| it.expr.as_slot().is_some()).cloned(),
+        Node::Window { window, .. } => {
+            let by_partition = window.partition.first().cloned().map(SortKey::ascending);
+            by_partition.or(window.order.first().cloned()).filter(|it| it.expr.as_slot().is_some())
+        }
         Node::Compute { input, .. } | Node::Fence(input) => leading_key(input),
         Node::Join(join) => {
             leading_key(&join.members.first().filter(|it| it.kind == JoinKind::Inner)?.node)
         }
         _ => None,
+    }
+}
+
+fn has_window(node: &Node) -> bool {
+    node.nodes().any(|node| matches!(node, Node::Window { .. }))
+}
+
+/// Puts the limit under the lowest window. False if any window's result could tell.
+fn limit_below_windows(mut node: &mut Node, key: &SortKey, limit: Expr) -> bool {
+    while has_window(node) {
+        let passes = match &*node {
+            Node::Window { window, .. } => {
+                leading_key(node).as_ref() == Some(key)
+                    && window.calls.iter().all(|(_, call)| only_looks_back(call))
+            }
+            Node::Sort { distinct_on, .. } => distinct_on.is_none(),
+            Node::Join(join) => matches!(&join.members[..], [only] if only.kind == JoinKind::Inner),
+            other => matches!(other, Node::Compute { .. } | Node::Fence(_)),
+        };
+        if !passes {
+            return false;
+        }
+        node = node.inputs_mut().remove(0);
+    }
+    let input = std::mem::replace(node, Node::Join(Join::default()));
+    // A lone member is never numbered, so any slot will do.
+    let ordinal = key.expr.as_slot().expect("a leading key is a slot");
+    let member = Member { node: input, kind: JoinKind::Inner, on: Vec::new(), ordinal };
+    *node = Node::Join(Join { members: vec![member], filter: vec![limit] });
+    true
+}
+
+/// Whether it cannot fail, and reads no row after the current one's peers.
+fn only_looks_back(call: &WindowCall) -> bool {
+    let steps = |distance: &Expr| {
+        let number = match distance {
+            Expr::Cast { input, .. } => input,
+            other => other,
+        };
+        number.as_const().and_then(Value::as_int).filter(|&steps| steps >= 0)
+    };
+    let is_behind = |edge: &Edge| match edge {
+        Edge::Rows { distance, preceding } | Edge::Groups { distance, preceding } => {
+            steps(distance).is_some_and(|steps| *preceding || steps == 0)
+        }
+        Edge::Unbounded | Edge::Range { .. } => false,
+    };
+    let Frame { start, end } = &call.frame;
+    match &call.function {
+        WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => true,
+        WindowFunction::Lag => steps(&call.args[1]).is_some(),
+        WindowFunction::Aggregate(function) => {
+            never_fails(function)
+                && is_behind(end)
+                && (*start == Edge::Unbounded || is_behind(start))
+        }
+        _ => false,
     }
 }
 

@@ -1,4 +1,4 @@
-//! Keys for a join that its conditions hold without showing them.
+//! Keys and filters for a join that its conditions hold without showing them.
 
 use crate::{Comparison, Expr};
 
@@ -28,6 +28,16 @@ pub(super) fn bring_out_keys(conditions: &mut Vec<Expr>, is_key: impl Fn(&Expr) 
     }
     // Last, so that one which can fail is tested only on rows where its OR has tested it.
     conditions.append(&mut implied);
+}
+
+/// What an OR asks of one member alone, if each of its arms has terms that `is_own`.
+pub(super) fn asked_of_one(condition: &Expr, is_own: impl Fn(&Expr) -> bool) -> Option<Expr> {
+    let Expr::Or(arms) = condition else { return None };
+    let own_part = |arm: &Expr| {
+        let own: Vec<_> = arm.clone().conjuncts().into_iter().filter(&is_own).collect();
+        (!own.is_empty()).then_some(Expr::And(own))
+    };
+    arms.iter().map(own_part).collect::<Option<_>>().map(Expr::Or)
 }
 
 /// The equalities that hold in every arm. `a = b` and `a IS NULL AND b IS NULL` have `Same` in common.

@@ -7,7 +7,7 @@
 use daybook_value::Result;
 
 use super::defer::deferred;
-use super::implied::bring_out_keys;
+use super::implied::{asked_of_one, bring_out_keys};
 use super::join_order::{Access, Choice, Edge, Graph, Relation, is_key_of};
 use super::scan::scan_step;
 use super::{JoinStep, Method, Op, Planner, Step, Wanted, cost};
@@ -340,6 +340,12 @@ impl Sorter<'_> {
                 });
                 last.push(condition);
             } else {
+                for &member in members.iter().filter(|_| members.len() > 1) {
+                    let is_own = |term: &Expr| self.members_of(&term.slots()) == [member];
+                    let implied = asked_of_one(&condition, |it| is_own(it) && it.never_fails());
+                    edges
+                        .extend(implied.map(|condition| Edge { condition, members: vec![member] }));
+                }
                 edges.push(Edge { condition, members });
             }
         }

@@ -94,7 +94,7 @@ impl<'a> Planner<'a> {
         }
         if let (Some(env), Op::Scan(scan)) = (self.env, &mut step.op) {
             scan.check_question(env)?;
-            scan.rescan = Rescan::of(scan);
+            scan.rescan = Rescan::of(scan, step.cost);
         }
         Ok(step)
     }

@@ -54,6 +54,24 @@ const CASES: &[(&str, &str)] = &[
     ("rx JOIN fill USING (id) ORDER BY {day} DESC, qty LIMIT 14", "Try First Rows"),
     ("fill LEFT JOIN rx ON rx = rx.id ORDER BY {rx.id} DESC LIMIT 5", "Join"),
     ("(SELECT {patient}, count(*), max(day) FROM rx GROUP BY 1 LIMIT 9) g", "Try First Rows"),
+    (
+        "(SELECT id, sum(patient) OVER w, lag(id, 2) OVER w FROM rx WINDOW w AS (ORDER BY {day}) LIMIT 9) g",
+        "Try First Rows",
+    ),
+    (
+        "(SELECT id, rank() OVER (PARTITION BY {patient} ORDER BY day) FROM rx LIMIT 9) g",
+        "Try First Rows",
+    ),
+    ("(SELECT id, lag(id, -900) OVER (ORDER BY {id}) FROM rx LIMIT 9) g", "Window"),
+    (
+        "(SELECT count(*) OVER (ORDER BY {id} ROWS BETWEEN 1 PRECEDING AND 900 FOLLOWING) FROM rx LIMIT 9) g",
+        "Window",
+    ),
+    ("(SELECT id, count(*) OVER (ORDER BY id) FROM rx) g ORDER BY {id} DESC LIMIT 9", "Window"),
+    (
+        "(SELECT id, count(*) OVER (), rank() OVER (ORDER BY id) FROM rx) g ORDER BY {id} LIMIT 9",
+        "Window",
+    ),
 ];
 
 #[test]

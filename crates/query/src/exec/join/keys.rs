@@ -11,11 +11,11 @@ use crate::limits::RowBytes;
 use crate::{Env, Expr};
 
 /// The values of a row's keys. Most are columns, which need no copy.
-pub(super) type Keys<'a> = SmallVec<[Cow<'a, Value>; 2]>;
+pub(in crate::exec) type Keys<'a> = SmallVec<[Cow<'a, Value>; 2]>;
 
 /// Appends the keys' values, and hashes them. `None` if one is NULL, which matches nothing.
 #[inline]
-pub(super) fn hash_keys<'a>(
+pub(in crate::exec) fn hash_keys<'a>(
     values: &mut Keys<'a>,
     keys: &'a [Expr],
     row: &'a [Value],
@@ -36,7 +36,7 @@ pub(super) fn hash_keys<'a>(
 }
 
 #[inline]
-pub(super) fn put_keys(key: &mut Vec<u8>, values: &Keys) {
+pub(in crate::exec) fn put_keys(key: &mut Vec<u8>, values: &Keys) {
     key.clear();
     values.iter().for_each(|value| key::put(key, value));
 }

@@ -10,7 +10,9 @@ mod thinning;
 use daybook_value::{Result, Value};
 use itertools::Itertools;
 
-use self::table::{Inner, Table, arrival};
+pub(super) use self::keys::{Keys, hash_keys, put_keys};
+pub(super) use self::table::Table;
+use self::table::{Inner, arrival};
 use super::merge::Merge;
 use super::watch::Sieve;
 use super::{Flow, Halt, Out, Row, Stream, open_for};

@@ -83,7 +83,7 @@ impl Threshold {
 }
 
 /// In shards that are built side by side.
-pub(super) struct Table {
+pub(in crate::exec) struct Table {
     pub pile: Pile,
     /// Their number is a power of two.
     shards: Vec<Shard>,
@@ -114,7 +114,7 @@ fn shard_of(hash: u64, shards: usize) -> usize {
 
 impl Table {
     /// Rows whose hash is not among the `wanted` are left out.
-    pub fn build<'a>(
+    pub(super) fn build<'a>(
         inner: Stream,
         (keys, wanted): (&[Expr], Option<HashSet<u64>>),
         join: &JoinStep,
@@ -176,7 +176,7 @@ impl Table {
         Self::of(pile, env).map(Inner::Held)
     }
 
-    fn of(mut pile: Pile, env: &Env) -> Result<Self> {
+    pub fn of(mut pile: Pile, env: &Env) -> Result<Self> {
         let count = (pile.len() / SHARD_ROWS).next_power_of_two().min(MOST_SHARDS);
         let shares = pile.deal(count, env, |_, entry| shard_of(entry.head[0], count))?;
         let shards = parallel::map(shares, count > 1, env, |shares| {

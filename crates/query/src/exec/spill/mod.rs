@@ -57,7 +57,7 @@ pub(super) fn least_bytes(env: &Env) -> usize {
 /// Small enough that a share holds one each from hundreds of runs.
 pub(super) fn block_bytes(env: &Env) -> usize {
     let share = share_bytes(env);
-    (share / 512).clamp(4 << 10, 64 << 10).min(share / 4)
+    (share / 512).clamp(4 << 10, 16 << 10).min(share / 4)
 }
 
 /// Whether this much more would take the query past what the queue leaves it.
