@@ -14,7 +14,7 @@ pub const SPACE: Space = Space::RESERVED;
 pub const PACK_ENTRIES: u64 = 128;
 const KEY_ENTRIES: u64 = 32 * PACK_ENTRIES;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct StampRef<'a> {
     pub time: Timestamp,
     pub actor: &'a [u8],

@@ -17,7 +17,7 @@ use crate::scrub::FileCheck;
 use crate::source::Window;
 use crate::stamps::StampRef;
 use crate::store::Shared;
-use crate::{Cursor, Options, Progress, Reader, Stamp, StoreError, View};
+use crate::{Cursor, Options, Progress, Reader, StoreError, View};
 
 /// Versions that one step compares.
 const STEP_VERSIONS: usize = 4096;
@@ -144,17 +144,21 @@ impl Vetting {
         Ok(Progress::Worked)
     }
 
+    /// Stamps never expire, so every entry's is compared whenever the oldest run has been rewritten.
     fn compare_stamps(&mut self) -> Result<(), VettingError> {
-        let left = self.tip().position.since(self.stamped) as usize;
-        let copy = |pack: &[StampRef<'_>]| pack.iter().take(left).map(|it| it.to_stamp()).collect();
-        let pack = self.theirs.durable_view().find_stamps(self.stamped.next(), copy);
-        let pack: Vec<Stamp> = pack.map_err(Theirs)?.ok_or(Differs("stamps"))?;
-        for (theirs, own) in pack.into_iter().zip(self.own.stamps(self.stamped)) {
-            let (position, own) = own.map_err(Own)?;
-            if theirs != own {
-                return Err(Differs("stamps"));
-            }
-            self.stamped = position;
+        let (view, last) = (self.theirs.durable_view(), self.tip().position);
+        let goal = last.min(Position::new(self.stamped.get() + STEP_VERSIONS as u64));
+        while self.stamped < goal {
+            let (next, left) = (self.stamped.next(), last.since(self.stamped) as usize);
+            let compare = |theirs: &[StampRef<'_>]| {
+                self.own.with_stamps(next, |own| {
+                    let count = left.min(theirs.len()).min(own.len());
+                    (theirs[..count] == own[..count]).then_some(count as u64)
+                })
+            };
+            let alike = view.find_stamps(next, compare).map_err(Theirs)?;
+            let alike = alike.transpose().map_err(Own)?.flatten().ok_or(Differs("stamps"))?;
+            self.stamped = Position::new(self.stamped.get() + alike);
         }
         Ok(())
     }
