@@ -172,7 +172,7 @@ print_cleanup() {
 
 # The last of --rates is the burst, and also makes the entries before it.
 experiment_billion() {
-  local chief pid started number horizon=$((position * 3 / 4)) patience=1800
+  local chief pid started number status=0 horizon=$((position * 3 / 4)) patience=1800
   chief=$(leader)
   start_refills "${rates[-1]}" --spare-last
   await has_passed $((position - 4 * behind))
@@ -192,12 +192,13 @@ experiment_billion() {
   set_refills "$rate"
   await is_cleaned "$horizon"
   print_cleanup "cleanup has ended"
-  finish_refills
+  finish_refills || status=$?
   ask proj1 >"$work/answer"
   [[ $(<"$work/answer") == "$("$refills" expect "$work/refills" 88-4410 "$position")|"* ]] || fail "WRONG ANSWER $(<"$work/answer")"
   for ((number = 1; number <= projections; number++)); do check_answer "proj$number"; done
   echo "billion: as of $position, the model and all $projections projections say $(<"$work/answer")"
   print_sizes
+  return "$status"
 }
 
 # ---- The main job's rows

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use daybook_bench::{Cell, Connection, Connector, Type};
+use daybook_bench::{Cell, Connection, Connector, Error, Type};
 use rayon::prelude::*;
 
 use crate::Result;
@@ -15,6 +15,8 @@ use crate::audit::{Auditor, Habit};
 use crate::model::{Model, Refill, Rx};
 
 pub const PATIENCE: Duration = Duration::from_secs(120);
+/// Such a request has written nothing.
+const SENT_AWAY: &str = "57P01";
 const WRITING_THREADS: usize = 12;
 const CONNECTIONS_A_THREAD: usize = 250;
 
@@ -36,11 +38,31 @@ pub struct Run {
     /// The highest position that has been acknowledged.
     pub latest: AtomicU64,
     rate: AtomicU64,
+    /// Any fails the run, but only at its end, so that its answers are still judged.
+    sent_away: AtomicU64,
 }
 
 impl Run {
     pub fn is_over(&self) -> bool {
         self.rate.load(Relaxed) == 0
+    }
+
+    fn pharmacy(&self, host: usize) -> std::result::Result<Connection, Error> {
+        let mut connection = self.connector.connect(host, PATIENCE)?;
+        let sql = "UPDATE prescriptions SET fills = fills + 1 WHERE rx_id = $1";
+        connection.prepare("refill", sql, &[Type::Text]).map(|()| connection)
+    }
+
+    /// Connects again to a host that has sent its client away, once it takes clients.
+    fn return_to(&self, host: usize) -> std::result::Result<Connection, Error> {
+        self.sent_away.fetch_add(1, Relaxed);
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.pharmacy(host) {
+                Err(_) if Instant::now() < deadline => thread::sleep(Duration::from_millis(100)),
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Has all of its connections refill at once, round after round. Returns the acknowledgements,
@@ -57,7 +79,13 @@ impl Run {
                 connection.flush()?;
             }
             for (connection, rx) in &mut pharmacies {
-                assert_eq!(connection.reply()?.affected, 1, "rows changed by one refill");
+                match connection.reply() {
+                    Err(Error::Server(error)) if error.code == SENT_AWAY => {
+                        **connection = self.return_to(connection.host)?;
+                        continue;
+                    }
+                    reply => assert_eq!(reply?.affected, 1, "rows changed by one refill"),
+                }
                 acknowledged.push((*rx, connection.position().0));
                 self.latest.fetch_max(connection.position().0, Relaxed);
             }
@@ -85,15 +113,16 @@ pub fn run(Arguments { url_file, model: path, rate_file, spare_last }: &Argument
     let latest = admin.query("SELECT position FROM daybook.applied", &[])?.integer()?.into();
     let rate = || fs::read_to_string(rate_file).ok()?.trim().parse::<u64>().ok();
     let first_rate = rate().ok_or("the rate's file must hold a number")?.into();
-    let run = &Run { connector, earliest: model.earliest(), latest, rate: first_rate };
-
-    let connect = |number| {
-        let mut connection = run.connector.connect(number % sound_hosts, PATIENCE)?;
-        let sql = "UPDATE prescriptions SET fills = fills + 1 WHERE rx_id = $1";
-        connection.prepare("refill", sql, &[Type::Text])?;
-        Ok(connection)
+    let run = &Run {
+        connector,
+        earliest: model.earliest(),
+        latest,
+        rate: first_rate,
+        sent_away: 0.into(),
     };
+
     let numbers = (0..WRITING_THREADS * CONNECTIONS_A_THREAD).into_par_iter();
+    let connect = |number| Ok(run.pharmacy(number % sound_hosts)?);
     let mut pharmacies = numbers.map(connect).collect::<Result<Vec<_>>>()?;
 
     let started = Instant::now();
@@ -128,6 +157,9 @@ pub fn run(Arguments { url_file, model: path, rate_file, spare_last }: &Argument
     );
     if auditors.iter_mut().map(|auditor| auditor.judge(&model)).sum::<usize>() > 0 {
         return Err("WRONG ANSWERS".into());
+    }
+    if let count @ 1.. = run.sent_away.load(Relaxed) {
+        return Err(format!("{count} pharmacies were sent away").into());
     }
     let has_failed = auditors.iter().any(|it| it.host < sound_hosts && !it.errors.is_empty());
     if has_failed { Err("some questions failed".into()) } else { Ok(()) }
