@@ -1,5 +1,6 @@
 //! One execution's surroundings, and how it notices that it must stop.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -18,12 +19,20 @@ pub struct Context<'a> {
     pub host: &'a dyn Host,
     /// Where rows go that do not fit in memory. Without it the statement is refused.
     pub scratch: Option<&'a Scratch>,
+    /// What policies go by instead, if the statement's time is not the present.
+    pub of_policies: Option<&'a Context<'a>>,
 }
 
 impl<'a> Context<'a> {
     /// The default limits, and no host or disk.
     pub fn new(settings: &'a daybook_value::Context) -> Self {
-        Self { settings, limits: Limits::default(), host: &NoExtensions, scratch: None }
+        Self {
+            settings,
+            limits: Limits::default(),
+            host: &NoExtensions,
+            scratch: None,
+            of_policies: None,
+        }
     }
 }
 
@@ -34,7 +43,7 @@ pub struct Env<'a> {
     pub params: &'a [Value],
     pub context: &'a Context<'a>,
     /// Where policies get their time and their lookups, if not where the statement does.
-    present: Option<&'a Env<'a>>,
+    present: Option<Present<'a>>,
     /// Whether its reader is a [`crate::policy::Noted`].
     pub(crate) is_noted: bool,
     pub(crate) mode: Mode,
@@ -44,6 +53,13 @@ pub struct Env<'a> {
     pub(crate) pasts: PastCache,
     pub(crate) starts: StartCache,
     checks: AtomicUsize,
+}
+
+#[derive(Clone)]
+enum Present<'a> {
+    Beside(&'a Env<'a>),
+    /// The same reader, under [`Context::of_policies`].
+    Own(Arc<Env<'a>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +85,7 @@ impl<'a> Env<'a> {
             reader,
             params,
             context,
-            present: None,
+            present: context.of_policies.map(|it| Present::Own(Self::new(reader, &[], it).into())),
             is_noted: false,
             mode: Mode::Parallel,
             subqueries: SubqueryCache::default(),
@@ -84,20 +100,24 @@ impl<'a> Env<'a> {
     /// A fresh execution with the same inputs.
     pub(crate) fn in_mode(&self, mode: Mode) -> Self {
         let mut env = Self::new(self.reader, self.params, self.context);
-        (env.mode, env.present) = (mode, self.present);
+        (env.mode, env.present) = (mode, self.present.clone());
         env
     }
 
     /// A fresh execution whose policies go by `present`.
     pub fn beside<'p>(&'p self, present: &'p Env<'p>) -> Env<'p> {
         let mut env = self.in_mode(self.mode);
-        env.present = Some(present);
+        env.present = Some(Present::Beside(present.of_policies()));
         env
     }
 
     #[inline]
     pub(crate) fn of_policies(&self) -> &Self {
-        self.present.unwrap_or(self)
+        match &self.present {
+            None => self,
+            Some(Present::Beside(env)) => env,
+            Some(Present::Own(env)) => env,
+        }
     }
 
     pub(crate) fn noted_by<'r>(&'r self, reader: &'r dyn Reader) -> Env<'r> {

@@ -259,6 +259,7 @@ impl Job {
                 settings: &self.context_with(kept)?,
                 limits: budget.limits,
                 scratch: self.shared().scratch.as_ref(),
+                of_policies: None,
                 host: &SessionHost {
                     job: self,
                     view: view.into(),
@@ -406,6 +407,15 @@ impl Job {
             (HostView::new(&snapshot, Some(host_reads), self.barrier.as_deref()), catalog),
             None,
             |context| {
+                let (settings, of_policies, both);
+                let context = if self.began == self.now {
+                    context
+                } else {
+                    settings = Context { now: self.began, ..self.context() };
+                    of_policies = daybook_query::Context { settings: &settings, ..*context };
+                    both = daybook_query::Context { of_policies: Some(&of_policies), ..*context };
+                    &both
+                };
                 let mut run = Execution {
                     writer: &self.shared().writer,
                     txn,

@@ -1,6 +1,6 @@
 //! What is stored under the name of work in parts. A name stands for one statement for ever.
 
-use daybook_catalog::spaces;
+use daybook_catalog::{Catalog, spaces};
 use daybook_format::{KeyRange, Space};
 use daybook_projection::Transaction;
 use daybook_store::Reader;
@@ -34,8 +34,10 @@ pub struct Progress {
 pub struct Meaning {
     /// The target's id, and those of the tables and views read.
     relations: Vec<u32>,
-    /// The table and the cell of each column that it reads or gives a value.
-    columns: Vec<(u32, u16)>,
+    /// The table, cell and name of each column that it reads or gives a value.
+    columns: Vec<(u32, u16, String)>,
+    /// The text of each view read.
+    views: Vec<Fingerprint>,
     zone: String,
     circumstances: Circumstances,
 }
@@ -79,13 +81,13 @@ impl Progress {
     }
 
     /// Refuses to go on with a statement that no longer means what it did in the earlier parts.
-    pub fn check_meaning(&self, job: &Job, plan: &Plan) -> Result<()> {
+    pub fn check_meaning(&self, job: &Job, plan: &Plan, read: &Catalog) -> Result<()> {
         let Some(was) = &self.meaning else { return Ok(()) };
-        let is = Meaning::of(job, plan)?;
-        if (&was.relations, &was.columns) != (&is.relations, &is.columns) {
-            let message = "the statement's names stand for other tables or columns than they did";
+        let is = Meaning::of(job, plan, read)?;
+        if (&was.relations, &was.columns, &was.views) != (&is.relations, &is.columns, &is.views) {
+            let message = "the statement's tables, views or columns have been renamed or replaced";
             return Err(SqlError::invalid_parameter(message).with_hint(
-                "Undo the renaming, or do the rest under a new name, with a WHERE that leaves out \
+                "Undo that change, or do the rest under a new name, with a WHERE that leaves out \
                  the rows that are done.",
             ));
         }
@@ -116,14 +118,21 @@ impl Progress {
 }
 
 impl Meaning {
-    pub fn of(job: &Job, plan: &Plan) -> Result<Self> {
+    /// `catalog` is that of the position which it reads.
+    pub fn of(job: &Job, plan: &Plan, catalog: &Catalog) -> Result<Self> {
         let (bound, target) = (plan.bound(), plan.target().expect("a part writes one table"));
         let (table, read) = (target.table, bound.relations.iter().map(|used| used.id.0));
         let written = target.given.iter().chain(target.assigned);
-        let written = written.map(|&place| (table.id.0, table.columns[place].cell));
+        let written = written.map(|&place| (table.id, &table.columns[place]));
+        let columns = written.chain(bound.columns.iter().filter_map(|used| {
+            let table = catalog.table_by_id(used.table)?;
+            Some((table.id, &table.columns[table.place_of_cell(used.cell)?]))
+        }));
+        let text = |sql: &str| Fingerprint::text(job.shared(), &Outline::of(sql));
         Ok(Self {
             relations: [table.id.0].into_iter().chain(read).collect(),
-            columns: written.chain(bound.columns.iter().map(|it| (it.table.0, it.cell))).collect(),
+            columns: columns.map(|(table, it)| (table.0, it.cell, it.name.clone())).collect(),
+            views: bound.views.iter().map(|view| text(&view.sql)).collect(),
             zone: job.settings.get("timezone")?.1.to_owned(),
             circumstances: Circumstances::of(job),
         })

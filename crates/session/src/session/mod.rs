@@ -502,6 +502,8 @@ impl Session {
     fn job(&mut self, call: Call) -> Job {
         self.jobs += 1;
         let (now, settings) = (self.now(), self.settings_of(&call));
+        // A part's `now` is that of the work's first call.
+        let began = if call.parts.is_some() { wall_clock().into() } else { now };
         Job {
             caller: Arc::clone(&self.seat.0),
             settings_read: call
@@ -511,7 +513,7 @@ impl Session {
             call,
             settings,
             now,
-            began: now,
+            began,
             number: self.jobs,
             activity: <_>::default(),
             barrier: None,

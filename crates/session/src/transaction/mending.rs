@@ -8,7 +8,7 @@ use daybook_format::{KeyRange, Space};
 use daybook_projection::{CommitError, Portion, Transaction};
 use daybook_store::{Reader, Snapshot, View};
 use daybook_value::{Result, interrupt};
-use daybook_write::commit_error;
+use daybook_write::{Moved, commit_error};
 
 use super::run::Attempt;
 use super::{Current, Order, Work};
@@ -170,7 +170,9 @@ fn sweep_only(
         run.begin_sweep(order, (&sweep.planned, plan), None);
         let (range, keys) = (sweep.range.clone(), Some(Arc::clone(rows)));
         run.txn.pick_among(Portion { rows: sweep.driver.space(), range, keys });
-        counts.push(job.write(run.target(order), &arguments, |it| plan.execute(it)).ok()?.count?);
+        let done = job.write(run.target(order), &arguments, |it| plan.execute(it)).ok()?;
+        // A change of key counts as a read, which only a whole run records.
+        counts.push(done.count.filter(|_| done.moved == Moved::Nothing)?);
     }
     run.host_reads.pass_to(&run.txn, |_| true);
     let is_plain = !run.drawn.deferred.is_pending() && !run.host_reads.has_used_snapshot();

@@ -49,7 +49,8 @@ impl Attempt {
             // Another caller has begun the work meanwhile.
             return Err(commit_error(CommitError::Changed));
         }
-        progress.check_meaning(job, plan)?;
+        let catalog = Arc::clone(order.past().map_or(&self.catalog, |past| &past.catalog));
+        progress.check_meaning(job, plan, &catalog)?;
         let read = order.past().map_or(self.txn.snapshot(), |past| &past.snapshot);
         let range = parts.cut(&progress, rows, read)?;
         let sweep = self.begin_sweep(order, (planned, plan), Some(&range));
@@ -57,7 +58,7 @@ impl Attempt {
         let done =
             job.write(self.target(order), &[], |run| execute_on(portion, order, plan, run))?;
         parts.check_size(self.txn.written_bytes())?;
-        let (count, meaning) = (done.count.unwrap_or_default(), Meaning::of(job, plan)?);
+        let (count, meaning) = (done.count.unwrap_or_default(), Meaning::of(job, plan, &catalog)?);
         progress.after((rows, &range.end), count, meaning).store(&parts.name, &mut self.txn)?;
         Ok((done, sweep))
     }

@@ -15,14 +15,19 @@ use super::insert::Source;
 use super::{Dml, Verb};
 
 impl Dml {
-    fn driver(&self, bound: &Bound) -> Option<&Arc<Table>> {
-        let table = match &self.verb {
-            Verb::Update(_) | Verb::Delete(_) => &self.rules.table,
+    /// The table that it goes through, whatever else reads that.
+    fn leading_table(&self) -> Option<&Arc<Table>> {
+        match &self.verb {
+            Verb::Update(_) | Verb::Delete(_) => Some(&self.rules.table),
             Verb::Insert(insert) => match &insert.source {
-                Source::Query(query) => query.driver()?,
-                Source::Values(_) => return None,
+                Source::Query(query) => query.driver(),
+                Source::Values(_) => None,
             },
-        };
+        }
+    }
+
+    fn driver(&self, bound: &Bound) -> Option<&Arc<Table>> {
+        let table = self.leading_table()?;
         // An insert has its target in scope too, which no query of the past can reach.
         let in_scope = usize::from(self.reads_past() && table.id == self.rules.table.id);
         (bound.scans_of(table.id) == 1 + in_scope).then_some(table)
@@ -76,6 +81,16 @@ impl Dml {
         // The past does not change, so an insert may read its own target there.
         let reads_target = bound.scans_of(target.id) > 1 && !self.reads_past();
         let reached = if may_cascade { reached_from(catalog, target.id) } else { BTreeSet::new() };
+        let is_in_play = |table| {
+            table == target.id
+                || reached.contains(&table)
+                || self.leading_table().is_some_and(|it| it.id == table)
+        };
+        if let Some(used) = bound.guards.lookups.iter().find(|used| is_in_play(used.id)) {
+            let hint = "The statement changes that table, or goes through it. Call it as a role \
+                        that is exempt from the policy, with a WHERE for the rows that are meant.";
+            return refuse(&format!("a policy that reads \"{}\"", used.name), hint);
+        }
         let mut read = bound.relations.iter().map(|used| used.id).chain([target.id]);
         if reads_target || read.any(|table| reached.contains(&table)) {
             let hint = format!("Later parts would see what earlier ones did. {STAGE}");

@@ -88,6 +88,7 @@ impl Session {
             return Ok((progress.rows, position));
         }
         let call = self.call_of_parts(parts, sql).await?;
+        self.caller().activity.lock().begin(&call);
         let (scopes, started, mut has_written) = (self.scopes.clone(), Instant::now(), false);
         while progress.next.is_some() {
             // The end of a part uses up the reason, which is for them all.
