@@ -12,6 +12,7 @@ mod entry;
 pub mod key;
 mod names;
 pub mod packable;
+pub mod parts;
 pub mod poll;
 mod position;
 pub mod probe;

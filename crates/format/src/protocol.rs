@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::parts::{Offer, Part, WantedPart};
 use crate::poll::{Footprint, Standing};
 use crate::pull::{Piece, Pull, WantedEntries};
 use crate::queue::{News, Note};
@@ -57,6 +58,10 @@ pub enum ToLog {
     Stranded { term: Term },
     /// To any replica, whose driver gives it to the witness.
     Witness(ToWitness),
+    /// `Follow`, from cluster version 6 on: long entries are to be offered, and not sent.
+    FollowOffers { feed: u64, after: Position, round_trip: Duration },
+    /// To any replica, about an entry that a feed has offered.
+    AskPart(WantedPart),
 }
 
 /// A proposal is bulk if its body has this many bytes.
@@ -133,17 +138,29 @@ pub enum FromLog {
         standing: Standing,
     },
     Witness(FromWitness),
+    /// Answers `AskPart`. [`FromLog::is_piece`] needs it to be the thirteenth.
+    Part {
+        entry: Position,
+        part: Part,
+    },
+    /// In place of `Feed`, for one long entry. The feed goes on behind it.
+    Offer {
+        feed: u64,
+        offer: Offer,
+        commit: Position,
+        leader: Leadership,
+    },
 }
 
 impl FromLog {
-    /// Tells a piece from other messages, without the work of decoding them.
+    /// Tells a piece or a part from other messages, without the work of decoding them.
     pub fn is_piece(encoded: &[u8]) -> bool {
-        encoded.first() == Some(&0)
+        matches!(encoded.first(), Some(0 | 12))
     }
 
     /// Whether to send it where it cannot delay the others.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Piece(_) | Self::Answer { .. })
+        matches!(self, Self::Piece(_) | Self::Part { .. } | Self::Answer { .. })
     }
 }
 
@@ -201,4 +218,16 @@ pub enum Answer {
         subject: Hash,
         hashes: Vec<Hash>,
     },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_is_known_by_its_first_byte() {
+        let is_piece = |it: FromLog| FromLog::is_piece(&postcard::to_stdvec(&it).unwrap());
+        assert!(is_piece(FromLog::Part { entry: Position::ORIGIN, part: Part::Reading }));
+        assert!(!is_piece(FromLog::LinkEnded { link: Position::ORIGIN }));
+    }
 }

@@ -116,6 +116,8 @@ pub struct Sizes {
     /// With more committed entries than this to be sent, beyond those of its last few round trips,
     /// a receiver fetches them instead.
     pub near_bytes: usize,
+    /// A feed only offers a longer entry, and the projection asks for its parts.
+    pub long_entry_bytes: usize,
     /// Recent entries kept in memory.
     pub cache_bytes: usize,
     /// With this much uncommitted, the leader refuses proposals as busy.
@@ -141,6 +143,7 @@ impl Default for Sizes {
             follower_window_bytes: 16 << 20,
             feed_window_bytes: 8 << 20,
             near_bytes: 2 << 20,
+            long_entry_bytes: 128 << 10,
             cache_bytes: 64 << 20,
             uncommitted_bytes: 32 << 20,
             unwritten_bytes: 256 << 20,
@@ -162,6 +165,7 @@ impl Sizes {
             follower_window_bytes: 8 << 10,
             feed_window_bytes: 8 << 10,
             near_bytes: 4 << 10,
+            long_entry_bytes: 400,
             cache_bytes: 8 << 10,
             uncommitted_bytes: 16 << 10,
             unwritten_bytes: 64 << 10,

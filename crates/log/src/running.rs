@@ -11,7 +11,7 @@ use crate::hard_state::Marker;
 use crate::mend::Mending;
 use crate::message::{Message, Says};
 use crate::raft::Raft;
-use crate::serve::{Feeds, Loans};
+use crate::serve::{Feeds, Following, Loans, Parts};
 use crate::storage::{Borrower, ReadDone, Reader, Storage};
 use crate::storage::{Outcome, Requests, Work};
 use crate::{ClientId, Effect, Input, LogError, PeerMessage, Status};
@@ -25,6 +25,7 @@ pub struct Running {
     pub raft: Raft,
     feeds: Feeds,
     loans: Loans,
+    parts: Parts,
     marker: Marker,
     disk_answers: usize,
 }
@@ -40,7 +41,8 @@ impl Running {
         let (clock, reach, out) = Default::default();
         let mut core = Core { config, rng, now, storage, me, latencies, clock, reach, out };
         let raft = Raft::new(&mut core);
-        Ok(Self { core, raft, feeds: Feeds::default(), loans, marker, disk_answers: 0 })
+        let (feeds, parts) = Default::default();
+        Ok(Self { core, raft, feeds, loans, parts, marker, disk_answers: 0 })
     }
 
     pub fn handle(&mut self, input: Input) -> Result<(), LogError> {
@@ -93,6 +95,7 @@ impl Running {
         core.storage.advance_catch_up(core.now.time, &mut core.out)?;
         self.raft.advance(core);
         self.feeds.advance(core, self.raft.leadership(core));
+        self.parts.expire(core.now.time);
         self.loans.advance(core.now.time, &mut core.out, |wanted| core.storage.shelf(wanted));
         core.storage.start_jobs(core.now.time, core.me.vote, self.raft.is_retiring, &mut core.out);
         if !planted("marker-only-before-replies") || core.out.0.iter().any(is_reply) {
@@ -107,10 +110,17 @@ impl Running {
         if let ToLog::AskCommit { .. } = message {
             core.reach.hear_ask(core.now.time, client);
         }
+        let takes_offers = matches!(message, ToLog::FollowOffers { .. });
         match (message, &mut self.raft.leader) {
-            (ToLog::Follow { feed, after, round_trip }, _) => {
-                self.feeds.follow(core.now.time, client, feed, after, round_trip)
+            (
+                ToLog::Follow { feed, after, round_trip }
+                | ToLog::FollowOffers { feed, after, round_trip },
+                _,
+            ) => {
+                let following = Following { round_trip, takes_offers };
+                self.feeds.follow(core.now.time, client, feed, after, following)
             }
+            (ToLog::AskPart(wanted), _) => self.parts.lend(core, client, wanted),
             (ToLog::Witness(_), _) => {}
             (ToLog::Stranded { term }, _) => core.reach.hear_stranded(core.now.time, client, term),
             (ToLog::Unfollow { feed }, _) => self.feeds.unfollow(client, feed),
@@ -211,6 +221,7 @@ impl Running {
                     core.out.peer(peer, Message::Tip(position, stretch.map(|it| it.after.hash)));
                 }
             }
+            Reader::Parts(entry) => self.parts.finish_read(core.now.time, entry, stretch),
             Reader::Scrub => {}
         }
         Ok(())

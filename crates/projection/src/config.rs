@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use daybook_format::{ProjectionId, Time};
+use daybook_format::{ClusterVersion, ProjectionId, Time};
 
 /// How often the driver passes [`crate::Input::Tick`] and [`crate::PeerInput::Tick`].
 pub const TICK: Duration = Duration::from_millis(10);
@@ -25,6 +25,8 @@ pub struct Config {
     /// Progress is reported to the source after this many bytes. Keep it well below the
     /// log's feed window.
     pub report_bytes: usize,
+    /// The size of a long entry's first parts.
+    pub least_part_bytes: usize,
     /// How long copying a peer and replaying the log both run, before the slower is given up.
     pub copy_trial: Duration,
     /// The least backlog, in entries, at which copying a peer is weighed against replaying.
@@ -45,6 +47,7 @@ impl Config {
             own_freshness: Duration::MAX,
             feed_from: FeedFrom::Followers,
             report_bytes: 256 << 10,
+            least_part_bytes: 2 << 10,
             copy_trial: Duration::from_millis(300),
             rebuild_backlog: 1_000_000,
         }
@@ -71,6 +74,11 @@ pub trait Host: Send + Sync {
     /// A client has left work: call [`crate::Projection::flush`] soon. Must not block, and
     /// must not call the projection itself.
     fn wake(&self);
+
+    /// The newest that the cluster is known to have reached. It decides what may be said to the log.
+    fn cluster_version(&self) -> ClusterVersion {
+        ClusterVersion::NEWEST
+    }
 
     /// Runs work that may take long, without holding up the thread's other clients.
     fn step_aside(&self, work: &mut dyn FnMut()) {

@@ -11,7 +11,7 @@ use daybook_lock::Mutex;
 use daybook_store::{Store, StoreError, View};
 
 use crate::desk::Desk;
-use crate::feed::{CatchUp, Feed};
+use crate::feed::{Backlog, CatchUp, Fed, Feed};
 use crate::peers::Peers;
 use crate::shared::{Gauges, Shared};
 use crate::{Config, Effect, Failure, Host, PeerInput, State, Status};
@@ -27,6 +27,8 @@ pub enum Input {
         attempt: u64,
         stretch: Stretch,
     },
+    /// From there too: the last part of a long entry has come.
+    Gathered,
     /// There is a connection to this replica, until it is said to have broken. Only a hint.
     LogConnected(LogId),
     /// More has come of a long stretch of this replica's feed, of so many bytes. Only a hint.
@@ -53,14 +55,18 @@ impl Input {
         }
     }
 
-    /// The bytes of entries that it brings. `None` if it never waits for a stretch that another
+    /// The most bytes of entries that it brings. `None` if it never waits for a stretch that another
     /// thread is applying.
     pub fn feed_bytes(&self) -> Option<usize> {
         match self {
             Self::FromLog(_, FromLog::Feed { stretch, .. }) | Self::Fetched { stretch, .. } => {
                 Some(stretch.entries.len_bytes())
             }
-            Self::FromLog(_, FromLog::Answer { .. } | FromLog::Far { .. }) => Some(0),
+            Self::Gathered => Some(usize::MAX),
+            Self::FromLog(
+                _,
+                FromLog::Answer { .. } | FromLog::Far { .. } | FromLog::Offer { .. },
+            ) => Some(0),
             Self::FromLog(..) | Self::AnswerArriving(_) => None,
             Self::Tick
             | Self::LogConnected(_)
@@ -84,6 +90,7 @@ pub(crate) struct Parts {
     /// Held by whoever applies entries, and never during I/O.
     feed: Arc<Mutex<Feed>>,
     catch_up: Arc<Mutex<CatchUp>>,
+    backlog: Arc<Mutex<Backlog>>,
     shared: Shared,
 }
 
@@ -98,7 +105,8 @@ impl Deref for Parts {
 impl Projection {
     pub fn new(config: Config, store: Store, host: Arc<dyn Host>) -> Self {
         let catch_up = Arc::new(Mutex::new(CatchUp::new(&config)));
-        let feed = Feed::new(&config, host.now(), catch_up.clone());
+        let backlog = Arc::new(Mutex::new(Backlog::new(&config, LogId(0))));
+        let feed = Feed::new(&config, host.now(), catch_up.clone(), backlog.clone());
         let gauges = Gauges {
             source: feed.source.current(),
             source_commit: None,
@@ -114,7 +122,7 @@ impl Projection {
             desk.lock().begin_repair();
         }
         let shared = Shared { config, host, store, desk, gauges: Mutex::new(gauges) };
-        Self(Arc::new(Parts { peers, feed, catch_up, shared }))
+        Self(Arc::new(Parts { peers, feed, catch_up, backlog, shared }))
     }
 
     /// Handles one input, then flushes.
@@ -135,12 +143,19 @@ impl Projection {
         }
         match input {
             Input::Tick => self.tick(now, effects),
-            Input::FromLog(..) | Input::Fetched { .. } | Input::LogDisconnected(_)
+            Input::FromLog(..)
+            | Input::Fetched { .. }
+            | Input::Gathered
+            | Input::LogDisconnected(_)
                 if self.failure().is_some() => {}
             Input::FromLog(from, message) => self.hear(now, from, message, effects),
             Input::Fetched { from, attempt, stretch } => {
                 let applied =
                     shared.feed.lock().fetched(shared, (from, attempt), &stretch, effects);
+                applied.unwrap_or_else(|failure| self.fail(failure));
+            }
+            Input::Gathered => {
+                let applied = shared.feed.lock().gathered(shared, effects);
                 applied.unwrap_or_else(|failure| self.fail(failure));
             }
             Input::LogBusy(log, limit) => {
@@ -154,15 +169,22 @@ impl Projection {
             Input::AnswerArriving(log) => shared.desk.lock().contacts().hear_bytes(now, log),
             Input::LogDisconnected(log) => {
                 shared.feed.lock().source.distrust(log);
+                shared.backlog.lock().disconnected(log);
                 shared.desk.lock().disconnected(log);
             }
         }
     }
 
-    /// Takes a piece of a fetch, or returns any other input as it is. Then come the inputs of
+    /// Takes a piece or a part, or returns any other input as it is. Then come the inputs of
     /// [`Projection::unpack_more`]. A driver may call it beside [`Projection::handle`], which
     /// otherwise does this too.
     pub fn unpack(&self, input: Input, effects: &mut Vec<Effect>) -> Vec<Input> {
+        if let Input::FromLog(from, FromLog::Part { entry, part }) = input {
+            let (now, mut backlog) = (self.0.host.now(), self.0.backlog.lock());
+            let is_whole = backlog.take(now, from, entry, part);
+            backlog.advance(now, effects);
+            return Vec::from_iter(is_whole.then_some(Input::Gathered));
+        }
         let Input::FromLog(from, FromLog::Piece(piece)) = input else {
             return [input].into_iter().chain(self.unpack_more()).collect();
         };
@@ -234,18 +256,23 @@ impl Projection {
 
     fn hear(&self, now: Time, from: LogId, message: FromLog, effects: &mut Vec<Effect>) {
         let shared = &*self.0;
+        let mut receive = |sender, leader, fed| {
+            shared.desk.lock().heard_of(leader);
+            let applied = shared.feed.lock().received(shared, sender, fed, effects);
+            applied.unwrap_or_else(|failure| self.fail(failure));
+        };
         match message {
             FromLog::Feed { feed, stretch, commit, leader } => {
-                shared.desk.lock().heard_of(leader);
-                let sender = (from, feed, commit);
-                let applied = shared.feed.lock().received(shared, sender, &stretch, effects);
-                applied.unwrap_or_else(|failure| self.fail(failure));
+                receive((from, feed, commit), leader, Fed::Stretch(stretch))
+            }
+            FromLog::Offer { feed, offer, commit, leader } => {
+                receive((from, feed, commit), leader, Fed::Offer(offer))
             }
             FromLog::Far { feed, commit, write_rate, leader } => {
                 shared.desk.lock().heard_of(leader);
                 shared.feed.lock().told_to_fetch(shared, (from, feed, commit), write_rate, effects);
             }
-            FromLog::Piece(_) => {
+            FromLog::Piece(_) | FromLog::Part { .. } => {
                 let inputs = self.unpack(Input::FromLog(from, message), effects);
                 inputs.into_iter().for_each(|input| self.handle(input, effects));
             }

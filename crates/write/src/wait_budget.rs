@@ -18,6 +18,8 @@ pub struct WaitBudget {
     left: AtomicU64,
     /// The most that any statement has waited whose output has yet to leave.
     before_output: AtomicU64,
+    /// The longest limit among those.
+    limit_before_output: AtomicU64,
 }
 
 impl WaitBudget {
@@ -31,7 +33,8 @@ impl WaitBudget {
     pub fn renew(&self, limit: Duration) {
         let spent = self.limit().saturating_sub(self.left());
         self.before_output.fetch_max(spent.as_micros() as u64, Relaxed);
-        self.limit.store(limit.as_micros() as u64, Relaxed);
+        let ended = self.limit.swap(limit.as_micros() as u64, Relaxed);
+        self.limit_before_output.fetch_max(ended, Relaxed);
         self.set_left(limit);
     }
 
@@ -53,10 +56,11 @@ impl WaitBudget {
         _ = self.left.fetch_update(Relaxed, Relaxed, |left| Some(left.saturating_sub(waited)));
     }
 
-    /// Leaves the output what its statements did not use, but no less than `least` of the limit.
-    pub fn begin_output(&self, least: Duration) {
+    /// Leaves the output what its statements did not use.
+    pub fn begin_output(&self) {
         let spent = Duration::from_micros(self.before_output.swap(0, Relaxed));
-        let unused = self.limit().saturating_sub(spent).max(least);
+        let limit = Duration::from_micros(self.limit_before_output.swap(0, Relaxed));
+        let unused = self.limit().max(limit).saturating_sub(spent);
         self.set_left(self.left().min(unused));
     }
 
@@ -94,18 +98,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn output_has_what_its_statements_left_and_no_less_than_the_least() {
+    fn output_has_what_its_statements_left() {
         let seconds = Duration::from_secs;
-        for (waited, expected) in [(0, 5), (3, 2), (5, 1)] {
+        for (waited, expected) in [(0, 5), (3, 2), (5, 0)] {
             let waits = WaitBudget::new(seconds(5));
             waits.take(seconds(waited));
             // A later statement of the same pipeline waits for nothing.
             (0..2).for_each(|_| waits.renew(seconds(5)));
-            waits.begin_output(seconds(1));
+            waits.begin_output();
             assert_eq!(waits.left(), seconds(expected));
             waits.set_left(seconds(5));
-            waits.begin_output(seconds(1));
+            waits.begin_output();
             assert_eq!(waits.left(), seconds(5), "the next output owes nothing");
         }
+    }
+
+    #[test]
+    fn a_wait_under_a_longer_limit_is_not_taken_from_a_shorter_one_that_follows() {
+        let waits = WaitBudget::new(Duration::from_secs(60));
+        waits.take(Duration::from_secs(10));
+        waits.renew(Duration::from_secs(5));
+        waits.begin_output();
+        assert_eq!(waits.left(), Duration::from_secs(5));
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use daybook_format::probe::planted;
+use daybook_format::parts::Offer;
+use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, Leadership, Stretch};
 use daybook_format::{Position, Time};
 
@@ -17,11 +18,18 @@ const EXPIRY: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 pub struct Feeds(BTreeMap<ClientId, Feed>);
 
+/// What a projection says of itself.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Following {
+    pub round_trip: Duration,
+    pub takes_offers: bool,
+}
+
 #[derive(Debug, Default)]
 struct Feed {
     id: Option<u64>,
     window: Window,
-    round_trip: Duration,
+    following: Following,
     heard_at: Time,
     /// When to speak even with nothing to send.
     due: Time,
@@ -41,7 +49,7 @@ impl Feeds {
         client: ClientId,
         id: u64,
         after: Position,
-        round_trip: Duration,
+        following: Following,
     ) {
         let feed = self.0.entry(client).or_default();
         if feed.id.replace(id) != Some(id) {
@@ -49,7 +57,7 @@ impl Feeds {
             feed.due = now;
         }
         feed.window.acknowledge(after);
-        (feed.heard_at, feed.round_trip) = (now, round_trip);
+        (feed.heard_at, feed.following) = (now, following);
     }
 
     /// Reports may be waiting unread. A feed that ended now would send its entries again.
@@ -81,9 +89,9 @@ impl Feed {
         // A leader's verdicts and commit points wait behind its feed. If there is another source,
         // a backlog is better fetched.
         if leader.leader == Some(core.config.id) && core.config.replicas > 1 {
-            room_bytes = room_bytes.min(near_bytes(core, self.round_trip));
+            room_bytes = room_bytes.min(near_bytes(core, self.following.round_trip));
         }
-        let is_far = self.window.is_far(core, room_bytes, self.round_trip);
+        let is_far = self.window.is_far(core, room_bytes, self.following.round_trip);
         // A stalled follower is sent nothing new, so it should not look like a live source.
         let is_cut_off = core.storage.is_stalled() && leader.leader != Some(core.config.id);
         let is_due = |feed: &Self, core: &Core| {
@@ -92,6 +100,10 @@ impl Feed {
                 || (core.now.time >= feed.due && !is_cut_off)
         };
         if is_far {
+            // An entry that alone is too much to be near is better gathered than fetched.
+            if self.first_long(core, commit.position, core.config.sizes.near_bytes, 0).is_some() {
+                self.send_next(core, client, (commit.position, leader), room_bytes);
+            }
             if is_due(self, core) {
                 let (feed, write_rate) = (self.id(), core.storage.write_rate.bytes_per_second);
                 let far = FromLog::Far { feed, commit: commit.position, write_rate, leader };
@@ -100,9 +112,7 @@ impl Feed {
             }
             return;
         }
-        while let Some(stretch) = self.window.next(core, commit.position, room_bytes) {
-            self.send(core, client, stretch, commit.position, leader);
-        }
+        while self.send_next(core, client, (commit.position, leader), room_bytes) {}
         if is_due(self, core) {
             let is_ahead = self.window.sent() >= commit.position;
             if let Some(tip) = if is_ahead { Some(commit) } else { self.window.sent_tip(core) } {
@@ -110,6 +120,45 @@ impl Feed {
                 self.send(core, client, stretch, commit.position, leader);
             }
         }
+    }
+
+    fn first_long(
+        &self,
+        core: &Core,
+        commit: Position,
+        long_bytes: usize,
+        reach_bytes: usize,
+    ) -> Option<Position> {
+        let unsent = self.following.takes_offers.then_some((self.window.sent(), commit))?;
+        core.storage.tail.first_long(unsent, long_bytes, reach_bytes)
+    }
+
+    /// Sends the next stretch, or offers the next entry if that is long. Returns whether it did.
+    fn send_next(
+        &mut self,
+        core: &mut Core,
+        client: ClientId,
+        (commit, leader): (Position, Leadership),
+        room_bytes: usize,
+    ) -> bool {
+        if self.window.sent() >= commit {
+            return false;
+        }
+        let sizes = &core.config.sizes;
+        let long = self.first_long(core, commit, sizes.long_entry_bytes, sizes.feed_window_bytes);
+        let next = self.window.sent().next();
+        let last = long.map_or(commit, |long| long.previous().max(next));
+        let Some(stretch) = self.window.next(core, last, room_bytes) else { return false };
+        if long == Some(next) {
+            reached("log-offers-long-entry");
+            let Stretch { before, entries, after } = stretch;
+            let offer = Offer { before, after, bytes: entries.len_bytes() };
+            core.out.client(client, FromLog::Offer { feed: self.id(), offer, commit, leader });
+            self.note_sent(core, leader, false);
+        } else {
+            self.send(core, client, stretch, commit, leader);
+        }
+        true
     }
 
     fn send(

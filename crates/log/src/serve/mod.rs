@@ -5,12 +5,14 @@ mod certifier;
 mod feeds;
 mod lines;
 mod loans;
+mod parts;
 mod queue;
 mod ranges;
 mod sequencer;
 
 pub use certifier::KeyTable;
-pub use feeds::Feeds;
+pub use feeds::{Feeds, Following};
 pub use loans::Loans;
+pub use parts::Parts;
 pub use queue::Bequest;
 pub use sequencer::{Appender, Sequencer};

@@ -218,6 +218,8 @@ pub enum Reader {
         peer: LogId,
         position: Position,
     },
+    /// Projections that want parts of this entry.
+    Parts(Position),
     Scrub,
 }
 

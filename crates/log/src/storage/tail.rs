@@ -199,6 +199,26 @@ impl Tail {
         self.read(after, last, max_bytes)
     }
 
+    /// The first entry of `after + 1..=last` that is over `long_bytes`, if one begins within `reach_bytes`.
+    pub fn first_long(
+        &self,
+        (after, last): (Position, Position),
+        long_bytes: usize,
+        reach_bytes: usize,
+    ) -> Option<Position> {
+        let (start, end) = (self.mark(after)?.end, self.mark(last)?.end);
+        if end <= start + long_bytes as u64 {
+            return None;
+        }
+        // It must cover one of these offsets.
+        let reach = start + (reach_bytes + long_bytes) as u64;
+        (start..end.min(reach)).step_by(long_bytes).find_map(|offset| {
+            let before = self.base().plus(self.marks.partition_point(|it| it.end <= offset) as u64);
+            let bytes = self.mark(before.next())?.end - self.mark(before)?.end;
+            (bytes > long_bytes as u64).then_some(before.next())
+        })
+    }
+
     /// Shares a chunk if the range lies in one, and copies otherwise.
     fn batch(&self, range: Range<u64>) -> Batch {
         let length = (range.end - range.start) as usize;

@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 
 use daybook_cluster::{Lane, Network, Peer};
-use daybook_format::protocol::FromLog;
+use daybook_format::parts::Part;
+use daybook_format::protocol::{FromLog, Stretch};
 use daybook_format::{Batch, LogId, ProjectionId};
 use daybook_log::PeerMessage;
 
@@ -68,14 +69,21 @@ impl Sender {
 
     pub fn send(&self, mut letter: Letter) {
         if self.network.is_loopback()
-            && let Letter::Projection(_, FromLog::Feed { stretch, .. }) = &mut letter
+            && let Letter::Projection(
+                _,
+                FromLog::Feed { stretch: Stretch { entries, .. }, .. }
+                | FromLog::Part { part: Part::Bytes { bytes: entries, .. }, .. },
+            ) = &mut letter
         {
-            stretch.entries.leave_plain();
+            entries.leave_plain();
         }
         let stage = match &letter {
             _ if letter.lane() == Lane::Bulk => &self.bulk,
             Letter::Peer(..) => &self.peers,
-            Letter::Projection(_, FromLog::Feed { .. }) => &self.feeds,
+            Letter::Projection(
+                _,
+                FromLog::Feed { .. } | FromLog::Offer { .. } | FromLog::Far { .. },
+            ) => &self.feeds,
             Letter::Projection(..) => return letter.send(&self.network),
         };
         if letter.is_long() || stage.unsent.load(SeqCst) > 0 {

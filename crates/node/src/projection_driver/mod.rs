@@ -14,7 +14,7 @@ use daybook_cluster::{
 };
 use daybook_disk::Disk;
 use daybook_format::protocol::{FromLog, ToLog};
-use daybook_format::{LogId, ProjectionId, Time};
+use daybook_format::{ClusterVersion, LogId, ProjectionId, Time};
 use daybook_projection::{
     Config, Effect, Host, Input, PeerInput, PeerMessage, Projection, ReadAt, State, TICK,
 };
@@ -67,8 +67,7 @@ pub(crate) struct ProjectionHandle {
     threads: Arc<ClientThreads>,
 }
 
-#[derive(Default)]
-struct Waker(Notify);
+struct Waker(Notify, Arc<Membership>);
 
 impl Host for Waker {
     fn now(&self) -> Time {
@@ -77,6 +76,10 @@ impl Host for Waker {
 
     fn wake(&self) {
         self.0.notify_one();
+    }
+
+    fn cluster_version(&self) -> ClusterVersion {
+        self.1.version()
     }
 
     fn step_aside(&self, work: &mut dyn FnMut()) {
@@ -107,7 +110,7 @@ impl ProjectionHandle {
             own_freshness: Duration::from_millis(settings.stale_after_ms),
             ..Config::new(id, logs, roster.projections().collect(), rand::random())
         };
-        let waker = Arc::new(Waker::default());
+        let waker = Arc::new(Waker(Notify::new(), membership.clone()));
         let projection = Projection::new(config, store, waker.clone());
         // It cannot tell how long ago that was.
         if roster.retired_projections() > 0 {

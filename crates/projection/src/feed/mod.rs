@@ -1,20 +1,26 @@
 //! Following the log: checking each stretch of committed entries, and applying it.
 
+mod backlog;
 mod catch_up;
+mod lenders;
 mod rate;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use daybook_format::parts::Offer;
 use daybook_format::probe::reached;
 use daybook_format::protocol::{Query, Stretch, ToLog};
-use daybook_format::{Batch, Header, LogId, Position, Time, Tip, codec::Decoder};
+use daybook_format::{
+    Batch, ClusterVersion, Header, LogId, MAX_BODY_BYTES, Position, Time, Tip, codec::Decoder,
+};
 use daybook_lock::Mutex;
 use daybook_store::Store;
 
 use crate::shared::Shared;
 use crate::source::Source;
 use crate::{Config, Effect, Failure};
+pub(crate) use backlog::Backlog;
 pub(crate) use catch_up::CatchUp;
 use catch_up::Goal;
 use rate::{ApplyRate, Next};
@@ -23,8 +29,9 @@ const REPORT_EVERY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Feed {
     pub source: Source,
-    /// Shared with the thread that unpacks fetched entries.
+    /// These two are shared with the thread that takes pieces and parts.
     catch_up: Arc<Mutex<CatchUp>>,
+    backlog: Arc<Mutex<Backlog>>,
     /// The number of the running feed, if there is one.
     running: Option<u64>,
     /// While a peer's files are being copied, entries go here. Nobody reads it.
@@ -39,9 +46,15 @@ pub(crate) struct Feed {
 }
 
 impl Feed {
-    pub fn new(config: &Config, now: Time, catch_up: Arc<Mutex<CatchUp>>) -> Self {
+    pub fn new(
+        config: &Config,
+        now: Time,
+        catch_up: Arc<Mutex<CatchUp>>,
+        backlog: Arc<Mutex<Backlog>>,
+    ) -> Self {
         Self {
             catch_up,
+            backlog,
             source: Source::new(config, now),
             running: None,
             follower: None,
@@ -54,14 +67,15 @@ impl Feed {
     }
 
     pub fn tick(&mut self, shared: &Shared, now: Time, effects: &mut Vec<Effect>) {
-        let (commit, leader, ask) = {
+        let (commit, leader, distance, ask) = {
             let mut desk = shared.desk.lock();
             // An idle desk's view would otherwise hold merged-away files for ever.
             if !self.is_held {
                 desk.applied(now, shared.store.view(), &[]);
             }
-            (desk.commit(), desk.leader(), desk.number())
+            (desk.commit(), desk.leader(), desk.distance(), desk.number())
         };
+        self.backlog.lock().note_cluster(leader, distance).advance(now, effects);
         let is_full = self.is_held || self.store(shared).is_full();
         self.catch_up.lock().note_store(is_full).advance(now, effects);
         if is_full {
@@ -90,6 +104,7 @@ impl Feed {
         effects: &mut Vec<Effect>,
     ) {
         self.follower = follower;
+        self.backlog.lock().clear();
         self.restart(shared, effects);
     }
 
@@ -124,8 +139,11 @@ impl Feed {
         catch_up.note_applied(self.store(shared).view().tip().position);
         // The feed's first entries will be applied after those that have been fetched.
         let (after, round_trip) = (catch_up.fetched(), catch_up.round_trip());
-        effects
-            .push(Effect::ToLog(self.source.current(), ToLog::Follow { feed, after, round_trip }));
+        let follow = match shared.host.cluster_version() >= ClusterVersion::SIXTH {
+            true => ToLog::FollowOffers { feed, after, round_trip },
+            false => ToLog::Follow { feed, after, round_trip },
+        };
+        effects.push(Effect::ToLog(self.source.current(), follow));
         (self.reported_at, self.unreported_bytes) = (now, 0);
     }
 
@@ -137,7 +155,7 @@ impl Feed {
         write_rate: u64,
         effects: &mut Vec<Effect>,
     ) {
-        if self.heard(shared, feed, commit) {
+        if self.heard(shared, feed, commit) && self.backlog_end(shared).is_none() {
             let (leader, distance) = {
                 let desk = shared.desk.lock();
                 (desk.leader(), desk.distance())
@@ -167,12 +185,12 @@ impl Feed {
         is_current
     }
 
-    /// Takes a stretch from any feed, old ones too: its entries are committed whoever sent them.
+    /// Takes what any feed brings, old ones too: its entries are committed whoever sent them.
     pub fn received(
         &mut self,
         shared: &Shared,
         (from, feed, commit): (LogId, u64, Position),
-        stretch: &Stretch,
+        fed: Fed,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Failure> {
         shared.desk.lock().heard_commit(commit);
@@ -181,7 +199,11 @@ impl Feed {
             self.stop(effects);
             return Ok(());
         }
-        match self.apply(shared, stretch, commit, effects)? {
+        let fit = match fed {
+            Fed::Stretch(stretch) => self.take_stretch(shared, stretch, commit, effects)?,
+            Fed::Offer(offer) => self.take_offer(shared, from, offer, effects),
+        };
+        match fit {
             Fit::Applied if self.heard(shared, feed, commit) => self.catch_up.lock().aim(None),
             Fit::Gap if self.running == Some(feed) => {
                 reached("feed-gap");
@@ -190,6 +212,78 @@ impl Feed {
             }
             Fit::Unsound => self.source.distrust(from),
             _ => {}
+        }
+        Ok(())
+    }
+
+    /// Where the entries end that wait for a long one, if any do.
+    fn backlog_end(&self, shared: &Shared) -> Option<Position> {
+        let mut backlog = self.backlog.lock();
+        backlog.end()?;
+        backlog.note_applied(self.store(shared).view().tip().position);
+        backlog.end()
+    }
+
+    fn take_stretch(
+        &mut self,
+        shared: &Shared,
+        stretch: Stretch,
+        commit: Position,
+        effects: &mut Vec<Effect>,
+    ) -> Result<Fit, Failure> {
+        match self.backlog_end(shared) {
+            None => return self.apply(shared, &stretch, commit, effects),
+            Some(end) if stretch.before.position > end => return Ok(Fit::Gap),
+            Some(end) if stretch.after.position > end => self.backlog.lock().add_stretch(stretch),
+            Some(_) => {}
+        }
+        Ok(Fit::Applied)
+    }
+
+    fn take_offer(
+        &mut self,
+        shared: &Shared,
+        from: LogId,
+        offer: Offer,
+        effects: &mut Vec<Effect>,
+    ) -> Fit {
+        let (before, waiting) = (offer.before.position, self.backlog_end(shared));
+        let end = waiting.unwrap_or_else(|| self.store(shared).view().tip().position);
+        if before > end {
+            return Fit::Gap;
+        }
+        if offer.after.position != before.next() || !(1..2 * MAX_BODY_BYTES).contains(&offer.bytes)
+        {
+            return Fit::Unsound;
+        }
+        if before == end {
+            self.catch_up.lock().aim(None);
+            let mut backlog = self.backlog.lock();
+            if waiting.is_none() {
+                *backlog = Backlog::new(&shared.config, from);
+            }
+            backlog.add_offer(offer);
+            backlog.advance(shared.host.now(), effects);
+        }
+        Fit::Applied
+    }
+
+    /// Applies the long entries that are whole, and what waited behind them.
+    pub fn gathered(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<(), Failure> {
+        let backlog = self.backlog.clone();
+        for stretch in std::iter::from_fn(|| backlog.lock().pop()) {
+            let commit = shared.desk.lock().commit();
+            let fit = match self.is_held || self.store(shared).is_overfull() {
+                true => Fit::Gap,
+                false => self.apply(shared, &stretch, commit, effects)?,
+            };
+            if let Fit::Unsound = fit {
+                self.source.distrust(self.source.current());
+            }
+            if let Fit::Gap | Fit::Unsound = fit {
+                backlog.lock().clear();
+                self.restart(shared, effects);
+            }
         }
         Ok(())
     }
@@ -268,8 +362,14 @@ impl Feed {
     }
 }
 
+pub(crate) enum Fed {
+    Stretch(Stretch),
+    Offer(Offer),
+}
+
 /// What became of a stretch.
 enum Fit {
+    /// Or it waits in the backlog.
     Applied,
     /// It begins after the applied position.
     Gap,

@@ -163,7 +163,8 @@ impl Lockstep {
         let (projection, mut effects) = (&node.projection, Vec::new());
         let is_starved = self.starved == Some(id);
         let is_due = |it: &mut (_, FromLog)| {
-            !(self.are_deaf || is_starved && matches!(it.1, FromLog::Feed { .. }))
+            !(self.are_deaf
+                || is_starved && matches!(it.1, FromLog::Feed { .. } | FromLog::Offer { .. }))
         };
         for (from, message) in node.from_logs.extract_if(.., is_due) {
             projection.step(Input::FromLog(from, message), &mut effects);

@@ -101,7 +101,7 @@ impl Caller {
     /// The statement that these records are of has ended, so they have what it left of its limit.
     pub async fn wait_for_records(&self) -> Result<()> {
         let (unsent, left) = (&self.unsent, self.waits.left());
-        self.waits.begin_output(LEAST_WAIT);
+        self.waits.begin_output();
         unsent.release_unsaved();
         let waits = [
             (&unsent.to_commit, Outlive::Disk),

@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use daybook_disk::SimDisk;
+use daybook_format::parts::Part;
 use daybook_format::poll::Standing;
 use daybook_format::protocol::{Answer, FromLog, Stretch};
-use daybook_format::{Entry, Hash, LogId, Position, Timestamp, Tip};
+use daybook_format::{BatchBuilder, Entry, Hash, LogId, Position, Timestamp, Tip};
 use daybook_log::{LogReader, Replica};
 use sha2::{Digest, Sha256};
 
@@ -82,6 +83,14 @@ impl CommittedLog {
             FromLog::Feed { stretch, .. }
             | FromLog::Answer { answer: Answer::Entries(stretch), .. } => {
                 self.expect_stretch(stretch, || format!("what {from} sent a projection"));
+            }
+            FromLog::Offer { offer, .. } => self.expect(offer.after, || format!("{from}'s offer")),
+            FromLog::Part { entry, part: Part::Bytes { offset, bytes } } => {
+                let hash = self.hashes.get(count_to(*entry)).expect("a lent entry has committed");
+                let mut whole = BatchBuilder::default();
+                whole.push(&self.held[hash].bytes);
+                let is_right = whole.finish().bytes()[*offset..].starts_with(bytes.bytes());
+                assert!(is_right, "{from} lent a wrong part of {entry}");
             }
             FromLog::Polled { standing: Standing { report: Some(report), .. }, .. } => {
                 self.expect(report.commit, || format!("{from}'s report"));

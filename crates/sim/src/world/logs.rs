@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use daybook_disk::SimDisk;
+use daybook_format::parts::Part;
 use daybook_format::protocol::{Answer, FromLog, ToLog};
-use daybook_format::{Body, ClusterId, Incarnation, LogId, Position, ProjectionId};
+use daybook_format::{Batch, Body, ClusterId, Incarnation, LogId, Position, ProjectionId};
 use daybook_log::{ClientId, Config, Effect, Genesis, Input, Replica, Role, Status, TICK, Trouble};
 use rand::Rng;
 use serde::Serialize;
@@ -330,6 +331,10 @@ fn garble_piece<M: Serialize + DeserializeOwned>(message: &mut M) {
 fn garble(message: &mut FromLog) {
     match message {
         FromLog::Piece(_) => garble_piece(message),
+        FromLog::Part { part: Part::Bytes { bytes, .. }, .. } => {
+            *bytes = Batch::new(bytes.bytes().iter().map(|byte| byte ^ 1).collect());
+        }
+        FromLog::Offer { offer, .. } => offer.after.hash.0[0] ^= 1,
         FromLog::Feed { stretch, .. } => stretch.after.hash.0[0] ^= 1,
         FromLog::Answer { answer: Answer::Entries(stretch), .. } if stretch.entries.is_empty() => {
             stretch.after.hash.0[0] ^= 1;

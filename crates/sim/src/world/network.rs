@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use daybook_format::Time;
+use daybook_format::parts::Part;
 use daybook_format::protocol::FromLog;
 use daybook_log::Input;
 use daybook_projection::{Input::FromLog as ToProjection, PeerInput};
@@ -93,6 +94,10 @@ impl Network {
     fn occupy(&mut self, now: Time, route: Route, lane: Lane, work: &Work) {
         let bytes = match work {
             Work::Projection(ToProjection(_, FromLog::Piece(piece))) => piece.bytes.len(),
+            Work::Projection(ToProjection(
+                _,
+                FromLog::Part { part: Part::Bytes { bytes, .. }, .. },
+            )) => bytes.len_bytes(),
             Work::Projection(input) => input.feed_bytes().unwrap_or_default(),
             _ => 0,
         };

@@ -128,7 +128,7 @@ impl World {
             config.feed_from = FeedFrom::Leader;
         }
         if profile.tiny {
-            config.report_bytes = 1 << 10;
+            (config.report_bytes, config.least_part_bytes) = (1 << 10, 100);
         }
         let clock = Arc::new(Clock(node.machine.clocks(self.now).time.0.into()));
         let store = store.map_err(|error| error.to_string())?;

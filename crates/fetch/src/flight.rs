@@ -1,0 +1,190 @@
+//! Which bytes of a long transfer to move next, and when to take them for lost.
+//!
+//! Bytes are named by offset, so one that has arrived is never moved again, whichever way it came.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use daybook_format::Time;
+use rangemap::RangeSet;
+
+/// Bytes in flight cannot be called back, so no more are risked on a path that has proved nothing.
+const LEAST_PARTS: usize = 4;
+const MOST_BYTES: usize = 16 << 20;
+const MAX_PART_BYTES: usize = 256 << 10;
+/// Twice what has arrived in a round trip and this much may be in flight.
+const SLACK: Duration = Duration::from_millis(10);
+/// Beyond three round trips. It grows by as much with each loss, since the link may only be slow.
+const PATIENCE: Duration = Duration::from_millis(200);
+const MAX_PATIENCE: Duration = Duration::from_millis(600);
+/// A longer round trip is a queue.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+#[derive(Debug)]
+pub struct Flight {
+    least_part_bytes: usize,
+    missing: RangeSet<usize>,
+    /// Invariant: all are missing.
+    unsent: RangeSet<usize>,
+    /// When bytes last arrived, or none were owed.
+    fed_at: Time,
+    advanced_at: Time,
+    patience: Duration,
+    path: Path,
+}
+
+/// What is known of the way that new parts take.
+#[derive(Debug, Default)]
+struct Path {
+    /// By each part's offset.
+    sent_at: BTreeMap<usize, Time>,
+    round_trip: Option<Duration>,
+    arrivals: VecDeque<(Time, usize)>,
+    /// Invariant: the sum of those.
+    arrived_bytes: usize,
+}
+
+impl Flight {
+    pub fn new(least_part_bytes: usize) -> Self {
+        let (missing, unsent, fed_at, advanced_at, path) = Default::default();
+        Self { least_part_bytes, missing, unsent, fed_at, advanced_at, patience: PATIENCE, path }
+    }
+
+    /// Adds bytes to move. There must be some.
+    pub fn add(&mut self, bytes: Range<usize>) {
+        self.missing.insert(bytes.clone());
+        self.unsent.insert(bytes);
+    }
+
+    pub fn has_arrived(&self, bytes: &Range<usize>) -> bool {
+        !self.missing.overlaps(bytes)
+    }
+
+    pub fn owed_bytes(&self) -> usize {
+        let size = |set: &RangeSet<usize>| set.iter().map(Range::len).sum::<usize>();
+        size(&self.missing) - size(&self.unsent)
+    }
+
+    /// The least on this path, or zero.
+    pub fn round_trip(&self) -> Duration {
+        self.path.round_trip.unwrap_or_default().min(LONGEST_ROUND_TRIP)
+    }
+
+    /// The next part to move, if the path has room for it.
+    pub fn next(&mut self, now: Time) -> Option<Range<usize>> {
+        let (lately, owed) = (self.round_trip() + SLACK, self.owed_bytes());
+        let path = &mut self.path;
+        while let Some((_, bytes)) = path.arrivals.pop_front_if(|it| now.since(it.0) > lately) {
+            path.arrived_bytes -= bytes;
+        }
+        let window = MOST_BYTES.min(LEAST_PARTS * self.least_part_bytes + 2 * path.arrived_bytes);
+        let first = self.unsent.first()?;
+        let length = first.len().min(window / LEAST_PARTS).min(MAX_PART_BYTES);
+        let part = (owed + length <= window).then_some(first.start..first.start + length)?;
+        if owed == 0 {
+            self.fed_at = now;
+        }
+        self.unsent.remove(part.clone());
+        path.sent_at.entry(part.start).or_insert(now);
+        Some(part)
+    }
+
+    /// Notes a part that has come by the present path.
+    pub fn arrived(&mut self, now: Time, part: Range<usize>) {
+        if self.missing.overlaps(&part) {
+            let path = &mut self.path;
+            let took = path.sent_at.remove(&part.start).map(|sent| now.since(sent));
+            path.round_trip = path.round_trip.into_iter().chain(took).min();
+            path.arrivals.push_back((now, part.len()));
+            path.arrived_bytes += part.len();
+        }
+        self.arrived_otherwise(now, part);
+    }
+
+    /// Notes a part that has come by an earlier path. It may have been in the others' way.
+    pub fn arrived_otherwise(&mut self, now: Time, part: Range<usize>) {
+        if !part.is_empty() {
+            self.missing.remove(part.clone());
+            self.unsent.remove(part);
+            self.fed_at = now;
+        }
+    }
+
+    /// Whether bytes are owed, and none have come for too long. Call it at each tick, since a gap between
+    /// calls is not counted. `distance` stands for the round trip until that is measured.
+    pub fn has_stopped(&mut self, now: Time, distance: Duration) -> bool {
+        if now.since(std::mem::replace(&mut self.advanced_at, now)) >= PATIENCE / 2 {
+            self.fed_at = now;
+        }
+        let round_trip = self.path.round_trip.unwrap_or(distance).min(LONGEST_ROUND_TRIP);
+        self.owed_bytes() > 0 && now.since(self.fed_at) >= self.patience + round_trip * 3
+    }
+
+    /// Whatever is owed will be moved again.
+    pub fn rewind(&mut self) {
+        self.unsent = self.missing.clone();
+    }
+
+    /// The same, after it has stopped for no known reason.
+    pub fn give_up(&mut self) {
+        self.rewind();
+        self.patience = MAX_PATIENCE.min(self.patience + PATIENCE);
+    }
+
+    /// Later parts take another path. What is owed on this one is still awaited.
+    pub fn change_path(&mut self) {
+        self.path = Path::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn all(flight: &mut Flight, ms: u64) -> Vec<Range<usize>> {
+        std::iter::from_fn(|| flight.next(Time(ms * 1000))).collect()
+    }
+
+    fn started() -> Flight {
+        let mut flight = Flight::new(1000);
+        flight.add(0..100 << 20);
+        flight
+    }
+
+    #[test]
+    fn the_window_triples_with_each_round_and_is_forgotten_in_a_silence() {
+        let (mut flight, mut owed) = (started(), Vec::new());
+        for round in 0..4 {
+            let parts = all(&mut flight, round * 100);
+            owed.push(flight.owed_bytes());
+            parts.into_iter().for_each(|part| flight.arrived(Time((round + 1) * 100_000), part));
+        }
+        assert!(owed[0] == 4000 && owed.is_sorted_by(|one, next| one * 3 <= *next), "{owed:?}");
+        all(&mut flight, 1000);
+        assert_eq!(flight.owed_bytes(), 4000);
+    }
+
+    #[test]
+    fn only_what_has_not_arrived_by_any_path_is_moved_again() {
+        let mut flight = started();
+        let parts = all(&mut flight, 0);
+        flight.arrived_otherwise(Time(0), parts[1].clone());
+        flight.give_up();
+        flight.arrived_otherwise(Time(0), parts[2].clone());
+        assert_eq!(all(&mut flight, 0), [0..1000, 3000..4000, 4000..5000, 5000..6000]);
+    }
+
+    #[test]
+    fn any_byte_is_a_sign_of_life_and_a_pause_of_its_own_is_no_silence() {
+        let mut flight = started();
+        all(&mut flight, 0);
+        let stopped_at = (0..900).chain(5000..9000).step_by(10).find(|&ms| {
+            if ms % 150 == 0 && ms < 900 {
+                flight.arrived_otherwise(Time(ms * 1000), ms as usize..ms as usize + 1);
+            }
+            flight.has_stopped(Time(ms * 1000), Duration::ZERO)
+        });
+        assert_eq!(stopped_at, Some(5200));
+    }
+}

@@ -1,0 +1,91 @@
+//! Lending parts of long entries to projections.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::time::Duration;
+
+use daybook_format::parts::{Part, WantedPart};
+use daybook_format::probe::reached;
+use daybook_format::protocol::{FromLog, Stretch};
+use daybook_format::{Batch, Position, Time};
+
+use crate::ClientId;
+use crate::core::Core;
+use crate::storage::Reader;
+
+/// An entry is let go this long after its last part was lent.
+const EXPIRY: Duration = Duration::from_secs(2);
+/// With more than this held, the entry that was lent longest ago is let go at once.
+const MAX_HELD_BYTES: usize = 192 << 20;
+const MAX_READS: usize = 2;
+
+/// The entries that are being lent. Each stays in memory meanwhile, however the log grows.
+#[derive(Debug, Default)]
+pub struct Parts(BTreeMap<Position, (Time, Held)>);
+
+#[derive(Debug, PartialEq, Eq)]
+enum Held {
+    Whole(Batch),
+    Reading,
+    Unreadable,
+}
+
+impl Parts {
+    pub fn lend(&mut self, core: &mut Core, client: ClientId, wanted: WantedPart) {
+        let WantedPart { entry, bytes } = wanted;
+        if !core.me.confirmed || entry == Position::ORIGIN || entry > core.storage.commit() {
+            return;
+        }
+        let part = if core.storage.is_archived(entry.previous()) && !self.0.contains_key(&entry) {
+            Part::Archived
+        } else {
+            match self.hold(core, entry) {
+                Some((lent_at, Held::Whole(whole)))
+                    if whole.bytes().get(bytes.clone()).is_some() =>
+                {
+                    *lent_at = core.now.time;
+                    Part::Bytes { offset: bytes.start, bytes: whole.slice(bytes) }
+                }
+                Some((_, Held::Reading)) | None => Part::Reading,
+                Some(_) => return,
+            }
+        };
+        core.out.client(client, FromLog::Part { entry, part });
+    }
+
+    /// `None` if it must wait for other reads.
+    fn hold(&mut self, core: &mut Core, entry: Position) -> Option<&mut (Time, Held)> {
+        let may_read = entry > core.storage.tail.base()
+            || self.0.values().filter(|it| it.1 == Held::Reading).count() < MAX_READS;
+        match self.0.entry(entry) {
+            Entry::Occupied(held) => Some(held.into_mut()),
+            Entry::Vacant(place) => may_read.then(|| {
+                let reader = Reader::Parts(entry);
+                let read = core.storage.read(reader, entry.previous(), entry, &mut core.out);
+                let held = read.map_or(Held::Reading, |it| Held::Whole(it.entries));
+                place.insert((core.now.time, held))
+            }),
+        }
+    }
+
+    pub fn finish_read(&mut self, now: Time, entry: Position, read: Option<Stretch>) {
+        reached("log-lends-parts-from-disk");
+        self.0.insert(entry, (now, read.map_or(Held::Unreadable, |it| Held::Whole(it.entries))));
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.0.retain(|_, (lent_at, held)| *held == Held::Reading || now.since(*lent_at) < EXPIRY);
+        while self.wholes().map(|(_, _, bytes)| bytes).sum::<usize>() > MAX_HELD_BYTES
+            && let Some((_, oldest, _)) = self.wholes().min()
+        {
+            self.0.remove(&oldest);
+        }
+    }
+
+    fn wholes(&self) -> impl Iterator<Item = (Time, Position, usize)> {
+        self.0.iter().filter_map(|(&entry, (lent_at, held))| match held {
+            Held::Whole(whole) => Some((*lent_at, entry, whole.len_bytes())),
+            Held::Reading | Held::Unreadable => None,
+        })
+    }
+}

@@ -1,0 +1,192 @@
+//! Long entries whose parts are being gathered, and the stretches that wait behind them.
+//!
+//! A feed only offers such an entry. Its bytes are the same on every replica, so each part is kept
+//! whoever sent it, and the feed may change its source meanwhile. The feed's window bounds all this.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use daybook_fetch::Flight;
+use daybook_format::parts::{Offer, Part, WantedPart};
+use daybook_format::probe::reached;
+use daybook_format::protocol::{Stretch, ToLog};
+use daybook_format::{Batch, LogId, Position, Time};
+
+use super::lenders::Lenders;
+use crate::{Config, Effect};
+
+/// How long a lender may say that it is reading.
+const LONGEST_READ: Duration = Duration::from_secs(2);
+/// A lender that is left keeps what it owes, unless that would take it over a second and is more than this.
+const LITTLE_BYTES: usize = 64 << 10;
+
+pub(crate) struct Backlog {
+    /// Invariant: they join on to each other, and the first is long, unless it is being applied.
+    items: VecDeque<Item>,
+    /// Its offsets run through all the long entries.
+    flight: Flight,
+    offered_bytes: usize,
+    lenders: Lenders,
+    is_lender_reading: bool,
+    distance: Duration,
+}
+
+enum Item {
+    Long { offer: Offer, place: Range<usize>, bytes: Vec<u8> },
+    Whole(Stretch),
+}
+
+impl Item {
+    fn last(&self) -> Position {
+        match self {
+            Self::Long { offer, .. } => offer.after.position,
+            Self::Whole(stretch) => stretch.after.position,
+        }
+    }
+}
+
+impl Backlog {
+    pub fn new(config: &Config, from: LogId) -> Self {
+        Self {
+            items: VecDeque::new(),
+            flight: Flight::new(config.least_part_bytes),
+            offered_bytes: 0,
+            lenders: Lenders::new(config.logs, from),
+            is_lender_reading: false,
+            distance: Duration::ZERO,
+        }
+    }
+
+    /// The position of its last entry, unless it is empty.
+    pub fn end(&self) -> Option<Position> {
+        self.items.back().map(Item::last)
+    }
+
+    pub fn clear(&mut self) {
+        self.items.clear();
+    }
+
+    /// If its first entry has come by another way, nothing would apply the rest.
+    pub fn note_applied(&mut self, applied: Position) {
+        if self.items.front().is_some_and(|first| first.last() <= applied) {
+            self.clear();
+        }
+    }
+
+    pub fn note_cluster(&mut self, leader: Option<LogId>, distance: Option<Duration>) -> &mut Self {
+        (self.lenders.leader, self.distance) = (leader, distance.unwrap_or_default());
+        self
+    }
+
+    pub fn add_offer(&mut self, offer: Offer) {
+        let place = self.offered_bytes..self.offered_bytes + offer.bytes;
+        self.offered_bytes = place.end;
+        self.flight.add(place.clone());
+        self.items.push_back(Item::Long { offer, place, bytes: vec![0; offer.bytes] });
+    }
+
+    pub fn add_stretch(&mut self, stretch: Stretch) {
+        self.items.push_back(Item::Whole(stretch));
+    }
+
+    /// Returns whether that has made the first entry whole.
+    pub fn take(&mut self, now: Time, from: LogId, entry: Position, part: Part) -> bool {
+        let (was_ready, is_current) = (self.is_ready(), from == self.lenders.current());
+        let at = self.items.partition_point(|item| item.last() < entry);
+        let item = self.items.get_mut(at).filter(|item| item.last() == entry);
+        let Some(Item::Long { place, bytes: all, .. }) = item else { return false };
+        match part {
+            Part::Bytes { offset, bytes } => {
+                let length = bytes.len_bytes();
+                let room = all.get_mut(offset..offset.saturating_add(length));
+                let Some(room) = room else { return false };
+                room.copy_from_slice(bytes.bytes());
+                let part = place.start + offset..place.start + offset + length;
+                if is_current {
+                    self.is_lender_reading = false;
+                    self.lenders.brought(length);
+                    self.flight.arrived(now, part);
+                } else {
+                    reached("part-kept-from-an-earlier-lender");
+                    self.flight.arrived_otherwise(now, part);
+                }
+            }
+            Part::Reading => self.is_lender_reading |= is_current,
+            Part::Archived => self.clear(),
+        }
+        !was_ready && self.is_ready()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.items.front().is_some_and(|first| match first {
+            Item::Long { place, .. } => self.flight.has_arrived(place),
+            Item::Whole(_) => true,
+        })
+    }
+
+    /// The next stretch to apply, if it is whole. Nothing has checked it.
+    pub fn pop(&mut self) -> Option<Stretch> {
+        self.is_ready().then(|| self.items.pop_front())?.map(|item| match item {
+            Item::Long { offer: Offer { before, after, .. }, bytes, .. } => {
+                Stretch { before, entries: Batch::new(bytes.into()), after }
+            }
+            Item::Whole(stretch) => stretch,
+        })
+    }
+
+    pub fn disconnected(&mut self, log: LogId) {
+        if log == self.lenders.current() {
+            self.leave_lender();
+        }
+    }
+
+    fn leave_lender(&mut self) {
+        self.flight.give_up();
+        self.flight.change_path();
+        self.lenders.pass_over();
+    }
+
+    /// Asks for what the path has room for. Call it after each part, and at each tick.
+    pub fn advance(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        if self.items.is_empty() {
+            return;
+        }
+        self.review_lender(now);
+        let mut longs = self.items.iter().filter_map(|item| match item {
+            Item::Long { offer, place, .. } => Some((offer.after.position, place)),
+            Item::Whole(_) => None,
+        });
+        let mut long = longs.next();
+        while let Some(mut part) = self.flight.next(now) {
+            self.lenders.asked(now);
+            while let Some((entry, place)) = long.filter(|_| !part.is_empty()) {
+                if place.end <= part.start {
+                    long = longs.next();
+                    continue;
+                }
+                let bytes = part.start - place.start..part.end.min(place.end) - place.start;
+                part.start += bytes.len();
+                let ask = ToLog::AskPart(WantedPart { entry, bytes });
+                effects.push(Effect::ToLog(self.lenders.current(), ask));
+            }
+        }
+    }
+
+    fn review_lender(&mut self, now: Time) {
+        if self.flight.has_stopped(now, self.distance) {
+            let is_reading = std::mem::take(&mut self.is_lender_reading);
+            if is_reading && self.lenders.tried_for(now) < LONGEST_READ {
+                self.flight.rewind();
+            } else {
+                reached("lender-of-parts-fell-silent");
+                self.leave_lender();
+            }
+        } else if let Some(rate) = self.lenders.review(now, self.flight.round_trip()) {
+            self.flight.change_path();
+            if self.flight.owed_bytes() > LITTLE_BYTES.max(rate as usize) {
+                self.flight.rewind();
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Which replica is asked for the parts of long entries. A change loses nothing, so a slow one is
+//! simply compared with the others.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use daybook_format::{LogId, Time};
+
+/// In bytes a second. A lender as quick as this is kept.
+const FAIR_RATE: u64 = 8_000_000;
+const TRIAL: Duration = Duration::from_millis(120);
+const ROUND_TRIPS_TO_SPEED: u32 = 10;
+/// A replica is tried again after this many trials of others.
+const TRIALS_REMEMBERED: u32 = 24;
+
+pub(super) struct Lenders {
+    current: LogId,
+    /// Its link is needed for commits, so it must be twice as quick as any follower.
+    pub leader: Option<LogId>,
+    /// For each replica, the number and the rate of its last trial.
+    results: Vec<Option<(u32, u64)>>,
+    trials: u32,
+    /// When this trial began, and the bytes since.
+    trial: Option<(Time, usize)>,
+}
+
+impl Lenders {
+    pub fn new(logs: u8, first: LogId) -> Self {
+        let results = vec![None; logs.into()];
+        Self { current: first, leader: None, results, trials: 0, trial: None }
+    }
+
+    pub fn current(&self) -> LogId {
+        self.current
+    }
+
+    pub fn asked(&mut self, now: Time) {
+        self.trial.get_or_insert((now, 0));
+    }
+
+    pub fn brought(&mut self, bytes: usize) {
+        self.trial.iter_mut().for_each(|trial| trial.1 += bytes);
+    }
+
+    /// How long the current one has been asked, in this trial.
+    pub fn tried_for(&self, now: Time) -> Duration {
+        self.trial.map_or(Duration::ZERO, |(began, _)| now.since(began))
+    }
+
+    /// Ends a trial that is over. If that changes the lender, returns the old one's rate.
+    pub fn review(&mut self, now: Time, round_trip: Duration) -> Option<u64> {
+        let (took, old) = (self.tried_for(now), self.current);
+        let is_over = took >= TRIAL + round_trip * ROUND_TRIPS_TO_SPEED;
+        let (_, bytes) = self.trial.filter(|&(_, bytes)| is_over && bytes > 0)?;
+        let rate = (bytes as f64 / took.as_secs_f64()) as u64;
+        self.end_trial(rate);
+        (self.current != old).then_some(rate)
+    }
+
+    /// The current one has brought nothing.
+    pub fn pass_over(&mut self) {
+        self.end_trial(0);
+    }
+
+    fn end_trial(&mut self, rate: u64) {
+        (self.trials, self.trial) = (self.trials + 1, None);
+        self.results[self.current.index()] = Some((self.trials, rate));
+        let is_leader = |log| Some(log) == self.leader;
+        if rate >= FAIR_RATE && !is_leader(self.current) {
+            return;
+        }
+        let promise = |&log: &LogId| {
+            let result = self.results[log.index()];
+            let (trial, rate) = result
+                .filter(|(trial, _)| self.trials - trial < TRIALS_REMEMBERED)
+                .unwrap_or((0, FAIR_RATE));
+            let turn = log.0.wrapping_sub(self.current.0);
+            (rate.min(FAIR_RATE) >> u32::from(is_leader(log)), Reverse((trial, turn)))
+        };
+        let logs = (0..self.results.len() as u8).map(LogId);
+        self.current = logs.max_by_key(promise).expect("there is a replica");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Who lends in each of the first trials, given each one's bytes a second. The last leads.
+    fn turns(rates: [usize; 3], count: u64) -> Vec<u8> {
+        let mut lenders = Lenders { leader: Some(LogId(2)), ..Lenders::new(3, LogId(0)) };
+        Vec::from_iter((0..count).map(|second| {
+            let log = lenders.current();
+            lenders.asked(Time(second * 1_000_000));
+            lenders.brought(rates[log.index()]);
+            match rates[log.index()] {
+                0 => lenders.pass_over(),
+                _ => _ = lenders.review(Time((second + 1) * 1_000_000), Duration::ZERO),
+            }
+            log.0
+        }))
+    }
+
+    #[test]
+    fn it_settles_on_the_quickest_and_spares_the_leader() {
+        assert_eq!(turns([9_000_000, 90_000_000, 0], 3), [0, 0, 0]);
+        assert_eq!(turns([400_000, 9_000_000, 90_000_000], 4), [0, 1, 1, 1]);
+        assert_eq!(turns([50_000, 40_000, 60_000], 5), [0, 1, 2, 0, 0]);
+        assert_eq!(turns([50_000, 0, 900_000], 5), [0, 1, 2, 2, 2]);
+    }
+
+    #[test]
+    fn the_others_are_tried_again_in_time_and_at_once_if_all_are_silent() {
+        assert_eq!(turns([50_000, 0, 0], 28)[24..], [0, 0, 1, 2]);
+        assert_eq!(turns([0; 3], 7), [0, 1, 2, 0, 1, 2, 0]);
+    }
+}
