@@ -9,21 +9,23 @@ use std::time::Duration;
 use daybook_format::Time;
 use rangemap::RangeSet;
 
-/// Bytes in flight cannot be called back, so no more are risked on a path that has proved nothing.
-const LEAST_PARTS: usize = 4;
+/// The window goes in this many. Bytes in flight cannot be called back, so a path that has proved
+/// nothing gets that many of the least size, or up to eight times as much if it is long.
+const PARTS: usize = 4;
 const MOST_BYTES: usize = 16 << 20;
 const MAX_PART_BYTES: usize = 256 << 10;
 /// Twice what has arrived in a round trip and this much may be in flight.
 const SLACK: Duration = Duration::from_millis(10);
-/// Beyond three round trips. It grows by as much with each loss, since the link may only be slow.
+/// Beyond three round trips. It doubles after a loss, since the link may only be slow.
 const PATIENCE: Duration = Duration::from_millis(200);
-const MAX_PATIENCE: Duration = Duration::from_millis(600);
 /// A longer round trip is a queue.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 #[derive(Debug)]
 pub struct Flight {
     least_part_bytes: usize,
+    distance: Duration,
+    end: usize,
     missing: RangeSet<usize>,
     /// Invariant: all are missing.
     unsent: RangeSet<usize>,
@@ -47,14 +49,38 @@ struct Path {
 
 impl Flight {
     pub fn new(least_part_bytes: usize) -> Self {
-        let (missing, unsent, fed_at, advanced_at, path) = Default::default();
-        Self { least_part_bytes, missing, unsent, fed_at, advanced_at, patience: PATIENCE, path }
+        let (distance, end, missing, unsent, fed_at, advanced_at, path) = Default::default();
+        Self {
+            least_part_bytes,
+            distance,
+            end,
+            missing,
+            unsent,
+            fed_at,
+            advanced_at,
+            patience: PATIENCE,
+            path,
+        }
     }
 
-    /// Adds bytes to move. There must be some.
-    pub fn add(&mut self, bytes: Range<usize>) {
+    /// Adds some bytes to move, and returns their offsets. No part has bytes of two such calls.
+    pub fn add(&mut self, length: usize) -> Range<usize> {
+        let bytes = self.end + 1..self.end + 1 + length;
+        self.end = bytes.end;
         self.missing.insert(bytes.clone());
-        self.unsent.insert(bytes);
+        self.unsent.insert(bytes.clone());
+        bytes
+    }
+
+    /// These need no longer be moved.
+    pub fn remove(&mut self, bytes: Range<usize>) {
+        self.missing.remove(bytes.clone());
+        self.unsent.remove(bytes);
+    }
+
+    /// Takes about the least round trip, which stands for a path's own until that is measured.
+    pub fn expect(&mut self, distance: Option<Duration>) {
+        self.distance = distance.unwrap_or_default();
     }
 
     pub fn has_arrived(&self, bytes: &Range<usize>) -> bool {
@@ -66,9 +92,9 @@ impl Flight {
         size(&self.missing) - size(&self.unsent)
     }
 
-    /// The least on this path, or zero.
+    /// The least on this path.
     pub fn round_trip(&self) -> Duration {
-        self.path.round_trip.unwrap_or_default().min(LONGEST_ROUND_TRIP)
+        self.path.round_trip.unwrap_or(self.distance).min(LONGEST_ROUND_TRIP)
     }
 
     /// The next part to move, if the path has room for it.
@@ -78,9 +104,10 @@ impl Flight {
         while let Some((_, bytes)) = path.arrivals.pop_front_if(|it| now.since(it.0) > lately) {
             path.arrived_bytes -= bytes;
         }
-        let window = MOST_BYTES.min(LEAST_PARTS * self.least_part_bytes + 2 * path.arrived_bytes);
+        let least_parts = (self.distance.as_millis() as usize / 4).clamp(PARTS, 8 * PARTS);
+        let window = MOST_BYTES.min(least_parts * self.least_part_bytes + 2 * path.arrived_bytes);
         let first = self.unsent.first()?;
-        let length = first.len().min(window / LEAST_PARTS).min(MAX_PART_BYTES);
+        let length = first.len().min(window / PARTS).min(MAX_PART_BYTES);
         let part = (owed + length <= window).then_some(first.start..first.start + length)?;
         if owed == 0 {
             self.fed_at = now;
@@ -92,7 +119,7 @@ impl Flight {
 
     /// Notes a part that has come by the present path.
     pub fn arrived(&mut self, now: Time, part: Range<usize>) {
-        if self.missing.overlaps(&part) {
+        if !part.is_empty() && self.missing.overlaps(&part) {
             let path = &mut self.path;
             let took = path.sent_at.remove(&part.start).map(|sent| now.since(sent));
             path.round_trip = path.round_trip.into_iter().chain(took).min();
@@ -105,20 +132,23 @@ impl Flight {
     /// Notes a part that has come by an earlier path. It may have been in the others' way.
     pub fn arrived_otherwise(&mut self, now: Time, part: Range<usize>) {
         if !part.is_empty() {
-            self.missing.remove(part.clone());
-            self.unsent.remove(part);
+            self.remove(part);
             self.fed_at = now;
         }
     }
 
+    /// How long bytes have been owed, and none have come.
+    pub fn silence(&self, now: Time) -> Duration {
+        if self.owed_bytes() > 0 { now.since(self.fed_at) } else { Duration::ZERO }
+    }
+
     /// Whether bytes are owed, and none have come for too long. Call it at each tick, since a gap between
-    /// calls is not counted. `distance` stands for the round trip until that is measured.
-    pub fn has_stopped(&mut self, now: Time, distance: Duration) -> bool {
+    /// calls is not counted.
+    pub fn has_stopped(&mut self, now: Time) -> bool {
         if now.since(std::mem::replace(&mut self.advanced_at, now)) >= PATIENCE / 2 {
             self.fed_at = now;
         }
-        let round_trip = self.path.round_trip.unwrap_or(distance).min(LONGEST_ROUND_TRIP);
-        self.owed_bytes() > 0 && now.since(self.fed_at) >= self.patience + round_trip * 3
+        self.silence(now) >= self.patience + self.round_trip() * 3
     }
 
     /// Whatever is owed will be moved again.
@@ -129,7 +159,7 @@ impl Flight {
     /// The same, after it has stopped for no known reason.
     pub fn give_up(&mut self) {
         self.rewind();
-        self.patience = MAX_PATIENCE.min(self.patience + PATIENCE);
+        self.patience = PATIENCE * 2;
     }
 
     /// Later parts take another path. What is owed on this one is still awaited.
@@ -148,7 +178,7 @@ mod tests {
 
     fn started() -> Flight {
         let mut flight = Flight::new(1000);
-        flight.add(0..100 << 20);
+        flight.add(100 << 20);
         flight
     }
 
@@ -172,7 +202,7 @@ mod tests {
         flight.arrived_otherwise(Time(0), parts[1].clone());
         flight.give_up();
         flight.arrived_otherwise(Time(0), parts[2].clone());
-        assert_eq!(all(&mut flight, 0), [0..1000, 3000..4000, 4000..5000, 5000..6000]);
+        assert_eq!(all(&mut flight, 0), [1..1001, 3001..4001, 4001..5001, 5001..6001]);
     }
 
     #[test]
@@ -183,7 +213,7 @@ mod tests {
             if ms % 150 == 0 && ms < 900 {
                 flight.arrived_otherwise(Time(ms * 1000), ms as usize..ms as usize + 1);
             }
-            flight.has_stopped(Time(ms * 1000), Duration::ZERO)
+            flight.has_stopped(Time(ms * 1000))
         });
         assert_eq!(stopped_at, Some(5200));
     }

@@ -1,4 +1,5 @@
-//! The messages by which a long entry travels in parts, on the bulk lane. They need cluster version 6.
+//! The messages by which a long entry or proposal travels in parts, on the bulk lane.
+//! They need cluster version 6.
 
 use std::ops::Range;
 
@@ -14,6 +15,7 @@ pub struct Offer {
     pub bytes: usize,
 }
 
+/// An empty one only asks whether the replica has committed the entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WantedPart {
     pub entry: Position,
@@ -31,4 +33,14 @@ pub enum Part {
     Reading,
     /// The entry is left to the archives. Fetch it.
     Archived,
+}
+
+/// Some of the encoding of one long proposal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProposalPart {
+    /// No other proposal of the same process has it.
+    pub number: u64,
+    pub whole_bytes: usize,
+    pub offset: usize,
+    pub bytes: Batch,
 }

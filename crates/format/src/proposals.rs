@@ -6,9 +6,10 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, Decoder, put_bytes, put_varint};
+use crate::codec::{DecodeError, Decoder, extend_with_room, put_bytes, put_varint};
 use crate::packable::Packable;
 use crate::{Body, KeyHash, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Rebase};
 
@@ -22,7 +23,22 @@ pub struct ProposalsBuilder {
 
 impl ProposalsBuilder {
     pub fn push(&mut self, proposal: &Proposal) {
-        let Proposal { sequence, snapshot, place, reads, rebases, body } = proposal;
+        self.put_before_body(proposal);
+        extend_with_room(&mut self.bytes, &proposal.body);
+        self.put_after_body(proposal);
+        self.ends.push(self.bytes.len());
+    }
+
+    /// One proposal's encoding, in pieces that are not empty if its body is not. That is not copied.
+    pub fn pieces(proposal: &Proposal) -> [Bytes; 3] {
+        let (mut before, mut after) = (Self::default(), Self::default());
+        before.put_before_body(proposal);
+        after.put_after_body(proposal);
+        [before.bytes.into(), proposal.body.clone(), after.bytes.into()]
+    }
+
+    fn put_before_body(&mut self, proposal: &Proposal) {
+        let Proposal { sequence, snapshot, place, reads, body, rebases: _ } = proposal;
         let Reads { keys, ranges, live, speculative } = reads;
         put_varint(&mut self.bytes, *sequence);
         put_varint(&mut self.bytes, snapshot.get());
@@ -35,13 +51,15 @@ impl ProposalsBuilder {
         } else {
             self.put_value(&(ranges, live, speculative));
         }
-        put_bytes(&mut self.bytes, body);
+        put_varint(&mut self.bytes, body.len() as u64);
+    }
+
+    fn put_after_body(&mut self, Proposal { rebases, .. }: &Proposal) {
         put_varint(&mut self.bytes, rebases.len() as u64);
         for Rebase { write, steps } in rebases {
             put_varint(&mut self.bytes, (*write).into());
             self.put_value(steps);
         }
-        self.ends.push(self.bytes.len());
     }
 
     /// Asks once for each, in order, whether it is to stay.
@@ -99,6 +117,19 @@ impl Proposals {
         let mut builder = ProposalsBuilder::default();
         proposals.into_iter().for_each(|proposal| builder.push(proposal));
         builder.finish()
+    }
+
+    /// From [`ProposalsBuilder::pieces`], joined.
+    pub fn of_pieces(bytes: Bytes) -> Self {
+        Self { count: 1, bytes: Packable::new(bytes), index: OnceLock::new() }
+    }
+
+    /// Has the first one judged under another sequence.
+    pub fn renumber(&mut self, sequence: u64) {
+        self.prepare();
+        if let Some(first) = self.index.get_mut().and_then(|index| index.heads.first_mut()) {
+            first.sequence = sequence;
+        }
     }
 
     /// How many its sender put in.

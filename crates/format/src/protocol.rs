@@ -3,11 +3,12 @@
 //! Any message may be lost, delayed, duplicated or reordered. The transport authenticates
 //! the sender.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::parts::{Offer, Part, WantedPart};
+use crate::parts::{Offer, Part, ProposalPart, WantedPart};
 use crate::poll::{Footprint, Standing};
 use crate::pull::{Piece, Pull, WantedEntries};
 use crate::queue::{News, Note};
@@ -62,16 +63,26 @@ pub enum ToLog {
     FollowOffers { feed: u64, after: Position, round_trip: Duration },
     /// To any replica, about an entry that a feed has offered.
     AskPart(WantedPart),
+    /// To the leader, which only keeps it.
+    SendAhead { link: Position, part: ProposalPart },
+    /// `Propose`, for the one of that number and size, which has all arrived.
+    ProposeAhead { link: Position, number: u64, bytes: usize, sequence: u64 },
 }
 
 /// A proposal is bulk if its body has this many bytes.
 pub const BULK_BYTES: usize = 16 << 10;
 
 impl ToLog {
+    /// Whether to send it where it cannot delay the others.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::SendAhead { .. })
+    }
+
     /// About the size of its bodies and reads.
     pub fn payload_bytes(&self) -> usize {
         match self {
             Self::Propose { proposals, .. } => proposals.len_bytes(),
+            Self::ProposeAhead { bytes, .. } => *bytes,
             Self::Queue { notes, .. } => notes.iter().map(Note::payload_bytes).sum(),
             _ => 0,
         }
@@ -149,6 +160,12 @@ pub enum FromLog {
         offer: Offer,
         commit: Position,
         leader: Leadership,
+    },
+    /// Answers `SendAhead`.
+    Arrived {
+        link: Position,
+        number: u64,
+        bytes: Range<usize>,
     },
 }
 

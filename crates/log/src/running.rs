@@ -82,6 +82,11 @@ impl Running {
                     error.map_or(Ok(()), |error| core.storage.note_failed_read(error))?;
                 }
                 Outcome::Recalled((client, ask), stretch) => core.out.answer(client, ask, stretch),
+                Outcome::Prepared(name, proposals) => {
+                    if let Some(leader) = &mut self.raft.leader {
+                        leader.sequencer.finish_preparing(core, name, proposals);
+                    }
+                }
                 Outcome::Checked(checked) => core.storage.catch_up.finish_check(checked),
                 Outcome::Refilled(done) => core.storage.finish_refill_write(core.now.time, done)?,
             },

@@ -25,7 +25,9 @@ pub struct Config {
     /// Progress is reported to the source after this many bytes. Keep it well below the
     /// log's feed window.
     pub report_bytes: usize,
-    /// The size of a long entry's first parts.
+    /// A proposal with a body this long goes ahead of its turn, in parts.
+    pub long_proposal_bytes: usize,
+    /// The size of the first parts of that, and of a long entry.
     pub least_part_bytes: usize,
     /// How long copying a peer and replaying the log both run, before the slower is given up.
     pub copy_trial: Duration,
@@ -47,6 +49,7 @@ impl Config {
             own_freshness: Duration::MAX,
             feed_from: FeedFrom::Followers,
             report_bytes: 256 << 10,
+            long_proposal_bytes: 2 << 20,
             least_part_bytes: 2 << 10,
             copy_trial: Duration::from_millis(300),
             rebuild_backlog: 1_000_000,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use daybook_fetch::Block;
 use daybook_format::protocol::{Answer, FromLog, Stretch};
-use daybook_format::{LogId, Position, Time, Tip};
+use daybook_format::{ClusterVersion, LogId, Position, Time, Tip};
 use daybook_lock::Mutex;
 use daybook_store::{Store, StoreError, View};
 
@@ -160,7 +160,7 @@ impl Projection {
             }
             Input::LogBusy(log, limit) => {
                 shared.feed.lock().source.allow_silence(log, now + limit);
-                shared.desk.lock().heard_of_long_work(log);
+                shared.desk.lock().heard_of_long_work(now, log);
             }
             Input::LogConnected(log) => shared.desk.lock().contacts().set_connected(log, true),
             Input::FeedArriving(log, bytes) => {
@@ -169,7 +169,6 @@ impl Projection {
             Input::AnswerArriving(log) => shared.desk.lock().contacts().hear_bytes(now, log),
             Input::LogDisconnected(log) => {
                 shared.feed.lock().source.distrust(log);
-                shared.backlog.lock().disconnected(log);
                 shared.desk.lock().disconnected(log);
             }
         }
@@ -244,6 +243,8 @@ impl Projection {
 
     fn tick(&self, now: Time, effects: &mut Vec<Effect>) {
         let shared = &*self.0;
+        let may_send_ahead = shared.host.cluster_version() >= ClusterVersion::SIXTH;
+        shared.desk.lock().link().may_send_ahead = may_send_ahead;
         shared.desk.lock().expire(now);
         if self.failure().is_none() {
             let mut feed = shared.feed.lock();
@@ -282,6 +283,9 @@ impl Projection {
             FromLog::Committed { link, commits, times } => {
                 let settled = shared.desk.lock().committed(link, &commits, &times);
                 settled.into_iter().for_each(|(waiter, verdict)| waiter.answer(verdict));
+            }
+            FromLog::Arrived { link, number, bytes } => {
+                shared.desk.lock().link().arrived(now, link, number, bytes)
             }
             FromLog::Place { link, place, news } => {
                 shared.desk.lock().link().heard_of_place(link, place, news)

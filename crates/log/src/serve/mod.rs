@@ -1,5 +1,6 @@
 //! What a replica does for projections: feeds on any replica, and the leader's sequencer.
 
+mod anteroom;
 mod brake;
 mod certifier;
 mod feeds;

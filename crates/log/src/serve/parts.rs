@@ -38,6 +38,8 @@ impl Parts {
         }
         let part = if core.storage.is_archived(entry.previous()) && !self.0.contains_key(&entry) {
             Part::Archived
+        } else if bytes.is_empty() {
+            Part::Bytes { offset: 0, bytes: Batch::default() }
         } else {
             match self.hold(core, entry) {
                 Some((lent_at, Held::Whole(whole)))

@@ -13,6 +13,7 @@ use daybook_format::{
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
+use super::anteroom::{Anteroom, Name};
 use super::brake::Brake;
 use super::certifier::{Certifier, KeyTable};
 use super::queue::{Bequest, Queue};
@@ -54,6 +55,7 @@ impl Appender {
 #[derive(Debug)]
 struct Link {
     client: ClientId,
+    process: u64,
     /// The highest sequence number judged.
     judged: Option<u64>,
     /// Accepted proposals that have not committed: each one's sequence, position and time, rising.
@@ -68,6 +70,7 @@ pub struct Sequencer {
     links: BTreeMap<Position, Link>,
     /// Each process's highest count, and that link.
     processes: BTreeMap<u64, (u64, Position)>,
+    anteroom: Anteroom,
     certifier: Certifier,
     queue: Queue,
     rebased_body: Vec<u8>,
@@ -80,6 +83,7 @@ impl Sequencer {
         Self {
             links: BTreeMap::new(),
             processes: BTreeMap::new(),
+            anteroom: Anteroom::default(),
             certifier: Certifier::new(last, table),
             queue: Queue::default(),
             rebased_body: Vec::new(),
@@ -137,6 +141,16 @@ impl Sequencer {
             self.queue.allow_silence(link, core.now.time, Duration::ZERO);
         }
         self.queue.advance(core, &self.certifier);
+        self.anteroom.expire(core.now.time);
+    }
+
+    pub fn finish_preparing(&mut self, core: &mut Core, name: Name, proposals: Proposals) {
+        let ((process, number), bytes) = (name, 0..proposals.len_bytes());
+        if self.anteroom.finish_preparing(core.now.time, name, proposals)
+            && let Some((&link, open)) = self.links.iter().find(|(_, it)| it.process == process)
+        {
+            core.out.client(open.client, FromLog::Arrived { link, number, bytes });
+        }
     }
 
     /// Nothing is appended unless `is_open`.
@@ -152,11 +166,32 @@ impl Sequencer {
         // deposed leader's own entry at the same position, and its verdicts would mislead.
         let is_ours = |link| link <= core.storage.commit() && self.links.contains_key(&link);
         match message {
-            ToLog::Propose { link, .. } | ToLog::Queue { link, .. } if !is_ours(link) => {
+            ToLog::Propose { link, .. }
+            | ToLog::SendAhead { link, .. }
+            | ToLog::ProposeAhead { link, .. }
+            | ToLog::Queue { link, .. }
+                if !is_ours(link) =>
+            {
                 core.out.client(client, FromLog::LinkEnded { link });
             }
             ToLog::Propose { link, proposals } => {
                 self.propose(core, appender, client, link, &proposals, is_open)
+            }
+            ToLog::SendAhead { link, part } => {
+                let number = part.number;
+                if let Some(bytes) = self.anteroom.take(core, self.links[&link].process, part) {
+                    core.out.client(client, FromLog::Arrived { link, number, bytes });
+                }
+            }
+            ToLog::ProposeAhead { link, number, sequence, .. } => {
+                match self.anteroom.remove((self.links[&link].process, number)) {
+                    Some(mut proposals) => {
+                        reached("log-proposal-came-ahead");
+                        proposals.renumber(sequence);
+                        self.propose(core, appender, client, link, &proposals, is_open)
+                    }
+                    None => self.refuse_unseen(core, link, sequence),
+                }
             }
             ToLog::Queue { link, notes } => {
                 notes.into_iter().for_each(|note| self.queue.hear(core, client, link, note))
@@ -180,6 +215,16 @@ impl Sequencer {
         }
     }
 
+    /// The message may be a copy of one that has been accepted, which must not be refused.
+    fn refuse_unseen(&mut self, core: &mut Core, link: Position, sequence: u64) {
+        let Link { client, judged, .. } = self.links.get_mut(&link).expect("it is open");
+        if Some(sequence) > *judged || planted("copy-of-accepted-proposal-refused") {
+            *judged = Some(sequence).max(*judged);
+            let refusals = vec![(sequence, Refusal::Busy)];
+            core.out.client(*client, FromLog::Refused { link, refusals });
+        }
+    }
+
     fn open_link(
         &mut self,
         core: &mut Core,
@@ -196,7 +241,8 @@ impl Sequencer {
             self.queue.relink(earlier, link);
         }
         let (accepted, brake) = Default::default();
-        self.links.insert(link, Link { client, judged: None, accepted, brake });
+        self.links
+            .insert(link, Link { client, process: name.process, judged: None, accepted, brake });
     }
 
     fn propose(
@@ -208,7 +254,7 @@ impl Sequencer {
         proposals: &Proposals,
         is_open: bool,
     ) {
-        let Link { mut judged, mut accepted, mut brake, .. } =
+        let Link { process, mut judged, mut accepted, mut brake, .. } =
             self.links.remove(&link).expect("it is open");
         let mut refusals = Vec::new();
         self.certifier.warm(proposals.hashes());
@@ -244,7 +290,7 @@ impl Sequencer {
             );
             refusals.extend(verdict.err().map(|refusal| (sequence, refusal)));
         }
-        self.links.insert(link, Link { client, judged, accepted, brake });
+        self.links.insert(link, Link { client, process, judged, accepted, brake });
         if !refusals.is_empty() {
             core.out.client(client, FromLog::Refused { link, refusals });
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use daybook_format::protocol::Stretch;
 use daybook_format::pull::{Pull, WantedEntries};
-use daybook_format::{LogId, Position, Timestamp};
+use daybook_format::{LogId, Position, Proposals, Timestamp};
 
 use super::{
     Check, Checked, Chore, ChoreDone, LendJob, Lent, ReadDone, ReadJob, Recall, Shelf, WriteDone,
@@ -35,6 +35,8 @@ pub(crate) enum Work {
     Lend(LendJob),
     Check(Check),
     Refill(Writing),
+    /// A long proposal, under its process and number.
+    Prepare((u64, u64), Proposals),
     /// A query about entries below the floor.
     Recall {
         recall: Recall,
@@ -52,6 +54,7 @@ pub(crate) enum Outcome {
     Lent(Lent),
     Checked(Checked),
     Refilled(Written),
+    Prepared((u64, u64), Proposals),
     Recalled((ClientId, u64), Option<Stretch>),
 }
 
@@ -60,7 +63,8 @@ pub(crate) enum Outcome {
 pub enum Lane {
     /// Appends and syncs. One at a time; commits wait for it.
     Write,
-    /// Old entries for fetches and queries, and checking fetched ones. Several may be out at once.
+    /// Old entries for fetches and queries, and checking fetched ones or a long proposal. Several
+    /// may be out at once.
     Read,
     /// Sealing, repair, preallocation, the scrub, and writing a refill.
     Background,
@@ -87,7 +91,7 @@ impl Job {
             Work::Recall { .. } | Work::Lend(LendJob { shelf: Shelf::Archive { .. }, .. }) => {
                 Lane::Archive
             }
-            Work::Read(_) | Work::Lend(_) | Work::Check(_) => Lane::Read,
+            Work::Read(_) | Work::Lend(_) | Work::Check(_) | Work::Prepare(..) => Lane::Read,
             Work::Chore(_) | Work::Refill(_) => Lane::Background,
         }
     }
@@ -117,6 +121,10 @@ impl Job {
             Work::Check(check) => Outcome::Checked(check.run()),
             Work::Recall { recall, query, after, last } => {
                 Outcome::Recalled(query, recall.read(after, last).ok())
+            }
+            Work::Prepare(name, proposals) => {
+                proposals.prepare();
+                Outcome::Prepared(name, proposals)
             }
             Work::Refill(writing) => Outcome::Refilled(writing.run()),
         }))

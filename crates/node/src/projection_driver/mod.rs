@@ -484,6 +484,12 @@ pub(crate) fn send(network: &Network, effects: &mut Vec<Effect>) {
             }
         }
         match effect {
+            Effect::ToLog(to, ToLog::SendAhead { link, mut part }) => {
+                if network.is_loopback() {
+                    part.bytes.leave_plain();
+                }
+                network.send(Peer::Log(to), Lane::Bulk, &ToLog::SendAhead { link, part })
+            }
             Effect::ToLog(to, message) => network.send(Peer::Log(to), Lane::Main, &message),
             Effect::ToPeer(to, message) => {
                 let lane = if matches!(message, PeerMessage::Chunk { .. }) {

@@ -92,7 +92,7 @@ impl Desk {
             vigil: Vigil::new(),
             clock: None,
             round_trip: RoundTrip::default(),
-            link: Link::new(config.process),
+            link: Link::new(config),
             backpressure: Backpressure::default(),
             groups: Groups::default(),
             positions: BTreeMap::new(),
@@ -243,8 +243,8 @@ impl Desk {
         self.roll_call.flush(now, effects);
         if let (Some(leader), State::Serving) = (self.leader(), &self.state) {
             self.link.flush(now, |message| {
-                if let ToLog::Propose { proposals, .. } = &message
-                    && proposals.len_bytes() >= LONG_MESSAGE_BYTES
+                if matches!(message, ToLog::Propose { .. } | ToLog::ProposeAhead { .. })
+                    && message.payload_bytes() >= LONG_MESSAGE_BYTES
                 {
                     self.vigil.sent_long_message(self.commit_points.next_number());
                 }
@@ -315,8 +315,9 @@ impl Desk {
         }
     }
 
-    pub fn heard_of_long_work(&mut self, log: LogId) {
+    pub fn heard_of_long_work(&mut self, now: Time, log: LogId) {
         if self.leader() == Some(log) {
+            self.link.held_up_at = now;
             self.vigil.rest_until(self.commit_points.next_number());
         }
     }
@@ -398,7 +399,7 @@ impl Desk {
     pub fn commit_point(&mut self, now: Time, ask: u64, commit: Tip, clock: Option<Timestamp>) {
         let Some(ask) = self.commit_points.take(ask) else { return };
         self.round_trip.record(now.since(ask.sent));
-        self.link.patience = self.round_trip.patience();
+        (self.link.patience, self.link.distance) = (self.patience(), self.distance());
         self.accept(now, &ask, (commit, clock), &[]);
     }
 

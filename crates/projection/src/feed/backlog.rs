@@ -26,10 +26,10 @@ pub(crate) struct Backlog {
     items: VecDeque<Item>,
     /// Its offsets run through all the long entries.
     flight: Flight,
-    offered_bytes: usize,
     lenders: Lenders,
     is_lender_reading: bool,
-    distance: Duration,
+    /// An entry must be fetched instead.
+    is_archived: bool,
 }
 
 enum Item {
@@ -51,10 +51,9 @@ impl Backlog {
         Self {
             items: VecDeque::new(),
             flight: Flight::new(config.least_part_bytes),
-            offered_bytes: 0,
             lenders: Lenders::new(config.logs, from),
             is_lender_reading: false,
-            distance: Duration::ZERO,
+            is_archived: false,
         }
     }
 
@@ -67,22 +66,21 @@ impl Backlog {
         self.items.clear();
     }
 
-    /// If its first entry has come by another way, nothing would apply the rest.
+    /// Gives all up if the first entry has come by another way, since nothing would apply the rest.
     pub fn note_applied(&mut self, applied: Position) {
-        if self.items.front().is_some_and(|first| first.last() <= applied) {
+        if self.is_archived || self.items.front().is_some_and(|first| first.last() <= applied) {
             self.clear();
         }
     }
 
     pub fn note_cluster(&mut self, leader: Option<LogId>, distance: Option<Duration>) -> &mut Self {
-        (self.lenders.leader, self.distance) = (leader, distance.unwrap_or_default());
+        self.lenders.leader = leader;
+        self.flight.expect(distance);
         self
     }
 
     pub fn add_offer(&mut self, offer: Offer) {
-        let place = self.offered_bytes..self.offered_bytes + offer.bytes;
-        self.offered_bytes = place.end;
-        self.flight.add(place.clone());
+        let place = self.flight.add(offer.bytes);
         self.items.push_back(Item::Long { offer, place, bytes: vec![0; offer.bytes] });
     }
 
@@ -96,7 +94,9 @@ impl Backlog {
         let at = self.items.partition_point(|item| item.last() < entry);
         let item = self.items.get_mut(at).filter(|item| item.last() == entry);
         let Some(Item::Long { place, bytes: all, .. }) = item else { return false };
+        self.lenders.heard(now, from);
         match part {
+            Part::Bytes { bytes, .. } if bytes.is_empty() => {}
             Part::Bytes { offset, bytes } => {
                 let length = bytes.len_bytes();
                 let room = all.get_mut(offset..offset.saturating_add(length));
@@ -113,7 +113,7 @@ impl Backlog {
                 }
             }
             Part::Reading => self.is_lender_reading |= is_current,
-            Part::Archived => self.clear(),
+            Part::Archived => self.is_archived |= is_current,
         }
         !was_ready && self.is_ready()
     }
@@ -135,52 +135,37 @@ impl Backlog {
         })
     }
 
-    pub fn disconnected(&mut self, log: LogId) {
-        if log == self.lenders.current() {
-            self.leave_lender();
-        }
-    }
-
-    fn leave_lender(&mut self) {
-        self.flight.give_up();
-        self.flight.change_path();
-        self.lenders.pass_over();
-    }
-
     /// Asks for what the path has room for. Call it after each part, and at each tick.
     pub fn advance(&mut self, now: Time, effects: &mut Vec<Effect>) {
-        if self.items.is_empty() {
-            return;
-        }
+        let is_long = |item: &&Item| matches!(item, Item::Long { .. });
+        let Some(entry) = self.items.iter().find(is_long).map(Item::last) else { return };
         self.review_lender(now);
-        let mut longs = self.items.iter().filter_map(|item| match item {
-            Item::Long { offer, place, .. } => Some((offer.after.position, place)),
-            Item::Whole(_) => None,
-        });
-        let mut long = longs.next();
-        while let Some(mut part) = self.flight.next(now) {
+        let call = |log| Effect::ToLog(log, ToLog::AskPart(WantedPart { entry, bytes: 0..0 }));
+        effects.extend(self.lenders.call(now, self.flight.silence(now)).into_iter().map(call));
+        while let Some(part) = self.flight.next(now) {
+            let wanted = self.items.iter().find_map(|item| match item {
+                Item::Long { place, .. } if place.contains(&part.start) => Some(WantedPart {
+                    entry: item.last(),
+                    bytes: part.start - place.start..part.end - place.start,
+                }),
+                _ => None,
+            });
+            let ask = ToLog::AskPart(wanted.expect("only these are missing"));
+            effects.push(Effect::ToLog(self.lenders.current(), ask));
             self.lenders.asked(now);
-            while let Some((entry, place)) = long.filter(|_| !part.is_empty()) {
-                if place.end <= part.start {
-                    long = longs.next();
-                    continue;
-                }
-                let bytes = part.start - place.start..part.end.min(place.end) - place.start;
-                part.start += bytes.len();
-                let ask = ToLog::AskPart(WantedPart { entry, bytes });
-                effects.push(Effect::ToLog(self.lenders.current(), ask));
-            }
         }
     }
 
     fn review_lender(&mut self, now: Time) {
-        if self.flight.has_stopped(now, self.distance) {
+        if self.flight.has_stopped(now) {
             let is_reading = std::mem::take(&mut self.is_lender_reading);
             if is_reading && self.lenders.tried_for(now) < LONGEST_READ {
                 self.flight.rewind();
             } else {
                 reached("lender-of-parts-fell-silent");
-                self.leave_lender();
+                self.flight.give_up();
+                self.flight.change_path();
+                self.lenders.pass_over(now);
             }
         } else if let Some(rate) = self.lenders.review(now, self.flight.round_trip()) {
             self.flight.change_path();

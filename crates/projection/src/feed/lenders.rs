@@ -10,6 +10,8 @@ use daybook_format::{LogId, Time};
 const FAIR_RATE: u64 = 8_000_000;
 const TRIAL: Duration = Duration::from_millis(120);
 const ROUND_TRIPS_TO_SPEED: u32 = 10;
+/// All are asked whether they could lend, once in each trial that lasts this long, and as often in a silence.
+const CALL_AFTER: Duration = Duration::from_millis(80);
 /// A replica is tried again after this many trials of others.
 const TRIALS_REMEMBERED: u32 = 24;
 
@@ -19,6 +21,8 @@ pub(super) struct Lenders {
     pub leader: Option<LogId>,
     /// For each replica, the number and the rate of its last trial.
     results: Vec<Option<(u32, u64)>>,
+    answered_at: Vec<Option<Time>>,
+    called_at: Time,
     trials: u32,
     /// When this trial began, and the bytes since.
     trial: Option<(Time, usize)>,
@@ -27,7 +31,16 @@ pub(super) struct Lenders {
 impl Lenders {
     pub fn new(logs: u8, first: LogId) -> Self {
         let results = vec![None; logs.into()];
-        Self { current: first, leader: None, results, trials: 0, trial: None }
+        let (answered_at, called_at) = (vec![None; logs.into()], Time::default());
+        Self {
+            current: first,
+            leader: None,
+            results,
+            answered_at,
+            called_at,
+            trials: 0,
+            trial: None,
+        }
     }
 
     pub fn current(&self) -> LogId {
@@ -36,6 +49,24 @@ impl Lenders {
 
     pub fn asked(&mut self, now: Time) {
         self.trial.get_or_insert((now, 0));
+    }
+
+    /// The replicas to ask now whether they could lend, after this much `silence` of the current one.
+    pub fn call(&mut self, now: Time, silence: Duration) -> Vec<LogId> {
+        let (tried, uncalled) = (self.tried_for(now), now.since(self.called_at));
+        if silence.min(uncalled) < CALL_AFTER && !(CALL_AFTER..=uncalled).contains(&tried) {
+            return Vec::new();
+        }
+        self.called_at = now;
+        self.logs().filter(|&log| log != self.current).collect()
+    }
+
+    pub fn heard(&mut self, now: Time, log: LogId) {
+        self.answered_at[log.index()] = Some(now);
+    }
+
+    fn logs(&self) -> impl Iterator<Item = LogId> + use<> {
+        (0..self.results.len() as u8).map(LogId)
     }
 
     pub fn brought(&mut self, bytes: usize) {
@@ -53,16 +84,17 @@ impl Lenders {
         let is_over = took >= TRIAL + round_trip * ROUND_TRIPS_TO_SPEED;
         let (_, bytes) = self.trial.filter(|&(_, bytes)| is_over && bytes > 0)?;
         let rate = (bytes as f64 / took.as_secs_f64()) as u64;
-        self.end_trial(rate);
+        self.end_trial(now, rate, took);
         (self.current != old).then_some(rate)
     }
 
     /// The current one has brought nothing.
-    pub fn pass_over(&mut self) {
-        self.end_trial(0);
+    pub fn pass_over(&mut self, now: Time) {
+        self.end_trial(now, 0, CALL_AFTER * 2);
     }
 
-    fn end_trial(&mut self, rate: u64) {
+    /// Goes on with the most promising of those that have answered `lately`.
+    fn end_trial(&mut self, now: Time, rate: u64, lately: Duration) {
         (self.trials, self.trial) = (self.trials + 1, None);
         self.results[self.current.index()] = Some((self.trials, rate));
         let is_leader = |log| Some(log) == self.leader;
@@ -77,7 +109,9 @@ impl Lenders {
             let turn = log.0.wrapping_sub(self.current.0);
             (rate.min(FAIR_RATE) >> u32::from(is_leader(log)), Reverse((trial, turn)))
         };
-        let logs = (0..self.results.len() as u8).map(LogId);
+        let is_there =
+            |log: LogId| self.answered_at[log.index()].is_some_and(|at| now.since(at) <= lately);
+        let logs = self.logs().filter(|&log| log == self.current || is_there(log));
         self.current = logs.max_by_key(promise).expect("there is a replica");
     }
 }
@@ -93,9 +127,11 @@ mod tests {
             let log = lenders.current();
             lenders.asked(Time(second * 1_000_000));
             lenders.brought(rates[log.index()]);
+            let end = Time((second + 1) * 1_000_000);
+            lenders.logs().for_each(|log| lenders.heard(end, log));
             match rates[log.index()] {
-                0 => lenders.pass_over(),
-                _ => _ = lenders.review(Time((second + 1) * 1_000_000), Duration::ZERO),
+                0 => lenders.pass_over(end),
+                _ => _ = lenders.review(end, Duration::ZERO),
             }
             log.0
         }))
@@ -107,6 +143,15 @@ mod tests {
         assert_eq!(turns([400_000, 9_000_000, 90_000_000], 4), [0, 1, 1, 1]);
         assert_eq!(turns([50_000, 40_000, 60_000], 5), [0, 1, 2, 0, 0]);
         assert_eq!(turns([50_000, 0, 900_000], 5), [0, 1, 2, 2, 2]);
+    }
+
+    #[test]
+    fn a_replica_that_has_not_just_answered_is_not_tried() {
+        let mut lenders = Lenders::new(5, LogId(0));
+        lenders.heard(Time(0), LogId(1));
+        lenders.heard(Time(900_000), LogId(3));
+        lenders.pass_over(Time(1_000_000));
+        assert_eq!(lenders.current(), LogId(3));
     }
 
     #[test]

@@ -156,10 +156,7 @@ impl Feed {
         effects: &mut Vec<Effect>,
     ) {
         if self.heard(shared, feed, commit) && self.backlog_end(shared).is_none() {
-            let (leader, distance) = {
-                let desk = shared.desk.lock();
-                (desk.leader(), desk.distance())
-            };
+            let (leader, distance) = leader_and_distance(shared);
             let sources = Goal::sources(&shared.config, from, leader);
             let mut catch_up = self.catch_up.lock();
             if let Some(distance) = distance {
@@ -258,12 +255,13 @@ impl Feed {
         }
         if before == end {
             self.catch_up.lock().aim(None);
+            let (leader, distance) = leader_and_distance(shared);
             let mut backlog = self.backlog.lock();
             if waiting.is_none() {
                 *backlog = Backlog::new(&shared.config, from);
             }
             backlog.add_offer(offer);
-            backlog.advance(shared.host.now(), effects);
+            backlog.note_cluster(leader, distance).advance(shared.host.now(), effects);
         }
         Fit::Applied
     }
@@ -360,6 +358,11 @@ impl Feed {
         }
         Ok(Fit::Applied)
     }
+}
+
+fn leader_and_distance(shared: &Shared) -> (Option<LogId>, Option<Duration>) {
+    let desk = shared.desk.lock();
+    (desk.leader(), desk.distance())
 }
 
 pub(crate) enum Fed {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_disk::SimDisk;
+use daybook_format::ProjectionId;
 use daybook_runtime::{Instant, Simulated, sleep, spawn};
 use daybook_session::{Engine, Options, Session};
 
@@ -34,25 +35,49 @@ fn a_reader_waits_for_one_commit_while_anothers_is_out() {
     });
 }
 
+async fn unsaved_reader(cluster: &Cluster, mode: &str, limit: &str) -> Session {
+    let disk = SimDisk::new(1);
+    let role = format!("CREATE ROLE ann LOGIN; ALTER ROLE ann SET daybook.read_log = {mode}");
+    cluster.session(0, "admin").await.query(&role).await.unwrap();
+    // With no housekeeping, nothing commits its records.
+    let options = Options { disk: Some(Arc::new(disk.clone())), ..Options::default() };
+    let engine = Engine::new(cluster.running.projection(1), KEY, options);
+    engine.read_log().take_custody(&cluster.running.projection(1)).await;
+    disk.set_capacity(Some(disk.used_bytes()));
+    let login = engine.begin_login("ann", None).await.unwrap();
+    login.accept(&[("daybook.wait_limit".into(), limit.into())]).unwrap()
+}
+
 #[test]
 fn a_record_that_nothing_saves_takes_only_the_wait_limit_in_any_mode() {
     for mode in ["strict", "synced", "batched"] {
         Simulated::run(1, async move {
-            let (cluster, disk) = (Cluster::start(), SimDisk::new(1));
-            let role =
-                format!("CREATE ROLE ann LOGIN; ALTER ROLE ann SET daybook.read_log = {mode}");
-            cluster.session(0, "admin").await.query(&role).await.unwrap();
-            // With no housekeeping, nothing commits its records.
-            let options = Options { disk: Some(Arc::new(disk.clone())), ..Options::default() };
-            let engine = Engine::new(cluster.running.projection(1), KEY, options);
-            engine.read_log().take_custody(&cluster.running.projection(1)).await;
-            disk.set_capacity(Some(disk.used_bytes()));
-            let login = engine.begin_login("ann", None).await.unwrap();
-            let mut ann = login.accept(&[("daybook.wait_limit".into(), "300ms".into())]).unwrap();
+            let cluster = Cluster::start();
+            let mut ann = unsaved_reader(&cluster, mode, "300ms").await;
             let began = Instant::now();
             assert_eq!(say(&mut ann, "SELECT 1").await, ["error YD003"], "{mode}");
             let took = began.elapsed().as_millis();
             assert!((300..450).contains(&took), "{mode}: {took} ms");
+        });
+    }
+}
+
+#[test]
+fn a_record_has_only_what_its_read_left_of_the_wait_limit() {
+    for mode in ["strict", "synced", "batched"] {
+        Simulated::run(1, async move {
+            let cluster = Cluster::start();
+            let mut ann = unsaved_reader(&cluster, mode, "2s").await;
+            cluster.running.starve(Some(ProjectionId(1)));
+            cluster.session(0, "admin").await.query("CREATE TABLE t (k INT)").await.unwrap();
+            let began = Instant::now();
+            let feed_late = async {
+                sleep(Duration::from_millis(1800)).await;
+                cluster.running.starve(None);
+            };
+            let (said, ()) = tokio::join!(say(&mut ann, "SELECT 1"), feed_late);
+            let took = began.elapsed().as_millis();
+            assert!(said == ["error YD003"] && (2000..2150).contains(&took), "{mode}: {took} ms");
         });
     }
 }

@@ -182,7 +182,7 @@ fn on_the_wire(work: &Work) -> (Lane, usize) {
     use postcard::experimental::serialized_size as size;
     let (is_bulk, bytes) = match work {
         Work::Log(Input::Peer { message, .. }) => (message.is_bulk(), size(message)),
-        Work::Log(Input::Client { message, .. }) => (false, size(message)),
+        Work::Log(Input::Client { message, .. }) => (message.is_bulk(), size(message)),
         Work::Projection(ToProjection(_, message)) => (message.is_bulk(), size(message)),
         Work::Peer(PeerInput::FromPeer(_, message)) => (message.is_bulk(), size(message)),
         _ => (false, Ok(0)),

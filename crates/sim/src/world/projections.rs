@@ -129,6 +129,7 @@ impl World {
         }
         if profile.tiny {
             (config.report_bytes, config.least_part_bytes) = (1 << 10, 100);
+            config.long_proposal_bytes = 400;
         }
         let clock = Arc::new(Clock(node.machine.clocks(self.now).time.0.into()));
         let store = store.map_err(|error| error.to_string())?;

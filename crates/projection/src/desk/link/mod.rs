@@ -5,11 +5,13 @@
 //! dead, and so safe to send again, on any of: the leader's refusal; a later proposal of the
 //! link applied; an entry of a later term applied; a later link of this process applied.
 
+mod ahead;
 mod batching;
 mod places;
 mod queue;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
@@ -19,7 +21,8 @@ use daybook_format::{Header, Kind, LinkName, Position, Proposal, Refusal, Term, 
 
 use super::round_trip::RoundTrip;
 use super::waiter::{Reply, Waiter};
-use crate::Ack;
+use crate::{Ack, Config};
+use ahead::{Ahead, Long};
 use batching::Batching;
 pub(crate) use places::Places;
 use queue::Queue;
@@ -53,7 +56,15 @@ pub(crate) struct Link {
     open_sent: Option<Time>,
     /// The latest [`RoundTrip::patience`].
     pub patience: Duration,
+    /// The latest [`RoundTrip::distance`].
+    pub distance: Option<Duration>,
+    /// Whether the cluster's version lets a long proposal go ahead.
+    pub may_send_ahead: bool,
+    /// When the leader was last at work on a large entry, behind which proposals commit late.
+    pub held_up_at: Time,
+    long_bytes: usize,
     next_number: u64,
+    ahead: Ahead,
     queued: Queue,
     sent: BTreeMap<u64, (Time, Waiter<Verdict>)>,
     /// The sequences of those, queued or sent, that wait to be applied whatever the leader says.
@@ -63,14 +74,19 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(process: u64) -> Self {
+    pub fn new(config: &Config) -> Self {
         Self {
-            name: LinkName { process, count: 1 },
+            name: LinkName { process: config.process, count: 1 },
             opened: None,
             usable: false,
             open_sent: None,
             patience: RoundTrip::default().patience(),
+            distance: None,
+            may_send_ahead: false,
+            held_up_at: Time::default(),
+            long_bytes: config.long_proposal_bytes,
             next_number: 1,
+            ahead: Ahead::new(config.least_part_bytes),
             queued: Queue::default(),
             sent: BTreeMap::new(),
             on_apply: BTreeSet::new(),
@@ -80,7 +96,7 @@ impl Link {
     }
 
     pub fn pending(&self) -> usize {
-        self.queued.len() + self.sent.len()
+        self.ahead.len() + self.queued.len() + self.sent.len()
     }
 
     fn number(&mut self) -> u64 {
@@ -96,12 +112,25 @@ impl Link {
     pub fn propose(&mut self, mut proposal: Proposal, ack: Ack, deadline: Time) -> Reply<Verdict> {
         let (waiter, reply) = Waiter::until(deadline);
         proposal.sequence = self.number();
+        // The members of a group must be judged in the order in which they ran.
+        let keeps_order = ack == Ack::Urgently || !proposal.reads.speculative.is_empty();
+        if proposal.body.len() >= self.long_bytes && self.may_send_ahead && !keeps_order {
+            proposal.place.into_iter().for_each(|place| self.places.pin(place));
+            self.ahead.push(Long::new(proposal.sequence, &proposal, ack, waiter));
+            return reply;
+        }
         self.on_apply.extend((ack == Ack::OnApply).then_some(proposal.sequence));
         if ack == Ack::Urgently {
             self.batching.hurry();
         }
         self.queued.push(&proposal, waiter);
         reply
+    }
+
+    pub fn arrived(&mut self, now: Time, link: Position, number: u64, bytes: Range<usize>) {
+        if let Some(open) = self.open().filter(|open| open.position == link) {
+            self.ahead.arrived(now, open.term, number, bytes);
+        }
     }
 
     pub fn places(&mut self) -> &mut Places {
@@ -116,7 +145,9 @@ impl Link {
 
     /// Whether what is queued should go to the leader now. If not, an answer is on its way.
     pub fn is_due(&self, now: Time) -> bool {
-        self.places.has_notes() || self.batching.is_due(now, self.queued.len(), self.sent.len())
+        self.places.has_notes()
+            || self.ahead.is_due()
+            || self.batching.is_due(now, self.queued.len(), self.sent.len())
     }
 
     /// Everything that should go to the leader now.
@@ -129,7 +160,10 @@ impl Link {
             return;
         };
         self.places.renew(now);
-        if !self.is_due(now) {
+        let link = open.position;
+        let send_part = |part| send(ToLog::SendAhead { link, part });
+        let whole = self.ahead.advance(now, (open.term, self.distance), send_part);
+        if whole.is_empty() && !self.is_due(now) {
             return;
         }
         for (proposals, proposers) in self.queued.take_messages() {
@@ -143,6 +177,13 @@ impl Link {
                 });
             }
             send(ToLog::Propose { link: open.position, proposals });
+        }
+        for long in whole {
+            let (number, bytes, sequence) = (long.number, long.len_bytes(), self.number());
+            self.on_apply.extend((long.ack == Ack::OnApply).then_some(sequence));
+            self.sent.insert(sequence, (now, long.waiter));
+            send(ToLog::ProposeAhead { link, number, bytes, sequence });
+            long.place.into_iter().for_each(|place| self.places.unpin(place));
         }
         // A place is left behind the proposals that name it.
         if self.places.has_notes() {
@@ -259,11 +300,15 @@ impl Link {
             });
         }
         self.queued.lose(|waiter| !waiter.is_waiting(now));
+        for long in self.ahead.expire(now) {
+            long.place.into_iter().for_each(|place| self.places.unpin(place));
+            long.waiter.answer(Verdict::Lost);
+        }
         self.places.expire(now);
         let first_queued = self.queued.first_sequence().unwrap_or(u64::MAX);
         self.on_apply
             .retain(|sequence| *sequence >= first_queued || self.sent.contains_key(sequence));
-        let oldest = self.sent.first_key_value().map(|(_, (sent, _))| *sent);
+        let oldest = self.sent.first_key_value().map(|(_, (sent, _))| self.held_up_at.max(*sent));
         // A commit point that was asked for so much later would hold it, had it arrived.
         let lost_after = self.patience * 5 / 2;
         if self.usable && oldest.is_some_and(|sent| complete_at > Some(sent + lost_after)) {

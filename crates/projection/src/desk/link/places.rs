@@ -20,6 +20,9 @@ struct Place {
     waiter: Option<Waiter<Answer>>,
     asks_for_lock: bool,
     has_lock: bool,
+    /// How many proposals that name it are still going ahead, and whether it is to be left after them.
+    pins: u32,
+    is_done: bool,
 }
 
 #[derive(Default)]
@@ -61,8 +64,22 @@ impl Places {
         reply
     }
 
+    pub(super) fn pin(&mut self, place: u64) {
+        self.live.entry(place).and_modify(|live| live.pins += 1);
+    }
+
+    pub(super) fn unpin(&mut self, place: u64) {
+        let Some(live) = self.live.get_mut(&place) else { return };
+        live.pins -= 1;
+        if live.is_done {
+            self.leave(place);
+        }
+    }
+
     pub fn leave(&mut self, place: u64) {
-        if let Some(live) = self.live.remove(&place) {
+        if let Some(pinned) = self.live.get_mut(&place).filter(|live| live.pins > 0) {
+            pinned.is_done = true;
+        } else if let Some(live) = self.live.remove(&place) {
             self.notes.push(Note::Leave { place });
             self.left[1].extend((live.has_lock || live.asks_for_lock).then_some(place));
         }

@@ -1,6 +1,6 @@
 use bytes::Bytes;
-use daybook_format::Reads;
 use daybook_format::queue::{Claim, Grant, Note};
+use daybook_format::{ProjectionId, Proposals, Reads};
 
 use super::*;
 
@@ -14,7 +14,7 @@ fn apply(link: &mut Link, position: u64, term: u64, kind: Kind) {
 }
 
 fn opened() -> Link {
-    let mut link = Link::new(PROCESS);
+    let mut link = Link::new(&Config::new(ProjectionId(0), 3, Vec::new(), PROCESS));
     apply(&mut link, OPENED_AT.get(), 2, Kind::Link(LinkName { process: PROCESS, count: 1 }));
     link
 }
@@ -124,4 +124,69 @@ fn the_next_leader_is_told_of_a_lock_that_was_left_just_before_its_term() {
         let expected = Vec::from_iter(is_told.then_some(Note::Leave { place }));
         assert_eq!(link.places().take_notes(), expected);
     }
+}
+
+fn long(link: &mut Link, place: Option<u64>) -> (Proposal, Reply<Verdict>) {
+    let (reads, rebases) = Default::default();
+    let body = (0..3 << 20).map(|at| (at % 251) as u8).collect();
+    let proposal = Proposal { sequence: 1, snapshot: OPENED_AT, place, reads, rebases, body };
+    link.may_send_ahead = true;
+    (proposal.clone(), link.propose(proposal, Ack::OnApply, Time(100)))
+}
+
+/// Acknowledges parts for as long as they come. Returns their bytes, and the other messages.
+fn take_parts(link: &mut Link) -> (Vec<u8>, Vec<ToLog>) {
+    let (mut joined, mut others) = (Vec::new(), Vec::new());
+    loop {
+        let mut sent = Vec::new();
+        link.flush(Time(0), |message| sent.push(message));
+        if sent.is_empty() {
+            return (joined, others);
+        }
+        for message in sent {
+            let ToLog::SendAhead { link: at, part } = message else {
+                others.push(message);
+                continue;
+            };
+            assert_eq!(part.offset, joined.len());
+            joined.extend(part.bytes.bytes());
+            link.arrived(Time(0), at, part.number, part.offset..joined.len());
+        }
+    }
+}
+
+#[test]
+fn a_long_proposal_is_not_overtaken_by_those_that_pass_it_and_keeps_its_place() {
+    let mut link = opened();
+    let place = link.places().open();
+    let (proposal, mut reply) = long(&mut link, Some(place));
+    link.places().leave(place);
+    let _small = queue(&mut link);
+    let (joined, others) = take_parts(&mut link);
+    assert!(Proposals::of_pieces(joined.into()) == Proposals::of([&proposal]));
+    let [ToLog::Propose { .. }, ToLog::ProposeAhead { sequence, .. }, ToLog::Queue { notes, .. }] =
+        &others[..]
+    else {
+        panic!("{others:?}")
+    };
+    assert_eq!(notes[..], [Note::Leave { place }]);
+    apply(&mut link, 11, 2, Kind::Transaction { link: OPENED_AT, sequence: 2 });
+    assert_eq!(verdict(&mut reply), None);
+    apply(&mut link, 12, 2, Kind::Transaction { link: OPENED_AT, sequence: *sequence });
+    assert_eq!(verdict(&mut reply), Some(Verdict::Committed(Position::new(12), Timestamp(0))));
+}
+
+#[test]
+fn a_new_leader_gets_every_part_and_a_proposal_that_is_still_on_its_way_is_not_in_doubt() {
+    let mut link = opened();
+    let (proposal, _reply) = long(&mut link, None);
+    link.flush(Time(0), drop);
+    link.arrived(Time(0), OPENED_AT, 1, 0..2000);
+    apply(&mut link, 11, 3, Kind::Link(LinkName { process: PROCESS, count: 2 }));
+    assert!(Proposals::of_pieces(take_parts(&mut link).0.into()) == Proposals::of([&proposal]));
+
+    let (_, mut late) = long(&mut link, None);
+    link.flush(Time(0), drop);
+    link.expire(Time(100), None);
+    assert_eq!((verdict(&mut late), link.pending()), (Some(Verdict::Lost), 0));
 }
