@@ -12,6 +12,7 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{DeferredModes, Drawn, FollowUp, LateRow, Stamp};
 
 use super::Binding;
+use super::mending::Sweep;
 use super::recheck::Recheck;
 use crate::engine::Shared;
 use crate::host::{HostReads, is_drivers_query};
@@ -49,6 +50,9 @@ pub struct Effect {
     /// It is a write that needs a thread only to draw values, which a later run has.
     pub only_draws: bool,
     pub matched: Option<Matched>,
+    pub sweep: Option<Arc<Sweep>>,
+    /// Some of its rows have been worked out again, on a later snapshot.
+    pub is_mended: bool,
 }
 
 impl From<Outcome> for Effect {
@@ -217,7 +221,7 @@ impl Attempt {
                         };
                         let shows_rows = plan.columns().len() > plan.stamps().len();
                         // One that is refused for its privileges meets no row.
-                        if witness::is_read(plan) && plan.check(job.caller.role).is_ok() {
+                        if witness::is_read(plan) && plan.check(job.role()).is_ok() {
                             let today = self.sight().today;
                             if pace == Pace::Brief && job.caller.must_wait_to_read(today) {
                                 return Ok(None);
@@ -269,7 +273,7 @@ impl Attempt {
                 let tables = lock.check(
                     &self.catalog,
                     self.sight().today,
-                    (job.caller.role, &job.settings.search_path),
+                    (job.role(), &job.settings.search_path),
                 )?;
                 let locks = tables.into_iter().filter_map(|id| lock.lock(id, &self.committed));
                 locks.for_each(|lock| self.txn.lock(lock));
@@ -287,7 +291,7 @@ impl Attempt {
 
     fn plan(&self, order: &Order, source: &Source, pace: Pace) -> Result<Option<Arc<Planned>>> {
         match order.past.as_deref() {
-            None => order.job.plan(source, &self.catalog, pace),
+            None => order.job.plan_by_rules(source, (&self.catalog, self.sight().today), pace),
             Some(_) if pace == Pace::Brief => Ok(None),
             Some(Err(error)) => Err(error.clone()),
             Some(Ok(past)) => order.job.plan_from_past(source, &self.catalog, &past.catalog),
@@ -326,7 +330,8 @@ impl Attempt {
         let Action::Planned(source) = job.call.action() else {
             unreachable!("only queries stream")
         };
-        let planned = job.plan(source, &self.catalog, Pace::Patient)?;
+        let planned =
+            job.plan_by_rules(source, (&self.catalog, self.sight().today), Pace::Patient)?;
         Ok((source, planned.expect("a patient job always plans")))
     }
 
@@ -360,7 +365,7 @@ impl Attempt {
     fn write(
         &mut self,
         order: &Order,
-        (planned, plan): (&Planned, &daybook_write::Plan),
+        (planned, plan): (&Arc<Planned>, &daybook_write::Plan),
         arguments: &[Value],
         pace: Pace,
     ) -> Result<Effect> {
@@ -369,8 +374,11 @@ impl Attempt {
             return Err(stamp_too_early());
         }
         let standing = (self.position(), self.sight().has_own_schema);
+        let is_long = pace == Pace::Patient;
+        let sweep = is_long.then(|| self.begin_sweep(order, (planned, plan), None)).flatten();
         let done =
             job.write(Target { pace, ..self.target(order) }, arguments, |run| plan.execute(run));
+        let done = done.inspect_err(|_| self.txn.end_picking());
         let matched = job.witness_write((plan, done.as_ref()), standing);
         let done = done?;
         let binding = (!order.is_alone).then(|| {
@@ -405,6 +413,8 @@ impl Attempt {
             shows_records: false,
             only_draws: plan.is_direct_again() && !plan.is_direct(),
             matched,
+            sweep,
+            is_mended: false,
         })
     }
 
