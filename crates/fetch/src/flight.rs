@@ -18,6 +18,8 @@ const MAX_PART_BYTES: usize = 256 << 10;
 const SLACK: Duration = Duration::from_millis(10);
 /// Beyond three round trips. It doubles after a loss, since the link may only be slow.
 const PATIENCE: Duration = Duration::from_millis(200);
+/// Bytes that others have overtaken by this long, beyond a round trip, are lost.
+const REORDERING: Duration = Duration::from_millis(50);
 /// A longer round trip is a queue.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 
@@ -39,8 +41,11 @@ pub struct Flight {
 /// What is known of the way that new parts take.
 #[derive(Debug, Default)]
 struct Path {
-    /// By each part's offset.
+    /// By each part's offset. A part that is moved again is not timed, since either copy may be answered.
     sent_at: BTreeMap<usize, Time>,
+    sent: RangeSet<usize>,
+    /// Since when bytes have been missing before this offset, which has arrived.
+    gap: Option<(Time, usize)>,
     round_trip: Option<Duration>,
     arrivals: VecDeque<(Time, usize)>,
     /// Invariant: the sum of those.
@@ -99,6 +104,7 @@ impl Flight {
 
     /// The next part to move, if the path has room for it.
     pub fn next(&mut self, now: Time) -> Option<Range<usize>> {
+        self.give_up_overtaken(now);
         let (lately, owed) = (self.round_trip() + SLACK, self.owed_bytes());
         let path = &mut self.path;
         while let Some((_, bytes)) = path.arrivals.pop_front_if(|it| now.since(it.0) > lately) {
@@ -113,8 +119,20 @@ impl Flight {
             self.fed_at = now;
         }
         self.unsent.remove(part.clone());
-        path.sent_at.entry(part.start).or_insert(now);
+        if !path.sent.overlaps(&part) {
+            path.sent_at.insert(part.start, now);
+        }
+        path.sent.insert(part.clone());
         Some(part)
+    }
+
+    fn give_up_overtaken(&mut self, now: Time) {
+        let allowed = REORDERING + self.round_trip();
+        if let Some((_, end)) = self.path.gap.take_if(|(since, _)| now.since(*since) >= allowed) {
+            let owed = self.path.sent.intersection(&self.missing).filter(|it| it.start < end);
+            self.unsent.extend(owed);
+            self.path.sent_at.retain(|&offset, _| offset > end);
+        }
     }
 
     /// Notes a part that has come by the present path.
@@ -125,6 +143,9 @@ impl Flight {
             path.round_trip = path.round_trip.into_iter().chain(took).min();
             path.arrivals.push_back((now, part.len()));
             path.arrived_bytes += part.len();
+            if self.missing.first().is_some_and(|first| first.start < part.start) {
+                path.gap.get_or_insert((now, part.start));
+            }
         }
         self.arrived_otherwise(now, part);
     }
@@ -154,6 +175,7 @@ impl Flight {
     /// Whatever is owed will be moved again.
     pub fn rewind(&mut self) {
         self.unsent = self.missing.clone();
+        self.path.sent_at.clear();
     }
 
     /// The same, after it has stopped for no known reason.
@@ -203,6 +225,17 @@ mod tests {
         flight.give_up();
         flight.arrived_otherwise(Time(0), parts[2].clone());
         assert_eq!(all(&mut flight, 0), [1..1001, 3001..4001, 4001..5001, 5001..6001]);
+    }
+
+    #[test]
+    fn a_part_is_lost_once_a_later_one_has_long_overtaken_it_on_the_same_path() {
+        let mut flight = Flight::new(1000);
+        flight.add(4000);
+        flight.next(Time(0));
+        flight.change_path();
+        let parts = all(&mut flight, 0);
+        flight.arrived(Time(1000), parts[1].clone());
+        assert_eq!((all(&mut flight, 50), all(&mut flight, 60)), (vec![], parts[..1].to_vec()));
     }
 
     #[test]

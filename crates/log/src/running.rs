@@ -226,7 +226,7 @@ impl Running {
                     core.out.peer(peer, Message::Tip(position, stretch.map(|it| it.after.hash)));
                 }
             }
-            Reader::Parts(entry) => self.parts.finish_read(core.now.time, entry, stretch),
+            Reader::Parts(entry) => self.parts.finish_read(core, entry, stretch),
             Reader::Scrub => {}
         }
         Ok(())

@@ -244,7 +244,8 @@ impl Job {
         }
         let wait = now.saturating_sub(self.due);
         let Self { due, class, host, .. } = *self;
-        context.record.samples.push(Sample { due, wait, class, outcome, host });
+        let is_fresh = matches!(self.request, Request::Lookup(Question::History(_)));
+        context.record.samples.push(Sample { due, wait, class, is_fresh, outcome, host });
         Progress::Done
     }
 

@@ -169,6 +169,7 @@ impl<'a> Lane<'a> {
                 due,
                 wait: now - due,
                 class,
+                is_fresh: false,
                 outcome: Outcome::Unsent,
                 host: None,
             });

@@ -36,6 +36,8 @@ pub struct Sample {
     pub due: Micros,
     pub wait: Micros,
     pub class: Class,
+    /// A lookup of a history is of the present, so it waits for the leader and for all that has committed.
+    pub is_fresh: bool,
     pub outcome: Outcome,
     /// The first host that it was sent to, if any.
     pub host: Option<u8>,

@@ -74,6 +74,8 @@ pub struct Figures {
     pub writes: Waits,
     pub busy_row_writes: Waits,
     pub lookups: Waits,
+    /// Without the lookups of histories.
+    pub longest_as_of_ms: f64,
     pub longest_lag_ms: f64,
     pub failed: u64,
     pub unsent: u64,
@@ -163,6 +165,7 @@ impl Figures {
             });
             answered.count() as f64 / length
         };
+        let as_of = due().filter(|sample| sample.class == Class::Lookup && !sample.is_fresh);
         let lags = round.watched.lags.iter().filter(|sample| {
             span.contains(&sample.at) && clients == Clients::of(load, Some(sample.host))
         });
@@ -175,6 +178,7 @@ impl Figures {
             writes: waits(Class::Write),
             busy_row_writes: waits(Class::BusyWrite),
             lookups: waits(Class::Lookup),
+            longest_as_of_ms: Waits::of(as_of.map(|sample| sample.wait).collect()).longest_ms,
             longest_lag_ms: Waits::of(lags.map(|sample| sample.lag).collect()).longest_ms,
             failed: count(Outcome::Failed),
             unsent: count(Outcome::Unsent),
@@ -218,6 +222,7 @@ mod tests {
             due,
             wait,
             class: Class::Lookup,
+            is_fresh: false,
             outcome: Outcome::Answered,
             host,
         };
@@ -230,8 +235,14 @@ mod tests {
 
     #[test]
     fn a_host_counted_apart_spoils_only_its_own_figures() {
-        let write =
-            |host, wait, outcome| Sample { due: 0, wait, class: Class::Write, outcome, host };
+        let write = |host, wait, outcome| Sample {
+            due: 0,
+            wait,
+            class: Class::Write,
+            is_fresh: false,
+            outcome,
+            host,
+        };
         let samples =
             vec![write(Some(0), 1000, Outcome::Answered), write(Some(1), SECOND, Outcome::Failed)];
         let mut round = Round {
@@ -249,8 +260,14 @@ mod tests {
 
     #[test]
     fn a_stall_counts_where_it_was_due_and_its_answer_where_it_arrived() {
-        let sample =
-            |due, wait, outcome| Sample { due, wait, class: Class::Write, outcome, host: None };
+        let sample = |due, wait, outcome| Sample {
+            due,
+            wait,
+            class: Class::Write,
+            is_fresh: false,
+            outcome,
+            host: None,
+        };
         let samples =
             vec![sample(10, SECOND, Outcome::Answered), sample(SECOND, 5, Outcome::Unsent)];
         let round = Round {

@@ -77,6 +77,7 @@ mod tests {
             due: tenth * TENTH,
             wait: ms * 1000,
             class: Class::Write,
+            is_fresh: false,
             outcome: Outcome::Answered,
             host: None,
         };

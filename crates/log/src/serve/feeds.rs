@@ -101,9 +101,11 @@ impl Feed {
         };
         if is_far {
             // An entry that alone is too much to be near is better gathered than fetched.
-            if self.first_long(core, commit.position, core.config.sizes.near_bytes, 0).is_some() {
-                self.send_next(core, client, (commit.position, leader), room_bytes);
-            }
+            let near = core.config.sizes.near_bytes;
+            let long = self.first_long(core, commit.position, near, near);
+            while Some(self.window.sent()) < long
+                && self.send_next(core, client, (commit.position, leader), room_bytes)
+            {}
             if is_due(self, core) {
                 let (feed, write_rate) = (self.id(), core.storage.write_rate.bytes_per_second);
                 let far = FromLog::Far { feed, commit: commit.position, write_rate, leader };

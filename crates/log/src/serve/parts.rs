@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::ops::Range;
 use std::time::Duration;
 
 use daybook_format::parts::{Part, WantedPart};
@@ -18,15 +19,17 @@ const EXPIRY: Duration = Duration::from_secs(2);
 /// With more than this held, the entry that was lent longest ago is let go at once.
 const MAX_HELD_BYTES: usize = 192 << 20;
 const MAX_READS: usize = 2;
+const MAX_WAITING: usize = 256;
 
 /// The entries that are being lent. Each stays in memory meanwhile, however the log grows.
 #[derive(Debug, Default)]
 pub struct Parts(BTreeMap<Position, (Time, Held)>);
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 enum Held {
     Whole(Batch),
-    Reading,
+    /// With those who wait.
+    Reading(Vec<(ClientId, Range<usize>)>),
     Unreadable,
 }
 
@@ -48,7 +51,11 @@ impl Parts {
                     *lent_at = core.now.time;
                     Part::Bytes { offset: bytes.start, bytes: whole.slice(bytes) }
                 }
-                Some((_, Held::Reading)) | None => Part::Reading,
+                Some((_, Held::Reading(waiting))) => {
+                    waiting.extend((waiting.len() < MAX_WAITING).then_some((client, bytes)));
+                    Part::Reading
+                }
+                None => Part::Reading,
                 Some(_) => return,
             }
         };
@@ -58,25 +65,32 @@ impl Parts {
     /// `None` if it must wait for other reads.
     fn hold(&mut self, core: &mut Core, entry: Position) -> Option<&mut (Time, Held)> {
         let may_read = entry > core.storage.tail.base()
-            || self.0.values().filter(|it| it.1 == Held::Reading).count() < MAX_READS;
+            || self.0.values().filter(|it| matches!(it.1, Held::Reading(_))).count() < MAX_READS;
         match self.0.entry(entry) {
             Entry::Occupied(held) => Some(held.into_mut()),
             Entry::Vacant(place) => may_read.then(|| {
                 let reader = Reader::Parts(entry);
                 let read = core.storage.read(reader, entry.previous(), entry, &mut core.out);
-                let held = read.map_or(Held::Reading, |it| Held::Whole(it.entries));
+                let held = read.map_or(Held::Reading(Vec::new()), |it| Held::Whole(it.entries));
                 place.insert((core.now.time, held))
             }),
         }
     }
 
-    pub fn finish_read(&mut self, now: Time, entry: Position, read: Option<Stretch>) {
+    pub fn finish_read(&mut self, core: &mut Core, entry: Position, read: Option<Stretch>) {
         reached("log-lends-parts-from-disk");
-        self.0.insert(entry, (now, read.map_or(Held::Unreadable, |it| Held::Whole(it.entries))));
+        let held = read.map_or(Held::Unreadable, |it| Held::Whole(it.entries));
+        if let Some((_, Held::Reading(waiting))) = self.0.insert(entry, (core.now.time, held)) {
+            for (client, bytes) in waiting {
+                self.lend(core, client, WantedPart { entry, bytes });
+            }
+        }
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.0.retain(|_, (lent_at, held)| *held == Held::Reading || now.since(*lent_at) < EXPIRY);
+        self.0.retain(|_, (lent_at, held)| {
+            matches!(held, Held::Reading(_)) || now.since(*lent_at) < EXPIRY
+        });
         while self.wholes().map(|(_, _, bytes)| bytes).sum::<usize>() > MAX_HELD_BYTES
             && let Some((_, oldest, _)) = self.wholes().min()
         {
@@ -87,7 +101,7 @@ impl Parts {
     fn wholes(&self) -> impl Iterator<Item = (Time, Position, usize)> {
         self.0.iter().filter_map(|(&entry, (lent_at, held))| match held {
             Held::Whole(whole) => Some((*lent_at, entry, whole.len_bytes())),
-            Held::Reading | Held::Unreadable => None,
+            Held::Reading(_) | Held::Unreadable => None,
         })
     }
 }

@@ -128,6 +128,11 @@ impl Story<'_> {
         let figures = format!("{bytes} bulk bytes delayed live ones by {delay:?}");
         self.world.note(|| format!("SCRIPT {figures}"));
         self.print(if is_within { "within the limits" } else { &figures });
+        if command.text("then") == Some("forget") {
+            let network = &mut self.world.network;
+            let ports = if is_sent { &mut network.uplinks } else { &mut network.downlinks };
+            ports.entry(node).and_modify(|port| port.bulk_bytes = 0);
+        }
     }
 
     /// Checks the bound with the simulated apply rate, less the stream's.
