@@ -94,3 +94,33 @@ A profile in slices of 100 ms showed the entry passing whole from one thread to 
 a follower, its feed, and the applying thread. No stage overlaps another, and the largest cost in each was the kernel clearing fresh pages. Three buffers
 were copied once more as they doubled, and now leave room. On a crowded machine the longest write was 2,169, 1,452 and 2,338 ms before, and 1,523, 2,055 and 1,567 after,
 which is within the noise. Removing the wait needs an entry that can be sent and staged in pieces before it takes its position.
+
+## Parts, named by offset
+
+Two bugs outlived three patches. A projection that changed source got the entry whole from each (R1), and small requests failed behind one that crossed three links whole (H11).
+Every patch had tried to keep the projection with its source. The cause was that a message, once queued, can be neither recalled nor resumed.
+
+| Option | Outcome |
+|---|---|
+| Leave the entry to the fetch | Tried before, and undone: a parcel is compressed, so its bytes differ between sources, and a change loses it |
+| Send the body to every node before it takes a position | Not built. No write would wait at all, but projections would hold bytes that may never commit, and a rebase changes them |
+| Ask all followers at once | Not built. Their least windows together overfill a slow link's queue |
+| **Offer it, and let the projection ask for its plain bytes by offset** | Chosen. They are the same everywhere, so a change of lender costs nothing, and the feed stays free |
+| **Send a long proposal ahead, and give it its sequence afterwards** | Chosen. The same pacing serves both |
+
+With both, a small write waits for one of the three links, and a fresh read for another. Debug builds on a busy machine, one run each:
+
+| | Before, as recorded then | With offers | With both |
+|---|---|---|---|
+| A row of 1 MB at 50 KB a second: time; all bytes on the link | 69 s; 3.5 MB | 29 s; 1.45 MB | |
+| 60 MB at 200 Mbit/s: other requests | `YD003` | Not run | None failed |
+
+What the simulator found in the first draft, each as a missed catch-up bound:
+
+- It tried the other replicas blindly, 600 ms each, and two were dead. It now asks all whether they could lend, and tries only those that answer.
+- A lender that had to read the entry from disk was asked again only after a timeout, and that wait was then taken for the round trip, which tripled the next. It now answers when it has read, and a repeated part is not timed.
+- Stragglers counted as life, one after another, so a lost part was never asked for again. One that later parts have overtaken is now lost.
+
+That draft failed 9 of 300 seeds in one campaign, and 1 of 300 in another.
+
+The scenario `large-answer` counts bulk bytes from the start, and the entry's first crossing is now on that lane. It checks that crossing by itself, and then counts afresh against the same limit.
