@@ -124,3 +124,6 @@ What the simulator found in the first draft, each as a missed catch-up bound:
 That draft failed 9 of 300 seeds in one campaign, and 1 of 300 in another.
 
 The scenario `large-answer` counts bulk bytes from the start, and the entry's first crossing is now on that lane. It checks that crossing by itself, and then counts afresh against the same limit.
+
+Real processes then showed two more faults. The row of 1 MB took 37 s and then over 40, for three reasons: each new source sent the small entries behind it again, the window overfilled a queue of 13 KB,
+and the stalls that followed were taken for losses. And `stays_with_slow_source` failed, because a feed with nothing long in it looks healthy on a slow link, and the next fetch began there. The feed now follows the quicker lender.

@@ -16,7 +16,7 @@ const MOST_BYTES: usize = 16 << 20;
 const MAX_PART_BYTES: usize = 256 << 10;
 /// Twice what has arrived in a round trip and this much may be in flight.
 const SLACK: Duration = Duration::from_millis(10);
-/// Beyond three round trips. It doubles after a loss, since the link may only be slow.
+/// Beyond three round trips. It is twice this after a loss, and three times once one has proved false.
 const PATIENCE: Duration = Duration::from_millis(200);
 /// Bytes that others have overtaken by this long, beyond a round trip, are lost.
 const REORDERING: Duration = Duration::from_millis(50);
@@ -111,7 +111,8 @@ impl Flight {
             path.arrived_bytes -= bytes;
         }
         let least_parts = (self.distance.as_millis() as usize / 4).clamp(PARTS, 8 * PARTS);
-        let window = MOST_BYTES.min(least_parts * self.least_part_bytes + 2 * path.arrived_bytes);
+        let window =
+            (2 * path.arrived_bytes).clamp(least_parts * self.least_part_bytes, MOST_BYTES);
         let first = self.unsent.first()?;
         let length = first.len().min(window / PARTS).min(MAX_PART_BYTES);
         let part = (owed + length <= window).then_some(first.start..first.start + length)?;
@@ -153,6 +154,9 @@ impl Flight {
     /// Notes a part that has come by an earlier path. It may have been in the others' way.
     pub fn arrived_otherwise(&mut self, now: Time, part: Range<usize>) {
         if !part.is_empty() {
+            if self.patience > PATIENCE && self.has_arrived(&part) {
+                self.patience = PATIENCE * 3;
+            }
             self.remove(part);
             self.fed_at = now;
         }
@@ -181,7 +185,7 @@ impl Flight {
     /// The same, after it has stopped for no known reason.
     pub fn give_up(&mut self) {
         self.rewind();
-        self.patience = PATIENCE * 2;
+        self.patience = self.patience.max(PATIENCE * 2);
     }
 
     /// Later parts take another path. What is owed on this one is still awaited.
@@ -205,14 +209,14 @@ mod tests {
     }
 
     #[test]
-    fn the_window_triples_with_each_round_and_is_forgotten_in_a_silence() {
+    fn the_window_doubles_with_each_round_and_is_forgotten_in_a_silence() {
         let (mut flight, mut owed) = (started(), Vec::new());
         for round in 0..4 {
             let parts = all(&mut flight, round * 100);
             owed.push(flight.owed_bytes());
             parts.into_iter().for_each(|part| flight.arrived(Time((round + 1) * 100_000), part));
         }
-        assert!(owed[0] == 4000 && owed.is_sorted_by(|one, next| one * 3 <= *next), "{owed:?}");
+        assert!(owed[0] == 4000 && owed.is_sorted_by(|one, next| one * 2 <= *next), "{owed:?}");
         all(&mut flight, 1000);
         assert_eq!(flight.owed_bytes(), 4000);
     }

@@ -217,6 +217,13 @@ impl Source {
         self.patience = PATIENCE;
     }
 
+    /// `rival` has lent a long entry far more quickly than `log` did.
+    pub fn outrun(&mut self, now: Time, log: LogId, rival: LogId) {
+        if log == self.current && matches!(self.race, Race::NotBefore(_)) {
+            self.race = Race::LedBy(rival, now);
+        }
+    }
+
     pub fn distrust(&mut self, log: LogId) {
         if log == self.current {
             self.healthy_at = None;

@@ -20,6 +20,8 @@ use crate::{Config, Effect};
 const LONGEST_READ: Duration = Duration::from_secs(2);
 /// A lender that is left keeps what it owes, unless that would take it over a second and is more than this.
 const LITTLE_BYTES: usize = 64 << 10;
+/// While less than this waits, the feed is told that it has arrived, so that no new source sends it again.
+const REPORTED_BYTES: usize = 8 << 20;
 
 pub(crate) struct Backlog {
     /// Invariant: they join on to each other, and the first is long, unless it is being applied.
@@ -60,6 +62,20 @@ impl Backlog {
     /// The position of its last entry, unless it is empty.
     pub fn end(&self) -> Option<Position> {
         self.items.back().map(Item::last)
+    }
+
+    /// The same, unless that would let too much more come.
+    pub fn end_to_report(&self) -> Option<Position> {
+        let bytes = self.items.iter().map(|item| match item {
+            Item::Long { offer, .. } => offer.bytes,
+            Item::Whole(stretch) => stretch.entries.len_bytes(),
+        });
+        self.end().filter(|_| bytes.sum::<usize>() < REPORTED_BYTES)
+    }
+
+    /// As [`Lenders::improvement`].
+    pub fn improvement(&self, now: Time) -> Option<(LogId, LogId)> {
+        self.lenders.improvement(now)
     }
 
     pub fn clear(&mut self) {

@@ -10,12 +10,15 @@ use daybook_format::{LogId, Time};
 const FAIR_RATE: u64 = 8_000_000;
 const TRIAL: Duration = Duration::from_millis(120);
 const ROUND_TRIPS_TO_SPEED: u32 = 10;
-/// All are asked whether they could lend, once in each trial that lasts this long, and as often in a silence.
+/// All are asked whether they could lend, once in each trial that lasts this long, and as often once a
+/// silence has lasted a trial.
 const CALL_AFTER: Duration = Duration::from_millis(80);
-/// A replica is tried again after this many trials of others.
+/// A replica is tried again after this many trials of others, and a follower that was about as quick, sooner.
 const TRIALS_REMEMBERED: u32 = 24;
+const CHEAP_TRIALS_REMEMBERED: u32 = 4;
 
 pub(super) struct Lenders {
+    first: LogId,
     current: LogId,
     /// Its link is needed for commits, so it must be twice as quick as any follower.
     pub leader: Option<LogId>,
@@ -33,6 +36,7 @@ impl Lenders {
         let results = vec![None; logs.into()];
         let (answered_at, called_at) = (vec![None; logs.into()], Time::default());
         Self {
+            first,
             current: first,
             leader: None,
             results,
@@ -54,7 +58,7 @@ impl Lenders {
     /// The replicas to ask now whether they could lend, after this much `silence` of the current one.
     pub fn call(&mut self, now: Time, silence: Duration) -> Vec<LogId> {
         let (tried, uncalled) = (self.tried_for(now), now.since(self.called_at));
-        if silence.min(uncalled) < CALL_AFTER && !(CALL_AFTER..=uncalled).contains(&tried) {
+        if (silence < TRIAL || uncalled < CALL_AFTER) && !(CALL_AFTER..=uncalled).contains(&tried) {
             return Vec::new();
         }
         self.called_at = now;
@@ -88,6 +92,15 @@ impl Lenders {
         (self.current != old).then_some(rate)
     }
 
+    /// The first lender and the current one, if that is a follower and over twice as quick.
+    pub fn improvement(&self, now: Time) -> Option<(LogId, LogId)> {
+        let ((_, first_rate), (began, bytes)) = self.results[self.first.index()].zip(self.trial)?;
+        let is_quicker =
+            bytes as f64 > 2.0 * first_rate as f64 * now.since(began).max(TRIAL).as_secs_f64();
+        let is_other = self.current != self.first && Some(self.current) != self.leader;
+        (is_quicker && is_other && first_rate > 0).then_some((self.first, self.current))
+    }
+
     /// The current one has brought nothing.
     pub fn pass_over(&mut self, now: Time) {
         self.end_trial(now, 0, CALL_AFTER * 2);
@@ -101,10 +114,14 @@ impl Lenders {
         if rate >= FAIR_RATE && !is_leader(self.current) {
             return;
         }
+        let memory = |log, theirs: u64| match theirs * 2 > rate && !is_leader(log) {
+            true => CHEAP_TRIALS_REMEMBERED,
+            false => TRIALS_REMEMBERED,
+        };
         let promise = |&log: &LogId| {
             let result = self.results[log.index()];
             let (trial, rate) = result
-                .filter(|(trial, _)| self.trials - trial < TRIALS_REMEMBERED)
+                .filter(|&(trial, theirs)| self.trials - trial < memory(log, theirs))
                 .unwrap_or((0, FAIR_RATE));
             let turn = log.0.wrapping_sub(self.current.0);
             (rate.min(FAIR_RATE) >> u32::from(is_leader(log)), Reverse((trial, turn)))

@@ -139,6 +139,7 @@ impl Feed {
         catch_up.note_applied(self.store(shared).view().tip().position);
         // The feed's first entries will be applied after those that have been fetched.
         let (after, round_trip) = (catch_up.fetched(), catch_up.round_trip());
+        let after = self.backlog.lock().end_to_report().map_or(after, |end| end.max(after));
         let follow = match shared.host.cluster_version() >= ClusterVersion::SIXTH {
             true => ToLog::FollowOffers { feed, after, round_trip },
             false => ToLog::Follow { feed, after, round_trip },
@@ -269,6 +270,10 @@ impl Feed {
     /// Applies the long entries that are whole, and what waited behind them.
     pub fn gathered(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<(), Failure> {
         let backlog = self.backlog.clone();
+        let now = shared.host.now();
+        if let Some((source, rival)) = backlog.lock().improvement(now) {
+            self.source.outrun(now, source, rival);
+        }
         for stretch in std::iter::from_fn(|| backlog.lock().pop()) {
             let commit = shared.desk.lock().commit();
             let fit = match self.is_held || self.store(shared).is_overfull() {
