@@ -121,7 +121,8 @@ What the simulator found in the first draft, each as a missed catch-up bound:
 - A lender that had to read the entry from disk was asked again only after a timeout, and that wait was then taken for the round trip, which tripled the next. It now answers when it has read, and a repeated part is not timed.
 - Stragglers counted as life, one after another, so a lost part was never asked for again. One that later parts have overtaken is now lost.
 
-That draft failed 9 of 300 seeds in one campaign, and 1 of 300 in another.
+A later draft still waited 600 ms for each of two silent lenders, while the others answered at once. Their answers now end the wait.
+The first failed 9 of 300 seeds in one campaign, and 1 of 300 in another.
 
 The scenario `large-answer` counts bulk bytes from the start, and the entry's first crossing is now on that lane. It checks that crossing by itself, and then counts afresh against the same limit.
 

@@ -173,9 +173,13 @@ impl Backlog {
     }
 
     fn review_lender(&mut self, now: Time) {
-        if self.flight.has_stopped(now) {
-            let is_reading = std::mem::take(&mut self.is_lender_reading);
-            if is_reading && self.lenders.tried_for(now) < LONGEST_READ {
+        let is_reading = self.is_lender_reading && self.lenders.tried_for(now) < LONGEST_READ;
+        if self.flight.has_stopped(now)
+            || (!is_reading
+                && self.lenders.is_outrun(now, self.flight.silence(now), self.flight.round_trip()))
+        {
+            self.is_lender_reading = false;
+            if is_reading {
                 self.flight.rewind();
             } else {
                 reached("lender-of-parts-fell-silent");

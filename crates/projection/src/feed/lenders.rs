@@ -69,6 +69,16 @@ impl Lenders {
         self.answered_at[log.index()] = Some(now);
     }
 
+    /// Whether another has answered a call that this `silence` caused. The fault is then not in the
+    /// projection's own link.
+    pub fn is_outrun(&self, now: Time, silence: Duration, round_trip: Duration) -> bool {
+        let since_call = silence.saturating_sub(TRIAL);
+        let has_answered =
+            |log: LogId| self.answered_at[log.index()].is_some_and(|at| now.since(at) < since_call);
+        since_call >= CALL_AFTER / 2 + round_trip * 3
+            && self.logs().any(|log| log != self.current && has_answered(log))
+    }
+
     fn logs(&self) -> impl Iterator<Item = LogId> + use<> {
         (0..self.results.len() as u8).map(LogId)
     }
