@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value, interrupt};
 
-use crate::exec::{PastCache, StampCache, StartCache, SubqueryCache};
+use crate::exec::{GroupCache, PastCache, StampCache, StartCache, SubqueryCache};
 use crate::{Edition, Host, Limits, NoExtensions, Scratch};
 
 /// What a session gives each of its statements.
@@ -39,6 +39,7 @@ pub struct Env<'a> {
     pub(crate) is_noted: bool,
     pub(crate) mode: Mode,
     pub(crate) subqueries: SubqueryCache,
+    pub(crate) groups: GroupCache,
     pub(crate) stamps: StampCache,
     pub(crate) pasts: PastCache,
     pub(crate) starts: StartCache,
@@ -72,6 +73,7 @@ impl<'a> Env<'a> {
             is_noted: false,
             mode: Mode::Parallel,
             subqueries: SubqueryCache::default(),
+            groups: GroupCache::default(),
             stamps: StampCache::default(),
             pasts: PastCache::default(),
             starts: StartCache::default(),
