@@ -20,6 +20,8 @@ const SLACK: Duration = Duration::from_millis(10);
 const PATIENCE: Duration = Duration::from_millis(200);
 /// Bytes that others have overtaken by this long, beyond a round trip, are lost.
 const REORDERING: Duration = Duration::from_millis(50);
+/// Bytes that are given up may only be late, so for this long any others go first.
+const DOUBT: Duration = Duration::from_secs(1);
 /// A longer round trip is a queue.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 
@@ -31,6 +33,8 @@ pub struct Flight {
     missing: RangeSet<usize>,
     /// Invariant: all are missing.
     unsent: RangeSet<usize>,
+    /// Those given up, and since when. Invariant: all are missing, and none is unsent.
+    doubted: (RangeSet<usize>, Time),
     /// When bytes last arrived, or none were owed.
     fed_at: Time,
     advanced_at: Time,
@@ -54,13 +58,15 @@ struct Path {
 
 impl Flight {
     pub fn new(least_part_bytes: usize) -> Self {
-        let (distance, end, missing, unsent, fed_at, advanced_at, path) = Default::default();
+        let (distance, end, missing, unsent, doubted, fed_at, advanced_at, path) =
+            Default::default();
         Self {
             least_part_bytes,
             distance,
             end,
             missing,
             unsent,
+            doubted,
             fed_at,
             advanced_at,
             patience: PATIENCE,
@@ -80,6 +86,7 @@ impl Flight {
     /// These need no longer be moved.
     pub fn remove(&mut self, bytes: Range<usize>) {
         self.missing.remove(bytes.clone());
+        self.doubted.0.remove(bytes.clone());
         self.unsent.remove(bytes);
     }
 
@@ -94,7 +101,7 @@ impl Flight {
 
     pub fn owed_bytes(&self) -> usize {
         let size = |set: &RangeSet<usize>| set.iter().map(Range::len).sum::<usize>();
-        size(&self.missing) - size(&self.unsent)
+        size(&self.missing) - size(&self.unsent) - size(&self.doubted.0)
     }
 
     /// The least on this path.
@@ -105,6 +112,9 @@ impl Flight {
     /// The next part to move, if the path has room for it.
     pub fn next(&mut self, now: Time) -> Option<Range<usize>> {
         self.give_up_overtaken(now);
+        if self.unsent.is_empty() || now.since(self.doubted.1) >= DOUBT {
+            self.unsent.extend(std::mem::take(&mut self.doubted.0));
+        }
         let (lately, owed) = (self.round_trip() + SLACK, self.owed_bytes());
         let path = &mut self.path;
         while let Some((_, bytes)) = path.arrivals.pop_front_if(|it| now.since(it.0) > lately) {
@@ -131,7 +141,10 @@ impl Flight {
         let allowed = REORDERING + self.round_trip();
         if let Some((_, end)) = self.path.gap.take_if(|(since, _)| now.since(*since) >= allowed) {
             let owed = self.path.sent.intersection(&self.missing).filter(|it| it.start < end);
-            self.unsent.extend(owed);
+            for lost in owed {
+                self.doubted.0.remove(lost.clone());
+                self.unsent.insert(lost);
+            }
             self.path.sent_at.retain(|&offset, _| offset > end);
         }
     }
@@ -176,15 +189,17 @@ impl Flight {
         self.silence(now) >= self.patience + self.round_trip() * 3
     }
 
-    /// Whatever is owed will be moved again.
-    pub fn rewind(&mut self) {
-        self.unsent = self.missing.clone();
+    /// Whatever is owed will be moved again, unless it comes first.
+    pub fn rewind(&mut self, now: Time) {
+        let since = if self.doubted.0.is_empty() { now } else { self.doubted.1 };
+        self.doubted = (self.missing.clone(), since);
+        self.unsent.iter().for_each(|unsent| self.doubted.0.remove(unsent.clone()));
         self.path.sent_at.clear();
     }
 
     /// The same, after it has stopped for no known reason.
-    pub fn give_up(&mut self) {
-        self.rewind();
+    pub fn give_up(&mut self, now: Time) {
+        self.rewind(now);
         self.patience = self.patience.max(PATIENCE * 2);
     }
 
@@ -226,9 +241,10 @@ mod tests {
         let mut flight = started();
         let parts = all(&mut flight, 0);
         flight.arrived_otherwise(Time(0), parts[1].clone());
-        flight.give_up();
+        flight.give_up(Time(0));
         flight.arrived_otherwise(Time(0), parts[2].clone());
-        assert_eq!(all(&mut flight, 0), [1..1001, 3001..4001, 4001..5001, 5001..6001]);
+        assert_eq!(flight.next(Time(0)), Some(4001..5001));
+        assert_eq!(all(&mut flight, 1000), [1..1001, 3001..4001, 5001..6001]);
     }
 
     #[test]

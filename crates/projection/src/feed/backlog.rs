@@ -180,17 +180,17 @@ impl Backlog {
         {
             self.is_lender_reading = false;
             if is_reading {
-                self.flight.rewind();
+                self.flight.rewind(now);
             } else {
                 reached("lender-of-parts-fell-silent");
-                self.flight.give_up();
+                self.flight.give_up(now);
                 self.flight.change_path();
                 self.lenders.pass_over(now);
             }
         } else if let Some(rate) = self.lenders.review(now, self.flight.round_trip()) {
             self.flight.change_path();
             if self.flight.owed_bytes() > LITTLE_BYTES.max(rate as usize) {
-                self.flight.rewind();
+                self.flight.rewind(now);
             }
         }
     }

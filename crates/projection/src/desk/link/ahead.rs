@@ -134,7 +134,7 @@ impl Ahead {
         }
         flight.expect(distance);
         if flight.has_stopped(now) {
-            flight.give_up();
+            flight.give_up(now);
         }
         while let Some(span) = flight.next(now) {
             send(longs.iter().find_map(|long| long.part(&span)).expect("only these are missing"));
