@@ -3,10 +3,12 @@
 //! Any message may be lost, delayed, duplicated or reordered. The transport authenticates
 //! the sender.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::parts::{Offer, Part, ProposalPart, WantedPart};
 use crate::poll::{Footprint, Standing};
 use crate::pull::{Piece, Pull, WantedEntries};
 use crate::queue::{News, Note};
@@ -57,16 +59,30 @@ pub enum ToLog {
     Stranded { term: Term },
     /// To any replica, whose driver gives it to the witness.
     Witness(ToWitness),
+    /// `Follow`, from cluster version 6 on: long entries are to be offered, and not sent.
+    FollowOffers { feed: u64, after: Position, round_trip: Duration },
+    /// To any replica, about an entry that a feed has offered.
+    AskPart(WantedPart),
+    /// To the leader, which only keeps it.
+    SendAhead { link: Position, part: ProposalPart },
+    /// `Propose`, for the one of that number and size, which has all arrived.
+    ProposeAhead { link: Position, number: u64, bytes: usize, sequence: u64 },
 }
 
 /// A proposal is bulk if its body has this many bytes.
 pub const BULK_BYTES: usize = 16 << 10;
 
 impl ToLog {
+    /// Whether to send it where it cannot delay the others.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::SendAhead { .. })
+    }
+
     /// About the size of its bodies and reads.
     pub fn payload_bytes(&self) -> usize {
         match self {
             Self::Propose { proposals, .. } => proposals.len_bytes(),
+            Self::ProposeAhead { bytes, .. } => *bytes,
             Self::Queue { notes, .. } => notes.iter().map(Note::payload_bytes).sum(),
             _ => 0,
         }
@@ -133,17 +149,35 @@ pub enum FromLog {
         standing: Standing,
     },
     Witness(FromWitness),
+    /// Answers `AskPart`. [`FromLog::is_piece`] needs it to be the thirteenth.
+    Part {
+        entry: Position,
+        part: Part,
+    },
+    /// In place of `Feed`, for one long entry. The feed goes on behind it.
+    Offer {
+        feed: u64,
+        offer: Offer,
+        commit: Position,
+        leader: Leadership,
+    },
+    /// Answers `SendAhead`.
+    Arrived {
+        link: Position,
+        number: u64,
+        bytes: Range<usize>,
+    },
 }
 
 impl FromLog {
-    /// Tells a piece from other messages, without the work of decoding them.
+    /// Tells a piece or a part from other messages, without the work of decoding them.
     pub fn is_piece(encoded: &[u8]) -> bool {
-        encoded.first() == Some(&0)
+        matches!(encoded.first(), Some(0 | 12))
     }
 
     /// Whether to send it where it cannot delay the others.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Piece(_) | Self::Answer { .. })
+        matches!(self, Self::Piece(_) | Self::Part { .. } | Self::Answer { .. })
     }
 }
 
@@ -201,4 +235,16 @@ pub enum Answer {
         subject: Hash,
         hashes: Vec<Hash>,
     },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_is_known_by_its_first_byte() {
+        let is_piece = |it: FromLog| FromLog::is_piece(&postcard::to_stdvec(&it).unwrap());
+        assert!(is_piece(FromLog::Part { entry: Position::ORIGIN, part: Part::Reading }));
+        assert!(!is_piece(FromLog::LinkEnded { link: Position::ORIGIN }));
+    }
 }

@@ -1,16 +1,19 @@
 //! What a replica does for projections: feeds on any replica, and the leader's sequencer.
 
+mod anteroom;
 mod brake;
 mod certifier;
 mod feeds;
 mod lines;
 mod loans;
+mod parts;
 mod queue;
 mod ranges;
 mod sequencer;
 
 pub use certifier::KeyTable;
-pub use feeds::Feeds;
+pub use feeds::{Feeds, Following};
 pub use loans::Loans;
+pub use parts::Parts;
 pub use queue::Bequest;
 pub use sequencer::{Appender, Sequencer};
