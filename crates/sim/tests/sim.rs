@@ -6,7 +6,7 @@ use daybook_sim::{
     run_script,
 };
 
-const FIXED_SEEDS: std::ops::Range<u64> = 0..300;
+const FIXED_SEEDS: std::ops::Range<u64> = 0..600;
 
 const SQL_SEEDS: u64 = 200;
 

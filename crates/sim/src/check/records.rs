@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use daybook_format::witness::Epoch;
+use daybook_format::witness::{Epoch, Life};
 use daybook_format::{Entry, Op, Position};
 use daybook_witness::Stream;
 
@@ -15,6 +15,11 @@ pub struct Records {
     /// The answered reads that the log lacks, each with the stream that it relies on.
     owed: BTreeMap<u64, Epoch>,
     pub open: BTreeMap<Vec<u8>, Stream>,
+    /// The lives whose disks the faults have taken away.
+    pub lost: BTreeSet<Life>,
+    /// Streams that had lost a majority before their opening committed. Each replica had left the
+    /// minority by then, since no open stream named it. Only these may end in a gap.
+    born_lost: BTreeSet<Epoch>,
 }
 
 impl Records {
@@ -24,17 +29,22 @@ impl Records {
     }
 
     pub(super) fn committed(&mut self, entry: &Entry<'_>) {
-        let position = entry.header.position;
+        let (position, mut has_gap) = (entry.header.position, false);
         for write in entry.body.writes().filter(|write| !Stream::keys().contains(write.key)) {
             assert_eq!(write.op, Op::Insert, "entry {position} changed a batch of records");
             for record in records_in(write.value) {
-                assert_ne!(record, GAP, "a minority of lost disks left a gap at {position}");
+                if record == GAP {
+                    has_gap = true;
+                    continue;
+                }
                 let first = self.logged.insert(record, position);
                 assert_eq!(first, None, "record {record} is in the log again at {position}");
                 self.owed.remove(&record);
             }
         }
         let sealed = self.follow_streams(entry);
+        let may_have_gap = sealed.iter().any(|epoch| self.born_lost.contains(epoch));
+        assert!(may_have_gap || !has_gap, "a minority of lost disks left a gap at {position}");
         if let Some((record, epoch)) = self.owed.iter().find(|(_, epoch)| sealed.contains(epoch)) {
             panic!("entry {position} sealed stream {epoch} without answered record {record}");
         }
@@ -48,6 +58,12 @@ impl Records {
                 sealed.extend(self.open.remove(write.key).map(|stream| stream.epoch));
             } else {
                 let stream = Stream::decode(position, write.value).expect("a stream decodes");
+                let lives = &stream.opening.lives;
+                if lives.iter().flatten().filter(|it| self.lost.contains(it)).count()
+                    > lives.len() / 2
+                {
+                    self.born_lost.insert(position);
+                }
                 let last = self.open.insert(write.key.to_vec(), stream);
                 assert_eq!(last, None, "entry {position} changed an open stream");
             }

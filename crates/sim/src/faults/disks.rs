@@ -95,7 +95,11 @@ impl World {
         match node {
             Node::Log(index) => {
                 self.logs[index].forgetful = true;
-                self.logs[index].witness.remembered.clear();
+                self.checker
+                    .borrow_mut()
+                    .records
+                    .lost
+                    .append(&mut self.logs[index].witness.remembered);
             }
             Node::Projection(index) => {
                 self.checker.borrow_mut().projections.disk_replaced(index);

@@ -61,6 +61,7 @@ impl World {
             new.machine.foreign_files = old.machine.foreign_files.clone();
         }
         (new.forgetful, new.owed, old.replaced) = (true, old.owed, true);
+        self.checker.borrow_mut().records.lost.extend(&old.witness.remembered);
         self.logs.push(new);
         let node = Node::Log(self.logs.len() - 1);
         self.start(node);

@@ -48,6 +48,7 @@ impl World {
         let node = &mut log.witness;
         node.running = Witness::open(&config, &log.machine.disk, &log.marker).ok();
         node.remembered.extend(node.running.as_ref().map(|it| it.keeper().life()));
+        self.checker.borrow_mut().records.lost.retain(|life| !node.remembered.contains(life));
         node.since = self.checker.borrow().commit();
     }
 
