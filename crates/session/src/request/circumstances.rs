@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::SearchPath;
+use daybook_catalog::{RoleId, SearchPath};
 use daybook_format::{KeyRange, Position, Space};
 use daybook_lock::Mutex;
 use daybook_query::Guards;
@@ -92,9 +92,9 @@ impl SettingsRead {
     }
 }
 
-/// A session's latest digest of a statement that read no setting, with its person and path.
+/// A session's latest digest of a statement that read no setting, with its role, person and path.
 #[derive(Default)]
-pub struct UsualDigest(Mutex<Option<(Text, SearchPath, Fingerprint)>>);
+pub struct UsualDigest(Mutex<Option<(RoleId, Text, SearchPath, Fingerprint)>>);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Circumstances {
@@ -129,6 +129,6 @@ fn digest(job: &Job, settings: &[String]) -> Fingerprint {
     }
     let (mut usual, person) = (job.caller.usual_digest.0.lock(), &job.settings.person);
     let path = &job.settings.search_path;
-    usual.take_if(|known| (&known.0, &known.1) != (person, path));
-    usual.get_or_insert_with(|| (person.clone(), path.clone(), hash())).2
+    usual.take_if(|known| (known.0, &known.1, &known.2) != (job.role(), person, path));
+    usual.get_or_insert_with(|| (job.role(), person.clone(), path.clone(), hash())).3
 }

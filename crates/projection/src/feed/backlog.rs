@@ -1,0 +1,197 @@
+//! Long entries whose parts are being gathered, and the stretches that wait behind them.
+//!
+//! A feed only offers such an entry. Its bytes are the same on every replica, so each part is kept
+//! whoever sent it, and the feed may change its source meanwhile. The feed's window bounds all this.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use daybook_fetch::Flight;
+use daybook_format::parts::{Offer, Part, WantedPart};
+use daybook_format::probe::reached;
+use daybook_format::protocol::{Stretch, ToLog};
+use daybook_format::{Batch, LogId, Position, Time};
+
+use super::lenders::Lenders;
+use crate::{Config, Effect};
+
+/// How long a lender may say that it is reading.
+const LONGEST_READ: Duration = Duration::from_secs(2);
+/// A lender that is left keeps what it owes, unless that would take it over a second and is more than this.
+const LITTLE_BYTES: usize = 64 << 10;
+/// While less than this waits, the feed is told that it has arrived, so that no new source sends it again.
+const REPORTED_BYTES: usize = 8 << 20;
+
+pub(crate) struct Backlog {
+    /// Invariant: they join on to each other, and the first is long, unless it is being applied.
+    items: VecDeque<Item>,
+    /// Its offsets run through all the long entries.
+    flight: Flight,
+    lenders: Lenders,
+    is_lender_reading: bool,
+    /// An entry must be fetched instead.
+    is_archived: bool,
+}
+
+enum Item {
+    Long { offer: Offer, place: Range<usize>, bytes: Vec<u8> },
+    Whole(Stretch),
+}
+
+impl Item {
+    fn last(&self) -> Position {
+        match self {
+            Self::Long { offer, .. } => offer.after.position,
+            Self::Whole(stretch) => stretch.after.position,
+        }
+    }
+}
+
+impl Backlog {
+    pub fn new(config: &Config, from: LogId) -> Self {
+        Self {
+            items: VecDeque::new(),
+            flight: Flight::new(config.least_part_bytes),
+            lenders: Lenders::new(config.logs, from),
+            is_lender_reading: false,
+            is_archived: false,
+        }
+    }
+
+    /// The position of its last entry, unless it is empty.
+    pub fn end(&self) -> Option<Position> {
+        self.items.back().map(Item::last)
+    }
+
+    /// The same, unless that would let too much more come.
+    pub fn end_to_report(&self) -> Option<Position> {
+        let bytes = self.items.iter().map(|item| match item {
+            Item::Long { offer, .. } => offer.bytes,
+            Item::Whole(stretch) => stretch.entries.len_bytes(),
+        });
+        self.end().filter(|_| bytes.sum::<usize>() < REPORTED_BYTES)
+    }
+
+    /// As [`Lenders::improvement`].
+    pub fn improvement(&self, now: Time) -> Option<(LogId, LogId)> {
+        self.lenders.improvement(now)
+    }
+
+    pub fn clear(&mut self) {
+        self.items.clear();
+    }
+
+    /// Gives all up if the first entry has come by another way, since nothing would apply the rest.
+    pub fn note_applied(&mut self, applied: Position) {
+        if self.is_archived || self.items.front().is_some_and(|first| first.last() <= applied) {
+            self.clear();
+        }
+    }
+
+    pub fn note_cluster(&mut self, leader: Option<LogId>, distance: Option<Duration>) -> &mut Self {
+        self.lenders.leader = leader;
+        self.flight.expect(distance);
+        self
+    }
+
+    pub fn add_offer(&mut self, offer: Offer) {
+        let place = self.flight.add(offer.bytes);
+        self.items.push_back(Item::Long { offer, place, bytes: vec![0; offer.bytes] });
+    }
+
+    pub fn add_stretch(&mut self, stretch: Stretch) {
+        self.items.push_back(Item::Whole(stretch));
+    }
+
+    /// Returns whether that has made the first entry whole.
+    pub fn take(&mut self, now: Time, from: LogId, entry: Position, part: Part) -> bool {
+        let (was_ready, is_current) = (self.is_ready(), from == self.lenders.current());
+        let at = self.items.partition_point(|item| item.last() < entry);
+        let item = self.items.get_mut(at).filter(|item| item.last() == entry);
+        let Some(Item::Long { place, bytes: all, .. }) = item else { return false };
+        self.lenders.heard(now, from);
+        match part {
+            Part::Bytes { bytes, .. } if bytes.is_empty() => {}
+            Part::Bytes { offset, bytes } => {
+                let length = bytes.len_bytes();
+                let room = all.get_mut(offset..offset.saturating_add(length));
+                let Some(room) = room else { return false };
+                room.copy_from_slice(bytes.bytes());
+                let part = place.start + offset..place.start + offset + length;
+                if is_current {
+                    self.is_lender_reading = false;
+                    self.lenders.brought(length);
+                    self.flight.arrived(now, part);
+                } else {
+                    reached("part-kept-from-an-earlier-lender");
+                    self.flight.arrived_otherwise(now, part);
+                }
+            }
+            Part::Reading => self.is_lender_reading |= is_current,
+            Part::Archived => self.is_archived |= is_current,
+        }
+        !was_ready && self.is_ready()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.items.front().is_some_and(|first| match first {
+            Item::Long { place, .. } => self.flight.has_arrived(place),
+            Item::Whole(_) => true,
+        })
+    }
+
+    /// The next stretch to apply, if it is whole. Nothing has checked it.
+    pub fn pop(&mut self) -> Option<Stretch> {
+        self.is_ready().then(|| self.items.pop_front())?.map(|item| match item {
+            Item::Long { offer: Offer { before, after, .. }, bytes, .. } => {
+                Stretch { before, entries: Batch::new(bytes.into()), after }
+            }
+            Item::Whole(stretch) => stretch,
+        })
+    }
+
+    /// Asks for what the path has room for. Call it after each part, and at each tick.
+    pub fn advance(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        let is_long = |item: &&Item| matches!(item, Item::Long { .. });
+        let Some(entry) = self.items.iter().find(is_long).map(Item::last) else { return };
+        self.review_lender(now);
+        let call = |log| Effect::ToLog(log, ToLog::AskPart(WantedPart { entry, bytes: 0..0 }));
+        effects.extend(self.lenders.call(now, self.flight.silence(now)).into_iter().map(call));
+        while let Some(part) = self.flight.next(now) {
+            let wanted = self.items.iter().find_map(|item| match item {
+                Item::Long { place, .. } if place.contains(&part.start) => Some(WantedPart {
+                    entry: item.last(),
+                    bytes: part.start - place.start..part.end - place.start,
+                }),
+                _ => None,
+            });
+            let ask = ToLog::AskPart(wanted.expect("only these are missing"));
+            effects.push(Effect::ToLog(self.lenders.current(), ask));
+            self.lenders.asked(now);
+        }
+    }
+
+    fn review_lender(&mut self, now: Time) {
+        let is_reading = self.is_lender_reading && self.lenders.tried_for(now) < LONGEST_READ;
+        if self.flight.has_stopped(now)
+            || (!is_reading
+                && self.lenders.is_outrun(now, self.flight.silence(now), self.flight.round_trip()))
+        {
+            self.is_lender_reading = false;
+            if is_reading {
+                self.flight.rewind(now);
+            } else {
+                reached("lender-of-parts-fell-silent");
+                self.flight.give_up(now);
+                self.flight.change_path();
+                self.lenders.pass_over(now);
+            }
+        } else if let Some(rate) = self.lenders.review(now, self.flight.round_trip()) {
+            self.flight.change_path();
+            if self.flight.owed_bytes() > LITTLE_BYTES.max(rate as usize) {
+                self.flight.rewind(now);
+            }
+        }
+    }
+}
