@@ -75,6 +75,10 @@ pub struct Args {
     #[arg(long)]
     pub careful: bool,
 
+    /// Have each dispense first read its patient's present prescriptions
+    #[arg(long)]
+    pub read_first: bool,
+
     /// Give each pharmacy a login of its own
     #[arg(long)]
     pub logins: bool,
@@ -177,7 +181,7 @@ pub struct Args {
         "mode", "rate", "seconds", "warmup", "auditors", "connections", "zipf", "style",
         "fixed_horizon", "reconnect_at", "tolerate_down", "preload", "seed", "reload", "state_dir",
         "from", "probe_seconds", "busy_share", "projections", "versions", "json", "plots",
-        "timeline", "threads", "lead", "careful", "logins", "apart", "at",
+        "timeline", "threads", "lead", "careful", "read_first", "logins", "apart", "at",
     ])]
     pub join: Option<String>,
 }

@@ -101,17 +101,25 @@ impl Cluster {
             Role::Auditor => &Statement::READS[..],
         };
         first_success(hosts, turn, |host| {
-            let mut connection = match pharmacy {
+            let connection = match pharmacy {
                 Some(pharmacy) => self.connect_pharmacy(pharmacy, host)?,
                 None => self.connect(host)?,
             };
-            for statement in statements {
-                let types = statement.types().iter().copied();
-                connection.queue_parse(statement.name(), &statement.sql(self.dialect), types);
-            }
-            connection.sync()?;
-            Ok(connection)
+            self.prepare(connection, statements)
         })
+    }
+
+    pub fn prepare(
+        &self,
+        mut connection: Connection,
+        statements: &[Statement],
+    ) -> Result<Connection> {
+        for statement in statements {
+            let types = statement.types().iter().copied();
+            connection.queue_parse(statement.name(), &statement.sql(self.dialect), types);
+        }
+        connection.sync()?;
+        Ok(connection)
     }
 
     fn connect_pharmacy(&self, pharmacy: u32, host: usize) -> Result<Connection> {

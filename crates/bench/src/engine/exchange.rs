@@ -28,6 +28,8 @@ pub enum Request {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
+    /// A dispense falls due when this read is answered.
+    ReadingFirst,
     /// Waiting for the reply to this round trip of the request.
     Trip(usize),
     Tracing,
@@ -118,6 +120,16 @@ impl Job {
         }
     }
 
+    /// Has a dispense first read its patient's prescriptions.
+    pub fn reading_first(self) -> Self {
+        match self.request {
+            Request::Write(Write { kind: WriteKind::Dispense, .. }, _) => {
+                Self { stage: Stage::ReadingFirst, ..self }
+            }
+            _ => self,
+        }
+    }
+
     /// Queues the messages of the current stage.
     pub fn send(
         &mut self,
@@ -128,12 +140,17 @@ impl Job {
     ) {
         self.sent = now;
         self.host = self.host.or(connection.host.try_into().ok());
-        if matches!(self.stage, Stage::Trip(0) | Stage::Tracing) {
+        if matches!(self.stage, Stage::ReadingFirst | Stage::Trip(0) | Stage::Tracing) {
             inbox.rows.clear();
             (inbox.affected, inbox.error) = (0, None);
         }
         match (self.stage, self.request) {
             (Stage::RollingBack, _) => connection.queue_simple("ROLLBACK"),
+            (Stage::ReadingFirst, Request::Write(write, _)) => {
+                let patient = Cell::Bigint(context.rows.patient_id(write.rx));
+                connection.queue_call(Statement::Present.name(), &[patient]);
+                connection.queue_sync();
+            }
             (Stage::Trip(trip), Request::Write(write, style)) => {
                 queue_write(write, style, trip, connection, context);
             }
@@ -157,7 +174,7 @@ impl Job {
     ///
     /// A host that sends its client away counts as a lost connection.
     pub fn receive(&self, connection: &mut Connection, inbox: &mut Inbox) -> io::Result<bool> {
-        let in_text = self.stage != Stage::Tracing
+        let in_text = !matches!(self.stage, Stage::ReadingFirst | Stage::Tracing)
             && matches!(self.request, Request::Write(_, Style::Unprepared));
         while let Some(message) = connection.next_message()? {
             match message {
@@ -195,6 +212,12 @@ impl Job {
         let traced = inbox.rows.first().map(|row| row.position);
         match (self.request, self.stage, traced) {
             (Request::Lookup(question), ..) => self.answered(question, inbox, reported, context),
+            (Request::Write(write, _), Stage::ReadingFirst, _) => {
+                self.answered(Question::Patient(write.rx), inbox, reported, context);
+                self.finish(Outcome::Answered, context, now);
+                (self.due, self.floor) = (now, context.latest);
+                return self.go_to(Stage::Trip(0));
+            }
             (Request::Write(..), Stage::Tracing, None) => return self.go_to(Stage::Trip(0)),
             (Request::Write(write, _), Stage::Tracing, Some(position)) => {
                 self.unanswered_sendings -= 1;
@@ -225,6 +248,9 @@ impl Job {
     /// Notes that no reply will come. The job continues on another connection, if it safely can.
     pub fn interrupt(&mut self, context: &mut Context<'_>, now: Micros) -> Progress {
         let Request::Write(write, _) = self.request else { return Progress::Continues };
+        if self.stage == Stage::ReadingFirst {
+            return Progress::Continues;
+        }
         if context.remembers_requests() {
             self.unanswered_sendings = 1;
             return self.go_to(Stage::Trip(0));
@@ -243,10 +269,15 @@ impl Job {
             context.record.doubts.push(Doubt { write, floor: self.floor, sendings });
         }
         let wait = now.saturating_sub(self.due);
-        let Self { due, class, host, .. } = *self;
-        let is_fresh = matches!(self.request, Request::Lookup(Question::History(_)));
+        let (due, host, is_fresh) = (self.due, self.host, self.reads_present());
+        let class = if self.stage == Stage::ReadingFirst { Class::FirstRead } else { self.class };
         context.record.samples.push(Sample { due, wait, class, is_fresh, outcome, host });
         Progress::Done
+    }
+
+    fn reads_present(&self) -> bool {
+        self.stage == Stage::ReadingFirst
+            || matches!(self.request, Request::Lookup(Question::History(_)))
     }
 
     fn go_to(&mut self, stage: Stage) -> Progress {
@@ -298,11 +329,11 @@ impl Job {
         reported: Position,
         context: &mut Context<'_>,
     ) {
-        let (at, reported_rightly) = match (question, context.dialect) {
-            (Question::History(_), Dialect::Daybook) => (reported, reported >= self.floor),
-            (Question::History(_), Dialect::Postgres) => (Position(u64::MAX), true),
-            (_, Dialect::Daybook) => (self.at, reported == self.at),
-            (_, Dialect::Postgres) => (self.at, true),
+        let (at, reported_rightly) = match (self.reads_present(), context.dialect) {
+            (true, Dialect::Daybook) => (reported, reported >= self.floor),
+            (true, Dialect::Postgres) => (Position(u64::MAX), true),
+            (false, Dialect::Daybook) => (self.at, reported == self.at),
+            (false, Dialect::Postgres) => (self.at, true),
         };
         if !reported_rightly {
             let (at, floor) = (self.at, self.floor);

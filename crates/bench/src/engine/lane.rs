@@ -206,7 +206,8 @@ impl<'a> Lane<'a> {
                 (write, None) => (Request::Write(write, self.plan.load.style), Class::Write),
             },
         };
-        Some(Job::new(request, class, due, self.context.latest))
+        let job = Job::new(request, class, due, self.context.latest);
+        Some(if self.plan.load.read_first { job.reading_first() } else { job })
     }
 
     fn send(&mut self, index: usize, now: Micros) -> io::Result<()> {

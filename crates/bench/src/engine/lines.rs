@@ -12,6 +12,7 @@ use mio::{Interest, Poll, Token, Waker};
 use super::alarm::WAKE;
 use super::exchange::{Inbox, Job};
 use crate::cluster::{Cluster, Role};
+use crate::load::sql::Statement;
 use crate::pg::Connection;
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
@@ -62,6 +63,7 @@ impl Line {
 
 /// The hosts that each role may use in this round.
 pub struct Routes {
+    pub read_first: bool,
     pub cluster: Arc<Cluster>,
     pub writers: Vec<usize>,
     pub readers: Vec<usize>,
@@ -78,7 +80,11 @@ impl Routes {
         login: Option<u32>,
         turn: usize,
     ) -> crate::error::Result<Connection> {
-        self.cluster.client(role, login, self.hosts(role), turn)
+        let connection = self.cluster.client(role, login, self.hosts(role), turn)?;
+        match self.read_first && role == Role::Pharmacy {
+            true => self.cluster.prepare(connection, &[Statement::Present]),
+            false => Ok(connection),
+        }
     }
 }
 

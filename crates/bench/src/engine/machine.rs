@@ -34,6 +34,7 @@ impl<'a> Machine<'a> {
         raise_file_limit((plan.load.pharmacies + plan.load.auditors).div_ceil(plan.machines))?;
         let readers = cluster.hosts(Role::Auditor);
         let routes = Arc::new(Routes {
+            read_first: plan.load.read_first,
             cluster: cluster.clone(),
             writers: cluster.reachable(cluster.hosts(Role::Pharmacy))?,
             readers: cluster.reachable(&readers[..plan.load.read_hosts.min(readers.len())])?,

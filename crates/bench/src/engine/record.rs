@@ -20,6 +20,14 @@ pub enum Class {
     Write,
     BusyWrite,
     Lookup,
+    /// What a pharmacy reads before it dispenses.
+    FirstRead,
+}
+
+impl Class {
+    pub fn is_write(self) -> bool {
+        matches!(self, Self::Write | Self::BusyWrite)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

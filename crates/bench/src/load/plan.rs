@@ -102,6 +102,8 @@ pub struct Load {
     pub style: Style,
     /// Every write carries a request id and a reason.
     pub careful: bool,
+    /// A dispense is sent once its patient's present prescriptions have been read.
+    pub read_first: bool,
     /// Each pharmacy logs in as its own role.
     pub logins: bool,
     pub password_changes_a_second: u32,
@@ -215,6 +217,7 @@ impl Plan {
             zipf: 0.8,
             style: Style::Pipelined,
             careful: false,
+            read_first: false,
             logins: false,
             password_changes_a_second: 0,
             apart: Vec::new(),

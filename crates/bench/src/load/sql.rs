@@ -110,6 +110,8 @@ pub enum Statement {
     Prescription,
     Patient,
     History,
+    /// A patient's prescriptions as they are now.
+    Present,
 }
 
 impl Statement {
@@ -126,7 +128,7 @@ impl Statement {
     pub const READS: [Self; 3] = [Self::Prescription, Self::Patient, Self::History];
 
     pub fn name(self) -> &'static str {
-        ["s0", "s1", "s2", "s3", "s4", "s5", "s6", "s7", "s8", "s9"][self as usize]
+        ["s0", "s1", "s2", "s3", "s4", "s5", "s6", "s7", "s8", "s9", "s10"][self as usize]
     }
 
     pub fn types(self) -> &'static [Type] {
@@ -140,6 +142,7 @@ impl Statement {
             Self::Label => &[Text, Text],
             Self::Prescription => &[Text, Bigint],
             Self::Patient => &[Bigint, Bigint],
+            Self::Present => &[Bigint],
         }
     }
 
@@ -177,6 +180,10 @@ impl Statement {
                 "SELECT DISTINCT ON (rx_id) {COLUMNS} FROM {history} \
                  WHERE patient_id = $1 AND _position <= $2 ORDER BY rx_id, _position DESC"
             ),
+            (Self::Present, _) => {
+                let order = if dialect == Dialect::Postgres { " ORDER BY rx_id" } else { "" };
+                format!("SELECT {COLUMNS} FROM prescriptions WHERE patient_id = $1{order}")
+            }
             (Self::History, Dialect::Daybook) => {
                 format!("SELECT {COLUMNS} FROM {history} WHERE rx_id = $1")
             }

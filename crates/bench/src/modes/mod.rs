@@ -52,6 +52,7 @@ impl Sitting<'_> {
             zipf: args.zipf,
             style: args.style,
             careful: args.careful,
+            read_first: args.read_first,
             logins: args.logins,
             password_changes_a_second: args.password_changes.unwrap_or(args.logins.into()),
             apart: args.apart(),

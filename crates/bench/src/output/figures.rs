@@ -72,6 +72,7 @@ pub struct Figures {
     pub lookups_a_second: f64,
     /// Waits include requests that failed or were never sent, up to when they were given up.
     pub writes: Waits,
+    pub first_reads: Waits,
     pub busy_row_writes: Waits,
     pub lookups: Waits,
     /// Without the lookups of histories.
@@ -98,8 +99,8 @@ impl HostWaits {
         for sample in samples {
             let Some(host) = sample.host else { continue };
             let (writes, lookups, longest) = hosts.entry(host).or_default();
+            writes.extend(sample.class.is_write().then_some(sample.wait));
             if sample.class != Class::Lookup {
-                writes.push(sample.wait);
                 continue;
             }
             lookups.push(sample.wait);
@@ -157,9 +158,9 @@ impl Figures {
             last_answer.filter(|last| load.writes.is_bounded() && span.contains(last));
         let length =
             f64::from((ended_early.unwrap_or(span.end) - span.start).max(1)) / f64::from(SECOND);
-        let rate = |lookups: bool| {
+        let rate = |counts: fn(Class) -> bool| {
             let answered = theirs().filter(|sample| {
-                (sample.class == Class::Lookup) == lookups
+                counts(sample.class)
                     && sample.outcome == Outcome::Answered
                     && span.contains(&(sample.due + sample.wait))
             });
@@ -173,9 +174,10 @@ impl Figures {
             from_second: seconds.start,
             seconds: length,
             offered_a_second,
-            acknowledged_a_second: rate(false),
-            lookups_a_second: rate(true),
+            acknowledged_a_second: rate(Class::is_write),
+            lookups_a_second: rate(|class| class == Class::Lookup),
             writes: waits(Class::Write),
+            first_reads: waits(Class::FirstRead),
             busy_row_writes: waits(Class::BusyWrite),
             lookups: waits(Class::Lookup),
             longest_as_of_ms: Waits::of(as_of.map(|sample| sample.wait).collect()).longest_ms,
@@ -194,6 +196,7 @@ impl Figures {
     pub fn misses(&self) -> Vec<&'static str> {
         let checks = [
             (self.writes.p99_ms.max(self.busy_row_writes.p99_ms) > WRITE_LIMIT_MS, "writes"),
+            (self.first_reads.p99_ms > WRITE_LIMIT_MS, "first reads"),
             (self.lookups.p99_ms > LOOKUP_LIMIT_MS, "lookups"),
             (self.longest_lag_ms > LAG_LIMIT_MS, "lag"),
             (self.failed > 0, "failures"),

@@ -279,13 +279,10 @@ impl RoundReport {
         }
         for Line { name, figures, limits_missed } in &self.lines {
             print_line(name, figures, limits_missed);
-            if figures.busy_row_writes.count > 0 && figures.writes.count > 0 {
-                let Waits { median_ms, p99_ms, longest_ms, .. } = figures.writes;
-                println!(
-                    "{:<47}{median_ms:>8.2}{p99_ms:>8.2}{longest_ms:>8.1}",
-                    "  its other writes"
-                );
+            if figures.busy_row_writes.count > 0 {
+                print_waits("  its other writes", figures.writes);
             }
+            print_waits("  its first reads", figures.first_reads);
         }
         for Line { figures, limits_missed, .. } in self.apart.iter().flat_map(|apart| &apart.lines)
         {
@@ -325,6 +322,12 @@ impl RoundReport {
             println!("  the horizon did not move: {error}");
         }
         self.wrong.examples.iter().for_each(|example| println!("  WRONG: {example}"));
+    }
+}
+
+fn print_waits(name: &str, Waits { count, median_ms, p99_ms, longest_ms, .. }: Waits) {
+    if count > 0 {
+        println!("{name:<47}{median_ms:>8.2}{p99_ms:>8.2}{longest_ms:>8.1}");
     }
 }
 

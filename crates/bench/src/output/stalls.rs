@@ -5,7 +5,7 @@ use serde::Serialize;
 
 use super::Waits;
 use super::figures::WRITE_LIMIT_MS;
-use crate::engine::{Class, Sample};
+use crate::engine::Sample;
 use crate::load::{Micros, SECOND};
 
 const TENTH: Micros = SECOND / 10;
@@ -33,7 +33,7 @@ pub struct Stall {
 impl Tenths {
     pub fn of<'a>(samples: impl Iterator<Item = &'a Sample>) -> Self {
         let mut waits = Vec::new();
-        for sample in samples.filter(|sample| sample.class != Class::Lookup) {
+        for sample in samples.filter(|sample| sample.class.is_write()) {
             let tenth = (sample.due / TENTH) as usize;
             waits.resize_with(waits.len().max(tenth + 1), Vec::new);
             waits[tenth].push(sample.wait);
@@ -69,6 +69,7 @@ impl Tenths {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::engine::Class;
     use crate::engine::Outcome;
 
     #[test]

@@ -31,6 +31,9 @@ fn play_in(plan: &Plan, request: Request, events: &[Event]) -> Record {
         write_sql: Default::default(),
     };
     let mut job = Job::new(request, Class::Write, 0, Position(FLOOR));
+    if plan.load.read_first {
+        job = job.reading_first();
+    }
     for (step, event) in events.iter().enumerate() {
         let (mut inbox, mut reported) = (Inbox::default(), Position(0));
         match *event {
@@ -105,4 +108,23 @@ fn an_unanswered_write_is_sent_again_only_if_it_left_no_trace() {
     assert_eq!(run(WriteKind::Prescribe, &unknown), (Some(105), 0, failed));
     assert_eq!(run(WriteKind::Prescribe, &[Refused(code::DUPLICATE_KEY)]), (None, 0, failed));
     assert_eq!(run(WriteKind::Bump, &[Lost]), (None, 1, failed));
+}
+
+#[test]
+fn a_first_read_is_timed_apart_kept_for_the_model_and_must_be_fresh() {
+    let mut plan = Plan::example(10, Flow::NONE);
+    plan.load.read_first = true;
+    let run = |events: &[Event]| play_in(&plan, write(WriteKind::Dispense), events);
+    let record = run(&[Lost, Done(3, FLOOR), Done(2, FLOOR + 1)]);
+    let classes = Vec::from_iter(record.samples.iter().map(|it| it.class));
+    assert_eq!(classes, [Class::FirstRead, Class::Write]);
+    assert_eq!(
+        (record.answers[0].question, record.answers[0].at.0),
+        (Question::Patient(Rx(1)), FLOOR)
+    );
+    assert_eq!(
+        (summary(&record), record.wrong.count),
+        ((Some(FLOOR + 1), 0, Outcome::Answered), 0)
+    );
+    assert_eq!(run(&[Done(3, FLOOR - 1), Done(2, FLOOR + 1)]).wrong.count, 1);
 }
