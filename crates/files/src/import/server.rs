@@ -211,7 +211,7 @@ impl Server {
                 Slot::Taken(receipt) => return Ok(receipt),
                 Slot::Free(vacancy) => vacancy,
             };
-            let sql = format!("COPY {} FROM STDIN", crate::table_in_sql(table));
+            let sql = self.allowed_copy(table).await?;
             let pieces = vec![Piece { sql, data: Some(Bytes::new()), line: None }];
             let shipment = Shipment { vacancy, digest, conditions, pieces, lines: &[] };
             let sent = self.load(&shipment).await;
@@ -219,6 +219,19 @@ impl Server {
                 return Ok(receipt);
             }
         }
+    }
+
+    /// A `COPY` for no rows. It names a column if the role may insert only into some.
+    async fn allowed_copy(&mut self, table: &str) -> Result<String, ClientError> {
+        let table = crate::table_in_sql(table);
+        let sql = format!(
+            "SELECT ' (' || quote_ident(attname) || ')' FROM pg_catalog.pg_attribute \
+             WHERE attrelid = to_regclass({}) AND attnum > 0 AND NOT attisdropped \
+             AND NOT has_table_privilege(attrelid, 'INSERT') \
+             AND has_column_privilege(attrelid, attnum, 'INSERT') ORDER BY attnum LIMIT 1",
+            quote_literal(&table)
+        );
+        Ok(format!("COPY {table}{} FROM STDIN", self.ask(&sql).await?.unwrap_or_default()))
     }
 
     /// `None` if the slot must be looked at again: its id was closed, or another run has filled it,
