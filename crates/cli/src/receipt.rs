@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use daybook_client::{Client, ClientError, Rows, Target};
 use daybook_cluster::{Home, Peer};
-use daybook_evidence::receipt::{Question, Receipt, Reproduced, Today};
+use daybook_evidence::receipt::{Policies, Question, Receipt, Reproduced, Today};
 use daybook_format::Position;
 use daybook_proof::{Name, PublicKeys};
 use futures_util::future::try_join_all;
@@ -249,12 +249,13 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
 
     let Receipt { role, statement, parameters, position, time, now, horizon, answer, .. } = receipt;
     let columns = answer.columns.into_iter().map(|column| column.name).collect();
+    let quoted = |text: Option<String>| text.map_or("NULL".into(), |text| format!("{text:?}"));
     say!("statement   {statement:?}");
     if !receipt.search_path.is_public() {
         say!("search_path {:?}", receipt.search_path.to_string());
     }
     for (number, parameter) in (1..).zip(parameters) {
-        say!("  ${number:<8} {}", parameter.map_or("NULL".into(), |text| format!("{text:?}")));
+        say!("  ${number:<8} {}", quoted(parameter));
     }
     say!(
         "asked by    {role:?}\nposition    {position} of {}, at {time}",
@@ -265,6 +266,17 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
     }
     if horizon != Position::ORIGIN {
         say!("horizon     {horizon}, so the answer leaves out what had ended by that position");
+    }
+    if let Some(Policies { role, position, now, settings, .. }) = receipt.policies {
+        say!(
+            "policies    of position {position}, so the answer leaves out what they hid from {role:?}"
+        );
+        if let Some(now) = now {
+            say!("  now()     {now}");
+        }
+        for (name, value) in settings {
+            say!("  setting   {name:?} = {}", quoted(value));
+        }
     }
     let signers: Vec<_> = verified.signers.into_iter().filter_map(|name| name.projection).collect();
     say!("signed by   {}\n", signers.join(", "));
