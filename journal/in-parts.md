@@ -25,3 +25,6 @@ Each part reads the progress and writes it, so the certifier keeps two callers a
 
 - A portion knew its table by its range's first key. The empty range of finished work starts in the next space, so a caller that lost the last part was shown the whole table, and changed every row again. The seeded test found it in 7 seeds.
 - I took the binder's count of scans to say that a table is read once. A `MATERIALIZED` query is bound once and stands in two places. The tree is now searched too.
+- Policies shared the statement's fixed `now()`. A role whose access had ended could go on with old work, and copy today's rows.
+- I compared the set of columns used, and views by id. Two columns could swap names, and a replaced view could start from another table, which gave rows twice.
+- The planner took a portion's size for its table's, and so expected each parent to match every child. It never used the children's index, and beside their writer parts shrank to one row: 588 of 50,000 rows in two minutes.

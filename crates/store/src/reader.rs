@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use daybook_format::{KeyRange, Op, Position, Timestamp};
+use daybook_format::{KeyRange, Op, Position, Space, Timestamp};
 
 use crate::{Result, Snapshot};
 
@@ -175,4 +175,9 @@ pub trait Reader: Send + Sync {
 
     /// Roughly how many versions a scan of `range` passes. It differs between projections.
     fn estimate(&self, range: &KeyRange) -> Result<u64>;
+
+    /// The same for all of a space, even if this reader shows only a portion of it.
+    fn estimate_whole(&self, space: Space) -> Result<u64> {
+        self.estimate(&space.range())
+    }
 }

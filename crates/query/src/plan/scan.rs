@@ -152,7 +152,7 @@ impl<'a> Planner<'a> {
     /// Roughly how many versions the whole table has.
     pub(super) fn table_versions(self, scan: &Scan) -> Result<f64> {
         let Some(env) = self.estimator(scan) else { return Ok(BLIND_VERSIONS) };
-        Ok((env.reader.estimate(&scan.table.space().range())? as f64).max(1.0))
+        Ok((env.reader.estimate_whole(scan.table.space())? as f64).max(1.0))
     }
 
     pub(super) fn reach(self, scan: &Scan, path: &Path) -> Result<Reach> {

@@ -605,4 +605,8 @@ impl Reader for Transaction {
     fn estimate(&self, range: &KeyRange) -> Result<u64> {
         self.estimate_portion(range)
     }
+
+    fn estimate_whole(&self, space: Space) -> Result<u64> {
+        self.snapshot.estimate_whole(space)
+    }
 }
