@@ -128,3 +128,6 @@ The scenario `large-answer` counts bulk bytes from the start, and the entry's fi
 
 Real processes then showed two more faults. The row of 1 MB took 37 s and then over 40, for three reasons: each new source sent the small entries behind it again, the window overfilled a queue of 13 KB,
 and the stalls that followed were taken for losses. And `stays_with_slow_source` failed, because a feed with nothing long in it looks healthy on a slow link, and the next fetch began there. The feed now follows the quicker lender.
+
+`crates/cli/tests/large.rs` then saw one election, for slowness, on a machine at a load over 100. A leader had announced its work while a whole proposal arrived, and did not for parts. It now does. That this was the cause is not proved.
+`slow_leader_with_large_rows` also failed once at such a load, of four runs, and was not traced. The last draft carried the row of 1 MB in 30 s, with 1.47 MB on a link whose other traffic was 11 KB a second.

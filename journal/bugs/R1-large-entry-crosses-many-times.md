@@ -1,6 +1,6 @@
 # R1: one large entry crosses a projection's slow link several times
 
-This bug is still open. 0.4.0 has it too.
+0.4.0 has it too.
 
 **Found by** the `core5` tester, a model.
 
@@ -16,6 +16,6 @@ It was undone: it missed the bound, and a slow old source could have kept the pr
 It was undone too. The script's row had not arrived after 70 s, since the fetch still changed source and lost the part in hand. More patience and fewer pings did not cure that.
 And `slow_feed_keeps_projection` and `stays_with_slow_source` failed, probably since a fetch gives a slow source seconds where a feed gives it 120 ms.
 
-**What is left.** A large entry must resume by offset from any source, so that a change of source costs nothing. The manual no longer claims a bound for this case.
+**Fix.** [Parts, named by offset](../large-entries.md#parts-named-by-offset). A projection that is far behind still fetches such an entry whole, and loses its part if the fetch changes source.
 
 **Test.** `availability/large_entry_crosses_many_times`, which needs root and `tc`.

@@ -78,10 +78,11 @@ impl ToLog {
         matches!(self, Self::SendAhead { .. })
     }
 
-    /// About the size of its bodies and reads.
+    /// About the size of the bodies and reads that it carries, or carries a part of.
     pub fn payload_bytes(&self) -> usize {
         match self {
             Self::Propose { proposals, .. } => proposals.len_bytes(),
+            Self::SendAhead { part, .. } => part.whole_bytes,
             Self::ProposeAhead { bytes, .. } => *bytes,
             Self::Queue { notes, .. } => notes.iter().map(Note::payload_bytes).sum(),
             _ => 0,
