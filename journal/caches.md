@@ -57,6 +57,16 @@ A new cache replayed all that followed its snapshot, which is 15 million entries
 | Copy the later runs from the publisher | 1.6 GB for those ten minutes, and more once they are merged with older ones |
 | **Rest on a full peer's present files** | Chosen. The time depends on neither. The cost is that this one peer's death fails misses for a few seconds, so it is done only in place of a long replay, and only until the next snapshot |
 
+## Keeping misses off the archive
+
+On a crowded machine the main job on nine caches was exact, but thousands of requests got `YD003` while they queued for the bucket. Three things sent them there.
+
+| Cause | Change | By itself (counted) |
+|---|---|---|
+| A cleanup replaces the publisher's files | It keeps its last two snapshots, if its disk has room | A scan read the archive 450 times before |
+| Each client fetched the same filter for itself | Equal misses share a fetch | 50 equal lookups read it 32 times before |
+| A busy publisher passed for silent, and a miss never came back to it | Only one that answers nobody is silent, and it is asked again after a second | Not counted |
+
 ## Planted bugs
 
 `cargo test -p daybook-store --features planted-bugs --test store planted`. Seed 0 caught each of these.
@@ -79,7 +89,7 @@ It first missed a lender that lets go of an advance, since only faults bring one
 
 ## Open
 
-- The publisher could keep its last snapshot's files for its peers, at up to twice its disk. Until then a cleanup sends every miss to the archive until the next snapshot, and that one starts every cache cold.
+- The first snapshot after a cleanup has new files only, so it starts every cache cold.
 - No cache in the simulator has SQL sessions, and a fetch there takes no time.
 - A statement whose lender has died is not run again on the next one.
 - The console's queries, and logins, wait the default five seconds for a fetch.

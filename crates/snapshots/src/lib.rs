@@ -10,14 +10,16 @@ mod lender;
 mod namings;
 mod registry;
 mod rows;
+mod stock;
 
 use daybook_format::Position;
 use daybook_projection::{Projection, State};
 
-pub use cache::{CacheReport, Peers, Reach, Supply, Tenant};
+pub use cache::{CacheReport, Limits, Peers, Reach, Supply, Tenant};
 pub use lender::Lender;
 pub use registry::{InLog, LABEL, agreed_time, read_register};
 pub use rows::OwnRows;
+pub use stock::Stock;
 
 pub type Cause = Box<dyn std::error::Error + Send + Sync>;
 

@@ -8,21 +8,26 @@ use daybook_archive::{ArchiveError, Keyring, Objects};
 use daybook_format::Tip;
 use daybook_store::{Chunk, Export, FileId, Progress, Store, StoreError, Vetting, VettingError};
 
+use crate::Stock;
+
 pub struct OwnRows<O> {
     pub store: Store,
     /// Opens the archive, for one comparison.
     pub open: Box<dyn Fn() -> Result<O, ArchiveError>>,
     pub keys: Keyring,
+    pub stock: Stock,
 }
 
-pub struct Exported(Export, Vec<(FileId, u64)>);
+pub struct Exported(Export, Vec<(FileId, u64)>, Stock);
 
 impl snapshot::Export for Exported {
     fn tip(&self) -> Tip {
         self.0.tip()
     }
 
+    /// It is asked for once, as publishing begins.
     fn layout(&self) -> Bytes {
+        self.2.add(&self.0);
         self.0.manifest()
     }
 
@@ -48,7 +53,7 @@ impl<O: Objects + Send + Sync + 'static> Rows for OwnRows<O> {
     fn export(&self) -> Exported {
         let export = self.store.export();
         let files = export.files().collect();
-        Exported(export, files)
+        Exported(export, files, self.stock.clone())
     }
 
     fn compare(

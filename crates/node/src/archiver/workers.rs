@@ -15,7 +15,7 @@ use daybook_format::{ClusterId, Hash, Position};
 use daybook_projection::Projection;
 use daybook_proof::{EntriesError, Evidence, Name, PublicKeys};
 use daybook_runtime::block_on;
-use daybook_snapshots::{InLog, OwnRows, commit_in_touch};
+use daybook_snapshots::{InLog, OwnRows, Stock, commit_in_touch};
 use tokio::runtime::Handle;
 
 use super::state::{Failure, Gauges};
@@ -202,9 +202,10 @@ impl Worker {
     fn take_snapshots(&self) {
         let (around, place) = (&*self.around, &*self.url);
         let (store, keys) = (around.projection.store().clone(), self.keys.clone());
-        let url = self.url.clone();
+        let (url, stock) = (self.url.clone(), Stock::default());
         let open = Box::new(move || Place::open(Path::new(&url)));
-        let mut snapshotter = Snapshotter::new(OwnRows { store, open, keys }, PIECE_BYTES);
+        let mut snapshotter =
+            Snapshotter::new(OwnRows { store, open, keys, stock: stock.clone() }, PIECE_BYTES);
         let mut in_touch_at = Instant::now();
         self.run(SNAPSHOTS, |objects, _| {
             let registry = InLog::new(&around.projection, around.cluster(), place);
@@ -214,6 +215,7 @@ impl Worker {
                 // To serve again, it may need the room of the files that its turn keeps.
                 snapshotter.give_up_turn();
             }
+            stock.review(around.projection.store(), around.membership.roster().has_caches());
             let registry = registry.filter(|it| snapshotter.is_due(it.now()))?;
             let writer = self.writer(objects, around);
             let had_deleted = snapshotter.undeleted().is_none();

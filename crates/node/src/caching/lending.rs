@@ -16,14 +16,14 @@ use tokio::sync::oneshot;
 
 use crate::process::{Priority, spawn_worker};
 
-/// For what others have too. It is a few times what the archive takes.
-const PATIENCE: Duration = Duration::from_millis(250);
-/// A peer that was silent for that long is not asked for such things for this long.
+/// A peer that answers nothing for this long is passed over. It is a few times what the archive takes.
+const SILENCE: Duration = Duration::from_millis(250);
+/// It is then not asked for what others have too, until it is heard or this has passed.
 const SHUNNED_FOR: Duration = Duration::from_secs(2);
-/// A manifest may have megabytes, and a change of lender leaves a cache cold.
-const ADVANCE_PATIENCE: Duration = Duration::from_secs(2);
+/// For one answer. An advance always gets it, since a change of lender leaves a cache cold.
+const LONGEST: Duration = Duration::from_secs(2);
 /// Questions beyond this many are refused at once.
-const QUEUE: usize = 1024;
+const QUEUE: usize = 16_384;
 /// So that one read of the disk does not hold up all the others.
 const THREADS: usize = 4;
 const TICK_GAP: Duration = Duration::from_secs(1);
@@ -42,6 +42,7 @@ struct Asked {
     last: u64,
     waiting: BTreeMap<(ProjectionId, u64), oneshot::Sender<Option<Bytes>>>,
     shunned_until: BTreeMap<ProjectionId, Instant>,
+    heard_at: BTreeMap<ProjectionId, Instant>,
 }
 
 impl Lending {
@@ -83,8 +84,9 @@ impl Lending {
 
     pub fn hear_answer(&self, from: ProjectionId, ask: u64, bytes: Option<Bytes>) {
         let mut asked = self.asked.lock();
+        asked.heard_at.insert(from, Instant::now());
+        asked.shunned_until.remove(&from);
         if let Some(waiter) = asked.waiting.remove(&(from, ask)) {
-            asked.shunned_until.remove(&from);
             drop(asked);
             _ = waiter.send(bytes);
         }
@@ -96,24 +98,32 @@ impl Lending {
 
     /// It blocks.
     pub fn ask(&self, peer: ProjectionId, wanted: Wanted, patience: &Patience) -> Option<Bytes> {
-        let ((waiter, answer), mut asked) = (oneshot::channel(), self.asked.lock());
-        let longest = match wanted {
-            Wanted::Advance { .. } | Wanted::Renewal(_) => ADVANCE_PATIENCE,
-            _ if asked.shunned_until.get(&peer).is_some_and(|&it| Instant::now() < it) => {
-                return None;
-            }
-            Wanted::Bytes(_) | Wanted::Namings => PATIENCE,
-        };
+        let ((waiter, mut answer), mut asked) = (oneshot::channel(), self.asked.lock());
+        let has_rivals = matches!(wanted, Wanted::Bytes(_) | Wanted::Namings);
+        if has_rivals && asked.shunned_until.get(&peer).is_some_and(|&it| Instant::now() < it) {
+            return None;
+        }
         asked.last += 1;
         let ask = asked.last;
         asked.waiting.insert((peer, ask), waiter);
         drop(asked);
         self.network.send(Peer::Projection(peer), Lane::Main, &PeerMessage::Borrow { ask, wanted });
-        patience.wait(Some(longest), answer).and_then(Result::ok).unwrap_or_else(|| {
-            let (was_silent, mut asked) = (!patience.has_ended(), self.asked.lock());
-            asked.waiting.remove(&(peer, ask));
-            asked.shunned_until.extend(was_silent.then(|| (peer, Instant::now() + SHUNNED_FOR)));
-            None
-        })
+        let began = Instant::now();
+        let is_silent = || {
+            has_rivals
+                && self.asked.lock().heard_at.get(&peer).is_none_or(|it| it.elapsed() >= SILENCE)
+        };
+        while began.elapsed() < LONGEST && !patience.has_ended() {
+            match patience.wait(Some(SILENCE), &mut answer) {
+                Some(answer) => return answer.ok().flatten(),
+                None if began.elapsed() >= SILENCE && is_silent() => {
+                    self.asked.lock().shunned_until.insert(peer, Instant::now() + SHUNNED_FOR);
+                    break;
+                }
+                None => {}
+            }
+        }
+        self.asked.lock().waiting.remove(&(peer, ask));
+        None
     }
 }

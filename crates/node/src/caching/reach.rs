@@ -11,7 +11,7 @@ use daybook_cluster::{KeyFile, Membership};
 use daybook_format::ProjectionId;
 use daybook_lock::Mutex;
 use daybook_projection::Wanted;
-use daybook_snapshots::{Peers, Reach};
+use daybook_snapshots::{Limits, Peers, Reach};
 use daybook_value::patience::{CHECK_GAP, Patience};
 use rand::seq::SliceRandom;
 use tokio::runtime::{Builder, Handle};
@@ -84,13 +84,17 @@ impl Reach for Outside {
     fn visit<T: Send + 'static>(
         &self,
         place: &str,
-        patience: &Patience,
+        (patience, longest): Limits<'_, Self>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let mut job = self.pool(place).spawn_blocking(work);
-        let outcome = patience.wait(None, &mut job);
+        let outcome = patience.wait(longest, &mut job);
         job.abort();
         outcome?.ok()
+    }
+
+    fn wait<T>(&self, patience: &Patience, fetch: impl Future<Output = T>) -> Option<T> {
+        patience.wait(None, fetch)
     }
 
     fn pause(&self, patience: &Patience) -> bool {

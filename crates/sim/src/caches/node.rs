@@ -14,7 +14,7 @@ use daybook_format::protocol::Stretch;
 use daybook_format::{BatchBuilder, Position, ProjectionId};
 use daybook_projection::{Effect, Projection};
 use daybook_proof::{Entries, EntriesError};
-use daybook_snapshots::{InLog, Lender, OwnRows, Supply, Tenant};
+use daybook_snapshots::{InLog, Lender, OwnRows, Stock, Supply, Tenant};
 use daybook_store::Caching;
 use rand::Rng;
 
@@ -52,6 +52,7 @@ pub struct SnapshotNode {
     lender: Option<Arc<Lender>>,
     /// One for each place.
     snapshotters: Vec<Slot<Snapshotter<OwnRows<Bucket>>>>,
+    stock: Stock,
     cache: Option<Cache>,
     pub(super) owed: Rc<RefCell<Owed>>,
     pub effects: Rc<RefCell<Vec<Effect>>>,
@@ -123,10 +124,14 @@ impl World {
         if !self.profile.has_caches {
             return;
         }
+        let stock = self.projections[index].snapshots.stock.clone();
         let snapshotter = |place| {
             let (bucket, store) = (self.bucket(place, true), projection.store().clone());
             let open = Box::new(move || Ok(bucket.link(false, true)));
-            slot(Snapshotter::new(OwnRows { store, open, keys: keys() }, PIECE_BYTES))
+            slot(Snapshotter::new(
+                OwnRows { store, open, keys: keys(), stock: stock.clone() },
+                PIECE_BYTES,
+            ))
         };
         let snapshotters = (0..PLACES).filter(|_| index < FULL).map(snapshotter).collect();
         let node = &mut self.projections[index].snapshots;
@@ -170,6 +175,9 @@ impl World {
         node.clock.0.store(self.now.0, Relaxed);
         node.lender.iter().for_each(|lender| lender.tick(node.clock.now()));
         let Some(cache) = node.cache.clone() else {
+            // One keeps none, so that the archives are read more often.
+            let projection = self.projections[index].projection();
+            projection.inspect(|it| node.stock.review(it.store(), index > 0));
             let commit = self.checker.borrow().commit();
             return self
                 .listed_at(commit)

@@ -5,11 +5,11 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use bytes::Bytes;
 use daybook_archive::tail::Access;
-use daybook_archive::{ArchiveError, Keyring, Settings};
+use daybook_archive::{ArchiveError, Keyring, Settings, blocking};
 use daybook_disk::{Disk, SimDisk};
 use daybook_format::{Hash, ProjectionId};
 use daybook_projection::Wanted;
-use daybook_snapshots::{Lender, Peers, Reach};
+use daybook_snapshots::{Lender, Limits, Peers, Reach};
 use daybook_store::Store;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -117,8 +117,12 @@ impl Reach for Outside {
         (!rng.random_bool(weather.loss)).then(|| answer.into())
     }
 
-    fn visit<T>(&self, _: &str, (): &(), work: impl FnOnce() -> T) -> Option<T> {
+    fn visit<T>(&self, _: &str, _: Limits<'_, Self>, work: impl FnOnce() -> T) -> Option<T> {
         Some(work())
+    }
+
+    fn wait<T>(&self, (): &(), fetch: impl Future<Output = T>) -> Option<T> {
+        Some(blocking(fetch))
     }
 
     fn pause(&self, (): &()) -> bool {

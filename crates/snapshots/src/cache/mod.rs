@@ -4,6 +4,8 @@ mod shelf;
 mod supply;
 mod tenant;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use daybook_archive::snapshot::Loan;
 use daybook_archive::tail::Access;
@@ -31,9 +33,12 @@ pub trait Reach: Access<Objects: Sync> + 'static {
     fn visit<T: Send + 'static>(
         &self,
         place: &str,
-        patience: &Self::Patience,
+        limits: Limits<'_, Self>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T>;
+
+    /// Waits for another thread's fetch.
+    fn wait<T>(&self, patience: &Self::Patience, fetch: impl Future<Output = T>) -> Option<T>;
 
     /// Waits a moment, and returns whether there is patience for another try.
     fn pause(&self, patience: &Self::Patience) -> bool;
@@ -41,6 +46,9 @@ pub trait Reach: Access<Objects: Sync> + 'static {
     /// Drops what may wait for an archive as it closes.
     fn close(&self, place: &str, unused: impl Send + 'static);
 }
+
+/// A patience, and perhaps a shorter time.
+pub type Limits<'a, R> = (&'a <R as Reach>::Patience, Option<Duration>);
 
 /// The projections that are connected, in a random order.
 #[derive(Clone, Default)]

@@ -9,7 +9,7 @@ use daybook_archive::{ArchiveError, Keyring, blocking};
 use daybook_lock::Mutex;
 use daybook_store::{Care, Chunk};
 
-use super::Reach;
+use super::{Limits, Reach};
 
 pub struct Shelf<R: Reach> {
     reach: Arc<R>,
@@ -57,18 +57,18 @@ impl<R: Reach> Shelf<R> {
     /// `None` if the patience ends first.
     fn visit<T: Send + 'static>(
         self: &Arc<Self>,
-        patience: &R::Patience,
+        limits: Limits<'_, R>,
         work: impl FnOnce(&Excerpts<R::Objects>) -> Result<T, ArchiveError> + Send + 'static,
     ) -> Option<Result<T, Failure>> {
         let (shelf, place) = (self.clone(), &self.loan.place);
-        let outcome = self.reach.visit(place, patience, move || work(shelf.open()?))?;
+        let outcome = self.reach.visit(place, limits, move || work(shelf.open()?))?;
         Some(outcome.map_err(|error| Failure {
             why: format!("{place}: {error}"),
             is_damage: matches!(error, ArchiveError::Damaged { .. }),
         }))
     }
 
-    fn silence<T>(&self) -> Result<T, Failure> {
+    pub fn silence<T>(&self) -> Result<T, Failure> {
         Err(Failure {
             why: format!("{} has not answered in time", self.loan.place),
             is_damage: false,
@@ -78,7 +78,7 @@ impl<R: Reach> Shelf<R> {
     /// The store's manifest.
     pub fn layout(self: &Arc<Self>) -> Result<Vec<u8>, String> {
         let layout = |it: &Excerpts<_>| Ok(it.manifest().layout.clone());
-        let outcome = self.reach.patiently(|patience| self.visit(patience, layout));
+        let outcome = self.reach.patiently(|patience| self.visit((patience, None), layout));
         outcome.unwrap_or_else(|| self.silence()).map_err(|it| it.why)
     }
 
@@ -86,31 +86,31 @@ impl<R: Reach> Shelf<R> {
         self: &Arc<Self>,
         Chunk { file, offset, length }: Chunk,
         care: Care,
-        patience: &R::Patience,
+        limits: Limits<'_, R>,
     ) -> Option<Result<Option<Bytes>, Failure>> {
-        self.visit(patience, move |excerpts| {
+        self.visit(limits, move |excerpts| {
             let name = file.to_string();
             let read = || blocking(excerpts.read(&name, (offset, length), care == Care::Sure));
             excerpts.has(&name).then(read).transpose()
         })
     }
 
-    /// `None` if the file is not the snapshot's, as an advance's may not be.
+    /// `None` if it has not answered. It has no bytes of a file that only an advance has.
     pub fn read(
         self: &Arc<Self>,
         chunk: Chunk,
         care: Care,
-        patience: &R::Patience,
-    ) -> Result<Option<Bytes>, String> {
+        limits: Limits<'_, R>,
+    ) -> Option<Result<Option<Bytes>, Failure>> {
         // A client may have any patience. So it is for `probe` to call the archive silent.
         self.doubt.lock().get_or_insert((chunk, None));
-        let (outcome, mut doubt) = (self.try_read(chunk, care, patience), self.doubt.lock());
+        let (outcome, mut doubt) = (self.try_read(chunk, care, limits), self.doubt.lock());
         match &outcome {
             Some(Ok(_)) => _ = doubt.take_if(|it| it.0 == chunk),
             Some(Err(failure)) => *doubt = Some((chunk, Some(failure.clone()))),
             None => _ = doubt.get_or_insert((chunk, None)),
         }
-        outcome.unwrap_or_else(|| self.silence()).map_err(|it| it.why)
+        outcome
     }
 
     pub fn failure(&self) -> Option<Failure> {
@@ -120,7 +120,8 @@ impl<R: Reach> Shelf<R> {
     /// Repeats the read that is in doubt, so that a problem ends even if no client asks again.
     pub fn probe(self: &Arc<Self>) {
         let Some(chunk) = self.doubt.lock().as_ref().map(|it| it.0) else { return };
-        let outcome = self.reach.patiently(|patience| self.try_read(chunk, Care::Quick, patience));
+        let outcome =
+            self.reach.patiently(|patience| self.try_read(chunk, Care::Quick, (patience, None)));
         match outcome.unwrap_or_else(|| self.silence()) {
             Ok(_) => _ = self.doubt.lock().take_if(|it| it.0 == chunk),
             Err(failure) => *self.doubt.lock() = Some((chunk, Some(failure))),

@@ -1,24 +1,32 @@
 //! Fetching published bytes: from the publisher, then from another cache, and last from the archive.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use daybook_archive::snapshot::{Loan, Registry, hold};
 use daybook_lock::{Mutex, RwLock};
 use daybook_projection::{Projection, Wanted};
 use daybook_store::{Care, Chunk, Store, Supplier};
+use tokio::sync::OnceCell;
 
 use super::shelf::Shelf;
-use super::{CacheReport, Reach, current};
+use super::{CacheReport, Peers, Reach, current};
 use crate::Cause;
 
 /// With its label, which is its [`Loan`]'s bytes.
 type Labelled<R> = (Vec<u8>, Arc<Shelf<R>>);
 
+/// A publisher that was silent for a moment is asked again once the archive has taken this long.
+const FIRST_VISIT: Duration = Duration::from_secs(1);
+
 pub struct Supply<R: Reach> {
     pub(super) reach: Arc<R>,
     shelves: RwLock<Vec<Labelled<R>>>,
+    /// Every client misses a new snapshot's filters at once, and they share one fetch of each.
+    under_way: Mutex<BTreeMap<Chunk, Arc<OnceCell<Bytes>>>>,
     from_peers: AtomicU64,
     from_archive: AtomicU64,
     /// Why it could not move on, when it last looked.
@@ -27,8 +35,8 @@ pub struct Supply<R: Reach> {
 
 impl<R: Reach> Supply<R> {
     pub fn new(reach: Arc<R>) -> Self {
-        let (shelves, from_peers, from_archive, unadopted) = Default::default();
-        Self { reach, shelves, from_peers, from_archive, unadopted }
+        let (shelves, under_way, from_peers, from_archive, unadopted) = Default::default();
+        Self { reach, shelves, under_way, from_peers, from_archive, unadopted }
     }
 
     pub(super) fn shelf(&self, label: &[u8]) -> Option<Arc<Shelf<R>>> {
@@ -107,21 +115,25 @@ impl<R: Reach> Supply<R> {
             bytes.inspect(|_| _ = self.from_peers.fetch_add(1, Relaxed))
         };
         let lender = shelf.loan.advance.map(|it| it.lender);
-        if care == Care::Quick {
-            let peers = self.reach.peers();
-            let owner = lender.or(shelf.loan.publisher).filter(|it| peers.full.contains(it));
-            let cache = peers.caches.first().copied();
-            if let Some(bytes) = owner.into_iter().chain(cache).find_map(ask) {
+        let peers = if care == Care::Quick { self.reach.peers() } else { Peers::default() };
+        let owner = lender.or(shelf.loan.publisher).filter(|it| peers.full.contains(it));
+        if let Some(bytes) = owner.into_iter().chain(peers.caches.first().copied()).find_map(ask) {
+            return Ok(bytes);
+        }
+        let mut outcome = shelf.read(chunk, care, (patience, owner.map(|_| FIRST_VISIT)));
+        if let Some(owner) = owner.filter(|_| outcome.is_none()) {
+            if let Some(bytes) = ask(owner) {
                 return Ok(bytes);
             }
+            outcome = shelf.read(chunk, care, (patience, None));
         }
-        let problem = match shelf.read(chunk, care, patience) {
+        let problem = match outcome.unwrap_or_else(|| shelf.silence()) {
             Ok(Some(bytes)) => {
                 self.from_archive.fetch_add(1, Relaxed);
                 return Ok(bytes);
             }
             Ok(None) => unlent(&shelf.loan),
-            Err(problem) => problem,
+            Err(failure) => failure.why,
         };
         // Nobody else need have this file, so a lender that is only busy is waited for.
         while let Some(lender) = lender.filter(|it| self.reach.peers().full.contains(it)) {
@@ -147,7 +159,15 @@ impl<R: Reach> Supplier for Supply<R> {
     fn fetch(&self, label: &[u8], chunk: Chunk, care: Care) -> Result<Bytes, String> {
         self.reach.patiently(|patience| {
             let shelf = self.shelf(label).ok_or("its store does not say where its snapshot is")?;
-            self.fetch_from(&shelf, (chunk, care), patience)
+            let fetch = || self.fetch_from(&shelf, (chunk, care), patience);
+            if care == Care::Sure {
+                return fetch();
+            }
+            // If one reader gives up, the next goes on with its own patience.
+            let shared = self.under_way.lock().entry(chunk).or_default().clone();
+            let outcome = self.reach.wait(patience, shared.get_or_try_init(async || fetch()));
+            self.under_way.lock().remove(&chunk);
+            outcome.ok_or("nothing has answered in time")?.cloned()
         })
     }
 }
