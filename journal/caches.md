@@ -35,6 +35,7 @@ Nothing here has been timed on a quiet machine. Sizes below are calculated unles
 A reader who did not write these three found each as strict as before. The first still checks every answer and the disk, the second gained a check, and the third changes only which words are expected.
 
 - The simulator made the first guess too, in 4 of its first 324 seeds with caches. It now allows that error only in a cache, and such a process sends nothing more.
+- The script for advances assumed a long replay. In one of four runs that took 2.4 s in all, and the cache rightly finished it. Its backlog is now four times as large, and its checks are the same.
 
 ## Testing it as a user
 

@@ -32,7 +32,7 @@ def check() -> list[str]:
                 admin.execute("SET daybook.wait_limit = '60s'")
                 admin.execute("CREATE TABLE tally (id INT PRIMARY KEY, n INT)")
                 admin.execute("INSERT INTO tally SELECT id, 0 FROM generate_series(1, 20000) id")
-                for _ in range(100):
+                for _ in range(400):
                     admin.execute("UPDATE tally SET n = n + id % 7 + 1")
             wanted, cache = answers("proj3"), caches.admit()
             c.start(cache)
