@@ -27,6 +27,10 @@ FACTS = {
     "constraints": rf"""SELECT c.oid::regclass::text, conname,
             regexp_replace(pg_get_constraintdef(k.oid), '\((\d+)\)::bigint', '\1', 'g')
         FROM {CLASSES} JOIN pg_constraint k ON conrelid = c.oid AND contype <> 'n'""",
+    "columns' grants": f"""SELECT c.oid::regclass::text, attname, {GRANTS.format("attacl")}
+        FROM {CLASSES} JOIN pg_attribute ON attrelid = c.oid AND attacl IS NOT NULL""",
+    "default grants": f"""SELECT defaclrole::regrole::text, nspname, defaclobjtype, {GRANTS.format("defaclacl")}
+        FROM pg_default_acl LEFT JOIN pg_namespace n ON n.oid = defaclnamespace""",
     "policies": "SELECT * FROM pg_policies",
     "row security": f"SELECT c.oid::regclass::text, relrowsecurity, relforcerowsecurity FROM {CLASSES}",
     "indexes": f"SELECT pg_get_indexdef(c.oid) FROM {CLASSES} WHERE relkind = 'i'",

@@ -75,9 +75,17 @@ pub struct Args {
     #[arg(long)]
     pub careful: bool,
 
+    /// Have each dispense first read its patient's present prescriptions
+    #[arg(long)]
+    pub read_first: bool,
+
     /// Give each pharmacy a login of its own
     #[arg(long)]
     pub logins: bool,
+
+    /// With --logins: put the pharmacies under a policy that looks up each login's rows
+    #[arg(long, requires = "logins")]
+    pub policies: bool,
 
     /// With --logins: how many passwords change each second [default: 1]
     #[arg(long, value_name = "RATE", requires = "logins", value_parser = value_parser!(u32).range(0..=100))]
@@ -173,7 +181,7 @@ pub struct Args {
         "mode", "rate", "seconds", "warmup", "auditors", "connections", "zipf", "style",
         "fixed_horizon", "reconnect_at", "tolerate_down", "preload", "seed", "reload", "state_dir",
         "from", "probe_seconds", "busy_share", "projections", "versions", "json", "plots",
-        "timeline", "threads", "lead", "careful", "logins", "apart", "at",
+        "timeline", "threads", "lead", "careful", "read_first", "logins", "apart", "at",
     ])]
     pub join: Option<String>,
 }

@@ -101,17 +101,25 @@ impl Cluster {
             Role::Auditor => &Statement::READS[..],
         };
         first_success(hosts, turn, |host| {
-            let mut connection = match pharmacy {
+            let connection = match pharmacy {
                 Some(pharmacy) => self.connect_pharmacy(pharmacy, host)?,
                 None => self.connect(host)?,
             };
-            for statement in statements {
-                let types = statement.types().iter().copied();
-                connection.queue_parse(statement.name(), &statement.sql(self.dialect), types);
-            }
-            connection.sync()?;
-            Ok(connection)
+            self.prepare(connection, statements)
         })
+    }
+
+    pub fn prepare(
+        &self,
+        mut connection: Connection,
+        statements: &[Statement],
+    ) -> Result<Connection> {
+        for statement in statements {
+            let types = statement.types().iter().copied();
+            connection.queue_parse(statement.name(), &statement.sql(self.dialect), types);
+        }
+        connection.sync()?;
+        Ok(connection)
     }
 
     fn connect_pharmacy(&self, pharmacy: u32, host: usize) -> Result<Connection> {
@@ -152,7 +160,7 @@ impl Cluster {
     pub fn holds_other_tables(&self) -> Result<bool> {
         const OTHERS: &str = "SELECT count(*) FROM information_schema.tables \
             WHERE table_schema = 'public' AND table_type = 'BASE TABLE' AND table_name NOT IN \
-            ('prescriptions', 'dispensings', 'bench_scratch', 'bench_marker')";
+            ('prescriptions', 'dispensings', 'bench_scratch', 'bench_marker', 'bench_staff')";
         if self.dialect == Dialect::Postgres {
             return Ok(false);
         }

@@ -75,7 +75,7 @@ impl Job {
 
     /// The role whose privileges and policies apply.
     pub fn role(&self) -> RoleId {
-        self.caller.role
+        self.caller.role_under(&self.settings)
     }
 
     pub fn context(&self) -> Context {
@@ -259,6 +259,7 @@ impl Job {
                 settings: &self.context_with(kept)?,
                 limits: budget.limits,
                 scratch: self.shared().scratch.as_ref(),
+                of_policies: None,
                 host: &SessionHost {
                     job: self,
                     view: view.into(),
@@ -302,7 +303,7 @@ impl Job {
         if pace == Pace::Brief && (is_long() || self.caller.must_wait_to_read(sight.today)) {
             return Ok(false);
         }
-        self.caller.check_role(sight.today)?;
+        self.caller.check_acting_as(self.role(), sight.today)?;
         plan.needs.note(&self.caller, sight.today, sight.snapshot)?;
         plan.bound.check(sight.today, self.role())?;
         if plan.explain.is_some() {
@@ -375,7 +376,7 @@ impl Job {
         params: &[Value],
         work: impl FnOnce(&mut Execution<'_>) -> Result<T>,
     ) -> Result<T> {
-        self.caller.check_role(target.catalog)?;
+        self.caller.check_acting_as(self.role(), target.catalog)?;
         target.drawn.enter(self.number, target.pace == Pace::Brief);
         let budget = &Budget::new(self, target.pace);
         let Some(past) = target.past else {
@@ -406,10 +407,20 @@ impl Job {
             (HostView::new(&snapshot, Some(host_reads), self.barrier.as_deref()), catalog),
             None,
             |context| {
+                let (settings, of_policies, both);
+                let context = if self.began == self.now {
+                    context
+                } else {
+                    settings = Context { now: self.began, ..self.context() };
+                    of_policies = daybook_query::Context { settings: &settings, ..*context };
+                    both = daybook_query::Context { of_policies: Some(&of_policies), ..*context };
+                    &both
+                };
                 let mut run = Execution {
                     writer: &self.shared().writer,
                     txn,
                     role: self.role(),
+                    login: self.caller.role,
                     params,
                     context,
                     extensions: &HostNames(self.path(catalog, catalog)),

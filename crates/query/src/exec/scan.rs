@@ -4,11 +4,11 @@ use daybook_format::{KeyRange, Position};
 use daybook_store::{Cursor, Version, VersionRef};
 use daybook_value::{Result, Value};
 
-use super::by_key::{ByKey, Visit};
+use super::by_key::ByKey;
 use super::decode::{Decoder, Held};
 use super::eras::Spliced;
 use super::past::{Ends, Past};
-use super::rescan::Rescan;
+use super::rescan::{Candidates, Rescan};
 use super::row_keys::RowKeys;
 use super::start::FromStart;
 use super::watch::ScanWatch;
@@ -119,15 +119,23 @@ impl ScanPlan {
         };
     }
 
+    /// The same path under another filter. It decodes only `wanted`, and holds each version for this
+    /// plan to be offered later.
+    pub(super) fn holding(&self, filter: Vec<Expr>, wanted: &Slots) -> Self {
+        let mut plan = Self::new(self.scan.clone(), self.path.clone(), filter, wanted);
+        let own: Slots = self.scan.slots.all().collect();
+        plan.defer(wanted, &(&(&(&self.used | &slots_of(&self.filter)) & &own) - wanted));
+        plan
+    }
+
     /// Whether it is likely to read few rows, however large the table is.
     pub fn is_short(&self) -> bool {
-        let is_between = matches!(&self.path.tail, Tail::Within(bounds) if bounds.len() > 1);
         match self.scan.versions {
             // It may pass many keys for each row that it gives.
             Versions::Diff(_) => {
                 self.path.is_lookup() && (self.path.is_unique || self.path.is_indirect())
             }
-            _ => self.path.is_lookup() || is_between || self.shortcut.is_some(),
+            _ => self.path.is_lookup() || self.path.is_between() || self.shortcut.is_some(),
         }
     }
 
@@ -226,7 +234,7 @@ impl ScanPlan {
         versions.iter().try_for_each(|held| self.offer(&held.get(), held.until, row, env, out))
     }
 
-    fn hashed(&self, row: &mut Row, env: &Env) -> Result<Option<&[Held]>> {
+    fn hashed(&self, row: &mut Row, env: &Env) -> Result<Option<Candidates<'_>>> {
         self.rescan.as_ref().map_or(Ok(None), |rescan| rescan.candidates(self, row, env))
     }
 
@@ -234,7 +242,7 @@ impl ScanPlan {
     #[inline]
     pub fn run(&self, row: &mut Row, env: &Env, out: &mut Out) -> Flow {
         match self.hashed(row, env)? {
-            Some(versions) => self.offer_held(versions, row, env, out),
+            Some(versions) => versions.offer(self, row, env, out),
             None => self.run_path(row, env, out),
         }
     }
@@ -267,7 +275,7 @@ impl ScanPlan {
         env: &'a Env,
     ) -> Result<Stream<'a>> {
         if let Some(versions) = self.hashed(row, env)? {
-            return Ok(Stream::new(1, move |_, row, out| self.offer_held(versions, row, env, out)));
+            return Ok(Stream::new(1, move |_, row, out| versions.offer(self, row, env, out)));
         }
         if let Some(shortcut) = &self.shortcut {
             if let Some(rows) = shortcut.rows(row, env)? {
@@ -388,17 +396,6 @@ impl ScanPlan {
         let cursor = self.cursor_for(Some(row), range, row, env)?;
         self.each_version(cursor, row, env, |version, until, row| {
             self.offer(version, until, row, env, out)
-        })
-    }
-
-    /// Visits each version on a path that is not indirect, whether or not it passes the filter.
-    pub(super) fn each_on_path(&self, row: &mut Row, env: &Env, visit: &mut Visit) -> Flow {
-        if let Some(by_key) = ByKey::of(self, 1, row, env)? {
-            return by_key.run(row, visit);
-        }
-        let ranges = self.path.ranges(row, env)?;
-        ranges.iter().try_for_each(|range| {
-            self.each_version(self.cursor(range, row, env)?, row, env, &mut *visit)
         })
     }
 
