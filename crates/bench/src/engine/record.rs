@@ -20,6 +20,14 @@ pub enum Class {
     Write,
     BusyWrite,
     Lookup,
+    /// What a pharmacy reads before it dispenses.
+    FirstRead,
+}
+
+impl Class {
+    pub fn is_write(self) -> bool {
+        matches!(self, Self::Write | Self::BusyWrite)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +44,8 @@ pub struct Sample {
     pub due: Micros,
     pub wait: Micros,
     pub class: Class,
+    /// A lookup of a history is of the present, so it waits for the leader and for all that has committed.
+    pub is_fresh: bool,
     pub outcome: Outcome,
     /// The first host that it was sent to, if any.
     pub host: Option<u8>,

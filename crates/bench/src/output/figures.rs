@@ -72,8 +72,11 @@ pub struct Figures {
     pub lookups_a_second: f64,
     /// Waits include requests that failed or were never sent, up to when they were given up.
     pub writes: Waits,
+    pub first_reads: Waits,
     pub busy_row_writes: Waits,
     pub lookups: Waits,
+    /// Without the lookups of histories.
+    pub longest_as_of_ms: f64,
     pub longest_lag_ms: f64,
     pub failed: u64,
     pub unsent: u64,
@@ -96,8 +99,8 @@ impl HostWaits {
         for sample in samples {
             let Some(host) = sample.host else { continue };
             let (writes, lookups, longest) = hosts.entry(host).or_default();
+            writes.extend(sample.class.is_write().then_some(sample.wait));
             if sample.class != Class::Lookup {
-                writes.push(sample.wait);
                 continue;
             }
             lookups.push(sample.wait);
@@ -155,14 +158,15 @@ impl Figures {
             last_answer.filter(|last| load.writes.is_bounded() && span.contains(last));
         let length =
             f64::from((ended_early.unwrap_or(span.end) - span.start).max(1)) / f64::from(SECOND);
-        let rate = |lookups: bool| {
+        let rate = |counts: fn(Class) -> bool| {
             let answered = theirs().filter(|sample| {
-                (sample.class == Class::Lookup) == lookups
+                counts(sample.class)
                     && sample.outcome == Outcome::Answered
                     && span.contains(&(sample.due + sample.wait))
             });
             answered.count() as f64 / length
         };
+        let as_of = due().filter(|sample| sample.class == Class::Lookup && !sample.is_fresh);
         let lags = round.watched.lags.iter().filter(|sample| {
             span.contains(&sample.at) && clients == Clients::of(load, Some(sample.host))
         });
@@ -170,11 +174,13 @@ impl Figures {
             from_second: seconds.start,
             seconds: length,
             offered_a_second,
-            acknowledged_a_second: rate(false),
-            lookups_a_second: rate(true),
+            acknowledged_a_second: rate(Class::is_write),
+            lookups_a_second: rate(|class| class == Class::Lookup),
             writes: waits(Class::Write),
+            first_reads: waits(Class::FirstRead),
             busy_row_writes: waits(Class::BusyWrite),
             lookups: waits(Class::Lookup),
+            longest_as_of_ms: Waits::of(as_of.map(|sample| sample.wait).collect()).longest_ms,
             longest_lag_ms: Waits::of(lags.map(|sample| sample.lag).collect()).longest_ms,
             failed: count(Outcome::Failed),
             unsent: count(Outcome::Unsent),
@@ -190,6 +196,7 @@ impl Figures {
     pub fn misses(&self) -> Vec<&'static str> {
         let checks = [
             (self.writes.p99_ms.max(self.busy_row_writes.p99_ms) > WRITE_LIMIT_MS, "writes"),
+            (self.first_reads.p99_ms > WRITE_LIMIT_MS, "first reads"),
             (self.lookups.p99_ms > LOOKUP_LIMIT_MS, "lookups"),
             (self.longest_lag_ms > LAG_LIMIT_MS, "lag"),
             (self.failed > 0, "failures"),
@@ -218,6 +225,7 @@ mod tests {
             due,
             wait,
             class: Class::Lookup,
+            is_fresh: false,
             outcome: Outcome::Answered,
             host,
         };
@@ -230,8 +238,14 @@ mod tests {
 
     #[test]
     fn a_host_counted_apart_spoils_only_its_own_figures() {
-        let write =
-            |host, wait, outcome| Sample { due: 0, wait, class: Class::Write, outcome, host };
+        let write = |host, wait, outcome| Sample {
+            due: 0,
+            wait,
+            class: Class::Write,
+            is_fresh: false,
+            outcome,
+            host,
+        };
         let samples =
             vec![write(Some(0), 1000, Outcome::Answered), write(Some(1), SECOND, Outcome::Failed)];
         let mut round = Round {
@@ -249,8 +263,14 @@ mod tests {
 
     #[test]
     fn a_stall_counts_where_it_was_due_and_its_answer_where_it_arrived() {
-        let sample =
-            |due, wait, outcome| Sample { due, wait, class: Class::Write, outcome, host: None };
+        let sample = |due, wait, outcome| Sample {
+            due,
+            wait,
+            class: Class::Write,
+            is_fresh: false,
+            outcome,
+            host: None,
+        };
         let samples =
             vec![sample(10, SECOND, Outcome::Answered), sample(SECOND, 5, Outcome::Unsent)];
         let round = Round {
