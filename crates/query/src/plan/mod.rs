@@ -204,13 +204,17 @@ impl<'a> Planner<'a> {
         let is_harmless =
             |call: &AggregateCall| call.never_fails() && call.exprs().all(Expr::never_fails);
         let may_keep = |(slot, call): &(Slot, _)| wanted.slots.contains(slot) || is_harmless(call);
+        // A key, like a call's argument, may be an outer query's column.
+        let reads_only = |own: &Slots| {
+            let read = slots_of(grouping.calls.iter().flat_map(|(_, call)| call.exprs()));
+            read.iter().chain(&grouping.keys).all(|slot| own.contains(slot))
+        };
         grouping.twin.take_if(|twin| {
             !(twin.has_others()
                 && is_whole
                 && grouping.calls.iter().all(may_keep)
                 && input.free(&[]).is_empty()
-                && slots_of(grouping.calls.iter().flat_map(|(_, call)| call.exprs()))
-                    .is_subset(&input.filled()))
+                && reads_only(&input.filled()))
         });
         grouping.calls.retain(|(slot, _)| grouping.twin.is_some() || wanted.slots.contains(slot));
         // One group would otherwise find its distinct values on one thread.
