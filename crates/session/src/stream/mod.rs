@@ -13,6 +13,7 @@ use std::time::Duration;
 use daybook_format::Position;
 use daybook_format::probe::planted;
 use daybook_queue::Ticket;
+use daybook_runtime::Instant;
 use daybook_value::interrupt::Interrupt;
 use daybook_value::{Result, SqlError, Value};
 use parking_lot::Mutex;
@@ -28,6 +29,9 @@ use crate::permit::{Needs, Permit};
 use crate::plans::ReadPlan;
 use crate::threads::Lane;
 use crate::{Layout, Notice, Outcome, Rows, Tag, TrueAt};
+
+/// First rows that come this soon leave under the privileges that their query began with.
+const PROMPT_ANSWER: Duration = Duration::from_secs(1);
 
 struct Batch {
     parcel: Result<Parcel>,
@@ -82,6 +86,7 @@ pub(crate) async fn start(
     layout: &Layout,
     plan: &ReadPlan,
 ) -> Result<Start> {
+    let began = Instant::now();
     let permit = job.caller.thread_in_time(Lane::Queries).await?;
     let ((channel, receiver), is_packed) = (mpsc::channel(1), source.is_packed);
     // It has a flag of its own, since it may outlast its statement.
@@ -104,11 +109,16 @@ pub(crate) async fn start(
         _arguments: None,
     };
     Producer::new(Arc::clone(caller), channel, interrupt, ticket).start(source, permit);
-    let first = rest.receive().await;
+    let mut first = rest.receive().await;
+    let needs = Some(Arc::clone(&plan.needs));
+    let permit = Permit::new((&job.caller, job.role()), needs.clone());
+    if first.as_ref().is_ok_and(|it| it.parcel.is_ok()) && began.elapsed() > PROMPT_ANSWER {
+        first = Box::pin(permit.check()).await.and(first);
+    }
     if first.is_err() {
         // The query must have its record, and let go of its transaction, before the error leaves.
         rest.interrupt.cancel();
-        rest.receiver.recv().await;
+        while rest.receiver.recv().await.is_some_and(|batch| !batch.is_last) {}
     }
     let (mut rows, is_last) = rest.open(first?)?;
     if is_last && !is_packed {
@@ -119,8 +129,6 @@ pub(crate) async fn start(
     let read_bytes = Some(job.call.arguments.read_bytes()).filter(|&it| it > 0 && !is_last);
     rest._arguments = read_bytes.map(|bytes| Claim::new(&job.caller, bytes)).transpose()?;
     let rest = (!is_last).then(|| Box::new(rest));
-    let needs = Some(Arc::clone(&plan.needs));
-    let permit = Some(Permit::new((&job.caller, job.role()), needs.clone()));
     let rows = RowStream {
         layout,
         tag,
@@ -128,7 +136,7 @@ pub(crate) async fn start(
         rest,
         is_packed,
         needs,
-        permit,
+        permit: Some(permit),
         ..Outcome::default().into()
     };
     Ok(Start::Long(Box::new(rows), seen))
