@@ -98,6 +98,17 @@ So the trimmer waits for the save. A save that fails holds nothing back, or a fu
 
 The simulator now judges each parcel as it is made, against the floor when its job was given out. It had used the floor at the replica's start, and looked only at a client's first parcel.
 
+## Parts that overlap
+
+One simulated run trimmed to 389, though a restore's reader called the part from 379 missing. Nothing was lost. The archive had 298 to 382 in one part, five shorter ones inside that, and no part from 379.
+Both readers tried three earlier parts, each in its own way. The trimmer can have seen further only by a listing that left some out. A reader that starts at the origin never meets the gap, so no round of checks mends it.
+
+| Option | Verdict |
+|---|---|
+| A larger count for both | They would still disagree at that count, whenever listings differ |
+| Mend such gaps | It comes up to a week later, and the gap can open again |
+| One search, by the parts' headers. A restore tries every earlier part, and a replica a thousand. | Chosen. What a replica finds, a restore does. A part that is truly lost now costs a read of 4 KiB for each of those, 16 at a time, before it is called missing. |
+
 ## Left
 
 - An old entry costs its whole part, and nothing is read ahead. That probably explains the replay, which I did not profile.

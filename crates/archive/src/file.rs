@@ -92,6 +92,12 @@ pub fn peek<H: DeserializeOwned>(start: &[u8], kind: Kind) -> Option<(H, usize)>
     postcard::take_from_bytes(content).ok().map(|(header, body)| (header, start.len() - body.len()))
 }
 
+/// The same header, of a file in the format of the releases up to 0.4.0.
+pub fn peek_plain<H: DeserializeOwned>(start: &[u8]) -> Option<H> {
+    let (_, content) = start.get(SUMMED_FROM..)?.split_first().filter(|it| *it.0 < VERSION)?;
+    postcard::from_bytes(content).ok()
+}
+
 /// A file that has passed its checksum.
 #[derive(Clone, Debug)]
 pub struct File {

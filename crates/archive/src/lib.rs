@@ -19,6 +19,7 @@ mod file;
 mod head;
 mod keys;
 mod objects;
+mod overlap;
 mod parity;
 mod part;
 mod place;

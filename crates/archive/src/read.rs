@@ -1,7 +1,4 @@
 //! Reading an archive. Nothing leaves a part before the whole of it has been checked.
-//!
-//! Parts overlap only if one was lost, and a writer that did not know its end has taken its name.
-//! Every sound part is a stretch of the one log, so any that has the next entry will do.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -20,7 +17,7 @@ use crate::small::Small;
 use crate::stored::{Header, Stored};
 use crate::{
     ArchiveError, Damage, End, Keyring, Objects, PART_BYTES, Part, Place, Settings, blocking,
-    objects,
+    objects, overlap,
 };
 
 /// In a restore, each takes about 150 MiB.
@@ -29,8 +26,6 @@ const MAX_READERS: usize = 12;
 const GROUP_BYTES: u64 = 8 << 20;
 /// A writer may join small parts and delete them, between a listing and the reads.
 const END_TRIES: usize = 6;
-/// How many earlier parts may overlap a position.
-const OVERLAP_TRIES: usize = 3;
 
 /// The entries that were there when it was opened. A writer may add more meanwhile.
 pub struct Archive<O = Place> {
@@ -215,14 +210,17 @@ impl<O: Objects + Sync> Archive<O> {
             Err(error) if error.is_loss() => error,
             outcome => return outcome,
         };
-        for (&start, _) in self.listed.range(..after).rev().take(OVERLAP_TRIES) {
-            match self.stored(start) {
-                Ok(stored) if stored.header.after.position > after => return open(stored),
-                Ok(_) | Err(ArchiveError::Damaged { .. }) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Err(error)
+        // Past the head's last part no earlier one is needed, so a look beyond the end is cheap.
+        let earliest = self.head.last_part.filter(|_| after >= self.head.joined);
+        let listed = self.listed.range(..after).rev().map(|it| *it.0);
+        let small = self.small.lock().range(..after).next_back().map(|it| *it.0);
+        let starts: Vec<_> =
+            small.into_iter().chain(listed.take_while(|&it| Some(it) >= earliest)).collect();
+        let load = |start| self.stored(start);
+        open(
+            overlap::find(&self.objects, (&starts, after.next()), load, |it| &it.header)?
+                .ok_or(error)?,
+        )
     }
 
     fn fetch(&self, after: Position) -> Result<Arc<Part>, ArchiveError> {

@@ -45,6 +45,15 @@ struct PlainHeader {
     edge: Frontier,
 }
 
+impl PlainHeader {
+    fn of_file(self, bytes: usize) -> Header {
+        let Self { cluster, before, after, earlier_bytes, checkpoint, edge } = self;
+        let (previous, plain_upto) = (None, after.position);
+        let plain_bytes = earlier_bytes.saturating_add(bytes as u64);
+        Header { cluster, before, after, previous, plain_upto, checkpoint, edge, plain_bytes }
+    }
+}
+
 /// One of the pieces that follow the header, each compressed and encrypted by itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Section {
@@ -71,6 +80,12 @@ pub(crate) fn unpack(
 }
 
 impl Header {
+    /// From the first bytes of a part, which have not been checked.
+    pub(crate) fn peek(start: &[u8]) -> Option<Self> {
+        let plain = || Some(file::peek_plain::<PlainHeader>(start)?.of_file(start.len()));
+        file::peek(start, Kind::Part).map(|it| it.0).or_else(plain)
+    }
+
     /// The file that holds `blocks`, which go from `before` to `after`. It needs a key.
     pub(crate) fn encode(&self, kind: Kind, blocks: &[Stretch], keys: &Keyring) -> Option<Bytes> {
         let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("it is a level");
@@ -154,24 +169,8 @@ impl Stored {
         after: Position,
     ) -> Result<Self, ArchiveError> {
         let (header, index, body) = if file.is_plain() {
-            let (PlainHeader { cluster, before, after, earlier_bytes, checkpoint, edge }, body) =
-                file.decode(kind)?;
-            let (previous, plain_upto) = (None, after.position);
-            let plain_bytes = earlier_bytes.saturating_add(file.bytes.len() as u64);
-            (
-                Header {
-                    cluster,
-                    before,
-                    after,
-                    previous,
-                    plain_upto,
-                    checkpoint,
-                    edge,
-                    plain_bytes,
-                },
-                None,
-                body,
-            )
+            let (header, body) = file.decode::<PlainHeader>(kind)?;
+            (header.of_file(file.bytes.len()), None, body)
         } else {
             let ((header, sections, lock), body) = file.decode(kind)?;
             (header, Some((sections, lock)), body)

@@ -16,6 +16,7 @@ mod succession;
 mod trimmer;
 mod watch;
 
+pub use shelf::Shelf;
 pub use shelves::Shelves;
 pub use succession::{ReadBack, Unsafe};
 pub use trimmer::{Access, TrimError, Trimmer};

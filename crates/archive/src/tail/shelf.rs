@@ -9,14 +9,14 @@ use crate::file::{File, Kind, part_name};
 use crate::head::Head;
 use crate::objects::{self, list_parts};
 use crate::stored::Stored;
-use crate::{ArchiveError, Damage, End, Keyring, Objects, Part, blocking};
+use crate::{ArchiveError, Damage, End, Keyring, Objects, Part, blocking, overlap};
 
 /// A listing starts this many entries back, and then this many times as far, until it finds parts.
 const FIRST_REACH: u64 = 1 << 20;
 const REACH_FACTOR: u64 = 16;
 const PAGE: usize = 1000;
-/// How many earlier parts are tried. They may overlap, and a listing may leave some out.
-const STARTS: usize = 3;
+/// How many earlier parts are searched for a lost one's entry, before another archive is asked.
+const STARTS: usize = 1000;
 
 /// Its `objects` must block.
 pub struct Shelf<O> {
@@ -29,7 +29,7 @@ pub struct Shelf<O> {
 
 impl<O: Objects> Shelf<O> {
     /// How far its head says that it goes.
-    pub fn reached(&self) -> Result<Head, ArchiveError> {
+    pub(super) fn reached(&self) -> Result<Head, ArchiveError> {
         let (head, _) = blocking(Head::read(&self.objects))?;
         head.check_cluster(&self.objects, self.cluster).map(|()| head)
     }
@@ -47,7 +47,7 @@ impl<O: Objects> Shelf<O> {
         blocking(objects::read(&self.objects, &part_name(after), open))
     }
 
-    /// The positions that the last few parts which begin by `position` follow, latest first.
+    /// The positions that the last parts which begin by `position` follow, latest first.
     fn starts(&self, position: Position) -> Result<Vec<Position>, ArchiveError> {
         let (mut reach, mut starts) = (FIRST_REACH, Vec::new());
         loop {
@@ -70,7 +70,11 @@ impl<O: Objects> Shelf<O> {
 
     /// The block that has the entry at `position`, if it can be read by itself. A part that reaches
     /// `floor` cannot, since it must be [joined](join) there.
-    pub fn block(&self, floor: Tip, position: Position) -> Result<Option<Excerpt>, ArchiveError> {
+    pub(super) fn block(
+        &self,
+        floor: Tip,
+        position: Position,
+    ) -> Result<Option<Excerpt>, ArchiveError> {
         let name = part_name(self.starts(position)?[0]);
         let found = blocking(read_block((&self.objects, &self.keys), &name, position))?;
         Ok(found.filter(|Excerpt { header, .. }| {
@@ -90,16 +94,19 @@ impl<O: Objects> Shelf<O> {
             }
             Ok::<_, ArchiveError>(part)
         };
-        let is_lost = |it: &Result<Part, ArchiveError>| it.as_ref().is_err_and(|it| it.is_loss());
-        let mut found = is_first.then(|| go_on_from(position.previous()));
-        if found.as_ref().is_none_or(is_lost) {
-            for start in self.starts(position)? {
-                if !is_lost(found.insert(go_on_from(start))) {
-                    break;
-                }
-            }
+        match is_first.then(|| self.load(position.previous())) {
+            Some(Err(error)) if error.is_loss() => {}
+            Some(outcome) => return outcome,
+            None => {}
         }
-        found.expect("there is always a start")
+        // A listing may leave some out, so it goes on by their names.
+        let starts = self.starts(position)?;
+        let error = match go_on_from(starts[0]) {
+            Err(error) if error.is_loss() => error,
+            outcome => return outcome,
+        };
+        let load = |start| self.load(start);
+        overlap::find(&self.objects, (&starts[1..], position), load, |it| &it.header)?.ok_or(error)
     }
 
     /// Reads `after + 1..=tip` in whole parts, as a restore would, and checks that they lead to `tip`.

@@ -1,6 +1,7 @@
 //! Continuous archiving, under seeded faults. Set `SEEDS` to try more than usual.
 
 mod log;
+mod overlaps;
 mod snapshots;
 mod world;
 
