@@ -8,7 +8,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 PORTS_PER_CLUSTER = 200
@@ -25,8 +25,8 @@ def is_free(port: int) -> bool:
     return True
 
 
-def reserve_ports() -> int:
-    """The first of 200 free ports, kept from other tests until this process ends.
+def reserve_ports(until: ExitStack | None = None) -> int:
+    """The first of 200 free ports, kept from other tests until `until` or this process ends.
 
     Cargo's tests and the regression scripts claim theirs by the same named sockets.
     """
@@ -38,7 +38,9 @@ def reserve_ports() -> int:
                 except OSError:
                     continue
                 if all(map(is_free, range(base, base + PORTS_PER_CLUSTER))):
-                    claim.detach()
+                    held = claim.detach()
+                    if until:
+                        until.callback(os.close, held)
                     return base
         print("waiting for free ports from 10000 to 32000", file=sys.stderr)
         time.sleep(1)
@@ -46,7 +48,11 @@ def reserve_ports() -> int:
 
 @contextmanager
 def daybook(
-    folder: Path, logs: int = 1, projections: int = 1, memory_cap: int | None = None
+    folder: Path,
+    logs: int = 1,
+    projections: int = 1,
+    memory_cap: int | None = None,
+    until: ExitStack | None = None,
 ) -> Iterator[str]:
     """Creates or reopens a cluster, and gives the administrator's URL."""
     command = [os.environ["DAYBOOK"], "up", "--dir", str(folder)]
@@ -54,7 +60,7 @@ def daybook(
         command[:0] = ["prlimit", f"--data={memory_cap}"]
     if not folder.exists():
         command += [f"--logs={logs}", f"--projections={projections}"]
-        command += [f"--base-port={reserve_ports()}"]
+        command += [f"--base-port={reserve_ports(until)}"]
     env = os.environ | {"DAYBOOK_THREADS": "2"}
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=env) as up:
         try:
@@ -63,6 +69,13 @@ def daybook(
             yield (folder / "admin.url").read_text().strip()
         finally:
             up.terminate()
+
+
+@contextmanager
+def daybook_once(folder: Path) -> Iterator[str]:
+    """A cluster that is never reopened, so it frees its ports. All tests share 110 sets of them."""
+    with ExitStack() as ports, daybook(folder, until=ports) as url:
+        yield url
 
 
 @contextmanager

@@ -28,7 +28,7 @@ def pair(urls: tuple[str, str]) -> Iterator[Pair]:
 def pairs(tmp_path: Path) -> Iterator[Pairs]:
     """By role. The servers are new, since a story may even drop `public`."""
     with ExitStack() as stack:
-        starts = (servers.daybook(tmp_path / "db"), servers.postgres())
+        starts = (servers.daybook_once(tmp_path / "db"), servers.postgres())
         urls = [stack.enter_context(start) for start in starts]
 
         def connect(**login: str) -> Pair:

@@ -11,5 +11,5 @@ collect_ignore = ["django_site"]
 
 @pytest.fixture
 def url(tmp_path: Path) -> Iterator[str]:
-    with servers.daybook(tmp_path / "db") as url:
+    with servers.daybook_once(tmp_path / "db") as url:
         yield url

@@ -253,7 +253,7 @@ def test_a_generated_schema_goes_out_and_back(
     assert_same_facts(copy, twin)
     assert next_values(copy) == next_values(url)
     for number, incoming in enumerate([dump, pg_dump(copy)]):
-        with servers.daybook(tmp_path / str(number)) as second:
+        with servers.daybook_once(tmp_path / str(number)) as second:
             psql(second, CREATE_ROLES)
             assert daybook_import(second, incoming).startswith("loaded")
             assert_same_facts(restored(postgres, pg_dump(second)), restored(postgres, incoming))
@@ -299,7 +299,7 @@ def test_policies_go_out_and_come_back(url: str, postgres: str, twin: str, tmp_p
     own = pg_dump(partial, "--enable-row-security", "--data-only", "--table=patient")
     assert own.count("a\\tb") == 1
     for name, source in [("ours", url), ("theirs", twin)]:
-        with servers.daybook(tmp_path / name) as again:
+        with servers.daybook_once(tmp_path / name) as again:
             psql(again, CREATE_ROLES + pg_dump(source))
             assert_same_facts(restored(postgres, pg_dump(again)), twin)
             clerk = make_conninfo(again, user="clerk", password="a long password")
