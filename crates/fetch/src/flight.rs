@@ -35,6 +35,8 @@ pub struct Flight {
     unsent: RangeSet<usize>,
     /// Those given up, and since when. Invariant: all are missing, and none is unsent.
     doubted: (RangeSet<usize>, Time),
+    /// Those that only earlier paths were given, and when such a path last brought any. Invariant: all are missing.
+    left: (RangeSet<usize>, Time),
     /// When bytes last arrived, or none were owed.
     fed_at: Time,
     advanced_at: Time,
@@ -58,7 +60,7 @@ struct Path {
 
 impl Flight {
     pub fn new(least_part_bytes: usize) -> Self {
-        let (distance, end, missing, unsent, doubted, fed_at, advanced_at, path) =
+        let (distance, end, missing, unsent, doubted, left, fed_at, advanced_at, path) =
             Default::default();
         Self {
             least_part_bytes,
@@ -67,6 +69,7 @@ impl Flight {
             missing,
             unsent,
             doubted,
+            left,
             fed_at,
             advanced_at,
             patience: PATIENCE,
@@ -87,6 +90,7 @@ impl Flight {
     pub fn remove(&mut self, bytes: Range<usize>) {
         self.missing.remove(bytes.clone());
         self.doubted.0.remove(bytes.clone());
+        self.left.0.remove(bytes.clone());
         self.unsent.remove(bytes);
     }
 
@@ -112,6 +116,7 @@ impl Flight {
     /// The next part to move, if the path has room for it.
     pub fn next(&mut self, now: Time) -> Option<Range<usize>> {
         self.give_up_overtaken(now);
+        self.give_up_left(now);
         if self.unsent.is_empty() || now.since(self.doubted.1) >= DOUBT {
             self.unsent.extend(std::mem::take(&mut self.doubted.0));
         }
@@ -130,6 +135,7 @@ impl Flight {
             self.fed_at = now;
         }
         self.unsent.remove(part.clone());
+        self.left.0.remove(part.clone());
         if !path.sent.overlaps(&part) {
             path.sent_at.insert(part.start, now);
         }
@@ -149,8 +155,22 @@ impl Flight {
         }
     }
 
+    /// What the present path brings is no sign of life of the earlier ones.
+    fn give_up_left(&mut self, now: Time) {
+        if now.since(self.left.1) >= self.longest_silence() {
+            let mut lost = std::mem::take(&mut self.left.0);
+            self.doubted.0.iter().for_each(|doubted| lost.remove(doubted.clone()));
+            self.unsent.extend(lost);
+        }
+    }
+
+    fn longest_silence(&self) -> Duration {
+        self.patience + self.round_trip() * 3
+    }
+
     /// Notes a part that has come by the present path.
     pub fn arrived(&mut self, now: Time, part: Range<usize>) {
+        self.skip_own_pause(now);
         if !part.is_empty() && self.missing.overlaps(&part) {
             let path = &mut self.path;
             let took = path.sent_at.remove(&part.start).map(|sent| now.since(sent));
@@ -161,11 +181,16 @@ impl Flight {
                 path.gap.get_or_insert((now, part.start));
             }
         }
-        self.arrived_otherwise(now, part);
+        self.note_arrival(now, part);
     }
 
     /// Notes a part that has come by an earlier path. It may have been in the others' way.
     pub fn arrived_otherwise(&mut self, now: Time, part: Range<usize>) {
+        self.left.1 = now;
+        self.note_arrival(now, part);
+    }
+
+    fn note_arrival(&mut self, now: Time, part: Range<usize>) {
         if !part.is_empty() {
             if self.patience > PATIENCE && self.has_arrived(&part) {
                 self.patience = PATIENCE * 3;
@@ -183,10 +208,16 @@ impl Flight {
     /// Whether bytes are owed, and none have come for too long. Call it at each tick, since a gap between
     /// calls is not counted.
     pub fn has_stopped(&mut self, now: Time) -> bool {
+        self.skip_own_pause(now);
+        self.silence(now) >= self.longest_silence()
+    }
+
+    /// Time in which this process did not run is neither a silence nor part of a round trip.
+    fn skip_own_pause(&mut self, now: Time) {
         if now.since(std::mem::replace(&mut self.advanced_at, now)) >= PATIENCE / 2 {
-            self.fed_at = now;
+            (self.fed_at, self.left.1) = (now, now);
+            self.path.sent_at.clear();
         }
-        self.silence(now) >= self.patience + self.round_trip() * 3
     }
 
     /// Whatever is owed will be moved again, unless it comes first.
@@ -205,7 +236,10 @@ impl Flight {
 
     /// Later parts take another path. What is owed on this one is still awaited.
     pub fn change_path(&mut self) {
-        self.path = Path::default();
+        if self.left.0.is_empty() {
+            self.left.1 = self.fed_at;
+        }
+        self.left.0.extend(std::mem::take(&mut self.path).sent.intersection(&self.missing));
     }
 }
 
@@ -269,5 +303,32 @@ mod tests {
             flight.has_stopped(Time(ms * 1000))
         });
         assert_eq!(stopped_at, Some(5200));
+    }
+
+    #[test]
+    fn a_pause_of_its_own_is_no_round_trip() {
+        let mut flight = started();
+        for part in all(&mut flight, 0) {
+            flight.arrived(Time(1_500_000), part);
+        }
+        assert_eq!(flight.round_trip(), Duration::ZERO);
+        let part = all(&mut flight, 1500).remove(0);
+        flight.arrived(Time(1_520_000), part);
+        assert_eq!(flight.round_trip(), Duration::from_millis(20));
+    }
+
+    #[test]
+    fn a_part_that_an_earlier_path_has_lost_is_moved_again_while_later_ones_keep_coming() {
+        let mut flight = Flight::new(1000);
+        let lost = flight.add(1000);
+        flight.next(Time(0));
+        flight.change_path();
+        let moved_at = (0..2000).step_by(50).find(|&ms| {
+            flight.add(1000);
+            let parts = all(&mut flight, ms);
+            parts.iter().for_each(|part| flight.arrived(Time(ms * 1000), part.clone()));
+            parts.contains(&lost)
+        });
+        assert_eq!(moved_at, Some(200));
     }
 }
