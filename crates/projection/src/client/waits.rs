@@ -56,37 +56,69 @@ impl Waits {
     }
 
     /// Queues a proposal, given its deadline. The driver is not woken for one that is to wait for
-    /// its batch.
+    /// its batch. A cancel withdraws one that is still going ahead.
     pub async fn verdict(
         &mut self,
         propose: impl FnOnce(&mut Desk, Time) -> Reply<Verdict>,
     ) -> Verdict {
         let (shared, started) = (&*self.projection.0, self.now());
-        let (reply, wake) = {
+        let (reply, wake, may_withdraw) = {
             let mut desk = shared.desk.lock();
             let reply = propose(&mut desk, started + self.left);
-            (reply, desk.has_proposals_due(started) && desk.needs_waking())
+            let may_withdraw = desk.link().may_withdraw(&reply);
+            (reply, desk.has_proposals_due(started) && desk.needs_waking(), may_withdraw)
         };
         if wake {
             shared.host.wake();
         }
-        self.wait(reply, started).await.unwrap_or(Verdict::Unknown)
+        match may_withdraw {
+            true => Box::pin(self.wait_or_withdraw(reply, started)).await,
+            false => self.wait(reply, started).await,
+        }
+        .unwrap_or(Verdict::Unknown)
+    }
+
+    async fn wait_or_withdraw(
+        &mut self,
+        mut reply: Reply<Verdict>,
+        started: Time,
+    ) -> Option<Verdict> {
+        if let Some(replied) = self.unless_canceled(&mut reply, started).await {
+            return replied;
+        }
+        self.leave(|desk| desk.link().withdraw(&reply));
+        self.wait(reply, started).await
     }
 
     /// Waits for the reply to a request that was made at `started`.
-    pub async fn wait<T>(&mut self, reply: Reply<T>, started: Time) -> Option<T> {
+    pub async fn wait<T, E>(
+        &mut self,
+        reply: impl Future<Output = Result<T, E>>,
+        started: Time,
+    ) -> Option<T> {
         let reply = reply.await.ok();
         self.left = self.left.saturating_sub(self.now().since(started));
         reply
     }
 
     /// [`Waits::wait`], for a turn in the queue. A cancel ends it.
-    pub async fn wait_for_turn<T>(&mut self, reply: Reply<T>, started: Time) -> Option<T> {
-        let Some(client) = self.client.clone() else { return self.wait(reply, started).await };
+    pub async fn wait_for_turn<T>(&mut self, mut reply: Reply<T>, started: Time) -> Option<T> {
+        self.unless_canceled(&mut reply, started).await.flatten()
+    }
+
+    /// What [`Waits::wait`] gives, if that comes before any cancel.
+    async fn unless_canceled<T>(
+        &mut self,
+        reply: &mut Reply<T>,
+        started: Time,
+    ) -> Option<Option<T>> {
+        let Some(client) = self.client.clone() else {
+            return Some(self.wait(reply, started).await);
+        };
         let (mut reply, mut canceled) = (pin!(self.wait(reply, started)), client.canceled());
         poll_fn(|task| match reply.as_mut().poll(task) {
             Poll::Pending => canceled.as_mut().poll(task).map(|()| None),
-            replied => replied,
+            replied => replied.map(Some),
         })
         .await
     }

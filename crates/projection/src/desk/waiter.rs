@@ -22,6 +22,10 @@ impl<T> Waiter<T> {
         now < self.deadline && !self.sender.is_canceled()
     }
 
+    pub fn answers(&self, reply: &Reply<T>) -> bool {
+        self.sender.is_connected_to(reply)
+    }
+
     pub fn answer(self, value: T) {
         // A client that has gone away needs no answer.
         let _ = self.sender.send(value);

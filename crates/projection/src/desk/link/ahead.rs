@@ -12,7 +12,7 @@ use daybook_format::{Batch, Proposal, ProposalsBuilder, Term, Time};
 
 use super::Verdict;
 use crate::Ack;
-use crate::desk::Waiter;
+use crate::desk::{Reply, Waiter};
 
 /// No further one is begun while the leader must hold this much.
 const BEGUN_BYTES: usize = 16 << 20;
@@ -69,7 +69,7 @@ pub(super) struct Ahead {
     longs: Vec<Long>,
     flight: Flight,
     least_part_bytes: usize,
-    /// That of the leader which has the parts.
+    /// The latest that has been applied.
     term: Term,
 }
 
@@ -85,14 +85,18 @@ impl Ahead {
 
     pub fn push(&mut self, long: Long) {
         if self.longs.is_empty() {
-            self.start_over();
+            self.flight = Flight::new(self.least_part_bytes);
         }
         self.longs.push(long);
     }
 
-    fn start_over(&mut self) {
-        self.flight = Flight::new(self.least_part_bytes);
-        self.longs.iter_mut().for_each(|long| long.spans = None);
+    pub fn has(&self, reply: &Reply<Verdict>) -> bool {
+        self.longs.iter().any(|long| long.waiter.answers(reply))
+    }
+
+    /// Returns whether it is a new one.
+    pub fn note_term(&mut self, term: Term) -> bool {
+        std::mem::replace(&mut self.term, term) != term
     }
 
     /// Whether no answer is on its way that would cause a flush.
@@ -100,10 +104,8 @@ impl Ahead {
         self.longs.first().is_some_and(|first| first.spans.is_none())
     }
 
-    pub fn arrived(&mut self, now: Time, term: Term, number: u64, bytes: Range<usize>) {
-        if term == self.term
-            && let Some(long) = self.longs.iter().find(|long| long.number == number)
-        {
+    pub fn arrived(&mut self, now: Time, number: u64, bytes: Range<usize>) {
+        if let Some(long) = self.longs.iter().find(|long| long.number == number) {
             long.locate(bytes).for_each(|span| self.flight.arrived(now, span));
         }
     }
@@ -112,14 +114,11 @@ impl Ahead {
     pub fn advance(
         &mut self,
         now: Time,
-        (term, distance): (Term, Option<Duration>),
+        distance: Option<Duration>,
         mut send: impl FnMut(ProposalPart),
     ) -> Vec<Long> {
         if self.longs.is_empty() {
             return Vec::new();
-        }
-        if std::mem::replace(&mut self.term, term) != term {
-            self.start_over();
         }
         let Self { longs, flight, .. } = self;
         let is_whole =
@@ -142,9 +141,8 @@ impl Ahead {
         whole
     }
 
-    /// Returns those whose waits are over.
-    pub fn expire(&mut self, now: Time) -> Vec<Long> {
-        let over: Vec<_> = self.longs.extract_if(.., |it| !it.waiter.is_waiting(now)).collect();
+    pub fn remove(&mut self, is_over: impl Fn(&Waiter<Verdict>) -> bool) -> Vec<Long> {
+        let over: Vec<_> = self.longs.extract_if(.., |it| is_over(&it.waiter)).collect();
         over.iter().flat_map(Long::spans).for_each(|span| self.flight.remove(span.clone()));
         over
     }

@@ -128,8 +128,25 @@ impl Link {
     }
 
     pub fn arrived(&mut self, now: Time, link: Position, number: u64, bytes: Range<usize>) {
-        if let Some(open) = self.open().filter(|open| open.position == link) {
-            self.ahead.arrived(now, open.term, number, bytes);
+        if self.open().is_some_and(|open| open.position == link) {
+            self.ahead.arrived(now, number, bytes);
+        }
+    }
+
+    /// Whether that reply's proposal is going ahead, and so cannot commit yet.
+    pub fn may_withdraw(&self, reply: &Reply<Verdict>) -> bool {
+        self.ahead.has(reply)
+    }
+
+    /// Answers it as lost, unless that is too late.
+    pub fn withdraw(&mut self, reply: &Reply<Verdict>) {
+        self.lose_ahead(|waiter| waiter.answers(reply));
+    }
+
+    fn lose_ahead(&mut self, is_lost: impl Fn(&Waiter<Verdict>) -> bool) {
+        for long in self.ahead.remove(is_lost) {
+            long.place.into_iter().for_each(|place| self.places.unpin(place));
+            long.waiter.answer(Verdict::Lost);
         }
     }
 
@@ -162,7 +179,7 @@ impl Link {
         self.places.renew(now);
         let link = open.position;
         let send_part = |part| send(ToLog::SendAhead { link, part });
-        let whole = self.ahead.advance(now, (open.term, self.distance), send_part);
+        let whole = self.ahead.advance(now, self.distance, send_part);
         if whole.is_empty() && !self.is_due(now) {
             return;
         }
@@ -233,6 +250,10 @@ impl Link {
     /// Learns from a committed entry. The desk passes, in order, every entry of this link and
     /// every one that is not a transaction. Verdicts go to `settled`, to be given out of the lock.
     pub fn applied(&mut self, header: &Header, settled: &mut Vec<(Waiter<Verdict>, Verdict)>) {
+        if self.ahead.note_term(header.term) {
+            // The new leader would take every part, and then refuse their snapshots as too old.
+            self.lose_ahead(|_| true);
+        }
         if self.opened.is_some_and(|opened| opened.term < header.term) {
             self.settle_all(Verdict::Lost);
             self.abandon();
@@ -300,10 +321,7 @@ impl Link {
             });
         }
         self.queued.lose(|waiter| !waiter.is_waiting(now));
-        for long in self.ahead.expire(now) {
-            long.place.into_iter().for_each(|place| self.places.unpin(place));
-            long.waiter.answer(Verdict::Lost);
-        }
+        self.lose_ahead(|waiter| !waiter.is_waiting(now));
         self.places.expire(now);
         let first_queued = self.queued.first_sequence().unwrap_or(u64::MAX);
         self.on_apply

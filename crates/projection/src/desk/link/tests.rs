@@ -179,14 +179,29 @@ fn a_long_proposal_is_not_overtaken_by_those_that_pass_it_and_keeps_its_place() 
 #[test]
 fn a_new_leader_gets_every_part_and_a_proposal_that_is_still_on_its_way_is_not_in_doubt() {
     let mut link = opened();
-    let (proposal, _reply) = long(&mut link, None);
+    let (_, mut first) = long(&mut link, None);
     link.flush(Time(0), drop);
     link.arrived(Time(0), OPENED_AT, 1, 0..2000);
     apply(&mut link, 11, 3, Kind::Link(LinkName { process: PROCESS, count: 2 }));
+    assert_eq!((verdict(&mut first), link.pending()), (Some(Verdict::Lost), 0));
+    let (proposal, _reply) = long(&mut link, None);
+    let proposal = Proposal { sequence: 2, ..proposal };
     assert!(Proposals::of_pieces(take_parts(&mut link).0.into()) == Proposals::of([&proposal]));
 
     let (_, mut late) = long(&mut link, None);
     link.flush(Time(0), drop);
     link.expire(Time(100), None);
     assert_eq!((verdict(&mut late), link.pending()), (Some(Verdict::Lost), 0));
+}
+
+#[test]
+fn a_long_proposal_is_withdrawn_alone_and_only_until_the_leader_has_it() {
+    let mut link = opened();
+    let [mut early, mut late] = [(); 2].map(|()| long(&mut link, None).1);
+    link.flush(Time(0), drop);
+    link.withdraw(&early);
+    assert_eq!(verdict(&mut early), Some(Verdict::Lost));
+    assert!(matches!(take_parts(&mut link).1[..], [ToLog::ProposeAhead { number: 2, .. }]));
+    link.withdraw(&late);
+    assert_eq!((verdict(&mut late), link.pending()), (None, 1));
 }
