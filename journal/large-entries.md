@@ -130,4 +130,22 @@ Real processes then showed two more faults. The row of 1 MB took 37 s and then o
 and the stalls that followed were taken for losses. And `stays_with_slow_source` failed, because a feed with nothing long in it looks healthy on a slow link, and the next fetch began there. The feed now follows the quicker lender.
 
 `crates/cli/tests/large.rs` then saw one election, for slowness, on a machine at a load over 100. A leader had announced its work while a whole proposal arrived, and did not for parts. It now does. That this was the cause is not proved.
-`slow_leader_with_large_rows` also failed once at such a load, of four runs, and was not traced. The last draft carried the row of 1 MB in 30 s, with 1.47 MB on a link whose other traffic was 11 KB a second.
+The last draft carried the row of 1 MB in 30 s, with 1.47 MB on a link whose other traffic was 11 KB a second.
+
+## Faults while the parts travel
+
+**A change of leader.** The parts began again for the new leader, under the old snapshot, which it refused once it had them all. A row of 12 MB at 2 MB a second got `YD003`
+after `daybook lead`, where 0.4.0 committed it. It shows only if something else committed after the snapshot. Such a proposal is now lost with its term, like any other, so its reads are brought up to date first.
+
+**A cancel** was ignored for the whole journey, as in 0.4.0. A proposal with no sequence cannot commit, so it is now withdrawn.
+
+**A slow leader.** `slow_leader_with_large_rows` failed once in four runs at a load over 100: the leader stayed for 20 s. That run's logs were not kept, so two causes were provoked, once each:
+
+| Before the links fall to 3 Mbit/s | Replaced after |
+|---|---|
+| Nothing | 4.0 s |
+| The last rows came at only 1.3 MB a second | 13.2 s |
+| An election for slowness that stayed in doubt | Not in 20 s, nor in 0.4.0 |
+
+The doubt tripled the time that a link may be full to 6 s, and a row takes 5.9 s. That guards against changing for ever when every link is slow. But a fallen pace needs a quick batch in the
+same term, which such a cluster's next leader never has. So that rule now always takes 2 s.

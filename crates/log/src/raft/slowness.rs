@@ -124,9 +124,10 @@ impl Slowness {
     }
 
     /// Every link may be as slow, so each doubtful change triples the time that one may be full.
-    fn has_stayed_full(&self, now: Time, not_before: Time) -> bool {
+    fn has_stayed_full(&self, now: Time) -> bool {
         let longest = SPELL.saturating_mul(3u32.saturating_pow(self.doubtful));
-        self.full_since(now).is_some_and(|since| now.since(since.max(not_before)) >= longest)
+        self.full_since(now)
+            .is_some_and(|since| now.since(since.max(self.large_entry_at)) >= longest)
     }
 
     fn finds_slow(&mut self, core: &Core, leader: LogId) -> bool {
@@ -134,13 +135,15 @@ impl Slowness {
         if latencies.is_sure_of_large_entry(now) {
             self.large_entry_at = now;
         }
-        if self.pace.has_fallen(now) && self.has_stayed_full(now, Time::default()) {
+        // Doubt does not lengthen this: if every link is as slow, the next leader has no pace to fall from.
+        if self.pace.has_fallen(now)
+            && self.full_since(now).is_some_and(|it| now.since(it) >= SPELL)
+        {
             let is_late = |best| is_clearly_slower(latencies.overdue(now, leader), best);
             return latencies.summary().best_round_trip.is_some_and(is_late)
                 || is_slow(core, leader);
         }
-        let is_excused =
-            latencies.carries_large_entry(now) && !self.has_stayed_full(now, self.large_entry_at);
+        let is_excused = latencies.carries_large_entry(now) && !self.has_stayed_full(now);
         !is_excused && is_slow(core, leader)
     }
 
