@@ -68,3 +68,8 @@ I had hoped to give `up` one thread for each of twelve projections. But that thr
 Naps of 2 ms for writers, and lower priorities for them, ran while the host took 1 to 7 cores, and show nothing.
 
 Not built: one filter over each eight flushes, which by the profile would save under 1% of the machine; and comparing less while clients crowd in, which would leave new rows unchecked.
+
+## A bound on the wait
+
+A tester filled one thread with 64 pipelining readers, beside 600 writers. Turns became so rare that the median `UPDATE` took 6.4 s, in a debug build on a crowded machine, and then the writers were shed.
+So every writer who has waited 50 ms now goes on the next turn.

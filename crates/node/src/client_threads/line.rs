@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
 
 use daybook_lock::Mutex;
 use daybook_wire::Habit;
@@ -17,25 +18,33 @@ use tokio::sync::Notify;
 
 /// About 0.2 ms of work, for one more look at the sockets.
 const WRITERS_A_TURN: usize = 6;
+/// Readers can fill the thread, and turns are then rare. All who have waited this long go on the next.
+const PATIENCE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Line {
-    waiting: Mutex<VecDeque<Arc<Place>>>,
+    waiting: Mutex<VecDeque<(Instant, Arc<Place>)>>,
     has_formed: Notify,
 }
 
 impl Line {
     /// Give it a task on the writers' runtime.
     pub async fn let_on(self: Arc<Self>) {
+        self.let_on_within(PATIENCE).await;
+    }
+
+    async fn let_on_within(self: Arc<Self>, patience: Duration) {
         let mut called = Vec::new();
         loop {
             let is_empty = {
                 let mut waiting = self.waiting.lock();
-                let count = waiting.len().min(WRITERS_A_TURN);
+                let now = Instant::now();
+                let overdue = waiting.iter().take_while(|(since, _)| now - *since >= patience);
+                let count = waiting.len().min(WRITERS_A_TURN).max(overdue.count());
                 called.extend(waiting.drain(..count));
                 waiting.is_empty()
             };
-            for place in called.drain(..) {
+            for (_, place) in called.drain(..) {
                 place.is_taken.swap(false, AcqRel);
                 place.task.wake_by_ref();
             }
@@ -87,7 +96,7 @@ impl Wake for Place {
         if !self.is_writer.load(Relaxed) {
             self.task.wake_by_ref();
         } else if !self.is_taken.swap(true, AcqRel) {
-            self.line.waiting.lock().push_back(Arc::clone(self));
+            self.line.waiting.lock().push_back((Instant::now(), Arc::clone(self)));
             self.line.has_formed.notify_one();
         }
     }
@@ -104,10 +113,10 @@ mod tests {
     use crate::slice::Slice;
 
     /// Wakes clients with these habits all at once, and returns their numbers in the order that they ran.
-    async fn order_of(habits: Vec<Habit>) -> Vec<usize> {
+    async fn order_of(habits: Vec<Habit>, patience: Duration) -> Vec<usize> {
         let (line, mut clients, mut bells) = (Arc::<Line>::default(), JoinSet::new(), Vec::new());
         let order = Arc::<Mutex<Vec<_>>>::default();
-        tokio::spawn(Arc::clone(&line).let_on());
+        tokio::spawn(Arc::clone(&line).let_on_within(patience));
         for (number, habit) in habits.into_iter().enumerate() {
             let ((bell, rung), (ready, is_ready)) = (oneshot::channel::<()>(), oneshot::channel());
             let (line, order) = (Arc::clone(&line), Arc::clone(&order));
@@ -135,20 +144,29 @@ mod tests {
     fn a_reader_passes_the_writers_that_were_woken_around_it() {
         let mut habits = vec![Habit::Writes; 200];
         habits[150] = Habit::Reads;
-        let order = on_one_thread(order_of(habits));
+        let order = on_one_thread(order_of(habits, Duration::MAX));
         assert_eq!(order.len(), 200);
         assert!(order[..=2 * WRITERS_A_TURN].contains(&150), "{order:?}");
     }
 
-    #[test]
-    fn writers_go_on_while_other_tasks_are_always_ready() {
-        let order = on_one_thread(async {
-            tokio::spawn(poll_fn(|task| {
+    /// How often a task that is always ready runs, while 200 writers come and go.
+    fn turns_of_a_busy_task(patience: Duration) -> usize {
+        on_one_thread(async move {
+            let turns = Arc::<Mutex<usize>>::default();
+            let counted = Arc::clone(&turns);
+            tokio::spawn(poll_fn(move |task| {
+                *counted.lock() += 1;
                 task.waker().wake_by_ref();
                 Poll::<()>::Pending
             }));
-            order_of(vec![Habit::Writes; 200]).await
-        });
-        assert_eq!(order.len(), 200);
+            assert_eq!(order_of(vec![Habit::Writes; 200], patience).await.len(), 200);
+            *turns.lock()
+        })
+    }
+
+    #[test]
+    fn writers_go_on_while_other_tasks_are_always_ready_and_all_at_once_when_overdue() {
+        let [patient, overdue] = [Duration::MAX, Duration::ZERO].map(turns_of_a_busy_task);
+        assert!(overdue + 200 / WRITERS_A_TURN < patient, "{overdue} against {patient}");
     }
 }
