@@ -1,7 +1,7 @@
 # Snapshots
 
 A restore replayed the whole log into a store: about two hours at full size. Caching projections will need a store in the archive too. [docs/snapshots.md](../docs/snapshots.md) has the rules.
-Nothing here has been timed.
+[large-runs.md](large-runs.md) has the times.
 
 ## Choices
 
@@ -72,7 +72,7 @@ The seeded tests use a model of a store. The real comparison is tested in `crate
 ## Open
 
 - A restore still reads the whole log, for the log replicas, and only after it has copied the snapshot. Replicas that keep a tail will end that.
-- Publishing and confirming have one request out at a time. A new piece is read back once by its publisher, and up to four times by the checker: for its hash, its file's name, its hints and its rows.
+- A new piece is read back once by its publisher, and up to four times by the checker: for its hash, its file's name, its hints and its rows.
 - Each attempt has its own files, so a publisher that restarts copies the new ones again.
 - Confirming and sweeping list every piece, and a restore every manifest. Where nothing may be deleted those lists grow.
 - An archive that is emptied and started again under its name reports its old snapshot until the next listing, for up to ten minutes.
