@@ -1,4 +1,4 @@
-"""That a run with `--trim` really trimmed, and what `archive snapshot` promises."""
+"""That a run really trimmed, cached and shed old reads, and what `archive snapshot` promises."""
 
 from case import Case
 
@@ -7,6 +7,9 @@ def check_archive(c: Case) -> None:
     for e in c.events["floors"]:
         c.check("trimmed", all(0 < floor < len(c.log.times) for floor in e.out), e)
         c.notes.append(f"The log replicas' floors were {e.out}.")
+    for e in (*c.events["reads-left-stores"], *c.events["caches-fetched"]):
+        c.check(e.kind, all(e.out), e)
+        c.notes.append(f"{e.args[0]} was {e.out}.")
     for e in c.events["published"]:
         asked, snapshot, _ = e.args
         if not c.faults_during(e.t0, e.t1):
