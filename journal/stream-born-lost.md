@@ -12,6 +12,10 @@ The stream so began with two lives that were gone. Its recovery cannot tell that
 | Leave the gap out if the new rings are older than the stream | An empty replica does not know the position at which it lost its disk. A wrong guess would hide a true gap |
 | Keep the gap, and allow it for those streams alone | Chosen. It warns of a loss that did not happen, and the manual says so. The check that a sealed stream lacks no answered record still covers them |
 
+**Review**, by a model that did not write the change. The exception is sound, but the check was weaker than it need be. Every gap had one key, so after an allowed gap any later one was a repeat, and never reached the log.
+Each stream's gap now has its own key, and is allowed only in the entry that seals that stream. A stream that an answer relied on loses the exception, as the manual says, even if that record later reaches the log.
+A first draft also counted answers whose records had already committed, and so failed all three seeds. Those rely on no stream.
+
 ## The count of unreached paths
 
 The 300 fixed seeds could leave eight of the marked paths unreached, and left exactly eight. Any change to the messages draws other traces: two drafts of [large entries](large-entries.md) left 11 and 9, with no promise broken.

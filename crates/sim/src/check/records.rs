@@ -6,7 +6,7 @@ use daybook_format::witness::{Epoch, Life};
 use daybook_format::{Entry, Op, Position};
 use daybook_witness::Stream;
 
-use crate::witnesses::{GAP, records_in};
+use crate::witnesses::{GAP, key_of_gap, records_in};
 
 #[derive(Default)]
 pub struct Records {
@@ -18,7 +18,8 @@ pub struct Records {
     /// The lives whose disks the faults have taken away.
     pub lost: BTreeSet<Life>,
     /// Streams that had lost a majority before their opening committed. Each replica had left the
-    /// minority by then, since no open stream named it. Only these may end in a gap.
+    /// minority by then, since no open stream named it. Only these may end in a gap, and only if no
+    /// answer has relied on them.
     born_lost: BTreeSet<Epoch>,
 }
 
@@ -29,12 +30,12 @@ impl Records {
     }
 
     pub(super) fn committed(&mut self, entry: &Entry<'_>) {
-        let (position, mut has_gap) = (entry.header.position, false);
+        let (position, mut gaps) = (entry.header.position, Vec::new());
         for write in entry.body.writes().filter(|write| !Stream::keys().contains(write.key)) {
             assert_eq!(write.op, Op::Insert, "entry {position} changed a batch of records");
             for record in records_in(write.value) {
                 if record == GAP {
-                    has_gap = true;
+                    gaps.push(write.key);
                     continue;
                 }
                 let first = self.logged.insert(record, position);
@@ -43,8 +44,10 @@ impl Records {
             }
         }
         let sealed = self.follow_streams(entry);
-        let may_have_gap = sealed.iter().any(|epoch| self.born_lost.contains(epoch));
-        assert!(may_have_gap || !has_gap, "a minority of lost disks left a gap at {position}");
+        for &epoch in sealed.iter().filter(|epoch| self.born_lost.contains(epoch)) {
+            gaps.retain(|key| *key != key_of_gap(epoch));
+        }
+        assert!(gaps.is_empty(), "a minority of lost disks left a gap at {position}");
         if let Some((record, epoch)) = self.owed.iter().find(|(_, epoch)| sealed.contains(epoch)) {
             panic!("entry {position} sealed stream {epoch} without answered record {record}");
         }
@@ -78,6 +81,7 @@ impl Records {
         }
         let open = stream.filter(|&epoch| self.open.values().any(|it| it.epoch == epoch));
         let open = open.unwrap_or_else(|| panic!("record {record} was answered on no open stream"));
+        self.born_lost.remove(&open);
         self.owed.insert(record, open);
         true
     }

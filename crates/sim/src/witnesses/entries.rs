@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use daybook_format::witness::Epoch;
 use daybook_format::{Label, Position, Space};
 use daybook_projection::{Finish, Projection, ReadAt, Transaction, WriteError};
 use daybook_store::Reader;
@@ -15,6 +16,8 @@ use crate::world::Surroundings;
 pub const REASON: &str = "read log";
 /// No record has this number.
 pub const GAP: u64 = 0;
+/// Nor this, or any higher.
+const PAST_RECORDS: u64 = 1 << 62;
 const KEY_BYTES: usize = Space::PREFIX_BYTES + 8;
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -23,9 +26,14 @@ pub fn key_of_batch(first_record: u64) -> Vec<u8> {
     [&Space::READ_LOG.prefix()[..], &first_record.to_be_bytes()].concat()
 }
 
+/// Each stream has its own, or one gap would make every later one a repeat.
+pub fn key_of_gap(stream: Epoch) -> Vec<u8> {
+    key_of_batch(PAST_RECORDS + stream.get())
+}
+
 /// The batch that stands for a gap.
-pub fn gap() -> Vec<u8> {
-    [key_of_batch(GAP), GAP.to_be_bytes().into()].concat()
+pub fn gap(stream: Epoch) -> Vec<u8> {
+    [key_of_gap(stream), GAP.to_be_bytes().into()].concat()
 }
 
 fn numbers(bytes: &[u8]) -> impl Iterator<Item = u64> {

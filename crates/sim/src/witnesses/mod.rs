@@ -9,7 +9,7 @@ use std::time::Duration;
 use daybook_witness::Timing;
 use rand::Rng;
 
-pub use entries::{GAP, REASON, records_in};
+pub use entries::{GAP, REASON, key_of_gap, records_in};
 pub use recorder::Recorder;
 pub use replicas::WitnessNode;
 

@@ -147,7 +147,7 @@ impl World {
             Effect::Run(Task::Seal(stream, findings)) => {
                 self.spawn_committer(index, async move |committer| {
                     let sealed = committer.transact(|txn| match stream.seal(txn)? {
-                        true if findings.has_gap => insert(txn, &gap()),
+                        true if findings.has_gap => insert(txn, &gap(stream.epoch)),
                         true => findings.batches.iter().try_for_each(|batch| insert(txn, batch)),
                         false => Ok(()),
                     });
