@@ -72,4 +72,4 @@ Not built: one filter over each eight flushes, which by the profile would save u
 ## A bound on the wait
 
 A tester filled one thread with 64 pipelining readers, beside 600 writers. Turns became so rare that the median `UPDATE` took 6.4 s, in a debug build on a crowded machine, and then the writers were shed.
-So every writer who has waited 50 ms now goes on the next turn.
+So every writer who has waited 50 ms now goes on the next turn. The same test then gave 0.22 s and shed nobody, though the machine was a third as crowded. Its effect at saturation has not been timed.
