@@ -73,3 +73,40 @@ Not built: one filter over each eight flushes, which by the profile would save u
 
 A tester filled one thread with 64 pipelining readers, beside 600 writers. Turns became so rare that the median `UPDATE` took 6.4 s, in a debug build on a crowded machine, and then the writers were shed.
 So every writer who has waited 50 ms now goes on the next turn. The same test then gave 0.22 s and shed nobody, though the machine was a third as crowded. Its effect at saturation has not been timed.
+
+## The profile-guided build
+
+This was a third machine, whose host was busy, and before that bound. 0.4.0 is a plain release build, as it was shipped. Runs took 5 s, in turn, and no answer was wrong.
+
+| Saturated | Thousands a second | Cores stolen | Lookups' slowest 1% |
+|---|---|---|---|
+| 0.4.0, which answered 40 to 60% of the lookups | 141, 93, 109 | 1.2, 3.5, 1.1 | 3,573, 5,108, 4,530 |
+| Guided | 133, 99, 96 | 1.5, 1.5, 2.0 | 28, 60, 61 |
+| And each projection is held to two cores | 129, 115, 110 | 3.0, 0.4, 1.3 | 25, 41, 36 |
+
+In each round, whichever of the last two lost less to the host was ahead. So these runs neither confirm nor refute the 8% that holding gained on the first machine.
+It stays out of `up`: it could only help nodes that share a machine, and a held thread cannot leave a core that other programs keep busy.
+
+```sh
+python3 experiments/saturation/threads.py DAYBOOK server=OLD_BINARY '' cores=2
+```
+
+| Lookups a second, on one projection, three runs of 2 s | 0.4.0 | Guided | Medians' ratio; twice is wanted |
+|---|---|---|--:|
+| 1 client | 589, 549, 584 | 1,241, 1,182, 1,158 | 2.02 |
+| 64 | 22,549, 21,409, 21,352 | 46,177, 41,352, 41,365 | 1.93, **missed** |
+
+## A dispense that reads first
+
+These are `daybook bench --read-first` on the second machine, not guided, for 4 s each. The first reads' own waits were not kept, so that limit is still to be judged.
+
+| Offered and acknowledged | Writes, after their reads | Lookups | Cores |
+|---|---|---|--:|
+| 25,000 | 4.9 / 9.1 | 3.1 / 6.1 | 22.3 |
+| 60,000 | 21 / 70 | 6.1 / 36 | 26.8 |
+
+## Looked at, with little to gain
+
+- **A request id, a reason, a foreign key and 250 logins** took one projection's writers' thread from 29 µs a transaction to about 56, on a busy machine and under a profiler. No added part had over 5%.
+- **Comparing** already reads each new row once, since it keeps its summaries for its peers' questions.
+- **A connection's future** is 3.9 kB, which leaves little to cut from what is prefetched.

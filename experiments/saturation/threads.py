@@ -4,7 +4,8 @@ Usage: threads.py TOOL VARIANT...
 
 A variant is a list of NAME=VALUE. Those in `DEFAULTS` set up the run, and the rest go into the
 nodes' environment. Each kind of thread is shown as: cores running + cores waiting to run, and
-thousands of turns on a core each second.
+thousands of turns on a core each second. With `cores=N`, each projection is held to N cores, and the
+log replicas to the rest.
 """
 
 import json
@@ -14,10 +15,12 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 
 DEFAULTS = {"server": "", "rate": "300000", "seconds": "6", "preload": "1000000", "flags": ""}
 DEFAULTS |= {"projections": "12", "port": "7400", "dir": tempfile.gettempdir(), "least": "0.5"}
+DEFAULTS |= {"cores": ""}
 WARMUP = 2
 
 Times = dict[tuple[str, str], list[int]]
@@ -58,6 +61,16 @@ def watch(processes: dict[int, str], seconds: float, least: float) -> str:
     return f"busy {busy:.1f} idle {spent[3] + spent[4]:.1f} steal {spent[7]:.1f} " + " ".join(shown)
 
 
+def place(processes: dict[int, str], share: int) -> None:
+    cores = sorted(os.sched_getaffinity(0))
+    projections = [pid for pid, role in processes.items() if role == "p"]
+    own = {pid: cores[number * share :][:share] for number, pid in enumerate(projections)}
+    for pid in processes:
+        for task in Path(f"/proc/{pid}/task").glob("*"):
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(task.name), own.get(pid, cores[len(own) * share :]))
+
+
 def wait_for(log: Path, word: str, process: subprocess.Popen[bytes]) -> None:
     while not any(line.startswith(word) for line in log.read_text().splitlines()):
         if process.poll() is not None:
@@ -95,6 +108,8 @@ def run(tool: str, settings: dict[str, str], work: Path) -> str:
             processes = {it["pid"]: it["role"][0] for it in json.loads(status.stdout)["nodes"]}
             with subprocess.Popen(bench, stdout=bench_log, stderr=bench_log) as load:
                 wait_for(work / "bench", "running", load)
+                if settings["cores"]:
+                    place(processes, int(settings["cores"]))
                 time.sleep(WARMUP + 0.5)
                 seconds, least = int(settings["seconds"]) - 1, float(settings["least"])
                 cores = watch(processes | {load.pid: "tool"}, seconds, least)
