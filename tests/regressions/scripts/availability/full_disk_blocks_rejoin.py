@@ -32,7 +32,7 @@ def small_disk(c: Cluster) -> None:
     folder, aside = c.dir / FULL, c.scratch / "aside"
     folder.rename(aside)
     folder.mkdir()
-    size = "200m" if CONTROL else "3m"
+    size = "200m" if CONTROL else "11m"  # The witness takes 8 MiB, which leaves the log 3.
     subprocess.run(
         ["mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "small", folder], check=True
     )
