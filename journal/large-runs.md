@@ -25,6 +25,8 @@ Archives answered after 60 ms. The lent machine's host took 2 to 25% of its proc
 | 40 million, on the busy machine | No wrong answer. But a snapshot of 31 MB took 54 s, and a projection reached 1,941 MiB. Two steps that were meant to be under load had none, since the pharmacies were still logging in |
 | 1.2 billion, first | **Failed.** The third failure passed: 401,493 behind, and current in 5.7 s. Then, 460 s into the cleanup, proj1 was 0.68 s late and sent its clients away for a second. The load ended on that, and judged no answer |
 | The same cluster, idle, with the fixes below | A whole snapshot took 263 s. A restore answered after 4.2 s, and a plain copy of 460 MB took 1.0. A projection reached 2,865 MiB, with tables from before the fix |
+| 1.2 billion, second, with those fixes and the same load | Passed, in 30 minutes. The burst asked for 150,000 a second, and the run made 20,000 on average, since each thread waits for the slowest of 250 writes. Sums took 4.6 s in the median, and up to 34 |
+| The steps after it | All passed. `archive snapshot` took 514 s, since it had to confirm one from the middle of the cleanup before it could begin another whole one |
 
 I did not find why proj1 was late. Its log does not say whether its rows or its disk were, and all eight nodes shared that disk. I had also confined its scanning threads to six cores, to see whether they slowed the writes, which they did not.
 I suspected the end of the auditor's cursor, which lets go of 1.5 GB of files, but those are removed on another thread. Being sent away still fails a run, but now only after its answers have been judged.
@@ -38,7 +40,8 @@ I suspected the end of the auditor's cursor, which lets go of 1.5 GB of files, b
 | Memory while confirming | A table's marks counted as two bytes each and took eight, so a table of tiny versions had 32 million | They count as eight |
 | A scan of a million rows took seconds of many cores | With a thousand versions to a key, it seeks a compressed block for each row. A quarter of its time went on putting those in the cache | Such a block enters at its second miss |
 
-They went in together, so I do not know what each gained by itself.
+They went in together, so I do not know what each gained by itself. The first snapshot then came within 14 minutes. **Peak memory showed no gain:** 2.1 GiB on the projections that worked for the archives, against 1.1 on the third, and 2.4 by the end.
+None of them was aimed at the first run's failure, so the second's passing does not explain it.
 
 **Left:** a cleanup rewrites the oldest run, so the next snapshot copies and compares everything, on one thread for each archive. One projection does that for both archives at once.
 `CREATE ROLE` and `ALTER ROLE` walk every role to find what changed, which was a third of their time at 10,000.
@@ -62,3 +65,29 @@ That is 88% by the medians, but 82 to 88% pair by pair, and the second side had 
 As processes, with six projections on the lent machine, beside the generator: 30,000 logins connected, and nothing failed or was wrong. Of 50,000 writes a second 49,897 were acknowledged, but the 100,000 lookups fell 4 s behind.
 
 **The question for separate machines:** with cores of their own, are all those lookups answered? And what are the lookups' median at 100,000, and the rate at saturation, beside 0.4.0? One machine has no round trips, and was full.
+
+## Separate machines
+
+Seventeen of 4 cores, and five of 8 for the load, at `e3b524b7` with no guided build, and 10 million prescriptions. Hosts took 1 to 32% of the busy time.
+An idle round trip's median and slowest 1% were 3.2 and 9.7 ms, and later 1.5 and 6.2. So the limits cannot be judged, and no run met them. Both clusters were up, led from the same machine, and took turns for 8 s after 4 of warming up. No request failed, and no answer was wrong.
+
+```sh
+scripts/benchmark --cluster DIR --work KEPT --preload 10000000 --flags '--lead 0.0.0.0:7000 --helpers 4 --warmup 4' --rates '100000 300000' --seconds 8 round-trip ladder
+```
+
+| | 0.4.0 | This build | Floor |
+|---|---|---|---|
+| At 100,000: lookups' median, ms | 13.1; 17.4; 15.5 | 6.9; 6.7; 6.6 | Two round trips and 3 ms: **missed** by the shorter trip, at 6.0, and met by the longer |
+| Their slowest 1% | 37; 307; 104 | 56; 29; 23 | |
+| Writes' median | 9.6; 11.3; 10.4 | 15.5; 12.9; 13.0 | |
+| Their slowest 1% | 27; 45; 28 | 529; 37; 31 | |
+| Acknowledged at saturation | 175,372; 178,560; 178,545 | 152,119; 161,048; 160,261 | 1.2 times: **missed**, at 0.90 |
+| Lookups' slowest 1% then | 5,021; 3,172; 5,125 | 67; 40; 1,316 | |
+
+Writes are 2.6 ms slower than 0.4.0's, and with 3,000 connections a write's wait sets the ceiling. I did not profile it. One earlier try gave nothing, since the other load machines had started before the cluster served.
+
+**Ten times the network met its floor** on those twelve projections, for 30 s: 50,014 writes and 102,893 lookups a second, none given up, and 3.4 million answers checked. Writes waited 25 ms in the median and 75 at the slowest 1%, and lookups 13 and 1,410.
+The 30,000 logins were made at about 150 a second. The followers replaced the leader as slow meanwhile. The target's 300,000 was not tried.
+
+**60 million entries** of the main job would need about 70 GB on one machine, so they were written here. Two runs of 170 s at 160,000 acknowledged 153,237 and 158,726 a second, and reached 67 million. [The manual](../docs/performance/seven-years.md#the-main-jobs-rows) has what followed.
+Of eight machines, log replicas peaked at 659 MiB and projections at 1,968. On one machine, with archives, the experiment is `--projections 3 --preload 10000000 --position 60000000 --rates '25000 150000' --seconds 60 trim grow ladder`. It has not been run.

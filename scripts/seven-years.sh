@@ -262,6 +262,7 @@ time_plain_copy() {
 }
 
 experiment_restore() {
+  await is_archived "$(archive_status .commit_position)"
   echo "restore: $(archive_status '.archived_position - .snapshot_position') entries follow the snapshot"
   with_restored check_answer proj1
   time_plain_copy "$(metric proj1 store_disk_bytes)"
