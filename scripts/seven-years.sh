@@ -31,6 +31,7 @@ publish_store() {
 # Log replicas keep $1 MiB from now on.
 start_trimming() {
   set_archives
+  patience=900 await is_archived "$(archive_status .commit_position)"
   mkdir -p "$work/safe" && (cd "$db" && cp -Rp --parents cluster.toml keys/ca.crt keys/operator "$work/safe")
   "$server" archive trim --config "$db" --keep-mib "$1" --keys "$work/safe" >/dev/null
 }
@@ -351,16 +352,16 @@ timed() { psql -XAtq -d "$(<"$db/admin.url")" -c '\timing' -c "$1" | awk 'NR == 
 
 folder_bytes() { du -sb --exclude=store --exclude=snapshots "$1" | cut -f 1; }
 
-# Prints the records so far, and the bytes of a store and of an archive's parts.
+# Prints the bytes of a store and of an archive's parts.
 reads_totals() {
   settle
   await is_archived "$(archive_status .commit_position)"
   sleep 20 # Small parts that have been joined are deleted by then.
-  echo "$(value 'SELECT count(*) FROM daybook.reads') $(metric proj1 store_disk_bytes) $(folder_bytes "$archives/records/1")"
+  echo "$(metric proj1 store_disk_bytes) $(folder_bytes "$archives/records/1")"
 }
 
 experiment_old_reads() {
-  local before after made=0 id store archive
+  local before after made=0 store archive
   stop_children
   sed -i '/^read_window_mib/d; /^\[settings\]/a read_window_mib = 1' "$db/cluster.toml"
   start_cluster
@@ -368,16 +369,21 @@ experiment_old_reads() {
   read -ra before < <(reads_totals)
   while ((made < reads)); do
     run_load old-reads --rate 1 --connections 8 --auditors $((rate / 50)) --fixed-horizon --warmup 0 --seconds "$seconds"
-    made=$((made + $(jq "[.rounds[].lines[].lookups.count] | add" "$work/run.json")))
+    made=$((made + $(jq '[.rounds[].answers_checked] | add' "$work/run.json")))
   done
   read -ra after < <(reads_totals)
-  made=$((after[0] - before[0])) store=$((after[1] - before[1])) archive=$((after[2] - before[2]))
-  echo "old-reads: $made records; bytes each $(calculate "$store / $made") in a store," \
+  store=$((after[0] - before[0])) archive=$((after[1] - before[1]))
+  echo "old-reads: $made reads; bytes each $(calculate "$store / $made") in a store," \
     "$(calculate "$archive / $made") in an archive," \
     "$(calculate "($projections * $store / 2 + $archive) / $made") across the cluster for each of two archives;" \
     "trimmed to $(archive_status .trimmed_position) of $(archive_status .commit_position)"
-  for made in {1..5}; do
-    id=$(value "SELECT rx_id FROM prescriptions OFFSET $((preload * made / 6)) LIMIT 1")
+  experiment_readers
+}
+
+experiment_readers() {
+  local share id
+  for share in {1..5}; do
+    id=$(value "SELECT rx_id FROM prescriptions OFFSET $((preload * share / 6)) LIMIT 1")
     echo "old-reads: readers, possible, of another patient: $(timed "SELECT count(*),
       count(*) FILTER (WHERE certainty = 'possible'),
       count(*) FILTER (WHERE statement LIKE '%WHERE patient_id = %' AND parameters[1] <> patient_id::text)
