@@ -28,3 +28,10 @@ Each part reads the progress and writes it, so the certifier keeps two callers a
 - Policies shared the statement's fixed `now()`. A role whose access had ended could go on with old work, and copy today's rows.
 - I compared the set of columns used, and views by id. Two columns could swap names, and a replaced view could start from another table, which gave rows twice.
 - The planner took a portion's size for its table's, and so expected each parent to match every child. It never used the children's index, and beside their writer parts shrank to one row: 588 of 50,000 rows in two minutes.
+
+## Figures
+
+At `e033a9a1`, an ordinary release build on 32 cores of an AMD EPYC, with under 1% steal, five log replicas and ext4. The sync time was not taken. One run of `scripts/benchmark --projections 3 --seconds 140 in-parts`, with a million prescriptions and a fixed horizon.
+
+30 million rows were changed in 87.4 s, beside the main job at 25,000 a second. **The longest write took 47.7 ms, against a floor of 250.**
+Over the whole 140 s the main job met its limits: the p99 was 19 ms for writes and 5.12 for lookups, with no failure, wrong answer or election. The p99 of the 87 s alone was not taken, and is probably higher.

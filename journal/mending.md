@@ -28,6 +28,21 @@ No message changed. Under a leader of 0.4.0, such a range still waits for a lock
 
 I first meant to claim writes and then reads, in two steps. Two large writes would then each hold the first and deadlock on the second.
 
+## Figures
+
+At `e033a9a1`, an ordinary release build on 32 cores of an AMD EPYC, with under 1% steal, five log replicas and ext4. The sync time was not taken. Three projections, and one run each.
+
+```sh
+scripts/benchmark --projections 3 --preload 1000 --rates '150 10000' --seconds 12 bulk-update
+```
+
+| Small writes of its rows, a second | The `UPDATE` of 500,000 rows committed in | The longest small write |
+|---|---|---|
+| 150 | 1,240 ms | 395 ms |
+| 10,000 | 1,785 ms | 541 ms |
+
+That meets the floor. No small write failed, and the sums were exact.
+
 ## Left as it is
 
 - A changed row of a joined table makes the run again. Tracing it to the rows that used it needs each join to be incremental.

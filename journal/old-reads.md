@@ -82,5 +82,18 @@ scripts/benchmark --preload 200000 --rates 10000 --seconds 200 --reads 1000000 o
 1,999,246 lookups took 26.8 bytes each in an archive and 3.2 in a store. That is **46.0 for each archive, which misses the floor of 40.** The window of 1 MiB is about 3 of that, and fades in a longer run.
 The cause is the filter's 18 bits, which six stores and the archive each pay for. Four bits fewer would meet the floor, but each bit doubles either the batches fetched in vain or those in a group. That trade needs the time of `readers()` first.
 
-**That time, and the short diff's, are still unmeasured.** The run of 100 million reads ended before its first read: with `--delay 60 --preload 10000000`, trimming was asked for before the archives had caught up.
-`short-diff` had printed no time when I stopped it after 150 s.
+**That time is still unmeasured.** The first run of 100 million reads ended before its first read: with `--delay 60 --preload 10000000`, trimming was asked for before the archives had caught up.
+
+The next two runs were these. At `e033a9a1`, an ordinary release build on 32 cores of an AMD EPYC, with under 1% steal, five log replicas and ext4. The sync time was not taken.
+
+```sh
+scripts/benchmark --delay 60 --preload 10000000 --reads 100000000 --rates 450000 --seconds 30 old-reads
+scripts/benchmark --preload 1000 --projections 3 short-diff
+```
+
+**The second run of 100 million reads gave no figure either.** It was stopped after 870 s, while it still made reads. Its 9,000 auditors offered 450,000 lookups a second, and the time allowed assumed that most would be answered.
+Each of the last twelve rounds of 30 s checked only 1.50 to 1.60 million answers, with none failed or wrong. That is about 51,000 a second, so 100 million need over half an hour.
+The run used 14 of the 32 cores on average. Whether the load or the cluster set that rate is not known.
+
+**`diff()` of ten rows among 30,000,050 meets the floor of 50 ms.** In five old places it took 23.2, 6.1, 6.3, 5.9 and 8.5 ms, with five or six runs in the store. A whole scan took 253 ms, and a version 16.3 bytes.
+The experiment takes 153 s, and an earlier try was stopped after 150.

@@ -29,3 +29,25 @@ got a quarter of the cores beside a role with twenty. With 5 ms of grace it gets
 **Waiting is not running.** With 15 minutes for both, the last of 200 large reports would always be refused. What bounds a waiting report's snapshot instead is the limit on pins.
 
 **A container's limit** lowers the budgets at the start. Refusing to start would stop clusters that run well today, far below their settings.
+
+## Figures
+
+At `e033a9a1`, an ordinary release build on 32 cores of an AMD EPYC, with under 1% steal, five log replicas and ext4. The sync time was not taken. One projection of 8 cores, 10 million fills, and a million prescriptions. Each line is 20 s at 25,000 a second. Waits are median/p99/longest, in ms.
+
+```sh
+scripts/reports --dir DIR --fills 10000000 --logs 5 beside beside beside
+scripts/reports --dir DIR --fills 10000000 --logs 5 crowd
+```
+
+| Writes, calm | Beside 20 reports | p99's ratio | Lookups, calm | Beside 20 reports | p99's ratio |
+|---|---|---|---|---|---|
+| 4.53/10.93/31 | 10.86/98.25/280 | 9.0 | 2.96/7.75/20 | 5.20/17.04/39 | 2.2 |
+| 3.91/8.07/35 | 10.11/102.93/264 | 12.8 | 2.52/5.87/14 | 4.39/14.79/33 | 2.5 |
+| 3.22/6.35/31 | 7.54/69.41/177 | 10.9 | 2.04/4.69/30 | 3.87/11.98/40 | 2.6 |
+
+**Both miss the floor of twice the calm p99.** No request failed, no answer was wrong, and all 82 reports equalled PostgreSQL's.
+
+The cause is not traced. Extracts are still encoded at full priority, on the threads that serve writes and lookups. Where such a thread is short of time, [lookups go first](lookups-first.md), which would explain why writes suffer more.
+The next thing to time is sending long results from a thread of low priority.
+
+**200 reports sent at once were all answered,** and equalled PostgreSQL's, in 232 s. There were 383 restarts, and the projection's peak was 2,806 MiB. Nothing here was run on 100 million fills.

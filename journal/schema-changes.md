@@ -48,6 +48,9 @@ The writers' worst wait was 147 ms with entry keys and 78 ms with rows, and they
 writes a second. That is the opposite of what we expected. On that machine, with one thread standing
 for the whole cluster, it says little; it should be measured on real processes.
 
+**On several threads, an index of 30 million rows took 20.2 s: 1,487,000 a second,** against a floor of 570,000. That is one run of `taskset -c 0-7 scripts/benchmark --projections 1 --preload 1000 index`, with no other writer.
+At `e033a9a1`, an ordinary release build on 32 cores of an AMD EPYC, with under 1% steal, five log replicas and ext4. The sync time was not taken. The whole cluster had 8 of those cores. Neither 0.4.0 nor PostgreSQL was run beside it.
+
 ## Busy rows
 
 An update of one row by key tells the leader which cells it depends on, and the leader moves it onto the
