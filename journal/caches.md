@@ -97,11 +97,11 @@ scripts/benchmark --delay 60 --preload 10000000 --rates 25000 --seconds 60 cache
 scripts/benchmark --delay 60 --projections 3 --rates '25000 150000' --behind 15000000 --seconds 30 cache-start
 ```
 
-**Three full projections and nine caches: none failed, and none of 619,100 answers was wrong, which meets the floor.** The limits were missed: writes 5.3/412/976, lookups 3.61/1,497/1,919, lag 241.
+**Three full projections and nine caches: no request failed, and none of 619,100 answers was wrong. The job's own requests meet the floor.** The limits were missed: writes 5.3/412/976, lookups 3.61/1,497/1,919, lag 241.
 Each cache kept 208 MB, and the last owned 182 MB more, of a store of 1,237. They fetched 905,472 times from peers and 78 times from the archive, and no fetch failed.
 
 The cause is probably the cold start. The four longest seconds for writes were the first four (2,022, 1,099, 976 and 300 ms; two are warm-up). In seven later seconds, evenly spaced, the lookups' p99 was 8 to 17 ms.
-The load also reported `hosts down`, from its probe of lag. Which host, and when, was not kept.
+One doubt remains. The load reported `hosts down`, so its probe of lag got an error from some projection, or timed out or lost its connection. The tool drops that error, and counts no failure for it.
 
 **A new cache's first answer meets the target of 3 s.** It took 762 ms when idle, from a store of 103 MB. Beside 25,000 writes a second it took 961 ms, on an advance, from 1,407 MB with 15,935,176 entries after the snapshot.
 The main job met its limits meanwhile. No larger store was tried here.

@@ -47,7 +47,7 @@ scripts/reports --dir DIR --fills 10000000 --logs 5 crowd
 
 **Both miss the floor of twice the calm p99.** No request failed, no answer was wrong, and all 82 reports equalled PostgreSQL's.
 
-The cause is not traced. Extracts are still encoded at full priority, on the threads that serve writes and lookups. Where such a thread is short of time, [lookups go first](lookups-first.md), which would explain why writes suffer more.
+The cause is not traced. Extracts are still encoded at full priority, on the threads that serve writes and lookups.
 The next thing to time is sending long results from a thread of low priority.
 
 **200 reports sent at once were all answered,** and equalled PostgreSQL's, in 232 s. There were 383 restarts, and the projection's peak was 2,806 MiB. Nothing here was run on 100 million fills.
