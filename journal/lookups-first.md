@@ -110,3 +110,15 @@ These are `daybook bench --read-first` on the second machine, not guided, for 4 
 - **A request id, a reason, a foreign key and 250 logins** took one projection's writers' thread from 29 µs a transaction to about 56, on a busy machine and under a profiler. No added part had over 5%.
 - **Comparing** already reads each new row once, since it keeps its summaries for its peers' questions.
 - **A connection's future** is 3.9 kB, which leaves little to cut from what is prefetched.
+
+## A whole minute at 60,000
+
+At `e8c6eeb2`, an ordinary release build on a million prescriptions, **all three runs missed the limits.** No request failed, and no answer was wrong.
+
+| Cores stolen by the host | Writes' median and 1%, ms | Lookups' |
+|--:|--:|--:|
+| 3.1 | 14.5 / 48 | 7.0 / 25 |
+| 1.9 | 9.7 / 121 | 5.2 / 48 |
+| 1.2 | 7.0 / 85 | 3.9 / 30 |
+
+The medians follow the stolen time, and the tails do not. No older build ran in turn, so a regression is possible and not shown. The longer flush steps, the timelines and the line are the changes to try apart.
