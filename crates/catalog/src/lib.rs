@@ -14,6 +14,7 @@ mod catalog;
 mod columns;
 mod decision;
 mod defaults;
+mod formula;
 mod genesis;
 mod lineage;
 mod names;
@@ -39,6 +40,7 @@ pub use catalog::{Catalog, Relation};
 pub use columns::Grants;
 pub use decision::{Denial, Route};
 pub use defaults::{DefaultGrants, NewObjects};
+pub use formula::{Computed, Formula, IndexPart};
 pub use genesis::{genesis, genesis_after, is_key_of_genesis, is_password_of_genesis};
 pub use lineage::{
     Lineage, all_definitions, bearers, defined_by, existed_before, meant_since, namesakes,

@@ -9,7 +9,7 @@
 
 use daybook_format::row::{self, Cell};
 use daybook_format::{DecodeError, Space};
-use daybook_value::{Result, Value, cell, key};
+use daybook_value::{Result, Type, Value, cell, key};
 
 use crate::{Column, Index, Table};
 
@@ -100,6 +100,20 @@ impl Table {
         encode_key(self.space(), self.key.iter().map(|&place| &values[place]), out);
     }
 
+    /// The text and the type of each value in an index's entries.
+    pub fn parts_of<'a>(&'a self, index: &'a Index) -> impl Iterator<Item = (&'a str, Type)> {
+        let (places, parts) = match &index.computed {
+            Some(computed) => (&[][..], &computed.parts[..]),
+            None => (&index.columns[..], &[][..]),
+        };
+        self.parts_at(places).chain(parts.iter().map(|part| (&*part.formula.expression, part.ty)))
+    }
+
+    /// The same for a key over these places.
+    pub fn parts_at<'a>(&'a self, places: &'a [usize]) -> impl Iterator<Item = (&'a str, Type)> {
+        places.iter().map(|&place| (&*self.columns[place].name, self.columns[place].ty))
+    }
+
     /// Appends the key of the row that an entry of one of this table's indexes points to.
     pub fn row_key(
         &self,
@@ -111,9 +125,7 @@ impl Table {
         let mut rest = entry_value;
         if rest.is_empty() {
             rest = after_space(entry_key)?;
-            for &place in &index.columns {
-                key::skip(&mut rest, self.columns[place].ty)?;
-            }
+            self.parts_of(index).try_for_each(|(_, ty)| key::skip(&mut rest, ty))?;
         }
         out.extend_from_slice(&self.space().prefix());
         out.extend_from_slice(rest);
@@ -121,14 +133,15 @@ impl Table {
     }
 
     /// Whether the stored row that an entry points to has the entry's values. Release 0.3.0 could
-    /// leave *stray* entries in an index, which point to no row or to one with other values.
+    /// leave *stray* entries in an index, which point to no row or to one with other values. It
+    /// had no computed index.
     pub fn has_entry(
         &self,
         (key, value): (&[u8], &[u8]),
         index: &Index,
         entry_key: &[u8],
     ) -> Result<bool> {
-        Ok(self.entry_key(index, key, value)? == entry_key)
+        Ok(index.computed.is_some() || self.entry_key(index, key, value)? == entry_key)
     }
 }
 
@@ -141,7 +154,17 @@ impl Index {
         row_key: &'a [u8],
         out: &mut Vec<u8>,
     ) -> &'a [u8] {
-        let mut parts = self.columns.iter().map(|&place| &values[place]);
+        assert!(self.computed.is_none(), "the entries of {} need its formulas", self.name);
+        self.encode_parts(self.columns.iter().map(|&place| &values[place]), row_key, out)
+    }
+
+    /// The same, from the values of the index's parts.
+    pub fn encode_parts<'a, 'v>(
+        &self,
+        mut parts: impl Iterator<Item = &'v Value> + Clone,
+        row_key: &'a [u8],
+        out: &mut Vec<u8>,
+    ) -> &'a [u8] {
         encode_key(self.space, parts.clone(), out);
         let row = &row_key[Space::PREFIX_BYTES..];
         if self.unique && !parts.any(Value::is_null) {

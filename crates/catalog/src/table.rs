@@ -5,12 +5,13 @@
 //! row never needs rewriting.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use daybook_format::{Position, Space};
 use daybook_value::{Reading, Type};
 use serde::{Deserialize, Serialize};
 
-use crate::Identity;
+use crate::{Computed, Identity};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -82,8 +83,10 @@ pub struct Index {
     /// Where its entries are.
     pub space: Space,
     pub name: String,
-    /// Places, in the index's order.
+    /// The places that its entries depend on. Unless it is `computed`, they are its parts, in order.
     pub columns: Vec<usize>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub computed: Option<Arc<Computed>>,
     /// The places declared `DESC`, for display. No answer depends on an index's direction.
     pub descending: Vec<usize>,
     /// The operator classes that were named, by position in `columns`. For display, too.
@@ -137,7 +140,7 @@ pub enum Constraint {
     Unique,
 }
 
-/// A table's own key, or one of its unique indexes.
+/// A table's own key, or one of its unique indexes that is not [`Index::computed`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UniqueKey<'a> {
     pub name: &'a str,
@@ -278,9 +281,9 @@ impl Table {
         self.indexes.iter().find(|index| index.space == space)
     }
 
-    /// The indexes that a read may use.
+    /// The indexes that are of plain columns, and have an entry for every row.
     pub fn valid_indexes(&self) -> impl Iterator<Item = &Index> {
-        self.indexes.iter().filter(|index| index.valid)
+        self.indexes.iter().filter(|index| index.valid && index.computed.is_none())
     }
 
     /// The places that order the keys in `space`: the table's own, or one of its indexes.
@@ -301,7 +304,8 @@ impl Table {
             constraint: Some(Constraint::PrimaryKey),
             is_enforced: true,
         });
-        let indexes = self.indexes.iter().filter(|index| index.unique).map(|index| UniqueKey {
+        let plain = self.indexes.iter().filter(|index| index.unique && index.computed.is_none());
+        let indexes = plain.map(|index| UniqueKey {
             name: &index.name,
             space: index.space,
             places: &index.columns,

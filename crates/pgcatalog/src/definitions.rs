@@ -1,10 +1,11 @@
 //! Definitions as SQL, in the spelling that tools parse. A relation gets its schema if the path
 //! would not find it.
 
-use daybook_catalog::{Action, Column, Constraint as KeyKind, Index, Table, Timing, View};
-use daybook_query::{Portable, shown_definition};
-use daybook_value::{Result, SqlError, quote_identifier};
+use daybook_catalog::{Action, Column, Constraint as KeyKind, Formula, Index, Table, Timing, View};
+use daybook_query::{Portable, ast, parse_expr, shown_definition};
+use daybook_value::{Result, SqlError, Type, quote_identifier};
 
+use crate::index_columns::{IndexColumn, Source, key_columns};
 use crate::objects::{Constraint, included};
 use crate::{Listing, Sequence};
 
@@ -13,13 +14,39 @@ fn column_list(table: &Table, places: &[usize]) -> String {
     places.iter().map(column).collect::<Vec<_>>().join(", ")
 }
 
-fn indexed_columns(table: &Table, index: &Index) -> String {
-    let column = |(position, place): (usize, &usize)| {
-        let class = index.classes.get(&position).map_or(String::new(), |name| format!(" {name}"));
-        let order = if index.descending.contains(place) { " DESC" } else { "" };
-        format!("{}{class}{order}", quote_identifier(&table.columns[*place].name))
+/// As PostgreSQL prints one: in brackets, unless it is a name, a constant or a call.
+pub fn formula(listing: Listing, table: &Table, formula: &Formula, ty: Type) -> Result<String> {
+    let text = match listing.dump.and(listing.portable()) {
+        Some(portable) => portable.expression(table, &formula.expression, ty, &formula.zone)?,
+        None => formula.expression.clone(),
     };
-    index.columns.iter().enumerate().map(column).collect::<Vec<_>>().join(", ")
+    use ast::Expr::{Function, Identifier, Value};
+    let is_whole = matches!(parse_expr(&text)?, Identifier(_) | Value(_) | Function(_));
+    Ok(if is_whole { text } else { format!("({text})") })
+}
+
+pub fn index_column(listing: Listing, table: &Table, column: &IndexColumn) -> Result<String> {
+    let Source::Expression(expression) = column.source else {
+        return Ok(quote_identifier(column.name));
+    };
+    let text = formula(listing, table, expression, column.ty)?;
+    let is_call = matches!(parse_expr(&text)?, ast::Expr::Function(_));
+    Ok(if is_call { text } else { format!("({text})") })
+}
+
+pub fn predicate(listing: Listing, table: &Table, index: &Index) -> Result<Option<String>> {
+    let predicate = index.computed.as_ref().and_then(|it| it.predicate.as_ref());
+    predicate.map(|it| formula(listing, table, it, Type::Bool)).transpose()
+}
+
+fn indexed_columns(listing: Listing, table: &Table, index: &Index) -> Result<String> {
+    let mut all = Vec::new();
+    for (position, column) in key_columns(table, index).iter().enumerate() {
+        let class = index.classes.get(&position).map_or(String::new(), |name| format!(" {name}"));
+        let order = if column.is_descending { " DESC" } else { "" };
+        all.push(format!("{}{class}{order}", index_column(listing, table, column)?));
+    }
+    Ok(all.join(", "))
 }
 
 fn include_clause(table: &Table, index: &Index) -> String {
@@ -64,18 +91,19 @@ pub fn default(listing: Listing, table: &Table, column: &Column) -> Result<Strin
 }
 
 /// Only the pretty form may leave out the schema.
-pub fn index(listing: Listing, table: &Table, index: &Index, is_pretty: bool) -> String {
-    format!(
-        "CREATE {}INDEX {} ON {} USING btree ({}){}",
+pub fn index(listing: Listing, table: &Table, index: &Index, is_pretty: bool) -> Result<String> {
+    Ok(format!(
+        "CREATE {}INDEX {} ON {} USING btree ({}){}{}",
         if index.unique { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
         match is_pretty {
             true => listing.spelling(&table.schema, &table.name),
             false => table.qualified_name().quoted(),
         },
-        indexed_columns(table, index),
+        indexed_columns(listing, table, index)?,
         include_clause(table, index),
-    )
+        predicate(listing, table, index)?.map_or(String::new(), |it| format!(" WHERE {it}")),
+    ))
 }
 
 /// An action's letter in `pg_constraint`, and its words.

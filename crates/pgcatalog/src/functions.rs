@@ -5,10 +5,10 @@ use daybook_catalog::{Privileges, QualifiedName, spaces};
 use daybook_value::Type::{
     Bool, Char, Int4, Int8, Name, Oid, RegClass, RegNamespace, RegType, Text, Unknown,
 };
-use daybook_value::{Result, Type, Value, quote_identifier};
+use daybook_value::{Result, Type, Value};
 
 use crate::comments::Comment;
-use crate::objects::all_places;
+use crate::index_columns::all_columns;
 use crate::privileges::{
     default_acl, has_any_column_privilege, has_column_privilege, has_schema_privilege,
     has_table_privilege,
@@ -177,17 +177,17 @@ fn comment<'a>(
     listing.comments_near(oid).into_iter().find(is_it).map(|it| it.text)
 }
 
-/// The whole statement, or with a number above zero, that column's name.
+/// The whole statement, or with a number above zero, that column's name or expression.
 fn index_definition(listing: Listing, args: &[Value]) -> Result<Value> {
     let Some((table, index)) = listing.index(int(&args[0])) else { return Ok(Value::Null) };
     Ok(match args.get(1).map_or(0, int) {
-        0 => definitions::index(listing, table, &index, args.get(2).is_some_and(Value::is_true))
+        0 => definitions::index(listing, table, &index, args.get(2).is_some_and(Value::is_true))?
             .into(),
         number => {
-            let places = all_places(table, &index);
-            let place = usize::try_from(number - 1).ok().and_then(|at| places.get(at));
-            let name = place.map(|&place| quote_identifier(&table.columns[place].name));
-            Value::text(name.unwrap_or_default())
+            let columns = all_columns(table, &index);
+            let column = usize::try_from(number - 1).ok().and_then(|at| columns.get(at));
+            let text = column.map(|column| definitions::index_column(listing, table, column));
+            Value::text(text.transpose()?.unwrap_or_default())
         }
     })
 }

@@ -10,6 +10,7 @@ mod comments;
 mod definitions;
 mod dump;
 mod functions;
+mod index_columns;
 mod names;
 mod namespaces;
 mod objects;

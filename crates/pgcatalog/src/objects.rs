@@ -71,6 +71,7 @@ pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
         space: table.space(),
         name: table.key_name.clone(),
         columns: table.key.clone(),
+        computed: None,
         descending: Vec::new(),
         classes: Default::default(),
         unique: true,
@@ -88,11 +89,6 @@ pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
 pub fn included(table: &Table, index: &Index) -> Vec<usize> {
     let place = |cell: &u16| table.columns.iter().position(|column| column.cell == *cell);
     index.notes.included.iter().filter_map(place).collect()
-}
-
-/// Those of its key, and then those.
-pub fn all_places(table: &Table, index: &Index) -> Vec<usize> {
-    [index.columns.clone(), included(table, index)].concat()
 }
 
 pub enum Constraint<'a> {

@@ -23,6 +23,7 @@ mod edition;
 mod env;
 mod exec;
 mod expr;
+mod formula;
 mod history;
 mod host;
 pub mod limits;
@@ -38,18 +39,19 @@ mod tree;
 
 pub use bind::{
     Aim, Binder, Bound, ColumnUse, Portable, Purpose, RelationUse, Typed, bind_policy,
-    is_catalog_name, is_value_word, qualified_name, shown_definition, type_from,
+    implied_name, is_catalog_name, is_value_word, qualified_name, shown_definition, type_from,
 };
 pub use edition::Edition;
 pub use env::{Context, Env};
 pub use exec::{label_values, map_in_parallel};
 pub use expr::{Comparison, Constant, Expr, Slot, Slots, Subquery, Test};
+pub use formula::{BoundFormula, BoundIndex, Yield};
 pub use history::{Cut, HistoryUses};
 pub use host::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
 pub use limits::Limits;
 pub use parse::{
-    Carried, Parsed, ReadClause, ReadPoint, Tuning, identifier, parse, parse_expr, parse_query,
-    parse_tokens, tokenize,
+    Carried, ConflictTarget, Parsed, ReadClause, ReadPoint, Tuning, identifier, parse, parse_expr,
+    parse_query, parse_tokens, tokenize,
 };
 pub use policy::{Guards, Occasion, RowTest, Viewer};
 pub use scratch::{Scratch, ScratchLimits};

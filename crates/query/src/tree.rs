@@ -68,9 +68,24 @@ pub(crate) struct Scan {
     pub versions: Versions,
     /// What its policies ask of a version. To the rest of the statement, no other exists.
     pub guard: Option<Arc<crate::RowTest>>,
+    /// The partial indexes, and those over expressions, that it may read. They are over its slots.
+    pub computed: Vec<Arc<crate::BoundIndex>>,
 }
 
 impl Scan {
+    /// Such indexes lead only to live rows, since an expression may fail on an earlier version.
+    pub fn bind_indexes(&mut self) -> daybook_value::Result<()> {
+        let (whole, is_live) = (&self.undisguised, self.versions == Versions::Live);
+        let slot_of = |place: usize| {
+            Some(self.slots.column(self.table.place_of_cell(whole.columns[place].cell)?))
+        };
+        for index in whole.indexes.iter().filter(|index| index.valid && is_live) {
+            let bound = crate::BoundIndex::bind(whole, index)?;
+            self.computed.extend(bound.and_then(|it| it.placed(slot_of)).map(Arc::new));
+        }
+        Ok(())
+    }
+
     /// Those that its policies read.
     pub fn guarded_slots(&self) -> Slots {
         self.guard.iter().flat_map(|it| &it.places).map(|&place| self.slots.column(place)).collect()

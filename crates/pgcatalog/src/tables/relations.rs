@@ -9,8 +9,9 @@ use daybook_value::{Result, Value};
 use super::types::{DEFAULT_OPCLASS, collation, storage};
 use super::{Declaration, Row, Rows, array, row, rows};
 use crate::definitions::{self, action};
+use crate::index_columns::{IndexColumn, Source, all_columns, key_columns};
 use crate::objects::{
-    Constraint, Oid, all_places, attnum, class, has_default, index_oid, indexes, oid_of, role_oid,
+    Constraint, Oid, attnum, class, has_default, index_oid, indexes, oid_of, role_oid,
 };
 use crate::sequences::sequences;
 use crate::{Listing, Sequence};
@@ -56,9 +57,10 @@ pub(super) const TABLES: &[Declaration] = &[
             indnullsnotdistinct bool = f, indisprimary bool, indisexclusion bool = f,
             indimmediate bool = t, indisclustered bool = f, indisvalid bool, indisready bool = t,
             indislive bool = t, indisreplident bool = f, indkey int2vector, indcollation oid[],
-            indclass oid[], indoption int2vector, indexprs text = null, indpred text = null",
+            indclass oid[], indoption int2vector, indexprs text, indpred text",
         rows: |listing| {
-            rows(listing.tables().flat_map(|t| indexes(t).map(|index| index_row(t, &index))))
+            let of = |table| indexes(table).map(move |index| index_row(listing, table, &index));
+            rows(listing.tables().flat_map(of).collect::<Result<Vec<_>>>()?)
         },
     },
     Declaration {
@@ -130,7 +132,7 @@ fn classes(listing: Listing, relation: &Relation) -> Vec<Row> {
                     BTREE,
                     false,
                     "i",
-                    all_places(table, &index).len() as i64,
+                    all_columns(table, &index).len() as i64,
                     0,
                     false,
                     false,
@@ -177,9 +179,8 @@ fn attributes(listing: Listing, relation: &Relation) -> Vec<Row> {
             }
             for index in indexes(table) {
                 let oid = index_oid(table.id, index.space);
-                let columns = (0..)
-                    .zip(all_places(table, &index).into_iter().map(|place| &table.columns[place]));
-                rows.extend(columns.map(|(cell, c)| bare(oid, (cell, &c.name, c.ty))));
+                let columns = (0..).zip(all_columns(table, &index));
+                rows.extend(columns.map(|(cell, c)| bare(oid, (cell, c.name, c.ty))));
             }
             rows
         }
@@ -239,21 +240,29 @@ fn columns_in(table: &Table, check: &str) -> Value {
     if places.is_empty() { Value::Null } else { attnums(table, &places) }
 }
 
-fn index_row(table: &Table, index: &Index) -> Row {
-    let places = || index.columns.iter();
-    row![
+fn index_row(listing: Listing, table: &Table, index: &Index) -> Result<Row> {
+    let (keys, all) = (key_columns(table, index), all_columns(table, index));
+    let number = |it: &IndexColumn| if let Source::Column(it) = it.source { attnum(it) } else { 0 };
+    let expressions = keys.iter().filter_map(|it| match it.source {
+        Source::Expression(formula) => Some(definitions::formula(listing, table, formula, it.ty)),
+        Source::Column(_) => None,
+    });
+    let expressions = expressions.collect::<Result<Vec<_>>>()?;
+    Ok(row![
         index_oid(table.id, index.space),
         oid_of(table.id),
-        all_places(table, index).len() as i64,
-        places().len() as i64,
+        all.len() as i64,
+        keys.len() as i64,
         index.unique,
         index.constraint == Some(KeyKind::PrimaryKey),
         index.valid,
-        attnums(table, &all_places(table, index)),
-        array(places().map(|&place| collation(table.columns[place].ty))),
-        array(places().map(|_| DEFAULT_OPCLASS)),
-        array(places().map(|place| if index.descending.contains(place) { DESCENDING } else { 0 })),
-    ]
+        array(all.iter().map(number)),
+        array(keys.iter().map(|it| collation(it.ty))),
+        array(keys.iter().map(|_| DEFAULT_OPCLASS)),
+        array(keys.iter().map(|it| if it.is_descending { DESCENDING } else { 0 })),
+        (!expressions.is_empty()).then(|| expressions.join(", ")),
+        definitions::predicate(listing, table, index)?,
+    ])
 }
 
 fn constraint_row(listing: Listing, table: &Table, (oid, constraint): (Oid, Constraint)) -> Row {

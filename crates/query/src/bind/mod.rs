@@ -45,6 +45,7 @@ pub(crate) use self::mentions::{Mention, Mentions, Part, Read};
 pub(crate) use self::policy::lacks_column;
 pub use self::policy::{Aim, bind_policy};
 use self::scope::{Clause, Column, Level, Scope};
+pub use self::select::implied_name;
 use self::shown::Meanings;
 pub use self::shown::{Portable, shown_definition};
 pub use self::table::is_catalog_name;
@@ -465,7 +466,8 @@ impl<'a> Binder<'a> {
         selection: Option<&ast::Expr>,
     ) -> Result<Target> {
         let scan = self.tables.iter().find(|scan| scan.slots == table).cloned();
-        let scan = scan.ok_or_else(|| SqlError::internal("the target was never added"))?;
+        let mut scan = scan.ok_or_else(|| SqlError::internal("the target was never added"))?;
+        scan.bind_indexes()?;
         let mark = self.history_mark();
         let (others, scope) = self.apart(0, |binder| binder.bind_from(from))?;
         let needed = slots_of(scope.visible().map(|column| &column.value.expr));

@@ -337,7 +337,7 @@ pub(super) fn output_named(
 }
 
 /// The name that PostgreSQL gives a column without an alias.
-pub(super) fn implied_name(expr: &ast::Expr) -> Option<String> {
+pub fn implied_name(expr: &ast::Expr) -> Option<String> {
     use ast::Expr as E;
     own_name(expr).or_else(|| match expr {
         E::Nested(inner) | E::Collate { expr: inner, .. } => implied_name(inner),

@@ -234,6 +234,7 @@ impl Binder<'_> {
         let table = &whole.map_or_else(|| Arc::clone(table), |whole| widened(table, whole));
         let (mut scan, mut scope) = self.scan(table, &name, versions)?;
         scan.guard = self.row_test(table, &[Aim::READ])?;
+        scan.bind_indexes()?;
         if let Some(alias) = alias {
             self.note_renamed(&scope, alias);
             super::scope::rename(&mut scope.columns, alias)?;
@@ -308,6 +309,7 @@ impl Binder<'_> {
             slots,
             versions,
             guard: None,
+            computed: Default::default(),
         };
         self.note_history(&scan);
         Ok((scan, scope))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_value::Value;
+use daybook_value::{Context, Dependence, Result, TimeZone, Type, Value};
 
 use super::{Comparison, Expr, Test};
 use crate::Env;
@@ -35,6 +35,18 @@ impl Expr {
             _ => {}
         }
         self.sort_list();
+    }
+
+    /// Fixes the constants that depend on a time zone, so that no writer's own zone can move them.
+    pub fn in_zone(mut self, zone: &str) -> Result<Self> {
+        let settings = Context { zone: TimeZone::parse(zone)?, ..Context::default() };
+        self.replace(&mut |term| {
+            let Self::Cast { cast, input } = term else { return None };
+            let constant = input.as_const().filter(|_| cast.from == Type::Unknown)?;
+            let fixed = cast.apply(constant.clone(), &settings).ok()?;
+            (cast.dependence_for(constant) == Dependence::Settings).then(|| Self::constant(fixed))
+        });
+        Ok(self)
     }
 
     /// Turns a search through a constant list into a binary search.

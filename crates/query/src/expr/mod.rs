@@ -3,6 +3,7 @@
 mod display;
 mod eval;
 mod fold;
+mod implies;
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;

@@ -5,6 +5,7 @@
 //! tree exists that would be too deep to walk or to drop.
 
 mod carried;
+mod conflict;
 mod nested;
 mod read_clause;
 mod respell;
@@ -20,6 +21,7 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 pub use carried::Carried;
+pub use conflict::ConflictTarget;
 pub use read_clause::{ReadClause, ReadPoint};
 pub use tuning::Tuning;
 
@@ -94,6 +96,7 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     respell::not_exists(&mut tokens);
     respell::refuse_unicode_names(&tokens)?;
     respell::select_before_conflict(&mut tokens);
+    conflict::move_expressions(&mut tokens);
     respell::random_uuids(&mut tokens);
     tuning::drop_options(&mut tokens);
     respell::refuse_dropped_words(&tokens)?;

@@ -171,10 +171,13 @@ impl Printer<'_> {
     }
 
     fn key(&self, table: &Table, path: &Path) -> String {
-        let places = path.index.as_ref().map_or(&table.key, |index| &index.columns);
+        let names: Vec<_> = match &path.index {
+            Some(index) => table.parts_of(index).collect(),
+            None => table.parts_at(&table.key).collect(),
+        };
         let part = |place: usize, op: &str, value: &Expr| {
             let op = if path.asks_for_null(place) { "IS" } else { op };
-            format!("{} {op} {}", table.columns[places[place]].name, value.show(self.names))
+            format!("{} {op} {}", names[place].0, value.show(self.names))
         };
         let mut parts: Vec<_> =
             path.equal.iter().enumerate().map(|(place, value)| part(place, "=", value)).collect();

@@ -2,6 +2,7 @@
 //!
 //! One pass goes down the tree, carrying what the node above wants ([`Wanted`]).
 
+mod computed;
 mod defer;
 mod explain;
 mod fence;

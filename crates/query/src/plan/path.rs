@@ -3,8 +3,10 @@
 use daybook_catalog::Index;
 use daybook_format::{KeyRange, Space};
 use daybook_value::{Result, Value, key, like_prefix};
+use smallvec::SmallVec;
 
 use super::Span;
+use super::computed::Restated;
 use super::loose::LooseBound;
 use crate::expr::{slots_of, sorted_set};
 use crate::tree::{Scan, Versions};
@@ -71,15 +73,23 @@ pub(super) fn bound_on<'e>(
 
 /// The table's own path, then one for each index that the conditions narrow.
 pub(super) fn paths(scan: &Scan, conditions: &[Expr]) -> impl Iterator<Item = Path> {
-    all_paths(scan, conditions).filter(|path| path.index.is_none() || path.narrows())
+    all_paths(scan, conditions)
+        .filter(|path| path.index.is_none() || path.narrows() || path.is_partial())
 }
 
 /// The table's own path, then one for each index that can lead to all the scan's rows.
 pub(super) fn all_paths(scan: &Scan, conditions: &[Expr]) -> impl Iterator<Item = Path> {
     let own = scan.slots.all().collect();
+    let computed = scan.computed.iter().filter_map(|bound| {
+        let seen = Restated::of(bound, conditions, &own)?;
+        let path = Path::over(&seen.parts, Some(&bound.index), scan, &seen.conditions, &seen.own);
+        let rechecks = path.ensured.iter().map(|&it| conditions[it].clone()).collect();
+        Some(Path { rechecks, ..path })
+    });
+    let computed = Vec::from_iter(computed);
     let serves = |index: &&Index| scan.versions == Versions::Live || index.covers_past;
     let indexes = [None].into_iter().chain(scan.table.valid_indexes().filter(serves).map(Some));
-    indexes.map(move |index| Path::through(index, scan, conditions, &own))
+    indexes.map(move |index| Path::through(index, scan, conditions, &own)).chain(computed)
 }
 
 /// A path for each OR whose every arm gives the start of a key or an index.
@@ -100,10 +110,21 @@ pub(super) fn lookups_by_arm(scan: &Scan, conditions: &[Expr]) -> impl Iterator<
 impl Path {
     fn through(index: Option<&Index>, scan: &Scan, conditions: &[Expr], own: &Slots) -> Self {
         let places = index.map_or(&scan.table.key, |index| &index.columns);
+        let slots = places.iter().map(|&place| scan.slots.column(place));
+        Self::over(&SmallVec::<[_; 8]>::from_iter(slots), index, scan, conditions, own)
+    }
+
+    /// `parts` are the slots whose values make the keys, in order.
+    fn over(
+        parts: &[Slot],
+        index: Option<&Index>,
+        scan: &Scan,
+        conditions: &[Expr],
+        own: &Slots,
+    ) -> Self {
         let is_of_past = index.is_some() && scan.versions != Versions::Live;
         let (mut equal, mut nulls, mut ensured, mut tail) = (Vec::new(), 0, Vec::new(), Tail::Any);
-        for &column in places {
-            let slot = scan.slots.column(column);
+        for &slot in parts {
             let bounds = conditions
                 .iter()
                 .enumerate()
@@ -116,7 +137,8 @@ impl Path {
                 continue;
             }
             // An old version shows NULL where its entry has a later default.
-            let has_nulls = !(is_of_past && scan.table.columns[column].missing.is_some());
+            let has_default = |place: usize| scan.table.columns[place].missing.is_some();
+            let has_nulls = !(is_of_past && scan.slots.place(slot).is_some_and(has_default));
             let is_null =
                 |it: &Expr| matches!(it, Expr::IsNull(input) if input.as_slot() == Some(slot));
             if let Some(place) =
@@ -148,14 +170,14 @@ impl Path {
             }
             break;
         }
-        if places.is_empty() && scan.versions.is_history() {
+        if parts.is_empty() && scan.versions.is_history() {
             let mut bounds = conditions.iter().filter_map(|it| bound_on(scan.slots.key(), it, own));
             if let Some((_, key)) = bounds.find(|(op, _)| *op == Comparison::Eq) {
                 tail = Tail::StoredRow(key.clone());
             }
         }
-        let is_unique = !places.is_empty()
-            && equal.len() == places.len()
+        let is_unique = !parts.is_empty()
+            && equal.len() == parts.len()
             && index.is_none_or(|index| index.unique && nulls == 0 && !is_of_past);
         let rechecks = ensured.iter().filter(|_| index.is_some()).map(|&it| conditions[it].clone());
         Self {
@@ -206,6 +228,10 @@ impl Path {
 
     pub fn asks_for_null(&self, part: usize) -> bool {
         self.nulls >> part & 1 == 1
+    }
+
+    fn is_partial(&self) -> bool {
+        self.index.iter().flat_map(|index| &index.computed).any(|it| it.predicate.is_some())
     }
 
     pub fn narrows(&self) -> bool {

@@ -121,8 +121,17 @@ impl Walk {
         filter: &[Expr],
     ) -> Option<Self> {
         let table = &scan.table;
-        let mut places = path.index.as_ref().map_or(&table.key, |index| &index.columns).clone();
-        let indexed = path.index.as_ref().map_or(0, |index| index.columns.len());
+        let mut places = match &path.index {
+            None => table.key.clone(),
+            Some(index) => match scan.computed.iter().find(|it| it.index.space == index.space) {
+                None => index.columns.clone(),
+                Some(bound) => {
+                    let place = |part: &Expr| scan.slots.place(part.as_slot()?);
+                    bound.parts.iter().map(place).collect::<Option<_>>()?
+                }
+            },
+        };
+        let indexed = if path.index.is_some() { places.len() } else { 0 };
         if path.index.as_ref().is_some_and(|index| !index.unique) {
             places.extend(&table.key);
         }

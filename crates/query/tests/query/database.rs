@@ -133,6 +133,7 @@ impl Database {
         );
         table.indexes.push(Index {
             notes: Default::default(),
+            computed: None,
             space: self.catalog.new_space(),
             name: create.name.as_ref().unwrap().to_string(),
             columns: create

@@ -9,7 +9,7 @@ use sqlparser::ast::{self, AlterTableOperation as Op};
 use super::columns::check_column_name;
 use super::constraints::given_name;
 use super::sequences::Change;
-use super::{Editor, checks};
+use super::{Editor, checks, formulas};
 use crate::errors::refuse_if;
 use crate::names;
 
@@ -166,6 +166,7 @@ impl Editor<'_, '_> {
         for check in &mut table.checks {
             check.expression = checks::renamed(&check.expression, &old, &identifier(new))?;
         }
+        formulas::follow_rename(&mut table, &old, &identifier(new))?;
         self.catalog.put_relation(table);
         Ok(())
     }

@@ -153,7 +153,7 @@ fn each_constant(test: &mut Expr, visit: impl FnMut(usize, &mut Expr) -> Result<
 }
 
 /// A check without its table's name, which may change.
-fn unqualified(mut test: Expr) -> Expr {
+pub(super) fn unqualified(mut test: Expr) -> Expr {
     let _ = ast::visit_expressions_mut(&mut test, |part| {
         match part {
             Expr::CompoundIdentifier(parts) if let Some(column) = parts.last() => {

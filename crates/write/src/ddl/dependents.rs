@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Relation, View};
 use daybook_format::Space;
-use daybook_query::{Binder, Bound, ColumnUse, parse_query};
+use daybook_query::{Binder, Bound, BoundIndex, ColumnUse, parse_query};
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::Editor;
@@ -92,6 +92,7 @@ impl Editor<'_, '_> {
         let extensions = self.run.extensions;
         match relation {
             Relation::Table(table) => {
+                BoundIndex::all(table)?;
                 let (mut checks, mut columns) = (table.checks.iter(), table.columns.iter());
                 checks.try_for_each(|check| {
                     bind_check(catalog, extensions, table, check).map(drop)

@@ -1,15 +1,17 @@
 //! Creating and renaming indexes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use daybook_catalog::{Constraint, Index, IndexNotes, QualifiedName, Table};
+use daybook_catalog::{Computed, Constraint, Index, IndexNotes, IndexPart, QualifiedName, Table};
 use daybook_format::Space;
-use daybook_query::identifier;
+use daybook_query::{Yield, identifier, implied_name};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Type};
 use sqlparser::ast;
 
 use super::backfill::{self, Build};
+use super::formulas::unnested;
 use super::{Editor, already_exists};
 use crate::errors::refuse_if;
 use crate::limits::{self, MAX_INDEXES, MAX_KEY_COLUMNS};
@@ -22,6 +24,7 @@ const SMALL_TABLE: u64 = 1000;
 #[derive(Default)]
 pub(super) struct Wanted {
     pub columns: Vec<usize>,
+    pub computed: Option<Arc<Computed>>,
     pub descending: Vec<usize>,
     pub classes: BTreeMap<usize, String>,
     pub included: Vec<usize>,
@@ -39,49 +42,49 @@ impl Wanted {
         written: &[ast::IndexColumn],
         include: &[ast::Ident],
     ) -> Result<Self> {
-        limits::check(
-            written.len() + include.len(),
-            MAX_KEY_COLUMNS,
-            "a key or an index",
-            "columns",
-        )?;
-        let (mut columns, mut descending, mut classes) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let (mut wanted, mut columns) = (Self::including(table, written, include)?, Vec::new());
         for column in written {
-            let ast::IndexColumn {
-                column:
-                    ast::OrderByExpr {
-                        expr: ast::Expr::Identifier(name),
-                        options:
-                            ast::OrderByOptions {
-                                sort:
-                                    sort @ (None | Some(ast::OrderBySort::Asc | ast::OrderBySort::Desc)),
-                                nulls_first: None,
-                            },
-                        with_fill: None,
-                    },
-                operator_class,
-            } = column
-            else {
-                return Err(SqlError::unsupported(format_args!("indexing {column}"))
-                    .with_hint("Keep the value in a column of its own, and index that."));
+            let (ast::Expr::Identifier(name), is_descending) = taken_apart(column)? else {
+                return Err(SqlError::unsupported(format_args!("a key over {column}"))
+                    .with_hint("Use CREATE UNIQUE INDEX."));
             };
-            let ty = table.columns[names::place(table, &identifier(name))?].ty;
-            if !ty.is_keyable() {
-                return Err(SqlError::unsupported(format_args!("a key or an index on type {ty}"))
-                    .with_hint("Store the value as numeric, text or jsonb."));
-            }
-            if let Some(class) = operator_class {
-                classes.insert(columns.len(), class_name(class, ty)?);
-            }
-            if *sort == Some(ast::OrderBySort::Desc) {
-                descending.push(names::place(table, &identifier(name))?);
-            }
+            let place = names::place(table, &identifier(name))?;
+            wanted.take_type(columns.len(), column, table.columns[place].ty)?;
+            wanted.descending.extend(is_descending.then_some(place));
             columns.push(identifier(name));
         }
+        Ok(Self { columns: names::places(table, columns)?, ..wanted })
+    }
+
+    fn including(
+        table: &Table,
+        written: &[ast::IndexColumn],
+        include: &[ast::Ident],
+    ) -> Result<Self> {
+        let count = written.len() + include.len();
+        limits::check(count, MAX_KEY_COLUMNS, "a key or an index", "columns")?;
         let place = |name| names::place(table, &identifier(name));
-        let included = include.iter().map(place).collect::<Result<_>>()?;
-        let columns = names::places(table, columns)?;
-        Ok(Self { columns, descending, classes, included, ..Self::default() })
+        Ok(Self { included: include.iter().map(place).collect::<Result<_>>()?, ..Self::default() })
+    }
+
+    fn take_type(&mut self, position: usize, column: &ast::IndexColumn, ty: Type) -> Result<()> {
+        if !ty.is_keyable() {
+            return Err(SqlError::unsupported(format_args!("a key or an index on type {ty}"))
+                .with_hint("Store the value as numeric, text or jsonb."));
+        }
+        if let Some(class) = &column.operator_class {
+            self.classes.insert(position, class_name(class, ty)?);
+        }
+        Ok(())
+    }
+
+    /// What an index without a name is called after.
+    fn stem(&self, table: &Table) -> String {
+        let parts = match &self.computed {
+            Some(computed) => computed.parts.iter().map(|part| &*part.name).collect(),
+            None => names::column_names(table, &self.columns),
+        };
+        [vec![&*table.name], parts, names::column_names(table, &self.included)].concat().join("_")
     }
 
     pub fn all_places(&self) -> Vec<usize> {
@@ -94,8 +97,25 @@ impl Wanted {
     }
 
     pub fn is_unfinished(&self, index: &Index) -> bool {
-        !index.valid && index.columns == self.columns && index.unique == self.unique
+        !index.valid
+            && index.columns == self.columns
+            && index.unique == self.unique
+            && index.computed == self.computed
     }
+}
+
+/// Its expression, and whether it is `DESC`.
+fn taken_apart(column: &ast::IndexColumn) -> Result<(&ast::Expr, bool)> {
+    use ast::OrderBySort::{Asc, Desc};
+    let ast::OrderByExpr {
+        expr,
+        options: ast::OrderByOptions { sort: sort @ (None | Some(Asc | Desc)), nulls_first: None },
+        with_fill: None,
+    } = &column.column
+    else {
+        return Err(SqlError::unsupported(format_args!("indexing {column}")));
+    };
+    Ok((unnested(expr), *sort == Some(Desc)))
 }
 
 /// Text is always ordered by its bytes, which is what the classes for patterns ask for.
@@ -121,15 +141,12 @@ impl Editor<'_, '_> {
             include,
             nulls_distinct: None | Some(true),
             with,
-            predicate: None,
+            predicate,
             index_options,
             alter_options,
         } = create
         else {
-            let kinds = "a partial index, NULLS NOT DISTINCT, or a method other than btree";
-            return Err(SqlError::unsupported(kinds).with_hint(
-                "Index all the rows. For uniqueness among some, index a column that is NULL in the rest.",
-            ));
+            return Err(SqlError::unsupported("NULLS NOT DISTINCT, or a method other than btree,"));
         };
         let is_plain = with.is_empty() && index_options.is_empty() && alter_options.is_empty();
         refuse_if(!is_plain, "this index option")?;
@@ -140,7 +157,12 @@ impl Editor<'_, '_> {
         let table = Table::clone(self.table_named(table_name)?);
         self.require_owner(table.id, &table.name)?;
         let (unique, concurrently) = (*unique, *concurrently);
-        let wanted = Wanted { unique, concurrently, ..Wanted::over(&table, columns, include)? };
+        let is_name = |it| matches!(taken_apart(it), Ok((ast::Expr::Identifier(_), _)));
+        let wanted = match predicate {
+            None if columns.iter().all(is_name) => Wanted::over(&table, columns, include)?,
+            _ => self.computed_index(&table, create)?,
+        };
+        let wanted = Wanted { unique, concurrently, ..wanted };
         let name = name.as_ref().map(names::bare).transpose()?;
 
         // The same statement again finishes a build that was interrupted.
@@ -150,7 +172,7 @@ impl Editor<'_, '_> {
             return self.resume_build(table, space, &wanted);
         }
         let name = name.unwrap_or_else(|| {
-            names::invent(&table, &wanted.all_places(), "idx", |name| {
+            names::numbered(&wanted.stem(&table), "idx", |name| {
                 self.catalog.is_taken(&table.schema, name)
             })
         });
@@ -159,6 +181,30 @@ impl Editor<'_, '_> {
         }
         names::check_new(&name)?;
         self.add_index(table, name, wanted)
+    }
+
+    fn computed_index(&self, table: &Table, create: &ast::CreateIndex) -> Result<Wanted> {
+        let mut wanted = Wanted::including(table, &create.columns, &create.include)?;
+        let (mut parts, mut read) = (Vec::<IndexPart>::new(), BTreeSet::new());
+        let mut formula_of = |written, kind| {
+            let (formula, bound) = self.formula(table, written, kind)?;
+            read.extend(bound.places);
+            Ok::<_, SqlError>((formula, bound.ty))
+        };
+        for column in &create.columns {
+            let (written, descending) = taken_apart(column)?;
+            let (formula, ty) = formula_of(written, Yield::IndexPart)?;
+            wanted.take_type(parts.len(), column, ty)?;
+            let stem = implied_name(written).unwrap_or_else(|| "expr".to_owned());
+            let mut names = [stem.clone()].into_iter().chain((1..).map(|n| format!("{stem}{n}")));
+            let name = names.find(|name| parts.iter().all(|part| part.name != *name));
+            let name = name.expect("there are more numbers than parts");
+            parts.push(IndexPart { formula, ty, name, descending });
+        }
+        let predicate = create.predicate.as_ref().map(|it| formula_of(it, Yield::Condition));
+        let predicate = predicate.transpose()?.map(|(formula, _)| formula);
+        let computed = Some(Arc::new(Computed { parts, predicate }));
+        Ok(Wanted { columns: read.into_iter().collect(), computed, ..wanted })
     }
 
     pub(super) fn add_index(
@@ -176,6 +222,7 @@ impl Editor<'_, '_> {
             space,
             name,
             columns: wanted.columns.clone(),
+            computed: wanted.computed.clone(),
             descending: wanted.descending.clone(),
             classes: wanted.classes.clone(),
             unique: wanted.unique,

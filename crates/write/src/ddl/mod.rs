@@ -15,6 +15,7 @@ mod create_table;
 mod defaults;
 mod dependents;
 mod drop;
+mod formulas;
 mod grants;
 mod harmless;
 mod identities;

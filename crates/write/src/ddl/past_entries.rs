@@ -21,7 +21,8 @@ pub(super) enum Tracing {
     /// It goes on through these rows, from this version of the first.
     From(KeyRange, Position),
     Done,
-    /// A trace would not fit. The index will serve only the rows that are live at the position read.
+    /// A trace would not fit, or would need an expression that may fail on an old version.
+    /// The index will serve only the rows that are live at the position read.
     Impossible,
 }
 
@@ -57,6 +58,9 @@ pub(super) fn trace(
     (range, first): (&KeyRange, Position),
     with_live: bool,
 ) -> Result<Tracing> {
+    if index.computed.is_some() {
+        return Ok(Tracing::Impossible);
+    }
     let from = (&range.start[..], first);
     let (mut versions, before) = (txn.snapshot().history(range)?, txn.written_bytes());
     let wanted: Vec<_> = (0..table.columns.len()).map(|p| index.columns.contains(&p)).collect();

@@ -15,7 +15,7 @@ use daybook_value::{
 
 use super::columns::check_room;
 use super::validate::{self, Rule};
-use super::{Editor, checks};
+use super::{Editor, checks, formulas};
 use crate::dml::{bind_check, bind_default};
 use crate::errors::refuse_if;
 
@@ -130,6 +130,7 @@ impl Editor<'_, '_> {
             table.width += 1;
         }
         table.columns[place].ty = to;
+        formulas::follow_retype(&before, &mut table, place)?;
         if let Some(default) = &mut table.columns[place].default {
             *default = checks::default_with_type_kept(default, from, to)?;
         }

@@ -95,7 +95,7 @@ impl Editor<'_, '_> {
         for index in &mut table.indexes {
             let new = self.new_space()?;
             moves.insert(std::mem::replace(&mut index.space, new), new);
-            index.covers_past = true;
+            index.covers_past = index.computed.is_none();
         }
         self.catalog.put_relation(table);
         for child in Vec::from_iter(self.catalog.references_to(id).map(|(child, _)| child.id)) {

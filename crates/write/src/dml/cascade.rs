@@ -237,7 +237,8 @@ impl<'c> Cascades<'c> {
         for (id, fates) in self.fates {
             let table = self.catalog.table_by_id(id).expect("a cascade reached it");
             let rules = Rules::new(self.catalog, run.extensions, table)?;
-            let (mut staging, env) = (Staging::new(self.catalog, &rules, None), run.env());
+            let (mut staging, env) =
+                (Staging::new((self.catalog, run.role), &rules, None), run.env());
             for (key, fate) in &fates {
                 env.check()?;
                 let moved = self.own_rows.get(key).and_then(Option::as_ref);

@@ -4,22 +4,21 @@ use std::collections::BTreeSet;
 
 use daybook_catalog::{Privileges, Table};
 use daybook_format::{DecodeError, Position, Space};
-use daybook_query::{Env, Expr, TableSlots, identifier};
+use daybook_query::{Env, Expr, TableSlots};
 use daybook_store::{Reader, Version};
 use daybook_value::{Result, SqlError, SqlState, Value};
 use sqlparser::ast;
 
+use super::arbiters::Arbiters;
 use super::assignments::{Assignments, Fill};
-use super::foreign::key_over;
 use super::holders::holder;
 use super::rules::Rules;
 use super::staging::Staging;
 use super::{Scope, columns_of, is_brief};
-use crate::{Execution, names};
+use crate::Execution;
 
 pub(super) struct OnConflict {
-    /// The keys whose duplicates it handles: the table's own space, or unique indexes'.
-    arbiters: Vec<(Space, Vec<usize>)>,
+    arbiters: Arbiters,
     /// `None` for `DO NOTHING`.
     update: Option<DoUpdate>,
     pub privileges: Privileges,
@@ -68,12 +67,9 @@ impl OnConflict {
             return Err(SqlError::unsupported("ON DUPLICATE KEY UPDATE"));
         };
         let table = &rules.table;
-        let arbiters = arbiters(table, conflict_target.as_ref())?;
+        let arbiters = Arbiters::bind(conflict_target.as_ref(), (rules, existing), scope.binder)?;
         let mut privileges = Privileges::empty();
         privileges.set(Privileges::SELECT, conflict_target.is_some());
-        for (_, places) in arbiters.iter().filter(|_| conflict_target.is_some()) {
-            scope.binder.use_columns(table, places);
-        }
         let ast::OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action
         else {
             return Ok(Self { arbiters, update: None, privileges, is_brief: true });
@@ -106,18 +102,19 @@ impl OnConflict {
         staging: &mut Staging<'_>,
     ) -> Result<bool> {
         let table = staging.table();
-        for key in self.keys(proposed) {
-            if seen.claimed.contains(&key) {
+        let keys = self.arbiters.keys(proposed, staging)?;
+        for key in &keys {
+            if seen.claimed.contains(key) {
                 let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
                 let twice = || SqlError::new(SqlState::CARDINALITY_VIOLATION, message);
                 return if self.update.is_some() { Err(twice()) } else { Ok(true) };
             }
-            let Some(found) = holder(run.txn, table, &key)? else { continue };
+            let Some(found) = holder(run.txn, table, key)? else { continue };
             let Some(update) = &self.update else {
                 staging.has_skipped = true;
                 return Ok(true);
             };
-            let (key, found) = row_behind(run, table, key, found)?;
+            let (key, found) = row_behind(run, table, key.clone(), found)?;
             // An updated row has given this key up, or it would be claimed.
             if seen.updated.contains(&key) {
                 continue;
@@ -132,19 +129,16 @@ impl OnConflict {
             }
             if update.condition.as_ref().map_or(Ok(true), |test| test.is_true(&old, env))? {
                 let new = update.assignments.stage(&key, &old, (run, env), staging)?;
-                seen.claimed.extend(self.keys(&new[columns_of(update.existing)]));
+                seen.claimed
+                    .extend(self.arbiters.keys(&new[columns_of(update.existing)], staging)?);
                 seen.updated.insert(key);
             } else {
                 staging.has_skipped = true;
             }
             return Ok(true);
         }
-        seen.claimed.extend(self.keys(proposed));
+        seen.claimed.extend(keys);
         Ok(false)
-    }
-
-    fn keys(&self, row: &[Value]) -> impl Iterator<Item = Vec<u8>> {
-        self.arbiters.iter().filter_map(|(space, places)| key_over(*space, places, row))
     }
 }
 
@@ -189,34 +183,4 @@ fn row_behind(
     table.row_key(index, &key, &found.value, &mut row_key)?;
     let row = run.txn.get(&row_key)?.ok_or(DecodeError::Invalid("index entry"))?;
     Ok((row_key, row))
-}
-
-fn arbiters(
-    table: &Table,
-    target: Option<&ast::ConflictTarget>,
-) -> Result<Vec<(Space, Vec<usize>)>> {
-    let spaces: Vec<Space> = match target {
-        None => table.enforced_keys().map(|key| key.space).collect(),
-        Some(ast::ConflictTarget::Columns { columns, predicate: None }) => {
-            let places = names::places(table, columns.iter().map(identifier))?;
-            table.unique_keys_over(&places).map(|(space, _)| space).collect()
-        }
-        Some(ast::ConflictTarget::Columns { .. }) => {
-            return Err(SqlError::unsupported("WHERE in a conflict target"));
-        }
-        Some(ast::ConflictTarget::OnConstraint(name)) => {
-            let wanted = names::bare(name)?;
-            let mut keys = table.enforced_keys();
-            let named = keys.find(|key| key.constraint.is_some() && key.name == wanted);
-            vec![named.ok_or_else(|| names::no_constraint(table, &wanted))?.space]
-        }
-    };
-    if spaces.is_empty() && target.is_some() {
-        let message = "there is no unique constraint matching the ON CONFLICT specification";
-        return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
-    }
-    Ok(spaces
-        .into_iter()
-        .filter_map(|space| Some((space, table.places_of(space)?.to_vec())))
-        .collect())
 }

@@ -100,7 +100,7 @@ pub(crate) fn no_parent(
     let parent = catalog.table_by_id(foreign.parent).map_or("", |parent| &parent.name);
     let predicate = format!("is not present in table \"{parent}\"");
     let error = error.with_table(table).with_constraint(name);
-    with_key(error, (run, catalog), (child, &foreign.columns), key, &predicate)
+    with_key(error, (run, catalog), (child, child.parts_at(&foreign.columns)), key, &predicate)
 }
 
 fn parent_of<'c>(catalog: &'c Catalog, foreign: &ForeignKey) -> &'c Table {
@@ -198,7 +198,13 @@ impl Referrer {
         );
         let error = SqlError::new(code, message).with_table(child).with_constraint(name);
         let predicate = format!("is still referenced from table \"{child}\"");
-        with_key(error, (run, catalog), (parent, self.referred(parent)), key, &predicate)
+        with_key(
+            error,
+            (run, catalog),
+            (parent, parent.parts_at(self.referred(parent))),
+            key,
+            &predicate,
+        )
     }
 
     pub fn action(&self, new: &Option<Vec<Value>>) -> Action {

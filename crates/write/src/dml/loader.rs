@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Command, Privileges};
+use daybook_catalog::{Catalog, Command, Privileges, RoleId};
 use daybook_query::{Binder, Env, Extensions, OutputColumn, Viewer, identifier, map_in_parallel};
 use daybook_value::{Result, SqlError, Value};
 use sqlparser::ast;
@@ -63,7 +63,7 @@ impl Loader {
         rows: impl IntoIterator<Item = Vec<Value>>,
     ) -> Result<u64> {
         let rules = &self.rules_for(run)?;
-        let (mut staging, mut row) = self.start(rules);
+        let (mut staging, mut row) = self.start(rules, run.role);
         for values in rows {
             self.stage(values, &mut row, (run, &run.env()), &mut staging)?;
             // Row by row, so that the caller knows which one was a duplicate. But a policy must not
@@ -92,11 +92,12 @@ impl Loader {
         pieces: Vec<impl Iterator<Item = Result<Vec<Value>>> + Send>,
     ) -> Result<u64> {
         let rules = &self.rules_for(run)?;
-        let (mut all, _) = self.start(rules);
+        let (mut all, _) = self.start(rules, run.role);
         let pieces = {
             let (run, env) = (&*run, run.env());
             map_in_parallel(pieces, true, &env, |rows| {
-                let ((mut staging, mut row), mut writes) = (self.start(rules), NewKeys::default());
+                let ((mut staging, mut row), mut writes) =
+                    (self.start(rules, run.role), NewKeys::default());
                 for values in rows {
                     self.stage(values?, &mut row, (run, &env), &mut staging)?;
                     staging.move_new_keys(&mut writes);
@@ -129,8 +130,11 @@ impl Loader {
     }
 
     /// Room for changes, and for one row.
-    fn start<'s>(&'s self, rules: &'s Rules) -> (Staging<'s>, Vec<Value>) {
-        (Staging::new(&self.catalog, rules, None), vec![Value::Null; rules.table.columns.len()])
+    fn start<'s>(&'s self, rules: &'s Rules, role: RoleId) -> (Staging<'s>, Vec<Value>) {
+        (
+            Staging::new((&self.catalog, role), rules, None),
+            vec![Value::Null; rules.table.columns.len()],
+        )
     }
 
     fn stage(

@@ -5,6 +5,7 @@
 //! (`foreign`). So it never meets its own rows, and a uniqueness or reference that holds at its end
 //! is enough.
 
+mod arbiters;
 mod assignments;
 mod cascade;
 mod conflict;
@@ -30,7 +31,9 @@ mod update;
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Privileges, RoleId, Route, Table};
-use daybook_query::{Binder, Bound, Expr, Extensions, RelationUse, TableSlots, identifier};
+use daybook_query::{
+    Binder, Bound, BoundIndex, Expr, Extensions, RelationUse, TableSlots, identifier,
+};
 use daybook_value::{Result, SqlError};
 use sqlparser::ast::{self, Statement};
 
@@ -40,7 +43,7 @@ pub(crate) use foreign::{no_parent, parent_key};
 pub use late::LateRow;
 pub use loader::Loader;
 pub use returning::Stamp;
-pub(crate) use rules::{bind_check, bind_default};
+pub(crate) use rules::{bind_check, bind_default, without_values};
 
 use self::returning::Returning;
 use self::rules::Rules;
@@ -103,6 +106,7 @@ impl Dml {
         dml.is_direct &= dml.returning.exprs().all(is_brief) && dml.rules.policies.are_brief();
         dml.is_direct &= matches!(dml.verb, Verb::Delete(_))
             || dml.rules.checks.iter().all(|check| is_brief(&check.test));
+        dml.is_direct &= !dml.rules.computed.iter().any(BoundIndex::may_be_slow);
         Ok(dml)
     }
 
@@ -171,7 +175,7 @@ impl Dml {
     }
 
     pub fn execute(&self, catalog: &Catalog, run: &mut Execution<'_>) -> Result<Outcome> {
-        let mut staging = Staging::new(catalog, &self.rules, Some(&self.returning));
+        let mut staging = Staging::new((catalog, run.role), &self.rules, Some(&self.returning));
         let command = match &self.verb {
             Verb::Insert(insert) => insert.stage(run, &mut staging).map(|()| "INSERT 0"),
             Verb::Update(update) => update.stage(run, &mut staging).map(|()| "UPDATE"),

@@ -6,15 +6,13 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Check, Column, ForeignKey, Table};
 use daybook_format::Space;
-use daybook_query::{Binder, Env, Expr, Extensions, Purpose, parse_expr};
-use daybook_value::{
-    Context, Dependence, Result, SqlError, SqlState, TimeZone, Type, Value, key, text,
-};
+use daybook_query::{Binder, BoundFormula, BoundIndex, Env, Expr, Extensions, Purpose, parse_expr};
+use daybook_value::{Dependence, Result, SqlError, SqlState, Type, Value, key, text};
 
 use super::policies::Policies;
+use crate::Execution;
 use crate::ddl::parse_check;
 use crate::errors::refuse_if;
-use crate::{Execution, names};
 
 /// The most of one value that an error shows.
 const SHOWN_BYTES: usize = 64;
@@ -24,6 +22,8 @@ pub(super) struct Rules {
     pub table: Arc<Table>,
     /// In the order of [`Table::checks`].
     pub checks: Vec<BoundCheck>,
+    /// Its partial indexes, and those over expressions.
+    pub computed: Vec<BoundIndex>,
     /// The foreign keys that point at this table.
     pub referrers: Vec<Referrer>,
     /// Set once the statement has been bound.
@@ -64,7 +64,7 @@ pub(crate) fn bind_check(
 ) -> Result<BoundCheck> {
     let mut binder = stored_binder(catalog, extensions).with_reading(check.reading);
     let slots = binder.add_table(&Arc::new(table.clone()), &table.name)?;
-    let test = in_zone(binder.condition(&parse_check(&check.expression)?)?, &check.zone)?;
+    let test = binder.condition(&parse_check(&check.expression)?)?.in_zone(&check.zone)?;
     check_stands_alone(binder, &test, "a check constraint")?;
     let places: Option<_> = test.slots().into_iter().map(|slot| slots.place(slot)).collect();
     let places = places.ok_or_else(|| SqlError::unsupported("a hidden column in a check"))?;
@@ -79,21 +79,9 @@ pub(crate) fn bind_default(
 ) -> Result<Option<Expr>> {
     let Some(text) = &column.default else { return Ok(None) };
     let mut binder = stored_binder(catalog, extensions).with_reading(column.default_reading);
-    let default = in_zone(binder.expr_as(&parse_expr(text)?, column.ty)?, &column.default_zone)?;
+    let default = binder.expr_as(&parse_expr(text)?, column.ty)?.in_zone(&column.default_zone)?;
     check_stands_alone(binder, &default, "a default")?;
     Ok(Some(default))
-}
-
-/// Fixes the constants that depend on a time zone, so that no writer's own zone can move them.
-fn in_zone(mut expr: Expr, zone: &str) -> Result<Expr> {
-    let settings = Context { zone: TimeZone::parse(zone)?, ..Context::default() };
-    expr.replace(&mut |term| {
-        let Expr::Cast { cast, input } = term else { return None };
-        let constant = input.as_const().filter(|_| cast.from == Type::Unknown)?;
-        let fixed = cast.apply(constant.clone(), &settings).ok()?;
-        (cast.dependence_for(constant) == Dependence::Settings).then(|| Expr::constant(fixed))
-    });
-    Ok(expr)
 }
 
 fn check_stands_alone(binder: Binder<'_>, expr: &Expr, what: &str) -> Result<()> {
@@ -114,6 +102,7 @@ impl Rules {
         Ok(Self {
             table: Arc::clone(table),
             checks: checks.collect::<Result<_>>()?,
+            computed: BoundIndex::all(table)?,
             referrers: Referrer::all(catalog, table),
             policies: Policies::default(),
         })
@@ -146,6 +135,12 @@ impl Rules {
             }
         }
         Ok(())
+    }
+
+    /// `None` for an index of plain columns and all rows.
+    #[inline]
+    pub fn formulas_of(&self, index: Space) -> Option<&BoundIndex> {
+        self.computed.iter().find(|bound| bound.index.space == index)
     }
 
     /// Whether a change of these places may have to look for children, which has no bound.
@@ -219,39 +214,48 @@ impl Broken {
         if !may_read {
             return error;
         }
-        let values = (0..table.columns.len()).map(|place| show(run, table, place, &row[place]));
+        let values =
+            (0..table.columns.len()).map(|place| show(run, table.columns[place].ty, &row[place]));
         error.with_detail(format!("Failing row contains ({}).", Vec::from_iter(values).join(", ")))
     }
 }
 
-/// Adds the detail "Key (a, b)=(1, 2) `predicate`." for an encoded key over `places`.
+/// The evaluator's message may quote a value, so this gives another. `what` has the formula.
 #[cold]
-pub(super) fn with_key(
+pub(crate) fn without_values(error: SqlError, what: std::fmt::Arguments<'_>) -> SqlError {
+    if !BoundFormula::is_fault_of_row(&error) {
+        return error;
+    }
+    SqlError::new(error.code, format!("{what} failed to evaluate for a row"))
+}
+
+/// Adds the detail "Key (a, b)=(1, 2) `predicate`." for an encoded key that has `parts`.
+#[cold]
+pub(super) fn with_key<'p>(
     error: SqlError,
     (run, catalog): (&Execution<'_>, &Catalog),
-    (table, places): (&Table, &[usize]),
+    (table, parts): (&Table, impl IntoIterator<Item = (&'p str, Type)>),
     key: &[u8],
     predicate: &str,
 ) -> SqlError {
-    let mut parts = &key[Space::PREFIX_BYTES..];
-    let shown = places.iter().map(|&place| {
-        key::take(&mut parts, table.columns[place].ty).map(|value| show(run, table, place, &value))
-    });
-    match shown.collect::<Result<Vec<_>>>() {
-        Ok(values) if catalog.reads_whole(run.role, table.id) => {
-            let (names, values) =
-                (names::column_names(table, places).join(", "), values.join(", "));
+    let mut rest = &key[Space::PREFIX_BYTES..];
+    let shown = parts
+        .into_iter()
+        .map(|(name, ty)| key::take(&mut rest, ty).map(|value| (name, show(run, ty, &value))));
+    match shown.collect::<Result<(Vec<_>, Vec<_>)>>() {
+        Ok((names, values)) if catalog.reads_whole(run.role, table.id) => {
+            let (names, values) = (names.join(", "), values.join(", "));
             error.with_detail(format!("Key ({names})=({values}) {predicate}."))
         }
         _ => error,
     }
 }
 
-fn show(run: &Execution<'_>, table: &Table, place: usize, value: &Value) -> String {
+fn show(run: &Execution<'_>, ty: Type, value: &Value) -> String {
     if value.is_null() {
         return "null".to_owned();
     }
-    let shown = text::to_string(table.columns[place].ty, value, run.context.settings);
+    let shown = text::to_string(ty, value, run.context.settings);
     match shown.floor_char_boundary(SHOWN_BYTES) {
         end if end < shown.len() => format!("{}...", &shown[..end]),
         _ => shown,

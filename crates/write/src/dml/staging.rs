@@ -3,10 +3,10 @@
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use daybook_catalog::{Catalog, Index, Table};
+use daybook_catalog::{Catalog, Index, RoleId, Table};
 use daybook_format::{MAX_BODY_BYTES, Position, Space, Step};
 use daybook_projection::TooLarge;
-use daybook_query::Env;
+use daybook_query::{BoundFormula, BoundIndex, Env};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
 use smallvec::SmallVec;
@@ -18,7 +18,7 @@ use super::late::LateRow;
 use super::new_keys::NewKeys;
 use super::reload::left_behind;
 use super::returning::Returning;
-use super::rules::{Rules, with_key};
+use super::rules::{Rules, with_key, without_values};
 use crate::errors::{too_large, write_error};
 use crate::identity::OwnCounters;
 use crate::limits::{self, MAX_KEY_BYTES, MAX_ROW_BYTES};
@@ -33,6 +33,7 @@ const FRAME_BYTES: usize = 8;
 
 pub(super) struct Staging<'s> {
     pub catalog: &'s Catalog,
+    role: RoleId,
     pub rules: &'s Rules,
     pub counters: OwnCounters,
     returning: Option<&'s Returning>,
@@ -49,6 +50,9 @@ pub(super) struct Staging<'s> {
     pub moved: Moved,
     pub has_skipped: bool,
 }
+
+/// The key and the value of an entry in an index.
+type Entry = (Vec<u8>, Vec<u8>);
 
 struct Staged {
     kind: Kind,
@@ -71,10 +75,15 @@ enum Kind {
 
 impl<'s> Staging<'s> {
     #[inline]
-    pub fn new(catalog: &'s Catalog, rules: &'s Rules, returning: Option<&'s Returning>) -> Self {
+    pub fn new(
+        (catalog, role): (&'s Catalog, RoleId),
+        rules: &'s Rules,
+        returning: Option<&'s Returning>,
+    ) -> Self {
         let may_be_reached = !(rules.referrers.is_empty() || rules.table.foreign_keys.is_empty());
         Self {
             catalog,
+            role,
             rules,
             counters: OwnCounters::default(),
             returning: returning.filter(|returning| !returning.columns.is_empty()),
@@ -138,13 +147,19 @@ impl<'s> Staging<'s> {
         rebase: Option<Vec<Step>>,
     ) -> Result<()> {
         self.references.note(self.rules, Some(old), Some(new));
-        for index in self.table().indexes.iter().filter(|index| differ(&index.columns, old, new)) {
-            if self.table().primary_key().is_some_and(|(_, _, places)| *places == index.columns[..])
-            {
-                self.moved = Moved::Own;
+        for index in &self.table().indexes {
+            // An expression can tell 1.0 from 1.00.
+            if index.columns.iter().all(|&place| old[place].is_identical(&new[place])) {
+                continue;
             }
-            self.remove_entry(index, old, &key)?;
-            self.add_entry(index, new, &key)?;
+            let (was, is) = (self.stored_entry(index, old, &key)?, self.entry(index, new, &key)?);
+            if was != is {
+                if self.table().primary_key().is_some_and(|(_, space, _)| space == index.space) {
+                    self.moved = Moved::Own;
+                }
+                self.remove_entry(index, was)?;
+                self.add_entry(is)?;
+            }
         }
         self.note_own(&key, Some((&key, &image)));
         self.push(Kind::Replace(rebase), key, image)
@@ -190,7 +205,9 @@ impl<'s> Staging<'s> {
 
     fn add(&mut self, kind: Kind, key: Vec<u8>, row: &[Value], image: Vec<u8>) -> Result<()> {
         let first = self.writes.len();
-        self.table().indexes.iter().try_for_each(|index| self.add_entry(index, row, &key))?;
+        for index in &self.table().indexes {
+            self.add_entry(self.entry(index, row, &key)?)?;
+        }
         self.push(kind, key, image)?;
         // A duplicate of both the key and an index is reported as the key's.
         self.writes[first..].rotate_right(1);
@@ -198,20 +215,51 @@ impl<'s> Staging<'s> {
     }
 
     fn remove(&mut self, key: &[u8], old: &[Value]) -> Result<()> {
-        self.table().indexes.iter().try_for_each(|index| self.remove_entry(index, old, key))?;
+        for index in &self.table().indexes {
+            self.remove_entry(index, self.stored_entry(index, old, key)?)?;
+        }
         match self.image(old)? {
             image if image.len() <= MAX_ROW_BYTES => self.push(Kind::Remove, key.to_vec(), image),
             _ => self.push(Kind::RemoveAsStored, key.to_vec(), Vec::new()),
         }
     }
 
-    fn add_entry(&mut self, index: &Index, row: &[Value], row_key: &[u8]) -> Result<()> {
-        let (key, value) = entry(index, row, row_key);
+    fn entry(&self, index: &Index, row: &[Value], row_key: &[u8]) -> Result<Option<Entry>> {
+        if let Some(bound) = self.rules.formulas_of(index.space) {
+            return bound.entry(row, row_key).map_err(|error| self.index_failure(bound, error));
+        }
+        let mut key = Vec::with_capacity(KEY_CAPACITY);
+        let value = index.encode_entry(row, row_key, &mut key).to_vec();
+        Ok(Some((key, value)))
+    }
+
+    /// A row on which an unfinished index fails has no entry, and must be free to change or go.
+    fn stored_entry(&self, index: &Index, row: &[Value], row_key: &[u8]) -> Result<Option<Entry>> {
+        match self.entry(index, row, row_key) {
+            Err(error) if !index.valid && BoundFormula::is_fault_of_row(&error) => Ok(None),
+            entry => entry,
+        }
+    }
+
+    #[cold]
+    pub fn index_failure(&self, bound: &BoundIndex, error: SqlError) -> SqlError {
+        self.failure(error, format_args!("index \"{}\"", bound.index.name))
+    }
+
+    /// The error of a formula, as this role may see it.
+    #[cold]
+    pub fn failure(&self, error: SqlError, what: std::fmt::Arguments<'_>) -> SqlError {
+        let may_read = self.catalog.reads_whole(self.role, self.table().id);
+        if may_read { error } else { without_values(error, what) }
+    }
+
+    fn add_entry(&mut self, entry: Option<Entry>) -> Result<()> {
+        let Some((key, value)) = entry else { return Ok(()) };
         self.push(if value.is_empty() { Kind::Add } else { Kind::AddUnique }, key, value)
     }
 
-    fn remove_entry(&mut self, index: &Index, row: &[Value], row_key: &[u8]) -> Result<()> {
-        let (key, value) = entry(index, row, row_key);
+    fn remove_entry(&mut self, index: &Index, entry: Option<Entry>) -> Result<()> {
+        let Some((key, value)) = entry else { return Ok(()) };
         self.push(if index.valid { Kind::Remove } else { Kind::RemoveUnbuilt }, key, value)
     }
 
@@ -343,26 +391,20 @@ impl<'s> Staging<'s> {
     #[cold]
     fn duplicate(&self, run: &Execution<'_>, key: &[u8]) -> SqlError {
         let table = self.table();
-        let (name, places) = match Space::of(key).and_then(|space| table.index(space)) {
-            Some(index) => (&index.name, &index.columns),
-            None => (&table.key_name, &table.key),
+        let (name, parts): (_, Vec<_>) = match Space::of(key).and_then(|space| table.index(space)) {
+            Some(index) => (&index.name, table.parts_of(index).collect()),
+            None => (&table.key_name, table.parts_at(&table.key).collect()),
         };
         let message = format!("duplicate key value violates unique constraint \"{name}\"");
         let error = SqlError::new(SqlState::UNIQUE_VIOLATION, message);
         let error = error.with_table(&table.name).with_constraint(name);
-        with_key(error, (run, self.catalog), (table, places), key, "already exists")
+        with_key(error, (run, self.catalog), (table, parts), key, "already exists")
     }
 }
 
 #[inline]
 pub(super) fn differ(places: &[usize], old: &[Value], new: &[Value]) -> bool {
     places.iter().any(|&place| old[place] != new[place])
-}
-
-fn entry(index: &Index, row: &[Value], row_key: &[u8]) -> (Vec<u8>, Vec<u8>) {
-    let mut key = Vec::with_capacity(KEY_CAPACITY);
-    let value = index.encode_entry(row, row_key, &mut key).to_vec();
-    (key, value)
 }
 
 /// Leaves a delete on the entry's key even if it is absent, to stop a backfill that has already

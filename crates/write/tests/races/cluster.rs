@@ -114,12 +114,16 @@ impl Cluster {
             }
             all
         };
-        for index in table.valid_indexes() {
-            let wanted = contents(table.id).into_iter().map(|(key, value)| {
+        for index in table.indexes.iter().filter(|index| index.valid) {
+            let formulas = daybook_query::BoundIndex::bind(table, index).unwrap();
+            let wanted = contents(table.id).into_iter().filter_map(|(key, value)| {
                 let (mut row, mut entry) = (Vec::new(), Vec::new());
                 table.decode(&key, &value, None, &mut row).unwrap();
+                if let Some(formulas) = &formulas {
+                    return formulas.entry(&row, &key).unwrap();
+                }
                 let value = index.encode_entry(&row, &key, &mut entry).to_vec();
-                (entry, value)
+                Some((entry, value))
             });
             assert!(contents(index.space) == wanted.collect(), "{} is wrong", index.name);
         }

@@ -4,6 +4,7 @@
 mod backfill;
 mod cluster;
 mod constraints;
+mod formulas;
 mod privileges;
 mod rebase;
 mod retention;

@@ -126,10 +126,25 @@ fn scramble(cluster: &Cluster, rng: &mut ChaCha8Rng, columns: &[&str]) -> String
 
 #[test]
 fn random_updates_rebase_to_what_running_them_again_gives() {
-    let (cluster, rng) = (Cluster::with(SCHEMA), &mut ChaCha8Rng::seed_from_u64(1));
+    rebase_random_updates(SCHEMA, 1);
+}
+
+#[test]
+fn so_they_do_under_partial_and_expression_indexes() {
+    rebase_random_updates(
+        &format!(
+            "{SCHEMA}; CREATE INDEX ON t (b) WHERE a > 0; CREATE UNIQUE INDEX ON t ((money || ' ' || free))"
+        ),
+        2,
+    );
+}
+
+/// Where formulas read most columns, it takes more `rounds` for as many updates to be rebased.
+fn rebase_random_updates(schema: &str, rounds: u32) {
+    let (cluster, rng) = (Cluster::with(schema), &mut ChaCha8Rng::seed_from_u64(1));
     let cases = std::env::var("REBASE_CASES").map_or(3000, |cases| cases.parse().unwrap());
     let (mut rebased, mut refused) = (0, 0);
-    while rebased + refused < cases {
+    while rebased + refused < rounds * cases {
         let start = scramble(&cluster, rng, &COLUMNS);
         let count = rng.random_range(1..=2);
         let assigned: Vec<_> = COLUMNS.choose_multiple(rng, count).copied().collect();

@@ -90,14 +90,15 @@ impl Lanes {
         if Space::of(&range.start) != Some(table.space()) {
             return Err(SqlError::internal("the table's rows moved during a build"));
         }
-        let (mut rows, mut entries) = (snapshot.scan(range)?, Entries::of(table, index));
-        let (mut batch, mut bytes, mut rest) = (Vec::new(), 0, None);
+        let (mut rows, mut entries) = (snapshot.scan(range)?, Entries::of(table, index)?);
+        let (mut batch, mut count, mut bytes, mut rest) = (Vec::new(), 0, 0, None);
         while let Some(row) = rows.next()? {
-            if batch.len() == BATCH_ROWS || bytes >= BATCH_BYTES {
+            if count == BATCH_ROWS || bytes >= BATCH_BYTES {
                 rest = Some(KeyRange { start: row.key.to_vec(), end: range.end.clone() });
                 break;
             }
-            let (key, value) = entries.of_row(row)?;
+            count += 1;
+            let Some((key, value)) = entries.of_row(row)? else { continue };
             bytes += key.len() + value.len();
             batch.push((key, value));
         }

@@ -14,11 +14,13 @@ mod lanes;
 use daybook_catalog::{Catalog, Index, Lineage, Table};
 use daybook_format::{Position, Space};
 use daybook_projection::Transaction;
+use daybook_query::{BoundFormula, BoundIndex};
 use daybook_store::{Reader, Snapshot, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::past_entries;
 use crate::dml::reload::left_behind;
+use crate::dml::without_values;
 use crate::errors::{too_large, write_error};
 use crate::limits::{self, MAX_KEY_BYTES};
 use crate::writer::AfterCommit;
@@ -64,11 +66,11 @@ pub(crate) fn begun_at(
 pub(super) fn at_once(run: &mut Execution<'_>, table: &Table, index: Space) -> Result<bool> {
     let index = table.index(index).expect("the caller has added the index");
     let mut rows = run.txn.scan(&table.space().range())?;
-    let mut entries = Entries::of(table, index);
+    let mut entries = Entries::of(table, index)?;
     let old = left_behind(run, table, Some(index.space))?;
     while let Some(row) = rows.next()? {
         crate::run::count_row()?;
-        let (key, value) = entries.of_row(row)?;
+        let Some((key, value)) = entries.of_row(row)? else { continue };
         if let Some(entry) = run.txn.get(&key)? {
             check_holder(index, &entry.value, &value)?;
         } else {
@@ -87,24 +89,42 @@ pub(super) fn at_once(run: &mut Execution<'_>, table: &Table, index: Space) -> R
 struct Entries<'a> {
     table: &'a Table,
     index: &'a Index,
+    formulas: Option<BoundIndex>,
     wanted: Vec<bool>,
     values: Vec<Value>,
 }
 
 impl<'a> Entries<'a> {
-    fn of(table: &'a Table, index: &'a Index) -> Self {
+    fn of(table: &'a Table, index: &'a Index) -> Result<Self> {
         let wanted = (0..table.columns.len()).map(|place| index.columns.contains(&place));
-        Self { table, index, wanted: wanted.collect(), values: Vec::new() }
+        let formulas = BoundIndex::bind(table, index)?;
+        Ok(Self { table, index, formulas, wanted: wanted.collect(), values: Vec::new() })
     }
 
-    fn of_row(&mut self, row: VersionRef<'_>) -> Result<(Vec<u8>, Vec<u8>)> {
+    fn of_row(&mut self, row: VersionRef<'_>) -> Result<Option<(Vec<u8>, Vec<u8>)>> {
         const USUAL_KEY_BYTES: usize = 48;
         self.values.clear();
         self.table.decode(row.key, row.value, Some(&self.wanted), &mut self.values)?;
-        let mut key = Vec::with_capacity(USUAL_KEY_BYTES);
-        let value = self.index.encode_entry(&self.values, row.key, &mut key);
-        limits::check(key.len(), MAX_KEY_BYTES, "an index entry", "bytes")?;
-        Ok((key, value.to_vec()))
+        let entry = if let Some(formulas) = &self.formulas {
+            formulas.entry(&self.values, row.key).map_err(|error| self.failure(error))?
+        } else {
+            let mut key = Vec::with_capacity(USUAL_KEY_BYTES);
+            let value = self.index.encode_entry(&self.values, row.key, &mut key).to_vec();
+            Some((key, value))
+        };
+        let bytes = entry.as_ref().map_or(0, |(key, _)| key.len());
+        limits::check(bytes, MAX_KEY_BYTES, "an index entry", "bytes").map(|()| entry)
+    }
+
+    /// A build is not recorded as a read, so its error shows no value.
+    #[cold]
+    fn failure(&self, error: SqlError) -> SqlError {
+        if !BoundFormula::is_fault_of_row(&error) {
+            return error;
+        }
+        without_values(error, format_args!("index \"{}\"", self.index.name))
+            .with_constraint(&self.index.name)
+            .with_hint("A query of the same expression shows the value.")
     }
 }
 
@@ -218,10 +238,11 @@ impl Build {
     }
 }
 
-/// Whether another try would fail in the same way.
+/// Whether another try would fail in the same way. If a row is at fault, the error names the index.
 fn is_final(error: &SqlError) -> bool {
     use SqlState as S;
-    matches!(error.code, S::UNIQUE_VIOLATION | S::PROGRAM_LIMIT_EXCEEDED | S::UNDEFINED_OBJECT)
+    error.constraint.is_some()
+        || matches!(error.code, S::PROGRAM_LIMIT_EXCEEDED | S::UNDEFINED_OBJECT)
 }
 
 pub(crate) fn interrupted(error: SqlError) -> Stopped {

@@ -1,0 +1,71 @@
+//! The leader knows no SQL, so a proposal depends on every cell that one of its formulas has read.
+
+use daybook_value::SqlState;
+
+use crate::cluster::{Cluster, survives};
+
+fn add(column: &str) -> String {
+    format!("UPDATE t SET {column} = {column} + 1 WHERE id = 1")
+}
+
+#[test]
+fn increments_conflict_over_the_cells_that_an_index_reads() {
+    for index in ["((a + b))", "(id) WHERE a + b = 2", "(a) WHERE b > 0", "((1)) WHERE a = b"] {
+        let cluster = Cluster::with(&format!(
+            "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, other INT);
+             INSERT INTO t VALUES (1, 0, 0, 0); CREATE INDEX ON t {index}"
+        ));
+        for (slow, quick) in [("a", "b"), ("b", "a"), ("a", "a"), ("b", "b")] {
+            assert!(!survives(&cluster, &add(slow), &add(quick)), "{index}: {slow}, {quick}");
+        }
+        for (slow, quick) in [("other", "a"), ("a", "other"), ("other", "other")] {
+            assert!(survives(&cluster, &add(slow), &add(quick)), "{index}: {slow}, {quick}");
+            assert_eq!(cluster.checked_indexes("t"), [true]);
+        }
+    }
+}
+
+#[test]
+fn two_rows_cannot_both_enter_a_partial_unique_index() {
+    let cluster = Cluster::with(
+        "CREATE TABLE t (id INT PRIMARY KEY, name TEXT, n INT);
+         CREATE UNIQUE INDEX ON t (lower(name)) WHERE n > 0;
+         INSERT INTO t VALUES (1, 'a', 0), (2, 'A', 0)",
+    );
+    assert!(!survives(&cluster, &add("n"), "UPDATE t SET n = n + 1 WHERE id = 2"));
+    assert_eq!(cluster.refusal(&add("n")), SqlState::UNIQUE_VIOLATION);
+}
+
+#[test]
+fn a_read_through_a_partial_index_notices_a_row_that_enters_it() {
+    let cluster = Cluster::with(
+        "CREATE TABLE t (id INT PRIMARY KEY, name TEXT, n INT);
+         CREATE INDEX ON t (name) WHERE n > 0;
+         INSERT INTO t SELECT id, 'a', 0 FROM generate_series(1, 500) id",
+    );
+    let slow = "SELECT id FROM t WHERE name = 'a' AND n > 0; INSERT INTO t VALUES (0)";
+    assert!(!survives(&cluster, slow, &add("n")));
+}
+
+#[test]
+fn a_row_that_a_build_would_fail_on_can_change_during_it() {
+    for (change, is_mended) in [
+        ("UPDATE t SET n = 1 WHERE n = 0", true),
+        ("DELETE FROM t WHERE id < 9", true),
+        ("UPDATE t SET n = 0 WHERE id = 1", false),
+    ] {
+        let cluster = Cluster::with(
+            "CREATE TABLE t (id INT PRIMARY KEY, n INT);
+             INSERT INTO t SELECT id, id FROM generate_series(0, 9999) id",
+        );
+        let mut open = cluster.begin();
+        open.run("CREATE INDEX CONCURRENTLY ON t ((100 / n)) WHERE id % 2 = 0").unwrap();
+        let position = open.try_commit().unwrap();
+        cluster.ok(change);
+        cluster.ok("UPDATE t SET id = -id - 1, n = n + 1 WHERE id BETWEEN 20 AND 30");
+        let built = cluster.nodes[1].follow_up(open.follow_up.take().unwrap(), position, false);
+        let expected = if is_mended { Ok(()) } else { Err(SqlState::DIVISION_BY_ZERO) };
+        assert_eq!(built.map_err(|error| error.code), expected);
+        assert_eq!(cluster.checked_indexes("t"), Vec::from_iter(is_mended.then_some(true)));
+    }
+}
