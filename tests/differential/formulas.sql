@@ -91,3 +91,55 @@ DROP VIEW v; ALTER TABLE t ALTER "Label" TYPE text, ALTER n TYPE bigint; ALTER T
 ALTER TABLE u DROP n
 INSERT INTO u VALUES (3, 'A', false)
 SELECT indexname FROM pg_indexes WHERE tablename = 'u'
+
+-- generated columns
+CREATE TABLE t (total numeric(6,1) GENERATED ALWAYS AS (n * price) STORED CHECK (total < 100), id int PRIMARY KEY, n int DEFAULT 2, price numeric, name text, folded text NOT NULL GENERATED ALWAYS AS (lower(t.name)) STORED UNIQUE)
+INSERT INTO t (id, price, name) VALUES (1, 1.26, 'Ann') RETURNING *
+INSERT INTO t VALUES (DEFAULT, 2, NULL, 3, 'Bob', DEFAULT), (DEFAULT, 3, 1, 1, 'Cy', DEFAULT) RETURNING *
+?INSERT INTO t VALUES (1, 4, 1, 1, 'x')
+?INSERT INTO t OVERRIDING SYSTEM VALUE VALUES (NULL, 4, 1, 1, 'x')
+?INSERT INTO t SELECT * FROM t
+?INSERT INTO t (id) VALUES (4)
+?INSERT INTO t (id, name) VALUES (4, 'ANN')
+?UPDATE t SET total = 1
+?UPDATE t SET n = n + 100 WHERE id = 1
+?UPDATE t SET n = -1000000 WHERE id = 1
+UPDATE t SET n = n + 1 WHERE id = 1 RETURNING total
+UPDATE t SET n = total, total = DEFAULT WHERE folded = 'ann' RETURNING *
+UPDATE t SET folded = DEFAULT RETURNING *
+UPDATE t SET price = g FROM generate_series(1, 3) g WHERE id = g RETURNING t.*
+INSERT INTO t (id, price, name) VALUES (9, 4, 'ANN') ON CONFLICT (folded) DO UPDATE SET n = excluded.total RETURNING *
+GRANT SELECT (id), INSERT (id, name), UPDATE (n) ON t TO ann
+ann> UPDATE t SET n = 5 WHERE id = 1
+ann> INSERT INTO t (id, name) VALUES (5, 'Di')
+ann> ?UPDATE t SET total = DEFAULT
+ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY small ON t USING (total < 10)
+ann> ?UPDATE t SET n = 50 WHERE id = 1
+ann> UPDATE t SET n = 3
+ALTER TABLE t RENAME n TO "Count"; UPDATE t SET "Count" = 4 RETURNING *
+?ALTER TABLE t ALTER total SET DEFAULT 1
+?ALTER TABLE t ALTER total DROP DEFAULT
+?ALTER TABLE t ALTER "Count" TYPE bigint
+?ALTER TABLE t DROP price
+ALTER TABLE t DROP price CASCADE, DROP folded
+SELECT * FROM t
+
+-- defining generated columns
+?CREATE TABLE t (a int GENERATED ALWAYS AS (a) STORED)
+?CREATE TABLE t (a int GENERATED ALWAYS AS (b) STORED, b int GENERATED ALWAYS AS (1) STORED)
+?CREATE TABLE t (a int DEFAULT 1 GENERATED ALWAYS AS (1) STORED)
+?CREATE TABLE t (a serial GENERATED ALWAYS AS (1) STORED)
+?CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED GENERATED ALWAYS AS (2) STORED)
+?CREATE TABLE t (a date GENERATED ALWAYS AS (current_date) STORED)
+?CREATE TABLE t (a int GENERATED ALWAYS AS ((SELECT 1)) STORED)
+?CREATE TABLE t (b text, a int GENERATED ALWAYS AS (b) STORED)
+CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1), (2)
+?CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED REFERENCES parent ON DELETE SET NULL)
+CREATE TABLE t (n int, id int GENERATED ALWAYS AS (n + 1) STORED PRIMARY KEY, up int DEFAULT 1 REFERENCES parent ON UPDATE CASCADE ON DELETE SET NULL)
+ALTER TABLE t ADD twice int GENERATED ALWAYS AS (up * 2) STORED UNIQUE
+CREATE TABLE child (id int REFERENCES t ON UPDATE CASCADE)
+INSERT INTO t (n, up) VALUES (1, 1), (2, 2); INSERT INTO child VALUES (2)
+UPDATE parent SET id = 7 WHERE id = 1; DELETE FROM parent WHERE id = 2; UPDATE t SET n = n + 10 WHERE id = 2
+SELECT * FROM t, child
+SELECT attname, attgenerated, atthasdef FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0
+SELECT column_default::text, is_generated::text, generation_expression::text FROM information_schema.columns WHERE table_name = 't'

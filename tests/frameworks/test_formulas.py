@@ -26,7 +26,9 @@ from psycopg.conninfo import make_conninfo
 SCHEMA = """
 SET TimeZone = 'Europe/Paris';
 CREATE TABLE rx (id INT PRIMARY KEY, shop INT, code VARCHAR(20), state VARCHAR(8), fills INT,
-  dose TEXT, seen TIMESTAMPTZ);
+  dose TEXT, seen TIMESTAMPTZ, twice INT GENERATED ALWAYS AS (fills * 2) STORED,
+  is_late BOOL GENERATED ALWAYS AS (seen > '2024-05-31 23:00') STORED,
+  used INT GENERATED ALWAYS AS (CASE WHEN fills < 0 THEN dose::int END) STORED);
 INSERT INTO rx SELECT g, g % 2, 'Rx' || g, (ARRAY['open', 'held', 'done'])[g % 3 + 1], 0, g,
   '2024-06-01' FROM generate_series(1, 6000) g;
 CREATE UNIQUE INDEX by_code ON rx (lower(code)) WHERE state IN ('open', 'held');
@@ -64,6 +66,26 @@ def test_a_dump_restores(url: str, postgres: str, is_imported: bool) -> None:
     assert_same_facts(restored(postgres, pg_dump(url)), expected)
 
 
+def test_copy_leaves_generated_columns_out(url: str) -> None:
+    def copied() -> bytes:
+        with db.cursor().copy("COPY t TO STDOUT") as copy:
+            return b"".join(copy)
+
+    with connected(url) as db:
+        db.execute("CREATE TABLE t (a INT, twice INT GENERATED ALWAYS AS (a * 2) STORED, b INT)")
+        with db.cursor().copy("COPY t FROM STDIN") as copy:
+            copy.write(b"4\t5\n")
+        assert db.execute("SELECT * FROM t").fetchall() == [(4, 8, 5)]
+        with pytest.raises(psycopg.errors.InvalidColumnReference):
+            db.execute("COPY t (a, twice) FROM STDIN")
+        then = position(url)
+        with db.transaction():
+            db.execute("ALTER TABLE t DROP b")
+            assert copied() == b"4\n"
+        db.execute(f"SET daybook.as_of_position = {then}".encode())
+        assert copied() == b"4\t5\n"
+
+
 def test_sqlalchemy_reflects_them(url: str) -> None:
     psql(url, SCHEMA)
     engine = sqlalchemy.create_engine("postgresql+psycopg://", creator=lambda: connected(url))
@@ -82,12 +104,13 @@ def test_the_past_its_receipts_and_its_readers(tmp_path: Path) -> None:
         psql(url, "UPDATE rx SET code = 'other', fills = 1 WHERE id = 3")
         versions = BY_CODE.replace("FROM rx", "FROM history('rx')")
         assert ask(url, BY_CODE) == [] and ask(url, versions) == [(3, 0)]
+        assert ask(url, "SELECT twice FROM history('rx') WHERE id = 3") == [(0,), (2,)]
         psql(url, "ALTER TABLE rx RENAME code TO label; ALTER TABLE rx DROP state")
-        past = f"{BY_CODE} AS OF POSITION {then}"
+        past = BY_CODE.replace("FROM rx", f"FROM rx AS OF POSITION {then}")
         assert ask(url, past) == [(3, 0)]
         assert "by_code" in str(ask(url, f"EXPLAIN {past}"))
         assert "AS OF POSITION" in str(ask(url, "SELECT * FROM daybook.readers('rx', '3')"))
-        keys.write_text(daybook("receipt", "keys", "--url", url))
+        keys.write_text(daybook("receipt", "keys", "--dir", tmp_path / "db"))
         daybook("receipt", "--url", url, "--position", str(then), "--out", receipt, BY_CODE)
     [log] = (it for it in (tmp_path / "db").rglob("log1") if it.is_dir())
     daybook("receipt", "verify", receipt, "--keys", keys, "--log", log)
@@ -106,7 +129,7 @@ def test_errors_show_nothing_that_is_hidden(url: str, limit: str) -> None:
     psql(url, "UPDATE rx SET dose = 'secret' WHERE id = 4")
     clerk = make_conninfo(url, user="clerk", password="a long password")
     assert ask(clerk, BY_CODE) == ([] if "POLICY" in limit else [(3, 0)])
-    for change, value in [("seen = '2025-01-01'", "secret"), ("code = 'RX3'", "rx3")]:
+    for change, value in [("seen = '2025-01-01'", "secret"), ("fills = -1", "secret"), ("code = 'RX3'", "rx3")]:
         for reader in (url, clerk):
             with pytest.raises((psycopg.DataError, psycopg.IntegrityError)) as error:
                 ask(reader, f"UPDATE rx SET {change} WHERE id = 4")
@@ -139,6 +162,7 @@ def test_bulk_work_and_a_build_beside_increments(tmp_path: Path) -> None:
         added = sum(pool.map(increment, range(4)))
         work.result()
         assert ask(url, "SELECT count(*), sum(fills) FROM rx") == [(6001, 12004 + added)]
+        assert ask(url, "SELECT * FROM history('rx') WHERE twice <> fills * 2") == []
         for index, where in [
             ("refilled", "shop = 0 AND fills > 0 AND fills + id BETWEEN 300 AND 450"),
             ("odd", "fills % 2 = 1 AND -id BETWEEN -320 AND -290"),

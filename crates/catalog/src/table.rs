@@ -11,7 +11,7 @@ use daybook_format::{Position, Space};
 use daybook_value::{Reading, Type};
 use serde::{Deserialize, Serialize};
 
-use crate::{Computed, Identity};
+use crate::{Computed, Formula, Identity};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -55,6 +55,9 @@ pub struct Column {
     #[serde(default = "Reading::first", skip_serializing_if = "Reading::is_first")]
     pub default_reading: Reading,
     pub identity: Option<Identity>,
+    /// Invariant: every live row holds its value, and it reads no other generated column.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generated: Option<Box<Formula>>,
     /// The name of the identity's sequence. Releases before 0.3.0 stored none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sequence: Option<String>,
@@ -236,6 +239,7 @@ impl Column {
             default_zone: String::new(),
             default_reading: Reading::First,
             identity: None,
+            generated: None,
             sequence: None,
             sequence_comment: None,
             comment: None,

@@ -78,11 +78,14 @@ pub fn view(listing: Listing, view: &View) -> Result<Option<String>> {
     }
 }
 
-/// For a serial column it is a call of `nextval`.
+/// For a serial column it is a call of `nextval`, and for a generated one its expression.
 pub fn default(listing: Listing, table: &Table, column: &Column) -> Result<String> {
     if let Some(serial) = Sequence::of(table, column) {
         let name = listing.spelling(&table.schema, &serial.name).replace('\'', "''");
         return Ok(format!("nextval('{name}'::regclass)"));
+    }
+    if let Some(generated) = &column.generated {
+        return formula(listing, table, generated, column.ty);
     }
     match (&column.default, listing.dump.and(listing.portable())) {
         (Some(text), Some(portable)) => portable.default(table, column, text),

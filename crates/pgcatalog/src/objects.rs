@@ -119,7 +119,9 @@ pub fn constraints(table: &Table) -> impl Iterator<Item = (Oid, Constraint<'_>)>
 }
 
 pub fn has_default(column: &Column) -> bool {
-    column.default.is_some() || column.identity.is_some_and(|identity| identity.is_serial)
+    column.default.is_some()
+        || column.generated.is_some()
+        || column.identity.is_some_and(|identity| identity.is_serial)
 }
 
 impl<'a> Listing<'a> {

@@ -54,7 +54,8 @@ FROM pg_views;
 CREATE VIEW information_schema.columns AS
 SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
        relname AS table_name,
-       attname AS column_name, attnum::int4 AS ordinal_position, adbin AS column_default,
+       attname AS column_name, attnum::int4 AS ordinal_position,
+       CASE attgenerated WHEN '' THEN adbin END AS column_default,
        CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
        CASE WHEN typelem <> 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END AS data_type,
        CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(atttypmod, -1) - 4
@@ -77,7 +78,8 @@ SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_s
        CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
        CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT'
        END AS identity_generation,
-       'NEVER' AS is_generated, NULL::text AS generation_expression,
+       CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END AS is_generated,
+       CASE WHEN attgenerated <> '' THEN adbin END AS generation_expression,
        CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
 FROM pg_class c
 JOIN pg_attribute ON attrelid = c.oid

@@ -23,6 +23,7 @@ mod barrier;
 mod budget;
 mod caller;
 mod copy;
+mod copy_source;
 mod counts;
 mod derived;
 mod description;

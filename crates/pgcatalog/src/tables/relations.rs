@@ -37,7 +37,7 @@ pub(super) const TABLES: &[Declaration] = &[
         columns: "attrelid oid, attname name, atttypid oid, attstattarget int4 = -1, attlen int2,
             attnum int2, attndims int4 = 0, atttypmod int4, attstorage char, attcompression char =,
             attnotnull bool, atthasdef bool, atthasmissing bool = f, attidentity char,
-            attgenerated char =, attisdropped bool, attislocal bool = t, attinhcount int4 = 0,
+            attgenerated char, attisdropped bool, attislocal bool = t, attinhcount int4 = 0,
             attcollation oid, attacl text[], attoptions text[] = null,
             attfdwoptions text[] = null; attalign char = i, attmissingval text[] = null",
         rows: |listing| {
@@ -200,6 +200,7 @@ fn attribute_row(relation: Oid, column: &Column, acl: Value) -> Row {
         column.not_null,
         has_default(column),
         identity.map_or("", |identity| if identity.always { "a" } else { "d" }),
+        if column.generated.is_some() { "s" } else { "" },
         false,
         collation(ty),
         acl
@@ -209,7 +210,7 @@ fn attribute_row(relation: Oid, column: &Column, acl: Value) -> Row {
 /// A cell that no column has any more. pg_dump stops at a gap in the numbers.
 fn dropped_row(relation: Oid, number: i64) -> Row {
     let name = format!("........pg.dropped.{number}........");
-    row![relation, name, 0, -1, number, -1, "p", false, false, "", true, 0, Value::Null]
+    row![relation, name, 0, -1, number, -1, "p", false, false, "", "", true, 0, Value::Null]
 }
 
 fn defaults(listing: Listing<'_>) -> Rows<'_> {

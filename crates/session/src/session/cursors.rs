@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
+use daybook_catalog::{Table, split_name};
 use daybook_copy::CopyOptions;
 use daybook_format::Position;
 use daybook_format::probe::planted;
+use daybook_query::ReadPoint;
 use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::odbc::is_drivers_cursor;
 use super::prepare::unprepared;
 use super::{Session, Then, TransactionStatus};
+use crate::copy_source::CopySource;
 use crate::errors::{is_transient, needs_block};
 use crate::position::Basis;
 use crate::statement::Action;
@@ -267,14 +270,36 @@ impl Session {
 
     pub(super) async fn copy_out(
         &mut self,
-        sql: &str,
+        source: &CopySource,
         options: &CopyOptions,
         outer: &Call,
         then: Then,
     ) -> Result<Reply> {
+        let sql = &source.sql(self.copied_table(source, outer).await?.as_deref());
         let rows = self.open_query(sql, outer, Some(Arc::new(options.clone())), then).await?;
         let encoder = CopyEncoder::new(options.clone(), rows.layout().clone())?;
         Ok(Reply::CopyOut(Box::new(CopyOut::new(rows, encoder))))
+    }
+
+    /// Its [`CopySource::whole_table`], at the position that its query will read.
+    async fn copied_table(
+        &mut self,
+        source: &CopySource,
+        outer: &Call,
+    ) -> Result<Option<Arc<Table>>> {
+        let Some(name) = source.whole_table() else { return Ok(None) };
+        let today = self.catalog(self.settings().as_of.is_some()).await?;
+        let catalog = match self.settings().as_of {
+            None if today.version() == Position::UNCOMMITTED => Arc::clone(&today),
+            None => self.snapshot_catalog().unwrap_or_else(|| Arc::clone(&today)),
+            Some(position) => {
+                let past = self.snapshot(Some(ReadPoint::AsOf(position))).await?;
+                self.shared().catalogs.of(&past)?
+            }
+        };
+        let (schema, name) = split_name(name)?;
+        let path = self.job(outer.clone()).path(&catalog, &today);
+        Ok(catalog.resolve(&path, schema, name).and_then(|it| it.as_table()).cloned())
     }
 
     /// Starts the query inside a COPY or a DECLARE, which has the outer statement's arguments.

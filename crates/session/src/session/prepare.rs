@@ -293,7 +293,7 @@ impl Session {
         }
     }
 
-    fn snapshot_catalog(&self) -> Option<Arc<Catalog>> {
+    pub(super) fn snapshot_catalog(&self) -> Option<Arc<Catalog>> {
         self.work.as_ref()?.snapshot_catalog().cloned()
     }
 

@@ -9,6 +9,7 @@ use super::copy;
 use super::lexer::Kind;
 use super::words::Words;
 use crate::copy::CopyFrom;
+use crate::copy_source::CopySource;
 use crate::table_lock::{LockMode, TableLock};
 
 #[derive(Debug)]
@@ -77,7 +78,7 @@ pub enum Command {
     InParts([Operand; 2]),
     CopyFrom(Arc<CopyFrom>),
     CopyTo {
-        sql: String,
+        source: CopySource,
         options: CopyOptions,
     },
 }

@@ -8,12 +8,13 @@ use daybook_value::{Result, SqlError};
 use super::Command;
 use super::words::Words;
 use crate::copy::CopyFrom;
+use crate::copy_source::CopySource;
 
 pub fn parse(words: &mut Words<'_>) -> Result<Command> {
     if words.eat("(") {
-        let sql = words.text_until(&[")"])?.to_owned();
+        let source = CopySource::Query(words.text_until(&[")"])?.to_owned());
         words.expect(") to")?;
-        return Ok(Command::CopyTo { sql, options: options(words, Direction::Out)? });
+        return Ok(Command::CopyTo { source, options: options(words, Direction::Out)? });
     }
     let table = words.dotted_name()?;
     let columns = words.bracketed(Words::name)?;
@@ -22,14 +23,8 @@ pub fn parse(words: &mut Words<'_>) -> Result<Command> {
         return Ok(Command::CopyFrom(Arc::new(CopyFrom { table, columns, options })));
     }
     words.expect("to")?;
-    let columns = if columns.is_empty() { "*".into() } else { quoted(&columns, ", ") };
-    let sql = format!("SELECT {columns} FROM {}", quoted(&table, "."));
-    Ok(Command::CopyTo { sql, options: options(words, Direction::Out)? })
-}
-
-fn quoted(names: &[String], separator: &str) -> String {
-    let quote = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
-    names.iter().map(quote).collect::<Vec<_>>().join(separator)
+    let source = CopySource::Table { name: table, columns };
+    Ok(Command::CopyTo { source, options: options(words, Direction::Out)? })
 }
 
 fn options(words: &mut Words<'_>, direction: Direction) -> Result<CopyOptions> {

@@ -61,9 +61,7 @@ static SETS: LazyLock<Registry<SetFn>> = LazyLock::new(|| {
         .reads(Dependence::Settings);
 
     r.add("unnest", [ARRAY], ELEMENT, f!(|items: &[Value]| items.to_vec()));
-    let body: SetFn = f!(|items: &[Value], dimension: i64| {
-        (1..=items.len() as i64).filter(|_| dimension == 1).map(Value::Int).collect::<Vec<_>>()
-    });
+    let body: SetFn = f!(|items: &[Value], dimension: i64| subscripts(1, items, dimension));
     r.add("generate_subscripts", [ARRAY, INT4], INT4, body);
     let body: SetFn = f!(|text: &str, between: Option<&str>, null: Option<&str>| array::split(
         text, between, null
@@ -103,6 +101,10 @@ fn series<T: Ord + Clone + Send + 'static>(
     let is_within =
         move |item: &Result<T>| !item.as_ref().is_ok_and(|item| item.cmp(&to) as i64 == direction);
     Ok(Rows(Box::new(all.take_while(is_within).map(move |item| item.map(value)))))
+}
+
+fn subscripts(first: i64, items: &[Value], dimension: i64) -> Vec<Value> {
+    (first..).take(if dimension == 1 { items.len() } else { 0 }).map(Value::Int).collect()
 }
 
 fn times(
@@ -153,7 +155,10 @@ impl SetFunction {
         let found = SETS.resolve(name, args, Syntax::Function)?;
         let (name, strict, call) =
             (found.signature.name, found.signature.strict, found.signature.body);
-        let dependence = found.dependence();
+        let is_from_zero = name == "generate_subscripts" && args[0] == Type::INT2VECTOR;
+        let from_zero: SetFn =
+            f!(|items: &[Value], dimension: i64| subscripts(0, items, dimension));
+        let (call, dependence) = (if is_from_zero { from_zero } else { call }, found.dependence());
         Ok(Self {
             name,
             args: found.args,

@@ -9,7 +9,7 @@ use sqlparser::ast::{self, AlterTableOperation as Op};
 use super::columns::check_column_name;
 use super::constraints::given_name;
 use super::sequences::Change;
-use super::{Editor, checks, formulas};
+use super::{Editor, checks, formulas, generated};
 use crate::errors::refuse_if;
 use crate::names;
 
@@ -150,7 +150,8 @@ impl Editor<'_, '_> {
     ) -> Result<Vec<ast::TableConstraint>> {
         let (table, name) = (self.table(id), identifier(&definition.name));
         if table.place(&name).is_none() {
-            return self.add_column(id, definition);
+            let constraints = self.add_column(id, definition)?;
+            return self.set_generation(id, definition).map(|()| constraints);
         }
         check_column_name(&table, &name).or_else(|error| self.skip_if(if_not_exists, error))?;
         Ok(Vec::new())
@@ -178,6 +179,14 @@ impl Editor<'_, '_> {
             return Err(key_is_fixed("dropping a column of the primary key"));
         }
         let change = format!("drop column {name} of table {}", table.name);
+        let readers = generated::readers_of(&table, place)?;
+        for reader in &readers {
+            self.cascade_to(&format!("column {reader} of table {}", table.name), &change, cascade)?;
+            self.drop_column(id, names::place(&self.table(id), reader)?, cascade)?;
+        }
+        if !readers.is_empty() {
+            return self.drop_column(id, names::place(&self.table(id), name)?, cascade);
+        }
         let has_it = |it: &Index| it.columns.contains(&place) || it.notes.included.contains(&cell);
         for index in table.indexes.iter().filter(|index| has_it(index)) {
             self.drop_references(|foreign| foreign.parent_key == index.space, &change, cascade)?;

@@ -11,7 +11,7 @@ use daybook_value::{Reading, Result, SqlError, SqlState, Type, Value, cell};
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
 
 use super::validate::{self, Rule};
-use super::{Editor, sequences, stored_text};
+use super::{Editor, generated, sequences, stored_text};
 use crate::dml::bind_default;
 use crate::errors::{refuse_if, too_large};
 use crate::limits::{self, MAX_COLUMNS};
@@ -34,7 +34,8 @@ impl From<ast::GeneratedAs> for Numbering {
 }
 
 impl Editor<'_, '_> {
-    /// Adds a column, and returns the constraints written on it for the caller to add.
+    /// Adds a column, and returns the constraints written on it for the caller to add. The caller
+    /// also calls [`Editor::set_generation`].
     pub(super) fn add_column(
         &mut self,
         id: Space,
@@ -70,6 +71,7 @@ impl Editor<'_, '_> {
                     let options = sequence_options.as_deref().unwrap_or_default();
                     self.make_identity(&home, &mut column, (*generated_as).into(), options)?;
                 }
+                ColumnOption::Generated { generated_keyword: true, .. } => {}
                 other => constraints.push(as_table_constraint(&definition.name, name, other)?),
             }
         }
@@ -78,7 +80,7 @@ impl Editor<'_, '_> {
             let message = format!("conflicting NULL/NOT NULL declarations for column \"{name}\"");
             return Err(SqlError::syntax(message));
         }
-        if !self.is_new(id) {
+        if !self.is_new(id) && generated::expression_of(definition)?.is_none() {
             self.fill_existing_rows(&table, &mut column)?;
         }
         let has_default = column.missing.is_some();
@@ -103,20 +105,22 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
+    pub(super) fn has_rows(&self, table: &Table) -> Result<bool> {
+        Ok(self.run.txn.scan(&table.space().range())?.next()?.is_some())
+    }
+
     /// Fixes what a new column reads as in the rows that are already there.
     fn fill_existing_rows(&self, table: &Table, column: &mut Column) -> Result<()> {
-        let is_empty =
-            || Ok::<_, SqlError>(self.run.txn.scan(&table.space().range())?.next()?.is_none());
         let default = bind_default(&self.catalog, self.run.extensions, column)?;
         if column.identity.is_some() || default.as_ref().is_some_and(Expr::is_volatile) {
             let clause = "adding an identity column or a volatile default to a table with rows";
             let hint = "Add a plain column, set its default, and fill it with UPDATE, through \
                         daybook.in_parts if the table is large.";
-            return refuse_if(!is_empty()?, clause).map_err(|error| error.with_hint(hint));
+            return refuse_if(self.has_rows(table)?, clause).map_err(|error| error.with_hint(hint));
         }
         let value =
             default.map_or(Ok(Value::Null), |default| default.eval(&[], &self.run.env()))?;
-        if value.is_null() && column.not_null && !is_empty()? {
+        if value.is_null() && column.not_null && self.has_rows(table)? {
             return Err(contains_nulls(table, &column.name));
         }
         value.check_limits()?;
@@ -147,6 +151,11 @@ impl Editor<'_, '_> {
                 return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
             }
             Op::DropNotNull => column.not_null = false,
+            Op::SetDefault { .. } | Op::DropDefault | Op::AddGenerated { .. }
+                if column.generated.is_some() =>
+            {
+                return Err(generated::no_default(&column.name));
+            }
             Op::SetDefault { .. } | Op::DropDefault if is_identity => {
                 return Err(SqlError::unsupported("changing the default of an identity column"));
             }

@@ -22,6 +22,7 @@ impl Editor<'_, '_> {
         for column in &create.columns {
             constraints.extend(self.add_column(id, column)?);
         }
+        create.columns.iter().try_for_each(|column| self.set_generation(id, column))?;
         constraints.extend_from_slice(&create.constraints);
         // A foreign key may point at a key that is declared after it.
         constraints.sort_by_key(|constraint| matches!(constraint, TableConstraint::ForeignKey(_)));

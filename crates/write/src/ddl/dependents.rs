@@ -11,7 +11,7 @@ use daybook_query::{Binder, Bound, BoundIndex, ColumnUse, parse_query};
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::Editor;
-use crate::dml::{bind_check, bind_default};
+use crate::dml::{Generated, bind_check, bind_default};
 
 impl Editor<'_, '_> {
     pub(super) fn views_over(&self, id: Space) -> Vec<Arc<View>> {
@@ -67,6 +67,11 @@ impl Editor<'_, '_> {
         while let Some(id) = waiting.pop() {
             self.run.env().check()?;
             self.catalog.relation_by_id(id).map_or(Ok(()), |relation| self.breakage(relation))?;
+            if let Some(table) = self.catalog.table_by_id(id) {
+                let parents = table.foreign_keys.iter().map(|foreign| foreign.parent);
+                let mut tables = parents.chain([id]).filter_map(|id| self.catalog.table_by_id(id));
+                tables.try_for_each(|table| self.check_cascades(table))?;
+            }
             waiting.extend(
                 self.views_over(id).iter().map(|view| view.id).filter(|&id| seen.insert(id)),
             );
@@ -93,6 +98,7 @@ impl Editor<'_, '_> {
         match relation {
             Relation::Table(table) => {
                 BoundIndex::all(table)?;
+                Generated::all(table)?;
                 let (mut checks, mut columns) = (table.checks.iter(), table.columns.iter());
                 checks.try_for_each(|check| {
                     bind_check(catalog, extensions, table, check).map(drop)

@@ -34,7 +34,8 @@ pub(super) fn unnested(mut expr: &ast::Expr) -> &ast::Expr {
 
 pub(super) fn follow_rename(table: &mut Table, old: &str, new: &str) -> Result<()> {
     let computed = table.indexes.iter_mut().filter_map(|index| index.computed.as_mut());
-    for formula in computed.flat_map(|it| Arc::make_mut(it).formulas_mut()) {
+    let generated = table.columns.iter_mut().filter_map(|column| column.generated.as_deref_mut());
+    for formula in computed.flat_map(|it| Arc::make_mut(it).formulas_mut()).chain(generated) {
         formula.expression = checks::renamed(&formula.expression, old, new)?;
     }
     Ok(())

@@ -16,6 +16,7 @@ mod defaults;
 mod dependents;
 mod drop;
 mod formulas;
+mod generated;
 mod grants;
 mod harmless;
 mod identities;

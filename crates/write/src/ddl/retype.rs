@@ -15,7 +15,7 @@ use daybook_value::{
 
 use super::columns::check_room;
 use super::validate::{self, Rule};
-use super::{Editor, checks, formulas};
+use super::{Editor, checks, formulas, generated};
 use crate::dml::{bind_check, bind_default};
 use crate::errors::refuse_if;
 
@@ -105,6 +105,11 @@ impl Editor<'_, '_> {
                 .with_hint("Drop the view, and create it again afterwards."));
         }
         if from != to {
+            let is_generated = table.columns[place].generated.is_some();
+            if is_generated || !generated::readers_of(&table, place)?.is_empty() {
+                return Err(SqlError::unsupported(change)
+                    .with_detail("It is a generated column, or one reads it."));
+            }
             self.check_unused_by_policies(id, table.columns[place].cell)?;
         }
         let before = table.clone();

@@ -1,11 +1,15 @@
 //! Where a column's new value comes from, and `SET` lists.
 
-use daybook_catalog::{Column, Identity, Table};
+use std::collections::{BTreeMap, BTreeSet};
+
+use daybook_catalog::{Column, Identity};
 use daybook_query::limits::RowBytes;
 use daybook_query::{Env, Expr, TableSlots};
 use daybook_value::{Result, SqlError, SqlState, Value};
 use sqlparser::ast;
 
+use super::generated::{Generated, generate};
+use super::rules::Rules;
 use super::staging::Staging;
 use super::{Scope, bind_default, columns_of, is_brief, policies};
 use crate::{Execution, names};
@@ -73,29 +77,38 @@ pub(super) fn is_default(written: &ast::Expr) -> bool {
 }
 
 /// Refuses a value for a column that is `GENERATED ALWAYS`.
-pub(super) fn check_assignable(column: &Column) -> Result<()> {
-    if column.identity.is_some_and(|identity| identity.always) {
+pub(super) fn check_assignable(column: &Column, is_overriding: bool) -> Result<()> {
+    let refusal = || {
         let message = format!("column \"{}\" can only be given DEFAULT", column.name);
-        return Err(SqlError::new(SqlState::GENERATED_ALWAYS, message)
-            .with_hint("An INSERT may override it with OVERRIDING SYSTEM VALUE."));
+        SqlError::new(SqlState::GENERATED_ALWAYS, message)
+    };
+    if column.generated.is_some() {
+        return Err(refusal().with_detail("It is a generated column."));
+    }
+    if column.identity.is_some_and(|identity| identity.always) && !is_overriding {
+        return Err(refusal().with_hint("An INSERT may override it with OVERRIDING SYSTEM VALUE."));
     }
     Ok(())
 }
 
 /// A `SET` list, in order of place.
 pub(super) struct Assignments {
+    /// Every place that gets a value: those named, and those generated from them.
     pub places: Vec<usize>,
+    pub named: Vec<usize>,
+    /// One for each that is named.
     pub fills: Vec<Fill>,
+    pub generated: Vec<Generated>,
     slots: TableSlots,
 }
 
 impl Assignments {
     pub fn bind(
         written: &[ast::Assignment],
-        (table, slots): (&Table, TableSlots),
+        (Rules { table, generated, .. }, slots): (&Rules, TableSlots),
         scope: &mut Scope<'_, '_>,
     ) -> Result<Self> {
-        let mut bound = std::collections::BTreeMap::new();
+        let mut bound = BTreeMap::new();
         for assignment in written {
             for (name, value) in pairs(assignment)? {
                 let place = names::place(table, &names::bare(name)?)?;
@@ -103,7 +116,7 @@ impl Assignments {
                 let fill = if is_default(value) {
                     Fill::default_of(column, scope)?
                 } else {
-                    check_assignable(column)?;
+                    check_assignable(column, false)?;
                     Fill::Expr(scope.binder.expr_as(value, column.ty)?)
                 };
                 if bound.insert(place, fill).is_some() {
@@ -113,8 +126,12 @@ impl Assignments {
                 }
             }
         }
-        let (places, fills) = bound.into_iter().unzip();
-        Ok(Self { places, fills, slots })
+        let (named, fills): (Vec<_>, _) = bound.into_iter().unzip();
+        let is_reached = |it: &&Generated| it.reads_any(&named) || named.contains(&it.place);
+        let generated = Vec::from_iter(generated.iter().filter(is_reached).cloned());
+        let places = named.iter().copied().chain(generated.iter().map(|it| it.place));
+        let places = BTreeSet::from_iter(places).into_iter().collect();
+        Ok(Self { places, named, fills, generated, slots })
     }
 
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
@@ -136,10 +153,11 @@ impl Assignments {
         staging: &mut Staging<'_>,
     ) -> Result<Vec<Value>> {
         let (mut new, mut bytes) = (old.to_vec(), RowBytes::default());
-        for (&place, fill) in self.places.iter().zip(&self.fills) {
+        for (&place, fill) in self.named.iter().zip(&self.fills) {
             new[self.slots.column(place).0] =
                 bytes.add(fill.eval(place, old, context, staging)?)?;
         }
+        generate(&self.generated, &mut new[columns_of(self.slots)], staging)?;
         Ok(new)
     }
 

@@ -13,6 +13,7 @@ use daybook_store::Reader;
 use daybook_value::{Cast, Coercion, Result, SqlError, SqlState, Type, Value};
 
 use super::foreign::{Departures, References, parent_key};
+use super::generated::generate;
 use super::rules::{Referrer, Rules};
 use super::staging::{Staging, differ};
 use crate::Execution;
@@ -252,6 +253,7 @@ impl<'c> Cascades<'c> {
                 };
                 let mut new = old.clone();
                 set(&mut new, values);
+                generate(&rules.generated, &mut new, &staging)?;
                 staging.test(run, &env, &new)?;
                 staging.update(key, &old, &new)?;
             }

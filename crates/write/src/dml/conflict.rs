@@ -52,9 +52,9 @@ impl OnConflict {
         self.update.iter().flat_map(|update| update.assignments.exprs().chain(&update.condition))
     }
 
-    /// The places that `DO UPDATE` sets.
+    /// The places that `DO UPDATE` names.
     pub fn assigned(&self) -> &[usize] {
-        self.update.as_ref().map_or(&[], |update| &update.assignments.places)
+        self.update.as_ref().map_or(&[], |update| &update.assignments.named)
     }
 
     pub fn bind(
@@ -80,7 +80,7 @@ impl OnConflict {
             ));
         }
         let excluded = scope.binder.add_qualified_table(table, "excluded")?;
-        let assignments = Assignments::bind(assignments, (table, existing), scope)?;
+        let assignments = Assignments::bind(assignments, (rules, existing), scope)?;
         let condition = selection.as_ref().map(|test| scope.binder.condition(test)).transpose()?;
         let is_brief = assignments.fills.iter().all(Fill::is_brief)
             && condition.iter().all(is_brief)

@@ -8,6 +8,7 @@ use sqlparser::ast;
 
 use super::assignments::{Fill, check_assignable, is_default};
 use super::conflict::{OnConflict, Seen};
+use super::generated::generate;
 use super::policies::{self, Policies};
 use super::returning::Returning;
 use super::staging::Staging;
@@ -72,6 +73,7 @@ impl Layout {
         for (place, fill) in &self.defaults {
             row[*place] = bytes.add(fill.eval(*place, &[], (run, env), staging)?)?;
         }
+        generate(&staging.rules.generated, row, staging)?;
         policies::require(&staging.rules.policies.inserted, (staging.table(), row), env)?;
         staging.test(run, env, row)
     }
@@ -180,10 +182,7 @@ fn bind_source(
     if !is_listed {
         given.extend(0..table.columns.len());
     }
-    let check = |place: usize| match insert.overriding {
-        None => check_assignable(&table.columns[place]),
-        Some(_) => Ok(()),
-    };
+    let check = |place: usize| check_assignable(&table.columns[place], insert.overriding.is_some());
     let Some(values) = plain_values(query).filter(|_| !scope.is_past) else {
         let types: Vec<_> = given.iter().map(|&place| table.columns[place].ty).collect();
         let plan = scope.binder.query_as(query, &types)?;

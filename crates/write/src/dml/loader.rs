@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Command, Privileges, RoleId};
 use daybook_query::{Binder, Env, Extensions, OutputColumn, Viewer, identifier, map_in_parallel};
-use daybook_value::{Result, SqlError, Value};
+use daybook_value::{Result, SqlError, SqlState, Value};
 use sqlparser::ast;
 
 use super::Scope;
@@ -26,7 +26,7 @@ pub struct Loader {
 }
 
 impl Loader {
-    /// No `columns` mean all of them. As in PostgreSQL, they may include identity columns.
+    /// No `columns` mean all but the generated ones. As in PostgreSQL, they may include identities.
     pub fn new(
         table: &ast::ObjectName,
         columns: &[ast::Ident],
@@ -38,8 +38,14 @@ impl Loader {
         let rules = scope.rules(table)?;
         let table = &rules.table;
         let mut given = names::places(table, columns.iter().map(identifier))?;
+        let is_generated = |place: &usize| table.columns[*place].generated.is_some();
+        if let Some(place) = given.iter().copied().find(is_generated) {
+            let message = format!("column \"{}\" is a generated column", table.columns[place].name);
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)
+                .with_hint("Leave it out of the data."));
+        }
         if given.is_empty() {
-            given.extend(0..table.columns.len());
+            given.extend((0..table.columns.len()).filter(|place| !is_generated(place)));
         }
         let columns = given.iter().map(|&place| &table.columns[place]);
         let columns = columns.map(|c| OutputColumn { name: c.name.clone(), ty: c.ty }).collect();

@@ -12,6 +12,7 @@ mod conflict;
 mod deferred;
 mod delete;
 mod foreign;
+mod generated;
 pub(crate) mod holders;
 mod insert;
 mod late;
@@ -40,6 +41,7 @@ use sqlparser::ast::{self, Statement};
 pub(crate) use deferred::set_constraints;
 pub use deferred::{Deferred, DeferredModes, check_deferred};
 pub(crate) use foreign::{no_parent, parent_key};
+pub(crate) use generated::Generated;
 pub use late::LateRow;
 pub use loader::Loader;
 pub use returning::Stamp;
@@ -106,7 +108,8 @@ impl Dml {
         dml.is_direct &= dml.returning.exprs().all(is_brief) && dml.rules.policies.are_brief();
         dml.is_direct &= matches!(dml.verb, Verb::Delete(_))
             || dml.rules.checks.iter().all(|check| is_brief(&check.test));
-        dml.is_direct &= !dml.rules.computed.iter().any(BoundIndex::may_be_slow);
+        dml.is_direct &= !dml.rules.computed.iter().any(BoundIndex::may_be_slow)
+            && !dml.rules.generated.iter().any(|it| it.formula.may_be_slow());
         Ok(dml)
     }
 
@@ -167,7 +170,7 @@ impl Dml {
                 (_, Verb::Insert(insert)) => {
                     insert.on_conflict.as_ref().map_or(&[][..], |it| it.assigned())
                 }
-                (_, Verb::Update(update)) => &update.assignments.places,
+                (_, Verb::Update(update)) => &update.assignments.named,
                 (_, Verb::Delete(_)) => &[],
             };
             catalog.check_columns(role, table, needed, places)

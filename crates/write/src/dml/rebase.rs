@@ -4,8 +4,8 @@
 //! statement on that row would, and the statement would have given the same results and touched
 //! the same other keys. That holds because each column is one of these:
 //!
-//! - **Expected:** something was computed from its old value, such as a policy's verdict,
-//!   so that must not have changed.
+//! - **Expected:** something was computed from its old value, such as a policy's verdict, an
+//!   index's entry or a generated column, so that must not have changed.
 //! - **Set:** its new value comes only from parameters and expected columns.
 //! - **Added to:** `column ± amount`, where nothing else reads the column, except comparisons with
 //!   values that do not depend on the row. Those become limits on the sum.
@@ -83,7 +83,7 @@ impl Shape {
 
         // `old` and `new` gather the places whose exact value matters, before and after.
         let (mut old, mut new, mut sums) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-        for (&place, fill) in assigned.iter().zip(&assignments.fills) {
+        for (&place, fill) in assignments.named.iter().zip(&assignments.fills) {
             let Some(expr) = fill.as_expr() else { continue };
             match Sum::of(place, table.columns[place].ty, expr) {
                 Some(sum) => sums.push(sum),
@@ -91,6 +91,7 @@ impl Shape {
             }
         }
         new.extend(returning.exprs().filter(|_| keeps_result).flat_map(places));
+        new.extend(assignments.generated.iter().flat_map(|it| &it.formula.places));
         old.extend(rules.policies.found.iter().flat_map(|test| &test.places));
         new.extend(rules.policies.updated.iter().flat_map(|test| &test.places));
         let indexed = table.indexes.iter().map(|index| &index.columns);

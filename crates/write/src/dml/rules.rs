@@ -9,6 +9,7 @@ use daybook_format::Space;
 use daybook_query::{Binder, BoundFormula, BoundIndex, Env, Expr, Extensions, Purpose, parse_expr};
 use daybook_value::{Dependence, Result, SqlError, SqlState, Type, Value, key, text};
 
+use super::generated::Generated;
 use super::policies::Policies;
 use crate::Execution;
 use crate::ddl::parse_check;
@@ -24,6 +25,7 @@ pub(super) struct Rules {
     pub checks: Vec<BoundCheck>,
     /// Its partial indexes, and those over expressions.
     pub computed: Vec<BoundIndex>,
+    pub generated: Vec<Generated>,
     /// The foreign keys that point at this table.
     pub referrers: Vec<Referrer>,
     /// Set once the statement has been bound.
@@ -103,6 +105,7 @@ impl Rules {
             table: Arc::clone(table),
             checks: checks.collect::<Result<_>>()?,
             computed: BoundIndex::all(table)?,
+            generated: Generated::all(table)?,
             referrers: Referrer::all(catalog, table),
             policies: Policies::default(),
         })

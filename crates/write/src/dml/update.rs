@@ -49,7 +49,7 @@ pub(super) fn bind(update: &ast::Update, scope: &mut Scope<'_, '_>) -> Result<Dm
     };
     let (mut rules, slots) = scope.add_target(table)?;
     let mut target = scope.binder.target(slots, from, selection.as_ref())?;
-    let assignments = Assignments::bind(assignments, (&rules.table, slots), scope)?;
+    let assignments = Assignments::bind(assignments, (&rules, slots), scope)?;
     let returning = Returning::bind(returning.as_deref(), slots, scope.binder)?;
     assignments.exprs().chain(returning.exprs()).try_for_each(|expr| target.also_read(expr))?;
 

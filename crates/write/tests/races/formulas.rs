@@ -69,3 +69,30 @@ fn a_row_that_a_build_would_fail_on_can_change_during_it() {
         assert_eq!(cluster.checked_indexes("t"), Vec::from_iter(is_mended.then_some(true)));
     }
 }
+
+#[test]
+fn increments_conflict_over_the_cells_that_a_generated_column_reads() {
+    let cluster = Cluster::with(
+        "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, other INT,
+            total INT GENERATED ALWAYS AS (a + b) STORED);
+         INSERT INTO t VALUES (1, 0, 0, 0)",
+    );
+    for slow in ["a", "b", "other"] {
+        for quick in ["a", "b", "other"] {
+            let is_apart = [slow, quick].contains(&"other");
+            assert_eq!(survives(&cluster, &add(slow), &add(quick)), is_apart, "{slow}, {quick}");
+            assert_eq!(cluster.ok("SELECT total - a - b FROM t"), "0");
+        }
+    }
+    for change in ["a = 7", "total = DEFAULT"] {
+        assert!(!survives(&cluster, &format!("UPDATE t SET {change} WHERE id = 1"), &add("b")));
+    }
+}
+
+#[test]
+fn a_generated_column_is_not_added_past_a_new_row() {
+    let cluster = Cluster::with("CREATE TABLE t (id INT PRIMARY KEY)");
+    let slow = "ALTER TABLE t ADD twice INT GENERATED ALWAYS AS (id * 2) STORED";
+    assert!(!survives(&cluster, slow, "INSERT INTO t VALUES (1)"));
+    assert_eq!(cluster.refusal(slow), SqlState::FEATURE_NOT_SUPPORTED);
+}

@@ -139,6 +139,14 @@ fn so_they_do_under_partial_and_expression_indexes() {
     );
 }
 
+#[test]
+fn so_they_do_under_generated_columns() {
+    let generated =
+        "total NUMERIC GENERATED ALWAYS AS (a + money) STORED CHECK (total <> b), a INT";
+    let schema = SCHEMA.replace("a INT", generated);
+    rebase_random_updates(&format!("{schema}; CREATE INDEX ON t (i) WHERE total > 0"), 2);
+}
+
 /// Where formulas read most columns, it takes more `rounds` for as many updates to be rebased.
 fn rebase_random_updates(schema: &str, rounds: u32) {
     let (cluster, rng) = (Cluster::with(schema), &mut ChaCha8Rng::seed_from_u64(1));

@@ -101,8 +101,8 @@ impl Session {
             }
             Command::Close(name) => self.close(name.as_deref())?,
             Command::CopyFrom(copy) => return self.copy_in(copy, call).await,
-            Command::CopyTo { sql, options } => {
-                return self.copy_out(sql, options, call, then).await;
+            Command::CopyTo { source, options } => {
+                return self.copy_out(source, options, call, then).await;
             }
             _ => unreachable!("every other command has been handled"),
         }))
