@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 from itertools import count
+from pathlib import Path
 
 import psycopg
 from psycopg.rows import TupleRow
@@ -31,6 +32,11 @@ FACTS = {
         FROM {CLASSES} JOIN pg_attribute ON attrelid = c.oid AND attacl IS NOT NULL""",
     "default grants": f"""SELECT defaclrole::regrole::text, nspname, defaclobjtype, {GRANTS.format("defaclacl")}
         FROM pg_default_acl LEFT JOIN pg_namespace n ON n.oid = defaclnamespace""",
+    "types": f"""SELECT t.oid::regtype::text, typowner::regrole::text, format_type(typbasetype, typtypmod),
+            typnotnull, pg_get_expr(typdefaultbin, 0),
+            ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
+            ARRAY(SELECT conname || pg_get_constraintdef(oid) FROM pg_constraint WHERE contypid = t.oid ORDER BY 1)
+        FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace AND {OWN} WHERE typtype IN ('e', 'd')""",
     "policies": "SELECT * FROM pg_policies",
     "row security": f"SELECT c.oid::regclass::text, relrowsecurity, relforcerowsecurity FROM {CLASSES}",
     "indexes": f"SELECT pg_get_indexdef(c.oid) FROM {CLASSES} WHERE relkind = 'i'",
@@ -71,6 +77,14 @@ def daybook_import(url: str, dump: str, *options: str) -> str:
 def ask(url: str, sql: str) -> list[TupleRow]:
     with psycopg.connect(url, autocommit=True) as db:
         return db.execute(sql.encode()).fetchall()
+
+
+def position(url: str) -> int:
+    return int(ask(url, "SELECT position FROM daybook.applied")[0][0])
+
+
+def daybook(*arguments: str | Path) -> str:
+    return subprocess.check_output([os.environ["DAYBOOK"], *arguments], text=True)
 
 
 def new_database(postgres: str) -> str:

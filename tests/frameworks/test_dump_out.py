@@ -17,6 +17,7 @@ from dumps import (
     new_database,
     next_values,
     pg_dump,
+    position,
     psql,
     refusal,
     restored,
@@ -60,10 +61,6 @@ def twin(url: str, postgres: str) -> str:
     psql(twin, SCHEMA)
     psql(url, CREATE_ROLES + SCHEMA)
     return twin
-
-
-def position(url: str) -> int:
-    return int(ask(url, "SELECT position FROM daybook.applied")[0][0])
 
 
 def unpacked(postgres: str, archive: Path) -> str:

@@ -1,7 +1,5 @@
 """Stored formulas beside the rest: dumps, the past, receipts, readers(), policies and bulk work."""
 
-import os
-import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,9 +13,11 @@ from dumps import (
     ask,
     assert_same_facts,
     connected,
+    daybook,
     daybook_import,
     new_database,
     pg_dump,
+    position,
     psql,
     restored,
 )
@@ -42,14 +42,6 @@ BY_CODE = "SELECT id, fills FROM rx WHERE lower(code) = 'rx3' AND state = 'open'
 def postgres() -> Iterator[str]:
     with servers.postgres() as postgres:
         yield postgres
-
-
-def position(url: str) -> int:
-    return int(ask(url, "SELECT position FROM daybook.applied")[0][0])
-
-
-def daybook(*arguments: str | Path) -> str:
-    return subprocess.check_output([os.environ["DAYBOOK"], *arguments], text=True)
 
 
 @pytest.mark.parametrize("is_imported", [False, True])
@@ -110,10 +102,9 @@ def test_the_past_its_receipts_and_its_readers(tmp_path: Path) -> None:
         assert ask(url, past) == [(3, 0)]
         assert "by_code" in str(ask(url, f"EXPLAIN {past}"))
         assert "AS OF POSITION" in str(ask(url, "SELECT * FROM daybook.readers('rx', '3')"))
-        keys.write_text(daybook("receipt", "keys", "--dir", tmp_path / "db"))
+        keys.write_text(daybook("receipt", "keys", "--config", tmp_path / "db"))
         daybook("receipt", "--url", url, "--position", str(then), "--out", receipt, BY_CODE)
-    [log] = (it for it in (tmp_path / "db").rglob("log1") if it.is_dir())
-    daybook("receipt", "verify", receipt, "--keys", keys, "--log", log)
+    daybook("receipt", "verify", receipt, "--keys", keys, "--log", tmp_path / "db/log1")
 
 
 @pytest.mark.parametrize(
@@ -129,7 +120,11 @@ def test_errors_show_nothing_that_is_hidden(url: str, limit: str) -> None:
     psql(url, "UPDATE rx SET dose = 'secret' WHERE id = 4")
     clerk = make_conninfo(url, user="clerk", password="a long password")
     assert ask(clerk, BY_CODE) == ([] if "POLICY" in limit else [(3, 0)])
-    for change, value in [("seen = '2025-01-01'", "secret"), ("fills = -1", "secret"), ("code = 'RX3'", "rx3")]:
+    for change, value in [
+        ("seen = '2025-01-01'", "secret"),
+        ("fills = -1", "secret"),
+        ("code = 'RX3'", "rx3"),
+    ]:
         for reader in (url, clerk):
             with pytest.raises((psycopg.DataError, psycopg.IntegrityError)) as error:
                 ask(reader, f"UPDATE rx SET {change} WHERE id = 4")
@@ -156,7 +151,9 @@ def test_bulk_work_and_a_build_beside_increments(tmp_path: Path) -> None:
             with connected(url) as db:
                 while count < 100 or not work.done():
                     row = [random.randrange(300, 310)]
-                    count += db.execute("UPDATE rx SET fills = fills + 1 WHERE id = %s", row).rowcount
+                    count += db.execute(
+                        "UPDATE rx SET fills = fills + 1 WHERE id = %s", row
+                    ).rowcount
             return count
 
         added = sum(pool.map(increment, range(4)))

@@ -14,7 +14,7 @@ use crate::record::Scope;
 use crate::size::Sizes;
 use crate::{
     Access, ForeignKey, QualifiedName, Role, RoleId, RowSecurity, Schema, Sequence, Source, Table,
-    View, spaces,
+    UserType, View, spaces,
 };
 
 /// Something in a schema that has an owner.
@@ -23,6 +23,7 @@ pub enum Relation {
     Table(Arc<Table>),
     View(Arc<View>),
     Sequence(Arc<Sequence>),
+    Type(Arc<UserType>),
 }
 
 impl Relation {
@@ -31,6 +32,7 @@ impl Relation {
             Self::Table(table) => table.id,
             Self::View(view) => view.id,
             Self::Sequence(sequence) => sequence.id,
+            Self::Type(it) => it.id,
         }
     }
 
@@ -39,6 +41,7 @@ impl Relation {
             Self::Table(table) => &table.name,
             Self::View(view) => &view.name,
             Self::Sequence(sequence) => &sequence.name,
+            Self::Type(it) => &it.name,
         }
     }
 
@@ -47,6 +50,7 @@ impl Relation {
             Self::Table(table) => &table.schema,
             Self::View(view) => &view.schema,
             Self::Sequence(sequence) => &sequence.schema,
+            Self::Type(it) => &it.schema,
         }
     }
 
@@ -59,6 +63,7 @@ impl Relation {
             Self::Table(table) => Arc::make_mut(table).schema = schema,
             Self::View(view) => Arc::make_mut(view).schema = schema,
             Self::Sequence(sequence) => Arc::make_mut(sequence).schema = schema,
+            Self::Type(it) => Arc::make_mut(it).schema = schema,
         }
     }
 
@@ -67,11 +72,16 @@ impl Relation {
             Self::Table(table) => Arc::make_mut(table).name = name,
             Self::View(view) => Arc::make_mut(view).name = name,
             Self::Sequence(sequence) => Arc::make_mut(sequence).name = name,
+            Self::Type(it) => Arc::make_mut(it).name = name,
         }
     }
 
     pub fn as_table(&self) -> Option<&Arc<Table>> {
         if let Self::Table(table) = self { Some(table) } else { None }
+    }
+
+    pub fn as_type(&self) -> Option<&Arc<UserType>> {
+        if let Self::Type(it) = self { Some(it) } else { None }
     }
 
     pub fn as_view(&self) -> Option<&Arc<View>> {
@@ -88,6 +98,12 @@ impl From<Table> for Relation {
 impl From<View> for Relation {
     fn from(view: View) -> Self {
         Self::View(Arc::new(view))
+    }
+}
+
+impl From<UserType> for Relation {
+    fn from(it: UserType) -> Self {
+        Self::Type(Arc::new(it))
     }
 }
 
@@ -320,9 +336,12 @@ impl Catalog {
         Some(old)
     }
 
-    /// Removes a relation. Its grants stay, to govern its past.
+    /// Removes a relation. Its grants stay, to govern its past. A type has none.
     pub fn remove_relation(&mut self, id: Space) {
-        if let Some(old) = self.take_relation(id) {
+        let old = self.take_relation(id);
+        if let Some(Relation::Type(_)) = old {
+            self.access.remove_mut(&id);
+        } else if let Some(old) = old {
             let access = self.access_mut(id);
             access.dropped_as = Some(old.name().to_owned());
             access.was_replaced = old.as_view().is_some_and(|view| view.was_replaced);

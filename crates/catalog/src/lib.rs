@@ -31,6 +31,7 @@ mod sequence;
 mod size;
 pub mod spaces;
 mod table;
+mod types;
 mod upgrade;
 mod view;
 
@@ -60,4 +61,5 @@ pub use table::{
     Action, Check, Column, Constraint, EarlierType, ForeignKey, Index, IndexNotes, Table, Timing,
     UniqueKey,
 };
+pub use types::{TypeKind, UserType};
 pub use view::{Source, View, ViewColumn};

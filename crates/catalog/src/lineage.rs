@@ -114,7 +114,10 @@ pub fn bearers(
         let may_have_name = str::from_utf8(record.value).map_or(true, |it| it.contains(&quoted));
         if record.op != Op::Delete && may_have_name {
             let relation: Relation = decode(record.value)?;
-            if relation.name() == name && schema.is_none_or(|it| it == relation.schema()) {
+            if relation.as_type().is_none()
+                && relation.name() == name
+                && schema.is_none_or(|it| it == relation.schema())
+            {
                 spans.push((relation.id(), record.position..Position::UNCOMMITTED));
                 holder.extend_from_slice(record.key);
             }

@@ -96,6 +96,11 @@ impl Catalog {
     }
 
     pub fn relation_in(&self, schema: &str, name: &str) -> Option<&Relation> {
+        self.object_in(schema, name).filter(|it| it.as_type().is_none())
+    }
+
+    /// That, or a type.
+    pub(crate) fn object_in(&self, schema: &str, name: &str) -> Option<&Relation> {
         self.relations.get(self.relation_names.get(schema)?.get(name)?)
     }
 
@@ -103,7 +108,7 @@ impl Catalog {
         self.relation_in(&name.schema, &name.name)
     }
 
-    /// In order of name.
+    /// In order of name. Its types are among them.
     pub fn relations_in(&self, schema: &str) -> impl Iterator<Item = &Relation> + use<'_> {
         let ids = self.relation_names.get(schema).into_iter().flat_map(|names| names.values());
         ids.filter_map(|id| self.relations.get(id))
@@ -111,7 +116,7 @@ impl Catalog {
 
     /// All that a bare name could stand for, under any path.
     pub fn relations_called(&self, name: &str) -> impl Iterator<Item = &Relation> {
-        self.relation_names.values().filter_map(move |names| self.relations.get(names.get(name)?))
+        self.relation_names.keys().filter_map(move |schema| self.relation_in(schema, name))
     }
 
     /// The table whose key, index or sequence has this name.
@@ -121,7 +126,7 @@ impl Catalog {
 
     /// A schema's tables, views, indexes and sequences share their names.
     pub fn is_taken(&self, schema: &str, name: &str) -> bool {
-        self.relation_in(schema, name).is_some() || self.table_with_part(schema, name).is_some()
+        self.object_in(schema, name).is_some() || self.table_with_part(schema, name).is_some()
     }
 
     /// The schema in which a bare name is found, if it may be an index's or a sequence's too.

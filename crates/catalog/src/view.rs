@@ -196,7 +196,7 @@ impl Source {
     pub(crate) fn disguise(&self, today: &Relation) -> Relation {
         let (schema, name) = (self.schema.clone(), self.name.clone());
         match today {
-            Relation::Sequence(_) => today.clone(),
+            Relation::Sequence(_) | Relation::Type(_) => today.clone(),
             Relation::View(view) => {
                 let mut view = View { schema, name, ..View::clone(view) };
                 view.columns.truncate(self.width.unwrap_or(usize::MAX));

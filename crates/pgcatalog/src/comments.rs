@@ -4,6 +4,7 @@ use daybook_catalog::Relation;
 
 use crate::Listing;
 use crate::objects::{Constraint, Oid, attnum, class, index_oid, indexes, oid_of};
+use crate::user_types::type_oid;
 
 pub struct Comment<'a> {
     pub class: Oid,
@@ -21,6 +22,7 @@ fn comments<'a>(listing: Listing<'a>, relation: &'a Relation) -> Vec<Comment<'a>
     };
     match relation {
         Relation::Sequence(unused) => add(class::RELATION, own, 0, &unused.comment),
+        Relation::Type(defined) => add(class::TYPE, type_oid(defined), 0, &defined.comment),
         Relation::View(view) => {
             add(class::RELATION, own, 0, &view.comment);
             (1..)

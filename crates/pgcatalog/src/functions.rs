@@ -50,8 +50,10 @@ pub static FUNCTIONS: &[Function] = &[
         let class = listing.class_name(int(&args[0]));
         Ok(class.map(|it| listing.is_on_path(&it.schema, &it.name)).into())
     }),
-    function("pg_type_is_visible", &[Oid], Bool, |_, args| {
-        Ok(Type::from_oid(int(&args[0]) as u32).map(|_| true).into())
+    function("pg_type_is_visible", &[Oid], Bool, |listing, args| {
+        let built_in = Type::from_oid(int(&args[0]) as u32).filter(|ty| ty.enum_id().is_none());
+        let own = listing.user_type(int(&args[0])).map(|it| listing.is_type_on_path(it));
+        Ok(own.or(built_in.map(|_| true)).into())
     }),
     function("current_schemas", &[Bool], Type::TEXT_ARRAY, |listing, args| {
         let is_implied = args[0].is_true() && listing.path.iter().all(|it| it != "pg_catalog");
@@ -68,8 +70,9 @@ pub static FUNCTIONS: &[Function] = &[
     function("pg_schema_name", &[Oid], Name, |listing, args| {
         Ok(listing.namespace(int(&args[0])).map(|it| it.name).into())
     }),
-    function("to_regtype", &[Text], RegType, |_, args| {
-        Ok(Type::parse(text(&args[0])).ok().map(Type::oid).into())
+    function("to_regtype", &[Text], RegType, |listing, args| {
+        let built_in = Type::parse(text(&args[0])).ok().map(|ty| i64::from(ty.oid()));
+        Ok(built_in.or_else(|| listing.type_named(text(&args[0]))).into())
     }),
     function("pg_get_userbyid", &[Oid], Name, |listing, args| {
         let oid = int(&args[0]);

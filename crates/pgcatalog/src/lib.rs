@@ -18,6 +18,7 @@ mod privileges;
 mod procedures;
 mod sequences;
 mod tables;
+mod user_types;
 
 use daybook_catalog::{Catalog, RoleId, SearchPath};
 use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, VirtualTable};

@@ -32,6 +32,9 @@ impl ObjectNames for Names {
     fn oid_of(&self, ty: Type, name: &str) -> Result<u32> {
         let oid = match ty {
             Type::RegClass => self.listing().existing_class(name),
+            Type::RegType => self.listing().type_named(name).ok_or_else(|| {
+                SqlError::new(SqlState::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"))
+            }),
             Type::RegNamespace => {
                 self.listing().namespace_named(name).ok_or_else(|| no_schema(name))
             }
@@ -50,6 +53,7 @@ impl ObjectNames for Names {
             Type::RegClass => {
                 listing.class_name(oid).map(|class| listing.spelling(&class.schema, &class.name))
             }
+            Type::RegType => listing.type_name(oid),
             Type::RegNamespace => Some(quote_identifier(listing.namespace(oid)?.name)),
             _ => procedures::all().find(|it| it.0 == oid).map(|it| it.1),
         }
@@ -62,7 +66,8 @@ pub fn classes_of(relation: &Relation) -> impl Iterator<Item = (Oid, String)> {
         let indexes = indexes(table).map(|it| (index_oid(table.id, it.space), it.name.clone()));
         indexes.chain(sequences(relation).into_iter().map(|it| (it.oid, it.name.into_owned())))
     });
-    [(oid_of(relation.id()), relation.name().to_owned())].into_iter().chain(parts)
+    let own = (oid_of(relation.id()), relation.name().to_owned());
+    relation.as_type().is_none().then_some(own).into_iter().chain(parts)
 }
 
 impl<'a> Listing<'a> {

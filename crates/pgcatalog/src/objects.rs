@@ -20,6 +20,7 @@ pub type Oid = i64;
 pub mod class {
     use super::Oid;
 
+    pub const TYPE: Oid = 1247;
     pub const RELATION: Oid = 1259;
     pub const DEFAULT: Oid = 2604;
     pub const CONSTRAINT: Oid = 2606;
@@ -40,6 +41,8 @@ const DEFAULT: Oid = 255;
 const POLICY: Oid = 253;
 /// The same for a set of default privileges.
 pub const DEFAULT_GRANTS: Oid = 252;
+/// The same for an enum's label. The two bytes above it are those of enums and their arrays.
+pub const LABEL: Oid = 249;
 /// With this, the administrator has the OID of PostgreSQL's first superuser.
 const ROLE_OFFSET: Oid = 9;
 
@@ -127,6 +130,9 @@ pub fn has_default(column: &Column) -> bool {
 impl<'a> Listing<'a> {
     /// A role sees the tables and views on which it holds any privilege today.
     pub(crate) fn sees(self, relation: Space) -> bool {
+        if let Some(defined) = self.catalog.type_by_id(relation) {
+            return self.sees_type(defined);
+        }
         Privileges::all().iter().any(|one| self.today.holds(self.role, relation, one))
             || self.today.holds_columns(self.role, relation, Privileges::ON_COLUMN, [])
     }
@@ -163,7 +169,7 @@ impl<'a> Listing<'a> {
     }
 
     pub(crate) fn relation(self, oid: Oid) -> Option<&'a Relation> {
-        self.holder(oid).filter(|relation| oid_of(relation.id()) == oid)
+        self.holder(oid).filter(|it| oid_of(it.id()) == oid && it.as_type().is_none())
     }
 
     /// The columns that have a default. Their OIDs hold only for one position and role.

@@ -65,7 +65,7 @@ pub fn sequences(relation: &Relation) -> Vec<Sequence<'_>> {
         Relation::Table(table) => {
             table.columns.iter().filter_map(|column| Sequence::of(table, column)).collect()
         }
-        Relation::View(_) => Vec::new(),
+        Relation::View(_) | Relation::Type(_) => Vec::new(),
         Relation::Sequence(unused) => vec![Sequence {
             oid: oid_of(unused.id),
             name: unused.name.as_str().into(),

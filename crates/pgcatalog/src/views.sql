@@ -57,7 +57,9 @@ SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_s
        attname AS column_name, attnum::int4 AS ordinal_position,
        CASE attgenerated WHEN '' THEN adbin END AS column_default,
        CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
-       CASE WHEN typelem <> 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END AS data_type,
+       CASE WHEN typelem <> 0 THEN 'ARRAY' WHEN typcategory = 'E' THEN 'USER-DEFINED'
+            ELSE format_type(atttypid, NULL)
+       END AS data_type,
        CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(atttypmod, -1) - 4
        END AS character_maximum_length,
        CASE typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64
@@ -74,7 +76,7 @@ SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_s
             WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6)
        END AS datetime_precision,
        NULL::name AS collation_name, NULL::name AS domain_name, 'daybook'::name AS udt_catalog,
-       'pg_catalog'::name AS udt_schema, typname AS udt_name,
+       pg_schema_name(typnamespace) AS udt_schema, typname AS udt_name,
        CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
        CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT'
        END AS identity_generation,

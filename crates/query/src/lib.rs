@@ -38,7 +38,7 @@ mod target;
 mod tree;
 
 pub use bind::{
-    Aim, Binder, Bound, ColumnUse, Portable, Purpose, RelationUse, Typed, bind_policy,
+    Aim, Binder, Bound, ColumnUse, NamedType, Portable, Purpose, RelationUse, Typed, bind_policy,
     implied_name, is_catalog_name, is_value_word, qualified_name, shown_definition, type_from,
 };
 pub use edition::Edition;

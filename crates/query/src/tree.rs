@@ -74,13 +74,16 @@ pub(crate) struct Scan {
 
 impl Scan {
     /// Such indexes lead only to live rows, since an expression may fail on an earlier version.
-    pub fn bind_indexes(&mut self) -> daybook_value::Result<()> {
+    pub fn bind_indexes(
+        &mut self,
+        catalog: &daybook_catalog::Catalog,
+    ) -> daybook_value::Result<()> {
         let (whole, is_live) = (&self.undisguised, self.versions == Versions::Live);
         let slot_of = |place: usize| {
             Some(self.slots.column(self.table.place_of_cell(whole.columns[place].cell)?))
         };
         for index in whole.indexes.iter().filter(|index| index.valid && is_live) {
-            let bound = crate::BoundIndex::bind(whole, index)?;
+            let bound = crate::BoundIndex::bind(catalog, whole, index)?;
             self.computed.extend(bound.and_then(|it| it.placed(slot_of)).map(Arc::new));
         }
         Ok(())

@@ -225,7 +225,10 @@ impl Job {
         pace: Pace,
     ) -> Result<Option<Cow<'_, [Value]>>> {
         let (arguments, types) = (&self.call.arguments, &planned.parameters);
-        let read = || arguments.read(types, context);
+        let read = || {
+            let values = arguments.read(types, context)?;
+            planned.plan.bound().check_labels(&values, context).map(|()| values)
+        };
         match pace {
             Pace::Brief => {
                 read_briefly(&self.shared().options.limits, arguments.bytes_to_parse(types), read)

@@ -354,10 +354,8 @@ impl Source {
             let (uses_system, needs) = (names.is_used.get(), Arc::clone(&needs));
             plan = Plan::Read(Box::new(ReadPlan { query, bound, needs, explain, uses_system }));
         }
-        let (bound, target) = match &plan {
-            Plan::Read(read) => (&read.bound, None),
-            Plan::Write(write) => (write.bound(), write.target().map(|it| it.table)),
-        };
+        let target = if let Plan::Write(write) = &plan { write.target() } else { None };
+        let (bound, target) = (plan.bound(), target.map(|it| it.table));
         // Any other write is refused for having the clause at all.
         if let Some(clause) = self.at.as_ref().filter(|_| !self.is_write || self.is_insert) {
             clause.check_mentions(bound, target)?;
@@ -365,6 +363,7 @@ impl Source {
         let shown = columns.iter().flat_map(|columns| columns.iter().map(|column| &column.ty));
         // A change of schema is bound only as it runs.
         let uses_names = bound.uses_names
+            || bound.uses_type_names
             || self.is_write && !self.is_shared
             || shown.chain(&parameters).any(|ty| ty.is_object_name());
         let kept = (uses_names || names.reads_catalog.get()).then(|| Arc::clone(catalog));
@@ -390,6 +389,15 @@ impl Source {
             memory_bytes: 0,
             share: CommonShare::default(),
         })
+    }
+}
+
+impl Plan {
+    pub fn bound(&self) -> &Bound {
+        match self {
+            Self::Read(read) => &read.bound,
+            Self::Write(write) => write.bound(),
+        }
     }
 }
 

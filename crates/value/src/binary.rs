@@ -35,7 +35,7 @@ pub fn parse(ty: Type, bytes: &[u8]) -> Result<Value> {
     let as_text = |bytes| text::parse(ty, text::utf8(bytes)?, &Context::default());
     let mut input = Input(Decoder(bytes), ty);
     let value = match ty {
-        Type::Text | Type::Unknown => return Ok(Value::text(text::utf8(bytes)?)),
+        Type::Text | Type::Unknown | Type::Enum(_) => return Ok(Value::text(text::utf8(bytes)?)),
         Type::Char if bytes == [0] => return Ok(Value::text("")),
         Type::Varchar(_) | Type::Bpchar(_) | Type::Name | Type::Char | Type::Json | Type::Void => {
             return as_text(bytes);
@@ -199,6 +199,7 @@ pub fn write(out: &mut Vec<u8>, ty: Type, value: &Value) {
             out.extend(interval.months.to_be_bytes());
         }
         Value::Uuid(uuid) => out.extend(uuid),
+        Value::Enum(label) => out.extend_from_slice(label.text.as_bytes()),
         Value::Jsonb(json) => {
             out.push(JSONB_VERSION);
             text::display(out, json);

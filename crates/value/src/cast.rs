@@ -1,13 +1,15 @@
 //! Conversions between types.
 
+use std::sync::Arc;
+
 use crate::datetime::parse::mentions_clock;
 use crate::datetime::{DAY, round_micros};
 use crate::numeric::Rounding;
 use crate::text::{self, float};
 use crate::value::{check_size, guarded, unpadded};
 use crate::{
-    Context, Dependence, Interval, Json, Numeric, Result, SqlError, SqlState, TimeOfDay, Timestamp,
-    Type, Value,
+    Context, Dependence, Interval, Json, Labels, Numeric, Result, SqlError, SqlState, TimeOfDay,
+    Timestamp, Type, Value,
 };
 
 /// Where a cast is wanted. Each allows all that the one before does.
@@ -24,6 +26,8 @@ pub struct Cast {
     pub from: Type,
     pub to: Type,
     pub zone: crate::OwnZone,
+    /// Those of `to`, if it is an enum or an array of one. Without them, text stays text.
+    pub labels: Option<Arc<Labels>>,
     coercion: Coercion,
 }
 
@@ -93,7 +97,7 @@ impl Cast {
         // Only an explicit cast to a string differs, by truncating. Others should compare equal.
         let coercion =
             if to.is_string() { coercion.max(Coercion::Assignment) } else { Coercion::Assignment };
-        Ok(Self { from, to, zone: None, coercion })
+        Ok(Self { from, to, zone: None, labels: None, coercion })
     }
 
     pub fn exists(from: Type, to: Type, coercion: Coercion) -> bool {
@@ -134,7 +138,11 @@ impl Cast {
     pub fn apply(&self, value: Value, context: &Context) -> Result<Value> {
         let context = &context.in_zone(&self.zone);
         guarded(value.own_bytes(), || {
-            apply_modifier(convert(value, self.from, self.to, context)?, self.to, self.coercion)
+            let value = convert(value, self.from, self.to, context)?;
+            match &self.labels {
+                Some(labels) => labels.resolve(value),
+                None => apply_modifier(value, self.to, self.coercion),
+            }
         })
     }
 }

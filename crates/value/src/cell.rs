@@ -7,7 +7,7 @@ use daybook_format::row::{self, Cell};
 use crate::numeric::small_power;
 use crate::{
     Cast, Coercion, Context, Date, Json, Numeric, Precision, Result, SqlState, Timestamp, Type,
-    Value, binary, text,
+    Value, binary, key, text,
 };
 
 /// A `NUMERIC` of up to this many digits is stored as a scaled integer.
@@ -45,6 +45,15 @@ pub fn put(row: &mut Vec<u8>, ty: Type, value: &Value) -> Result<()> {
         (Type::Uuid, Value::Uuid(uuid)) => row::put_cell(row, Some(uuid)),
         (Type::Bytea, Value::Bytes(bytes)) => row::put_cell(row, Some(bytes)),
         (Type::Jsonb, Value::Jsonb(json)) => row::put_cell(row, Some(json.to_string().as_bytes())),
+        _ if ty.enum_id().is_some() => {
+            let items = value.as_array().unwrap_or(std::slice::from_ref(value));
+            if !items.iter().all(|item| matches!(item, Value::Enum(_) | Value::Null)) {
+                return Err(value.mistyped(ty));
+            }
+            let mut bytes = Vec::new();
+            key::put(&mut bytes, value);
+            row::put_cell(row, Some(&bytes));
+        }
         _ if ty.is_keyable() => return Err(value.mistyped(ty)),
         _ => {
             let mut bytes = Vec::new();
@@ -110,6 +119,7 @@ pub fn get(ty: Type, cell: Cell<'_>) -> Result<Value> {
         Type::Uuid => Value::Uuid(bytes.try_into().map_err(|_| DecodeError::Invalid("uuid"))?),
         Type::Bytea => Value::bytes(bytes),
         Type::Jsonb => json(text()?)?.into(),
+        _ if ty.enum_id().is_some() => key::take(&mut { bytes }, ty)?,
         _ => binary::parse_stored(ty, bytes)?,
     })
 }
@@ -149,7 +159,7 @@ pub fn convert(value: Value, from: Type, to: Type) -> Result<Value> {
 
 /// Whether every cell and key of type `from` is, unchanged, the same value of type `to`.
 pub fn widens_in_place(from: Type, to: Type) -> bool {
-    let loses_key_scale = crate::key::round_trips(from) && !crate::key::round_trips(to);
+    let loses_key_scale = key::round_trips(from) && !key::round_trips(to);
     from.is_keyable()
         && from.is_integer() == to.is_integer()
         && crate::cast::keeps_every_value(from, to)

@@ -19,6 +19,10 @@ pub struct Context {
 pub type OwnZone = Option<TimeZone>;
 
 impl Context {
+    pub(crate) fn name_of(&self, ty: Type, oid: u32) -> Option<String> {
+        self.names.as_ref()?.name_of(ty, oid)
+    }
+
     #[inline]
     pub(crate) fn in_zone(&self, zone: &OwnZone) -> Cow<'_, Self> {
         match zone {
@@ -28,7 +32,8 @@ impl Context {
     }
 }
 
-/// The catalog's part in reading and writing `regclass`, `regnamespace` and `regproc`.
+/// The catalog's part in reading and writing `regclass`, `regnamespace`, `regproc`, and the `regtype`
+/// of a type that is not built in.
 pub trait ObjectNames: Send + Sync {
     fn oid_of(&self, ty: Type, name: &str) -> Result<u32>;
     fn name_of(&self, ty: Type, oid: u32) -> Option<String>;

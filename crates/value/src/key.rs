@@ -9,7 +9,7 @@ use daybook_format::codec::Decoder;
 use crate::json::MAX_DEPTH;
 use crate::numeric::Rounding;
 use crate::value::{float_rank, unpadded};
-use crate::{Json, Numeric, Result, Text, Type, Value, cell};
+use crate::{Json, Label, Numeric, Result, Text, Type, Value, cell};
 
 /// NULL's whole encoding. Every other value starts with a lower byte.
 pub const NULL: u8 = 0xff;
@@ -49,6 +49,10 @@ fn put_rare(key: &mut Vec<u8>, value: &Value) {
     key.push(PRESENT);
     match value {
         Value::Uuid(uuid) => key.extend(uuid),
+        Value::Enum(label) => {
+            put_integer(key, label.rank);
+            put_string(key, label.text.as_bytes());
+        }
         Value::Bytes(bytes) => put_string(key, bytes),
         Value::Padded(text) => put_string(key, unpadded(text).as_bytes()),
         Value::Json(text) => put_string(key, text.as_bytes()),
@@ -141,7 +145,7 @@ fn put_json(key: &mut Vec<u8>, json: &Json) {
     }
 }
 
-/// Reads one part of a keyable type from the front of `key`.
+/// Reads one part of a keyable type, or of an array of one, from the front of `key`.
 #[inline]
 pub fn take(key: &mut &[u8], ty: Type) -> Result<Value> {
     let mut input = Decoder(key);
@@ -168,6 +172,18 @@ fn take_rare(input: &mut Decoder<'_>, ty: Type) -> Result<Value> {
         (PRESENT, Type::Bpchar(_)) => Value::Padded(take_text(input)?.as_str().into()),
         (PRESENT, Type::Bytea) => unescape(take_escaped(input)?).into(),
         (PRESENT, Type::Jsonb) => take_json(input, 0)?.into(),
+        (PRESENT, Type::Enum(_)) => {
+            let rank = take_integer(input, 0)?;
+            Value::Enum(Label { rank, text: take_text(input)?.into() }.into())
+        }
+        (PRESENT, Type::Array(element)) => {
+            let mut items = Vec::new();
+            while input.byte()? == PRESENT {
+                daybook_memory::check()?;
+                items.push(take(&mut input.0, element.get())?);
+            }
+            items.into()
+        }
         _ => return Err(DecodeError::Invalid("key part").into()),
     })
 }

@@ -18,6 +18,7 @@ mod functions;
 pub mod interrupt;
 mod json;
 pub mod key;
+mod label;
 mod layout;
 mod numeric;
 pub mod patience;
@@ -38,6 +39,7 @@ pub use functions::{
     Function, KEYWORDS, ScalarFn, SetFunction, like_prefix, quote_identifier, quote_literal,
 };
 pub use json::Json;
+pub use label::{Label, Labels};
 pub use layout::{Column, Layout};
 pub use numeric::Numeric;
 pub use reading::Reading;

@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use std::mem::discriminant;
 use std::sync::Arc;
 
-use crate::{Date, Interval, Json, Numeric, Result, SqlError, TimeOfDay, Timestamp, Type};
+use crate::{Date, Interval, Json, Label, Numeric, Result, SqlError, TimeOfDay, Timestamp, Type};
 
 /// Immutable UTF-8. Up to 23 bytes lie inline; longer text is shared.
 pub type Text = smol_str::SmolStr;
@@ -43,6 +43,7 @@ pub enum Value {
     Json(Arc<str>),
     Jsonb(Arc<Json>),
     Array(Arc<[Value]>),
+    Enum(Arc<Label>),
 }
 
 impl Value {
@@ -191,7 +192,8 @@ impl Value {
             Self::Json(_) => 14,
             Self::Jsonb(_) => 15,
             Self::Array(_) => 16,
-            Self::Null => 17,
+            Self::Enum(_) => 17,
+            Self::Null => 18,
         }
     }
 }
@@ -275,6 +277,7 @@ impl Ord for Value {
             (Self::Json(a), Self::Json(b)) => a.cmp(b),
             (Self::Jsonb(a), Self::Jsonb(b)) => a.cmp_documents(b),
             (Self::Array(a), Self::Array(b)) => a.cmp(b),
+            (Self::Enum(a), Self::Enum(b)) => a.cmp(b),
             _ => self.rank().cmp(&other.rank()),
         }
     }
@@ -320,6 +323,7 @@ impl Hash for Value {
             Self::Uuid(bytes) => bytes.hash(state),
             Self::Jsonb(json) => json.hash(state),
             Self::Array(items) => items.hash(state),
+            Self::Enum(label) => label.rank.hash(state),
         }
     }
 }

@@ -18,6 +18,8 @@ pub const MAX_SPACE: usize = (1 << 24) - 1;
 /// What one role that is no superuser may take of the second half of them.
 pub const MAX_LATE_SPACES: usize = 1 << 20;
 pub const MAX_SCHEMAS: usize = 10_000;
+/// Of one enum.
+pub const MAX_LABELS: usize = 10_000;
 pub const MAX_ROLES: usize = 100_000;
 pub const MAX_NAME_BYTES: usize = 63;
 /// An encoded key or index entry.

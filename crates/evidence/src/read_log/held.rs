@@ -1,6 +1,6 @@
 //! A value that the record holds, and whether a read asked for it.
 
-use daybook_catalog::Column;
+use daybook_catalog::{Catalog, Column};
 use daybook_value::{Context, Result, Type, Value, key, text};
 
 use super::blocks::{Filter, Groups};
@@ -25,8 +25,12 @@ impl Held {
         Self { column: column.clone(), text, encoded: encoded(value) }
     }
 
-    pub fn parse(column: &Column, given: &str) -> Result<Self> {
-        Ok(Self::new(column, &text::parse(column.ty.base(), given, &Context::default())?))
+    pub fn parse(catalog: &Catalog, column: &Column, given: &str) -> Result<Self> {
+        let value = match catalog.labels(column.ty) {
+            Some(labels) => labels.resolve(given.into())?,
+            None => text::parse(column.ty.base(), given, &Context::default())?,
+        };
+        Ok(Self::new(column, &value))
     }
 
     /// `None` if that cannot be told.
@@ -64,6 +68,8 @@ impl Held {
                 let is_boolean = matches!((given, &*self.text), ("t", "true") | ("f", "false"));
                 is_equal || (given.trim_end() != self.text.trim_end() && !is_boolean)
             }
+            // A label has one spelling.
+            Type::Enum(_) => true,
             Type::Numeric(_) => is_equal || given.parse::<f64>().ok() != self.text.parse().ok(),
             Type::Date | Type::Timestamp(_) => text::to_string(ty, &value, &context) == given,
             _ => false,

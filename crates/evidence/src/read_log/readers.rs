@@ -101,7 +101,8 @@ impl<'a> Sieve<'a> {
         let given = given
             .filter(|_| !args[0].is_null())
             .ok_or_else(|| SqlError::invalid_parameter("a key cannot be NULL"))?;
-        let table = Arc::clone(catalogs.of(snapshot)?.table_given(path, &args[0])?);
+        let catalog = catalogs.of(snapshot)?;
+        let table = Arc::clone(catalog.table_given(path, &args[0])?);
         let places = table.primary_key().map_or(&[][..], |(_, _, places)| places);
         if places.len() != given.len() {
             let (name, count) = (table.qualified_name(), places.len());
@@ -110,7 +111,8 @@ impl<'a> Sieve<'a> {
             );
             return Err(SqlError::invalid_parameter(message));
         }
-        let part = |(&place, text): (&usize, &&str)| Held::parse(&table.columns[place], text);
+        let part =
+            |(&place, text): (&usize, &&str)| Held::parse(&catalog, &table.columns[place], text);
         let key = places.iter().zip(&given).map(part).collect::<Result<Vec<_>>>()?;
         let first_known = catalogs.of(&snapshot.snapshot_at(snapshot.horizon())?)?.version();
         Ok(Self {

@@ -89,6 +89,7 @@ impl Reading {
             Type::Text
             | Type::Varchar(_)
             | Type::Bpchar(_)
+            | Type::Enum(_)
             | Type::Name
             | Type::Char
             | Type::Bytea
@@ -236,7 +237,7 @@ fn check_places(nanos: i32, places: Option<u8>, options: &Options) -> Result<(),
 
 /// Whether a blank is a value of it.
 pub fn is_text(ty: Type) -> bool {
-    matches!(ty, Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name | Type::Char)
+    ty.is_string() || matches!(ty, Type::Char | Type::Enum(_))
 }
 
 fn is_float_word(text: &str) -> bool {

@@ -9,7 +9,6 @@ const fn empty(name: &'static str, oid: Oid, columns: &'static str) -> Declarati
 
 pub(super) const TABLES: &[Declaration] = &[
     empty("pg_shdescription", 2396, "objoid oid, classoid oid, description text"),
-    empty("pg_enum", 3501, "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
     empty(
         "pg_range",
         3541,

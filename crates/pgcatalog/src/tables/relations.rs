@@ -151,7 +151,7 @@ fn classes(listing: Listing, relation: &Relation) -> Vec<Row> {
             let own = row![0, false, "v", width, 0, false, false, false, acl, options];
             all.push(class(oid_of(id), &view.name, own));
         }
-        Relation::Sequence(_) => {}
+        Relation::Sequence(_) | Relation::Type(_) => {}
     }
     all.extend(sequences(relation).into_iter().map(|it| {
         let acl = it.identity.filter(|it| it.is_serial).map(|_| listing.serial_acl(id));
@@ -166,7 +166,7 @@ fn attributes(listing: Listing, relation: &Relation) -> Vec<Row> {
         attribute_row(oid, &Column { cell, ..Column::new(name.clone(), ty) }, Value::Null)
     };
     match relation {
-        Relation::Sequence(_) => Vec::new(),
+        Relation::Sequence(_) | Relation::Type(_) => Vec::new(),
         Relation::View(view) => {
             (0..).zip(&view.columns).map(|(cell, c)| bare(oid, (cell, &c.name, c.ty))).collect()
         }

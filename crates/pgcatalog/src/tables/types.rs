@@ -1,22 +1,32 @@
-//! What is the same in every cluster: types and the one database.
+//! Types, and what is the same in every cluster, such as the one database.
 
-use daybook_value::Type;
+use daybook_catalog::{UserType, spaces};
+use daybook_format::Space;
+use daybook_value::{Type, Value};
 
-use super::{Declaration, Row, row, rows, single};
-use crate::objects::Oid;
+use super::{Declaration, Row, Rows, row, rows, single};
+use crate::Listing;
+use crate::objects::{LABEL, Oid, oid_of, role_oid};
 use crate::procedures::{ARRAY_IN, receiver};
+use crate::user_types::type_oid;
 
 pub(super) const TABLES: &[Declaration] = &[
     Declaration {
         name: "pg_type",
         oid: 1247,
-        columns: "oid oid, typname name, typnamespace oid = 11, typowner oid = 10, typlen int2,
+        columns: "oid oid, typname name, typnamespace oid, typowner oid, typlen int2,
             typbyval bool, typtype char, typcategory char, typispreferred bool,
             typisdefined bool = t, typdelim char, typrelid oid = 0, typelem oid, typarray oid,
             typinput regproc, typstorage char, typnotnull bool = f, typbasetype oid = 0, typtypmod int4 = -1,
             typndims int4 = 0, typcollation oid, typdefault text = null, typacl text[] = null;
             typreceive regproc, typsend regproc",
-        rows: |_| rows(Type::all().chain([Type::INT2VECTOR]).map(type_row)),
+        rows: types,
+    },
+    Declaration {
+        name: "pg_enum",
+        oid: 3501,
+        columns: "oid oid, enumtypid oid, enumsortorder float4, enumlabel name",
+        rows: labels,
     },
     Declaration {
         name: "pg_database",
@@ -73,13 +83,45 @@ pub(super) fn storage(ty: Type) -> &'static str {
     }
 }
 
-fn type_row(ty: Type) -> Row {
+fn types(listing: Listing<'_>) -> Rows<'_> {
+    let built_in = |ty: Type| [row![ty.oid(), ty.catalog_name(), 11, 10], nature(ty)].concat();
+    let own = listing.types().flat_map(move |defined| user_rows(listing, defined));
+    rows(Type::all().chain([Type::INT2VECTOR]).map(built_in).chain(own))
+}
+
+fn user_rows(listing: Listing, defined: &UserType) -> Vec<Row> {
+    let home =
+        row![listing.namespace_of(&defined.schema), role_oid(listing.catalog.owner(defined.id))];
+    let named =
+        |(ty, name): (Type, String)| [row![ty.oid(), name], home.clone(), nature(ty)].concat();
+    let (ty, name) = (Type::Enum(defined.id.0), &defined.name);
+    [ty].into_iter().chain(ty.array()).zip([name.clone(), format!("_{name}")]).map(named).collect()
+}
+
+/// Their OIDs hold only for one position and role.
+fn labels(listing: Listing<'_>) -> Rows<'_> {
+    let all = listing.types().flat_map(|defined| {
+        let mut labels = defined.as_enum().map_or(Vec::new(), |labels| labels.to_vec());
+        labels.sort();
+        (1_u16..).zip(labels).map(move |(place, label)| (defined, place, label))
+    });
+    rows(all.zip(spaces::FIRST_USER.0..).map(|((defined, place, label), count)| {
+        let order = Value::Float4(place.into());
+        row![oid_of(Space(count)) + LABEL, type_oid(defined), order, &*label.text]
+    }))
+}
+
+/// The columns after `typowner`.
+fn nature(ty: Type) -> Row {
+    let kind = match ty {
+        Type::Unknown | Type::Void => "p",
+        Type::Enum(_) => "e",
+        _ => "b",
+    };
     row![
-        ty.oid(),
-        ty.catalog_name(),
         ty.size(),
         (1..=8).contains(&ty.size()),
-        if matches!(ty, Type::Unknown | Type::Void) { "p" } else { "b" },
+        kind,
         ty.category().to_string(),
         ty.is_preferred(),
         ",",

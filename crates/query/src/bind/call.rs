@@ -217,7 +217,11 @@ impl Binder<'_> {
             (None, "row" | "grouping", _) => {
                 Err(SqlError::unsupported(format_args!("{name}(...) here")))
             }
+            (_, "enum_range" | "enum_first" | "enum_last", _) => {
+                Err(SqlError::unsupported(name).with_hint("pg_enum lists the labels."))
+            }
             (_, "pg_typeof", [value]) => {
+                self.uses_type_names = true;
                 Ok(Typed { expr: Expr::constant(value.ty.oid()), ty: Type::RegType })
             }
             (_, "date" | "text" | "int2" | "int4" | "int8" | "float8" | "bool", [value]) => {

@@ -65,19 +65,19 @@ fn classifies_letters(function: &Function) -> bool {
 impl Binder<'_> {
     /// A parameter that has no type yet takes this one.
     pub(super) fn coerce(&mut self, value: Typed, to: Type, coercion: Coercion) -> Result<Expr> {
-        let Typed { expr, ty: mut from } = value;
+        let Typed { mut expr, ty: mut from } = value;
         if to == Type::Unknown {
             return Ok(self.settle(Typed { expr, ty: from })?.expr);
         }
-        if let (Expr::Param(index), Type::Unknown) = (&expr, from) {
+        if let (&Expr::Param(index), Type::Unknown) = (&expr, from) {
             // A name is looked up when the statement runs, in the catalog that it reads.
             let is_name = matches!(to, Type::RegClass | Type::RegNamespace);
-            from = *self.parameters[*index].get_or_insert(if is_name {
-                Type::Text
-            } else {
-                to.base()
-            });
+            from =
+                *self.parameters[index].get_or_insert(if is_name { Type::Text } else { to.base() });
+            expr = self.parameter(index, from)?;
         }
+        self.uses_type_names |=
+            [from, to].iter().any(|it| it.element().unwrap_or(*it) == Type::RegType);
         self.uses_names |= from.is_object_name() || to.is_object_name();
         if from == to {
             return Ok(expr);
@@ -89,6 +89,7 @@ impl Binder<'_> {
         if cast.is_noop() {
             return Ok(expr);
         }
+        cast.labels = self.labels(to)?;
         if let Some(constant) = expr.as_const()
             && !to.element().unwrap_or(to).is_oid()
         {
@@ -219,6 +220,7 @@ impl Binder<'_> {
             .with_hint("Text sorts by its bytes without COLLATE."));
         }
         let args = self.coerce_all(args, function.args.iter().copied())?;
+        self.uses_type_names |= function.name == "format_type";
         let function = function.under(self.reading());
         Ok(Typed { ty: function.result, expr: Expr::Call { function: self.zoned(function), args } })
     }

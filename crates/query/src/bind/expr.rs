@@ -110,7 +110,7 @@ impl Binder<'_> {
                 expr,
                 data_type,
                 format: None,
-            } => self.cast(expr, type_from(data_type)?),
+            } => self.cast(expr, self.type_named(data_type)?),
             E::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
                 let ty = match data_type {
                     // Only here does no length mean any length.
@@ -266,10 +266,8 @@ impl Binder<'_> {
             ast::Value::Placeholder(name) => {
                 let index = parameter_index(name)?;
                 self.parameters.resize(self.parameters.len().max(index + 1), None);
-                Ok(Typed {
-                    expr: Expr::Param(index),
-                    ty: self.parameters[index].unwrap_or(Type::Unknown),
-                })
+                let ty = self.parameters[index].unwrap_or(Type::Unknown);
+                Ok(Typed { expr: self.parameter(index, ty)?, ty })
             }
             _ => Err(unsupported(literal)),
         }

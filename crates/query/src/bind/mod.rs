@@ -26,16 +26,17 @@ mod sequence;
 mod shown;
 mod subquery;
 mod table;
+mod types;
 mod window;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use daybook_catalog::{
     Catalog, Condition, Privileges, RoleId, Route, SearchPath, Table, View, split_name,
 };
 use daybook_format::Space;
-use daybook_value::{Coercion, Reading, Result, SqlError, SqlState, Text, TimeZone, Type};
+use daybook_value::{Cast, Coercion, Reading, Result, SqlError, SqlState, Text, TimeZone, Type};
 use sqlparser::ast;
 
 pub use self::call::is_value_word;
@@ -49,6 +50,7 @@ pub use self::select::implied_name;
 use self::shown::Meanings;
 pub use self::shown::{Portable, shown_definition};
 pub use self::table::is_catalog_name;
+pub use self::types::NamedType;
 use crate::expr::slots_of;
 use crate::limits::{MAX_SLOTS, MAX_STAGES, MAX_TERMS};
 use crate::tree::{Branch, Join, JoinKind, Member, Node, STAGE_DEPTH, Scan, Versions};
@@ -89,6 +91,8 @@ pub struct Binder<'a> {
     is_volatile: bool,
     uses_clock: bool,
     uses_names: bool,
+    uses_type_names: bool,
+    enum_parameters: BTreeMap<usize, Cast>,
     named_tables: BTreeSet<Space>,
     unrecorded_sources: BTreeSet<(Space, Space)>,
     mentions: Mentions,
@@ -171,6 +175,9 @@ pub struct Bound {
     pub stamped_tables: BTreeSet<Space>,
     /// Whether it converts a value to or from an object's name, such as a `regclass`.
     pub uses_names: bool,
+    /// The same for a type's name, which needs the catalog only if the type is not built in.
+    pub uses_type_names: bool,
+    enum_parameters: BTreeMap<usize, Cast>,
     /// The tables whose names its own text gives to system functions, which check their own privileges.
     pub named_tables: BTreeSet<Space>,
     /// Each view that names a table so without having it as a source, and that table.
@@ -320,6 +327,8 @@ impl<'a> Binder<'a> {
             is_volatile: false,
             uses_clock: false,
             uses_names: false,
+            uses_type_names: false,
+            enum_parameters: BTreeMap::new(),
             named_tables: BTreeSet::new(),
             unrecorded_sources: BTreeSet::new(),
             mentions: Mentions::default(),
@@ -467,7 +476,7 @@ impl<'a> Binder<'a> {
     ) -> Result<Target> {
         let scan = self.tables.iter().find(|scan| scan.slots == table).cloned();
         let mut scan = scan.ok_or_else(|| SqlError::internal("the target was never added"))?;
-        scan.bind_indexes()?;
+        scan.bind_indexes(self.catalog)?;
         let mark = self.history_mark();
         let (others, scope) = self.apart(0, |binder| binder.bind_from(from))?;
         let needed = slots_of(scope.visible().map(|column| &column.value.expr));
@@ -519,6 +528,8 @@ impl<'a> Binder<'a> {
             live_tables: self.live_tables,
             stamped_tables: self.stamped_tables,
             uses_names: self.uses_names,
+            uses_type_names: self.uses_type_names,
+            enum_parameters: self.enum_parameters,
             named_tables: self.named_tables,
             unrecorded_sources: self.unrecorded_sources,
             mentions: self.mentions,

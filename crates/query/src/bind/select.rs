@@ -342,7 +342,10 @@ pub fn implied_name(expr: &ast::Expr) -> Option<String> {
     own_name(expr).or_else(|| match expr {
         E::Nested(inner) | E::Collate { expr: inner, .. } => implied_name(inner),
         E::Cast { data_type, .. } | E::TypedString(ast::TypedString { data_type, .. }) => {
-            type_from(data_type).ok().map(|ty| ty.element().unwrap_or(ty).catalog_name())
+            let built_in = type_from(data_type).map(|ty| ty.element().unwrap_or(ty).catalog_name());
+            let own =
+                || daybook_catalog::name_in_text(data_type.to_string().trim_end_matches("[]"));
+            built_in.ok().or_else(|| Some(own()?.1))
         }
         E::Interval(_) => Some("interval".to_owned()),
         E::Case { .. } => Some("case".to_owned()),

@@ -165,7 +165,7 @@ impl Binder<'_> {
                 query
             }
             Some(found @ Relation::Sequence(_)) => self.sequence(&found.qualified_name())?,
-            None => match (
+            None | Some(Relation::Type(_)) => match (
                 self.extensions.view(schema, &name),
                 self.extensions.table(schema, &name, None),
             ) {
@@ -234,7 +234,7 @@ impl Binder<'_> {
         let table = &whole.map_or_else(|| Arc::clone(table), |whole| widened(table, whole));
         let (mut scan, mut scope) = self.scan(table, &name, versions)?;
         scan.guard = self.row_test(table, &[Aim::READ])?;
-        scan.bind_indexes()?;
+        scan.bind_indexes(self.catalog)?;
         if let Some(alias) = alias {
             self.note_renamed(&scope, alias);
             super::scope::rename(&mut scope.columns, alias)?;

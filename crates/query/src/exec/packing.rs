@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_value::{Date, Interval, Json, Numeric, Text, TimeOfDay, Timestamp, Value};
+use daybook_value::{Date, Interval, Json, Label, Numeric, Text, TimeOfDay, Timestamp, Value};
 
 use crate::Slot;
 
@@ -32,6 +32,7 @@ mod tag {
     pub const JSONB: u8 = 21;
     pub const ARRAY: u8 = 22;
     pub const OBJECT: u8 = 23;
+    pub const ENUM: u8 = 24;
 }
 
 /// Appends a value if its packed form is short, and says whether it did.
@@ -67,6 +68,10 @@ pub(super) fn put_short(bytes: &mut Vec<u8>, value: &Value) -> bool {
             put(tag::INTERVAL, &months.to_le_bytes());
             bytes.extend_from_slice(&days.to_le_bytes());
             bytes.extend_from_slice(&micros.to_le_bytes());
+        }
+        Value::Enum(label) => {
+            put_long(bytes, tag::ENUM, label.text.as_bytes());
+            bytes.extend_from_slice(&label.rank.to_le_bytes());
         }
         _ => return false,
     }
@@ -107,6 +112,7 @@ pub(super) fn put_whole(bytes: &mut Vec<u8>, value: &Value) {
         | Value::Timestamp(_)
         | Value::TimestampTz(_)
         | Value::Interval(_)
+        | Value::Enum(_)
         | Value::Uuid(_) => unreachable!("these are always short"),
     }
 }
@@ -241,6 +247,10 @@ impl<'r> Packed<'r> {
                 Value::Numeric(self.text(count).parse().expect("a number's own text is valid"))
             }
             tag::PADDED => Value::Padded(self.text(count).into()),
+            tag::ENUM => {
+                let text = self.text(count).to_owned();
+                Value::Enum(Arc::new(Label { text, rank: i64::from_le_bytes(self.take()) }))
+            }
             tag::BYTES => Value::bytes(self.slice(count)),
             tag::JSON => Value::Json(self.text(count).into()),
             tag::ARRAY => Value::Array((0..count).map(|_| self.next_value()).collect()),

@@ -1,6 +1,6 @@
 //! A partial index, or one over expressions, bound.
 
-use daybook_catalog::{Index, Table};
+use daybook_catalog::{Catalog, Index, Table};
 use daybook_value::{Dependence, Result, Value};
 
 use super::{BoundFormula, VACUUM, Yield};
@@ -17,9 +17,10 @@ pub struct BoundIndex {
 
 impl BoundIndex {
     /// `None` unless it is [`Index::computed`].
-    pub fn bind(table: &Table, index: &Index) -> Result<Option<Self>> {
+    pub fn bind(catalog: &Catalog, table: &Table, index: &Index) -> Result<Option<Self>> {
         let Some(computed) = &index.computed else { return Ok(None) };
-        let bind = |formula, wanted| BoundFormula::bind(table, formula, wanted).map(|it| it.expr);
+        let bind =
+            |formula, wanted| BoundFormula::bind(catalog, table, formula, wanted).map(|it| it.expr);
         let parts = computed.parts.iter().map(|part| bind(&part.formula, Yield::IndexPart));
         let predicate = computed.predicate.as_ref().map(|it| bind(it, Yield::Condition));
         Ok(Some(Self {
@@ -30,8 +31,12 @@ impl BoundIndex {
     }
 
     /// Unfinished ones too.
-    pub fn all(table: &Table) -> Result<Vec<Self>> {
-        table.indexes.iter().filter_map(|index| Self::bind(table, index).transpose()).collect()
+    pub fn all(catalog: &Catalog, table: &Table) -> Result<Vec<Self>> {
+        table
+            .indexes
+            .iter()
+            .filter_map(|index| Self::bind(catalog, table, index).transpose())
+            .collect()
     }
 
     /// The same over other slots. `None` if a place that it reads has none.

@@ -32,9 +32,13 @@ pub enum Yield {
 }
 
 impl BoundFormula {
-    pub fn bind(table: &Table, formula: &Formula, wanted: Yield) -> Result<Self> {
-        let catalog = Catalog::default();
-        let binder = Binder::new(&catalog, &NoExtensions, Vec::new())
+    pub fn bind(
+        catalog: &Catalog,
+        table: &Table,
+        formula: &Formula,
+        wanted: Yield,
+    ) -> Result<Self> {
+        let binder = Binder::new(catalog, &NoExtensions, Vec::new())
             .with_purpose(Purpose::StoredDefinition)
             .with_reading(formula.reading);
         let syntax = parse_expr(&formula.expression)?;
@@ -106,12 +110,13 @@ impl BoundFormula {
     }
 }
 
-/// These are fixed here. But PostgreSQL has settings for them, and would refuse to restore a dump.
+/// These are fixed here. But in PostgreSQL they may vary, and it would refuse to restore a dump.
 fn reads_postgres_settings(term: &Expr) -> bool {
     const FUNCTIONS: &str = "array_to_string concat concat_ws convert_from convert_to format \
         format_type json_build_array json_build_object jsonb_build_array jsonb_build_object \
         make_timestamptz to_char to_date to_json to_jsonb";
-    let is_styled = |ty: Type| matches!(ty, Type::Date | Type::Timestamp(_) | Type::Interval);
+    let is_styled =
+        |ty: Type| matches!(ty, Type::Date | Type::Timestamp(_) | Type::Interval | Type::Enum(_));
     match term {
         Expr::Cast { cast, .. } => [(cast.from, cast.to), (cast.to, cast.from)]
             .iter()

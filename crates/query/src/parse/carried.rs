@@ -9,7 +9,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 use super::Tuning;
 use super::respell::{is_word, starts_with};
 
-const TAGS: [&str; 7] = [
+const TAGS: [&str; 10] = [
     "COMMENT ON",
     "ALTER SCHEMA",
     "ALTER VIEW",
@@ -17,6 +17,9 @@ const TAGS: [&str; 7] = [
     "ALTER SEQUENCE",
     "ALTER TABLE",
     "SET CONSTRAINTS",
+    "CREATE TYPE",
+    "ALTER TYPE",
+    "DROP TYPE",
 ];
 
 /// One such statement.

@@ -85,9 +85,6 @@ pub fn refusal(sql: &str) -> SqlError {
     let words: Vec<_> = words.map(|token| token.text.to_ascii_uppercase()).collect();
     let error = SqlError::unsupported(words.join(" "));
     error.with_hint(match words.last().map_or("", String::as_str) {
-        "TYPE" | "DOMAIN" => {
-            "Use a plain type with a check, such as text CHECK (mood IN ('a', 'b'))."
-        }
         "DATABASE" => "A cluster has one database. `daybook up` starts another cluster.",
 
         "DO" | "FUNCTION" | "PROCEDURE" | "TRIGGER" => {

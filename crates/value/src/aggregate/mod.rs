@@ -35,7 +35,7 @@ static AGGREGATES: LazyLock<Registry<Kind>> = LazyLock::new(|| {
     let mut r = Registry::default();
     r.add("count", [ANY], INT8, Kind::Count).optional(1);
     let numbers = [INT2, INT4, INT8, NUMERIC, FLOAT4, FLOAT8];
-    let others = [TEXT, BPCHAR, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, ARRAY];
+    let others = [TEXT, BPCHAR, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, ARRAY, ENUM];
     for param in numbers.into_iter().chain(others) {
         r.add("min", [param], param, Kind::Min);
         r.add("max", [param], param, Kind::Max);

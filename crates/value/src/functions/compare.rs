@@ -35,6 +35,7 @@ pub(super) fn register(r: &mut Scalars) {
         BYTEA,
         JSONB,
         ARRAY,
+        ENUM,
         uuid,
         byte,
     ];

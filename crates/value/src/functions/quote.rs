@@ -42,7 +42,7 @@ pub(super) fn register(r: &mut Scalars) {
     });
     r.add("format", [TEXT, ANY], TEXT, body).optional(1).variadic().takes_nulls();
     let body: ScalarFn =
-        f!(|oid: Option<i64>, typmod: Option<i64>| oid.map(|oid| format_type(oid, typmod)));
+        f!(cx, |oid: Option<i64>, typmod: Option<i64>| oid.map(|oid| format_type(oid, typmod, cx)));
     r.add("format_type", [OID, INT4], TEXT, body).takes_nulls();
 }
 
@@ -60,8 +60,9 @@ pub fn quote_literal(text: &str) -> String {
     format!("{prefix}'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
 }
 
-fn format_type(oid: i64, typmod: Option<i64>) -> String {
+fn format_type(oid: i64, typmod: Option<i64>, context: &Context) -> String {
     match (Type::from_oid(oid as u32), typmod) {
+        _ if let Some(name) = context.name_of(Type::RegType, oid as u32) => name,
         (None, _) => if oid == 0 { "-" } else { "???" }.to_owned(),
         (Some(Type::BPCHAR), Some(..0)) => "bpchar".to_owned(),
         (Some(ty), _) => ty.with_typmod(typmod.unwrap_or(-1) as i32).unwrap_or(ty).to_string(),

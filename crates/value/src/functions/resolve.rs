@@ -16,12 +16,14 @@ pub(crate) enum Param {
     /// All `Element`s, and the elements of all `Array`s, take one common type.
     Element,
     Array,
+    /// An `Element` that is an enum.
+    Enum,
 }
 
 /// Short names for the tables of signatures.
 pub(crate) mod params {
     pub(crate) use super::Param::{
-        Any as ANY, Array as ARRAY, Element as ELEMENT, Scalar as SCALAR,
+        Any as ANY, Array as ARRAY, Element as ELEMENT, Enum as ENUM, Scalar as SCALAR,
     };
     use super::{Param, Type};
 
@@ -117,7 +119,7 @@ impl<T> Signature<T> {
         let mut elements = Vec::new();
         for (index, &arg) in args.iter().enumerate().filter(|(_, arg)| **arg != Type::Unknown) {
             match self.param(index) {
-                Param::Element => elements.push(arg.base()),
+                Param::Element | Param::Enum => elements.push(arg.base()),
                 Param::Array => elements.push(arg.element()?),
                 _ => {}
             }
@@ -126,6 +128,7 @@ impl<T> Signature<T> {
         let concrete = |param: Param, arg: Type| match param {
             Param::Is(ty) => Some(ty),
             Param::Element => Some(element),
+            Param::Enum => matches!(element, Type::Enum(_)).then_some(element),
             Param::Array => element.array(),
             Param::Scalar if arg.is_array() => None,
             // A `reg` value is a bare number, so it is turned into its name beforehand.
@@ -200,7 +203,8 @@ impl<T> Registry<T> {
     /// Each name with each list of argument types that it takes; `text` stands for any type.
     #[cfg(test)]
     pub fn calls(&self) -> impl Iterator<Item = (&'static str, Vec<Type>)> {
-        self.0.values().flatten().flat_map(|signature| {
+        let built_in = self.0.values().flatten().filter(|it| !it.params.contains(&Param::Enum));
+        built_in.flat_map(|signature| {
             let types = signature.params.iter().map(|param| match param {
                 Param::Is(ty) => *ty,
                 Param::Array => Type::TEXT_ARRAY,

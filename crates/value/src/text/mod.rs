@@ -17,6 +17,7 @@ use crate::{Context, Json, Result, SqlError, SqlState, Type, Value};
 const MAX_NAME_BYTES: usize = 63;
 
 /// Reads a literal, a text parameter or a COPY field, and applies the modifier as assignment does.
+/// That of an enum stays text, for [`crate::Labels`] to complete.
 pub fn parse(ty: Type, text: &str, context: &Context) -> Result<Value> {
     apply_modifier(parse_unmodified(ty, text, context)?, ty, Coercion::Assignment)
 }
@@ -43,7 +44,7 @@ pub(crate) fn parse_unmodified(ty: Type, text: &str, context: &Context) -> Resul
         Type::Timestamp(_) => Value::Timestamp(time_parse::timestamp(text, context)?),
         Type::TimestampTz(_) => Value::TimestampTz(time_parse::timestamptz(text, context)?),
         Type::Interval => Value::Interval(text.parse()?),
-        Type::Unknown | Type::Text | Type::Varchar(_) => Value::text(text),
+        Type::Unknown | Type::Text | Type::Varchar(_) | Type::Enum(_) => Value::text(text),
         Type::Bpchar(_) => Value::Padded(text.into()),
         Type::Name => Value::text(&text[..text.floor_char_boundary(MAX_NAME_BYTES)]),
         Type::Char => parse_byte(text)?,
@@ -122,7 +123,9 @@ fn parse_object(ty: Type, text: &str, context: &Context) -> Result<u32> {
     match (text.parse(), &context.names) {
         (Ok(oid), _) => Ok(oid),
         _ if text == "-" => Ok(0),
-        _ if ty == Type::RegType => Ok(Type::parse(text)?.oid()),
+        (_, names) if ty == Type::RegType => Type::parse(text).map(Type::oid).or_else(|error| {
+            names.as_ref().and_then(|names| names.oid_of(ty, text).ok()).ok_or(error)
+        }),
         (_, Some(names)) => names.oid_of(ty, text),
         (_, None) => Err(SqlError::unsupported(format_args!("looking up a {ty} here"))),
     }
@@ -150,8 +153,9 @@ pub fn write(out: &mut Vec<u8>, ty: Type, value: &Value, context: &Context) {
         (_, &Value::Int(oid)) if ty.is_oid() && ty != Type::Oid => {
             let name = match (ty, oid as u32) {
                 (_, 0) => Some("-".to_owned()),
+                (_, oid) if let Some(name) = context.name_of(ty, oid) => Some(name),
                 (Type::RegType, oid) => Type::from_oid(oid).map(|ty| ty.to_string()),
-                (_, oid) => context.names.as_ref().and_then(|names| names.name_of(ty, oid)),
+                _ => None,
             };
             display(out, name.unwrap_or_else(|| oid.to_string()));
         }
@@ -196,6 +200,7 @@ fn write_untyped(out: &mut Vec<u8>, value: &Value, zone: &TimeZone) {
         Value::Numeric(value) => value.write(out),
         Value::Text(text) => out.extend_from_slice(text.as_bytes()),
         Value::Padded(text) | Value::Json(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Enum(label) => out.extend_from_slice(label.text.as_bytes()),
         Value::Bytes(bytes) => {
             out.extend_from_slice(b"\\x");
             bytea::write_hex(out, bytes);

@@ -42,6 +42,8 @@ pub enum Type {
     Json,
     Jsonb,
     Void,
+    /// By its id in the catalog, which has its name and its labels. Invariant: at least `FIRST_ENUM`.
+    Enum(u32),
     /// One dimension, counted from 1. Made by [`Type::array`].
     Array(Element),
 }
@@ -53,15 +55,20 @@ pub struct Precision {
     pub scale: u16,
 }
 
-/// An array's element type, which has no modifier. Invariant: an index into `TYPES`, or `VECTOR`.
+/// An array's element type, which has no modifier. Invariant: an index into `TYPES`, `VECTOR`, or an
+/// enum's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Element(u8);
+pub struct Element(u32);
 
 impl Element {
-    const VECTOR: Self = Self(u8::MAX);
+    const VECTOR: Self = Self(FIRST_ENUM - 1);
 
     pub fn get(self) -> Type {
-        if self == Self::VECTOR { Type::Int2 } else { TYPES[usize::from(self.0)].ty }
+        match self {
+            Self::VECTOR => Type::Int2,
+            Self(id @ FIRST_ENUM..) => Type::Enum(id),
+            Self(index) => TYPES[index as usize].ty,
+        }
     }
 }
 
@@ -118,6 +125,10 @@ static TYPES: [Info; 28] = [
     info(Type::Void, (2278, 0), ("void", "void"), 4, 'P'),
 ];
 
+/// What all enums share. An enum's OID, and its array's, is its id and then one of these bytes.
+static ENUM: Info = info(Type::Unknown, (250, 251), ("enum", "enum"), 4, 'E');
+const FIRST_ENUM: u32 = 256;
+
 /// PostgreSQL counts a length word in the typmods of variable-length types.
 const TYPMOD_HEADER: i32 = 4;
 
@@ -133,7 +144,7 @@ impl Type {
     /// subscripted from 0. Only the catalog's columns have it.
     pub const INT2VECTOR: Self = Self::Array(Element::VECTOR);
 
-    /// Every type, without modifiers: the rows of `pg_type`.
+    /// Every built-in type, without modifiers.
     pub fn all() -> impl Iterator<Item = Self> {
         let scalars = TYPES.iter().map(|info| info.ty);
         scalars.clone().chain(scalars.filter_map(Self::array))
@@ -155,8 +166,11 @@ impl Type {
 
     /// The array of this type; `None` for arrays, `unknown` and `void`.
     pub fn array(self) -> Option<Self> {
+        if let Self::Enum(id) = self {
+            return Some(Self::Array(Element(id)));
+        }
         let index = TYPES.iter().position(|info| info.ty == self.base() && info.array_oid != 0)?;
-        Some(Self::Array(Element(index as u8)))
+        Some(Self::Array(Element(index as u32)))
     }
 
     pub fn element(self) -> Option<Self> {
@@ -166,23 +180,38 @@ impl Type {
         }
     }
 
+    /// The id of the enum that it is, or is an array of.
+    #[inline]
+    pub fn enum_id(self) -> Option<u32> {
+        match self {
+            Self::Enum(id) | Self::Array(Element(id @ FIRST_ENUM..)) => Some(id),
+            _ => None,
+        }
+    }
+
     /// The row of this type, or of its element.
     fn info(self) -> &'static Info {
+        if self.enum_id().is_some() {
+            return &ENUM;
+        }
         let scalar = self.element().unwrap_or(self.base());
         TYPES.iter().find(|info| info.ty == scalar).expect("every scalar type is in TYPES")
     }
 
     pub fn oid(self) -> u32 {
-        match self {
+        let own = match self {
             Self::INT2VECTOR => 22,
             Self::Array(_) => self.info().array_oid,
             _ => self.info().oid,
-        }
+        };
+        self.enum_id().unwrap_or(0) << 8 | own
     }
 
     /// `None` for 0 and for types that Daybook lacks.
     pub fn from_oid(oid: u32) -> Option<Self> {
-        Self::all().chain([Self::INT2VECTOR]).find(|ty| ty.oid() == oid)
+        let id = Some(oid >> 8).filter(|&id| id >= FIRST_ENUM);
+        let enums = id.into_iter().flat_map(|id| [Self::Enum(id), Self::Array(Element(id))]);
+        Self::all().chain([Self::INT2VECTOR]).chain(enums).find(|ty| ty.oid() == oid)
     }
 
     /// `pg_type.typlen`, as RowDescription reports it.
@@ -240,7 +269,7 @@ impl Type {
         use Type::*;
         self.is_integer()
             || matches!(self, Bool | Numeric(_) | Text | Varchar(_) | Uuid | Bytea | Jsonb)
-            || matches!(self, Bpchar(_) | Date | Timestamp(_) | TimestampTz(_))
+            || matches!(self, Bpchar(_) | Date | Timestamp(_) | TimestampTz(_) | Enum(_))
     }
 
     /// Whether values may be sorted, grouped and compared.

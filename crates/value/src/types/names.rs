@@ -103,13 +103,15 @@ impl Type {
     }
 }
 
-/// The name that PostgreSQL's `format_type` gives, such as `character varying(20)`.
+/// The name that PostgreSQL's `format_type` gives, such as `character varying(20)`. An enum shows
+/// its OID, since only the catalog has its name.
 impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = self.info().sql_name;
         match *self {
             Self::INT2VECTOR => f.write_str("int2vector"),
-            Self::Array(_) => write!(f, "{name}[]"),
+            Self::Array(element) => write!(f, "{}[]", element.get()),
+            Self::Enum(_) => write!(f, "{name} {}", self.oid()),
             Self::Numeric(Some(Precision { digits, scale })) => {
                 write!(f, "{name}({digits},{scale})")
             }

@@ -179,7 +179,7 @@ impl Editor<'_, '_> {
             return Err(key_is_fixed("dropping a column of the primary key"));
         }
         let change = format!("drop column {name} of table {}", table.name);
-        let readers = generated::readers_of(&table, place)?;
+        let readers = generated::readers_of(&self.catalog, &table, place)?;
         for reader in &readers {
             self.cascade_to(&format!("column {reader} of table {}", table.name), &change, cascade)?;
             self.drop_column(id, names::place(&self.table(id), reader)?, cascade)?;

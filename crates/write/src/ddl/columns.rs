@@ -48,7 +48,7 @@ impl Editor<'_, '_> {
         check_column_name(&table, &name)?;
         check_room(&table)?;
         let serial = serial_type(&definition.data_type);
-        let ty = serial.map_or_else(|| storable_type(&definition.data_type), Ok)?;
+        let ty = serial.map_or_else(|| self.storable_type(&definition.data_type), Ok)?;
         let mut column = Column::new(name, ty);
         if serial.is_some() {
             self.make_identity(&home, &mut column, Numbering::Serial, &[])?;
@@ -103,6 +103,16 @@ impl Editor<'_, '_> {
             self.run.txn.update(key, image).map_err(too_large)?;
         }
         Ok(())
+    }
+
+    pub(super) fn storable_type(&self, written: &ast::DataType) -> Result<Type> {
+        let ty = self.named_type(written)?.map_or_else(|| type_from(written), |it| it.ty())?;
+        if !ty.is_storable() {
+            return Err(
+                SqlError::unsupported(format_args!("a column of type {ty}")).with_hint("Use text.")
+            );
+        }
+        Ok(ty)
     }
 
     pub(super) fn has_rows(&self, table: &Table) -> Result<bool> {
@@ -178,7 +188,7 @@ impl Editor<'_, '_> {
             Op::SetDataType { data_type, using, had_set: _ }
                 if using.as_ref().is_none_or(|using| is_plain_cast(using, name, data_type)) =>
             {
-                return self.change_type(table, place, storable_type(data_type)?);
+                return self.change_type(table, place, self.storable_type(data_type)?);
             }
             other => return Err(SqlError::unsupported(format_args!("ALTER COLUMN ... {other}"))),
         }
@@ -313,16 +323,6 @@ fn serial_type(written: &ast::DataType) -> Option<Type> {
         "bigserial" | "serial8" => Some(Type::Int8),
         _ => None,
     }
-}
-
-fn storable_type(written: &ast::DataType) -> Result<Type> {
-    let ty = type_from(written)?;
-    if !ty.is_storable() {
-        return Err(
-            SqlError::unsupported(format_args!("a column of type {ty}")).with_hint("Use text.")
-        );
-    }
-    Ok(ty)
 }
 
 /// A constraint written on a column, as it would be written on the table.

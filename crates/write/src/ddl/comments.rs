@@ -25,6 +25,7 @@ enum Subject {
     Constraint(String),
     Policy(String),
     Schema,
+    Type,
     Extension,
 }
 
@@ -37,6 +38,7 @@ fn parse(statement: &Carried) -> Result<(Subject, ast::ObjectName, Comment)> {
             "INDEX" => Subject::Index,
             "SEQUENCE" => Subject::Sequence,
             "SCHEMA" => Subject::Schema,
+            "TYPE" => Subject::Type,
             "EXTENSION" => Subject::Extension,
             "COLUMN" => Subject::Column(String::new()),
             "CONSTRAINT" => {
@@ -81,6 +83,7 @@ impl Editor<'_, '_> {
         limits::check(bytes, MAX_DEFINITION_BYTES, "a comment", "bytes")?;
         let name = match subject {
             Subject::Schema => return self.comment_on_schema(&names::bare(&name)?, text),
+            Subject::Type => return self.comment_on_type(&name, text),
             Subject::Policy(policy) => return self.comment_on_policy((&name, &policy), text),
             Subject::Extension => {
                 return check_extension(&ast::Ident::with_quote('"', names::bare(&name)?));

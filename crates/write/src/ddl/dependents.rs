@@ -80,7 +80,7 @@ impl Editor<'_, '_> {
     }
 
     /// What was unusable before the statement does not count, so that it can be mended bit by bit.
-    fn breakage(&self, relation: &Relation) -> Result<()> {
+    pub(super) fn breakage(&self, relation: &Relation) -> Result<()> {
         let Err(error) = self.bind_stored(&self.catalog, relation) else { return Ok(()) };
         let is_rewritten = |old: &Relation| {
             old.as_view().map(|view| &view.sql) != relation.as_view().map(|view| &view.sql)
@@ -97,8 +97,8 @@ impl Editor<'_, '_> {
         let extensions = self.run.extensions;
         match relation {
             Relation::Table(table) => {
-                BoundIndex::all(table)?;
-                Generated::all(table)?;
+                BoundIndex::all(catalog, table)?;
+                Generated::all(catalog, table)?;
                 let (mut checks, mut columns) = (table.checks.iter(), table.columns.iter());
                 checks.try_for_each(|check| {
                     bind_check(catalog, extensions, table, check).map(drop)
@@ -106,7 +106,7 @@ impl Editor<'_, '_> {
                 columns.try_for_each(|column| bind_default(catalog, extensions, column).map(drop))
             }
             Relation::View(view) => self.read(catalog, view).map(drop),
-            Relation::Sequence(_) => Ok(()),
+            Relation::Sequence(_) | Relation::Type(_) => Ok(()),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Formula, Table};
+use daybook_catalog::{Catalog, Formula, Table};
 use daybook_query::{BoundFormula, BoundIndex, Yield, parse_expr};
 use daybook_value::{Reading, Result, SqlError};
 use sqlparser::ast;
@@ -21,7 +21,7 @@ impl Editor<'_, '_> {
         BoundFormula::check_new(self.definition_binder(), table, (written, &zone), wanted)?;
         let expression = stored_text(&checks::unqualified(unnested(written).clone()), parse_expr)?;
         let formula = Formula { expression, zone, reading: Reading::LATEST };
-        BoundFormula::bind(table, &formula, wanted).map(|bound| (formula, bound))
+        BoundFormula::bind(&self.catalog, table, &formula, wanted).map(|bound| (formula, bound))
     }
 }
 
@@ -42,14 +42,20 @@ pub(super) fn follow_rename(table: &mut Table, old: &str, new: &str) -> Result<(
 }
 
 /// No entry is rewritten, so this refuses a new type under which a row could have another.
-pub(super) fn follow_retype(before: &Table, after: &mut Table, place: usize) -> Result<()> {
+pub(super) fn follow_retype(
+    catalog: &Catalog,
+    before: &Table,
+    after: &mut Table,
+    place: usize,
+) -> Result<()> {
     let is_converted = before.columns[place].earlier != after.columns[place].earlier;
     for (number, index) in before.indexes.iter().enumerate() {
         let Some(computed) = index.computed.as_ref().filter(|_| index.columns.contains(&place))
         else {
             continue;
         };
-        let (old, new) = (BoundIndex::bind(before, index)?, BoundIndex::bind(after, index)?);
+        let (old, new) =
+            (BoundIndex::bind(catalog, before, index)?, BoundIndex::bind(catalog, after, index)?);
         if is_converted || !old.zip(new).is_some_and(|(old, new)| old.is_alike(&new)) {
             let (column, index) = (&before.columns[place].name, &index.name);
             let change =
@@ -59,7 +65,7 @@ pub(super) fn follow_retype(before: &Table, after: &mut Table, place: usize) -> 
         }
         let mut computed = Arc::clone(computed);
         for part in &mut Arc::make_mut(&mut computed).parts {
-            part.ty = BoundFormula::bind(after, &part.formula, Yield::IndexPart)?.ty;
+            part.ty = BoundFormula::bind(catalog, after, &part.formula, Yield::IndexPart)?.ty;
         }
         after.indexes[number].computed = Some(computed);
     }

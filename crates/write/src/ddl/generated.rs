@@ -1,6 +1,6 @@
 //! Defining generated columns. No row is ever rewritten, so nothing may change what one would be.
 
-use daybook_catalog::{Action, ForeignKey, Table};
+use daybook_catalog::{Action, Catalog, ForeignKey, Table};
 use daybook_format::Space;
 use daybook_query::{Yield, identifier};
 use daybook_value::{Result, SqlError, SqlState};
@@ -40,7 +40,7 @@ impl Editor<'_, '_> {
         }
         let (formula, _) = self.formula(&table, written, Yield::Column(column.ty))?;
         table.columns[place].generated = Some(Box::new(formula));
-        let all = Generated::all(&table)?;
+        let all = Generated::all(&self.catalog, &table)?;
         if let Some(read) = all.iter().find(|read| all.iter().any(|it| it.reads_any(&[read.place])))
         {
             let name = &table.columns[read.place].name;
@@ -66,7 +66,7 @@ impl Editor<'_, '_> {
             matches!(foreign.on_update, Action::Cascade | Action::SetNull)
                 || foreign.on_delete == Action::SetNull
         };
-        for generated in Generated::all(table)? {
+        for generated in Generated::all(&self.catalog, table)? {
             let referred = self.catalog.references_to(table.id).map(|(_, it)| it.parent_key);
             let mut keys = referred.chain(table.declared_primary_key().map(|key| key.space));
             let is_in_key = keys
@@ -91,8 +91,8 @@ impl Editor<'_, '_> {
 }
 
 /// The names of the generated columns that read one.
-pub(super) fn readers_of(table: &Table, place: usize) -> Result<Vec<String>> {
-    let readers = Generated::all(table)?.into_iter().filter(|it| it.reads_any(&[place]));
+pub(super) fn readers_of(catalog: &Catalog, table: &Table, place: usize) -> Result<Vec<String>> {
+    let readers = Generated::all(catalog, table)?.into_iter().filter(|it| it.reads_any(&[place]));
     Ok(readers.map(|it| table.columns[it.place].name.clone()).collect())
 }
 

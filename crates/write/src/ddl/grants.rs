@@ -163,6 +163,7 @@ impl Editor<'_, '_> {
                             self.catalog.check_schema(self.run.role, schema, Privileges::USAGE)?;
                             let live =
                                 self.catalog.relations().filter(|it| it.schema() == schema.name);
+                            let live = live.filter(|it| it.as_type().is_none());
                             found.extend(live.map(|it| (it.id(), it.qualified_name().to_string())));
                         }
                         if direction == Direction::Revoke || schema.is_dropped {

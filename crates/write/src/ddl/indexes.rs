@@ -254,7 +254,8 @@ impl Editor<'_, '_> {
         let at_once = self.is_new(table.id) || wanted.at_once || (wanted.unique && !self.run.alone);
         let is_small = self.run.txn.estimate(&table.space().range())? <= SMALL_TABLE;
         if at_once || (is_small && !wanted.concurrently) {
-            let covers_past = self.is_new(table.id) || backfill::at_once(self.run, &table, space)?;
+            let covers_past =
+                self.is_new(table.id) || backfill::at_once(self.run, &self.catalog, &table, space)?;
             for index in table.indexes.iter_mut().filter(|index| index.space == space) {
                 (index.valid, index.covers_past) = (true, covers_past);
                 index.unfinished_at = (index.resumed > 0).then(|| self.run.txn.position());

@@ -15,6 +15,7 @@ mod create_table;
 mod defaults;
 mod dependents;
 mod drop;
+mod enums;
 mod formulas;
 mod generated;
 mod grants;
@@ -30,6 +31,7 @@ mod room;
 mod schemas;
 mod sequences;
 mod truncate;
+mod types;
 mod validate;
 mod views;
 
@@ -89,7 +91,10 @@ pub(crate) fn execute(
     run: &mut Execution<'_>,
 ) -> Result<Outcome> {
     with_editor(command, before, run, |editor| {
-        editor.edit(statement)?;
+        let mut qualified = statement.clone();
+        editor.qualify_types(&mut qualified)?;
+        editor.edit(&qualified)?;
+        editor.check_users_of_types()?;
         // Even if it changed nothing: an earlier try may have, and may still be waiting.
         if matches!(command, "REVOKE" | "REVOKE ROLE" | "ALTER ROLE" | "DROP ROLE") {
             editor.follow_up().everywhere = true;
@@ -166,6 +171,9 @@ impl Editor<'_, '_> {
                 _ if carried.sets_schema() => self.set_schema(&carried),
                 _ if let Some(tuning) = carried.tuning() => self.tune(&tuning),
                 "COMMENT ON" => self.comment(&carried),
+                "CREATE TYPE" => self.create_enum(&carried),
+                "ALTER TYPE" => self.alter_type(&carried),
+                "DROP TYPE" => self.drop_types(&carried),
                 "CREATE SCHEMA" => self.create_schema(&carried),
                 "ALTER SCHEMA" => self.alter_schema(&carried),
                 "ALTER TABLE" => self.alter_identity(&carried),

@@ -106,7 +106,7 @@ impl Editor<'_, '_> {
         }
         if from != to {
             let is_generated = table.columns[place].generated.is_some();
-            if is_generated || !generated::readers_of(&table, place)?.is_empty() {
+            if is_generated || !generated::readers_of(&self.catalog, &table, place)?.is_empty() {
                 return Err(SqlError::unsupported(change)
                     .with_detail("It is a generated column, or one reads it."));
             }
@@ -135,7 +135,7 @@ impl Editor<'_, '_> {
             table.width += 1;
         }
         table.columns[place].ty = to;
-        formulas::follow_retype(&before, &mut table, place)?;
+        formulas::follow_retype(&self.catalog, &before, &mut table, place)?;
         if let Some(default) = &mut table.columns[place].default {
             *default = checks::default_with_type_kept(default, from, to)?;
         }
@@ -172,6 +172,7 @@ fn loses_nothing(from: Type, to: Type) -> bool {
         }),
         (Type::Float4, Type::Float8) | (Type::Time(_), Type::Time(None)) => true,
         _ if matches!(from.element().unwrap_or(from), Type::TimestampTz(_)) => false,
+        _ if from.enum_id().is_some() => false,
         (_, to) => to == Type::Text || to == Type::VARCHAR,
     }
 }

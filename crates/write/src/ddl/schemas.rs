@@ -235,5 +235,6 @@ fn noun(relation: &Relation) -> &'static str {
         Relation::Table(_) => "table",
         Relation::View(_) => "view",
         Relation::Sequence(_) => "sequence",
+        Relation::Type(_) => "type",
     }
 }

@@ -1,6 +1,6 @@
 //! Generated columns. Their values are worked out before the proposal, and stored like any other.
 
-use daybook_catalog::Table;
+use daybook_catalog::{Catalog, Table};
 use daybook_query::limits::RowBytes;
 use daybook_query::{BoundFormula, Yield};
 use daybook_value::{Result, Value};
@@ -15,11 +15,12 @@ pub(crate) struct Generated {
 
 impl Generated {
     /// In order of place.
-    pub fn all(table: &Table) -> Result<Vec<Self>> {
+    pub fn all(catalog: &Catalog, table: &Table) -> Result<Vec<Self>> {
         let mut all = Vec::new();
         for (place, column) in table.columns.iter().enumerate() {
             if let Some(formula) = &column.generated {
-                let formula = BoundFormula::bind(table, formula, Yield::Column(column.ty))?;
+                let formula =
+                    BoundFormula::bind(catalog, table, formula, Yield::Column(column.ty))?;
                 all.push(Self { place, formula });
             }
         }

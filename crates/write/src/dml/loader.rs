@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Command, Privileges, RoleId};
 use daybook_query::{Binder, Env, Extensions, OutputColumn, Viewer, identifier, map_in_parallel};
-use daybook_value::{Result, SqlError, SqlState, Value};
+use daybook_value::{Labels, Result, SqlError, SqlState, Value};
 use sqlparser::ast;
 
 use super::Scope;
@@ -23,6 +23,8 @@ pub struct Loader {
     rules: Rules,
     layout: Layout,
     columns: Vec<OutputColumn>,
+    /// The places of those that are enums. Their values come as text.
+    enums: Vec<(usize, Labels)>,
 }
 
 impl Loader {
@@ -49,8 +51,10 @@ impl Loader {
         }
         let columns = given.iter().map(|&place| &table.columns[place]);
         let columns = columns.map(|c| OutputColumn { name: c.name.clone(), ty: c.ty }).collect();
+        let labels = |&place: &usize| Some((place, catalog.labels(table.columns[place].ty)?));
+        let enums = given.iter().filter_map(labels).collect();
         let layout = Layout::new(table, given, &scope)?;
-        Ok(Self { catalog: Arc::clone(catalog), rules, layout, columns })
+        Ok(Self { catalog: Arc::clone(catalog), rules, layout, columns, enums })
     }
 
     pub fn columns(&self) -> &[OutputColumn] {
@@ -157,6 +161,9 @@ impl Loader {
             return Err(SqlError::internal("a loaded row has the wrong number of values"));
         }
         values.into_iter().zip(&self.layout.given).for_each(|(value, &place)| row[place] = value);
+        for (place, labels) in &self.enums {
+            row[*place] = labels.resolve(std::mem::take(&mut row[*place]))?;
+        }
         self.layout.complete(row, (run, env), staging)?;
         staging.insert(run, row)?;
         staging.report(run, env, row)

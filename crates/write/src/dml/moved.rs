@@ -73,7 +73,7 @@ fn columns(relation: &Relation) -> Columns<'_> {
             table.columns.iter().map(|it| (it.name.as_str(), Some(it.cell))).collect()
         }
         Relation::View(view) => view.columns.iter().map(|it| (it.name.as_str(), None)).collect(),
-        Relation::Sequence(_) => Vec::new(),
+        Relation::Sequence(_) | Relation::Type(_) => Vec::new(),
     }
 }
 

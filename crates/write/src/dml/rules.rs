@@ -104,8 +104,8 @@ impl Rules {
         Ok(Self {
             table: Arc::clone(table),
             checks: checks.collect::<Result<_>>()?,
-            computed: BoundIndex::all(table)?,
-            generated: Generated::all(table)?,
+            computed: BoundIndex::all(catalog, table)?,
+            generated: Generated::all(catalog, table)?,
             referrers: Referrer::all(catalog, table),
             policies: Policies::default(),
         })

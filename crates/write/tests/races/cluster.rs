@@ -115,7 +115,7 @@ impl Cluster {
             all
         };
         for index in table.indexes.iter().filter(|index| index.valid) {
-            let formulas = daybook_query::BoundIndex::bind(table, index).unwrap();
+            let formulas = daybook_query::BoundIndex::bind(&catalog, table, index).unwrap();
             let wanted = contents(table.id).into_iter().filter_map(|(key, value)| {
                 let (mut row, mut entry) = (Vec::new(), Vec::new());
                 table.decode(&key, &value, None, &mut row).unwrap();

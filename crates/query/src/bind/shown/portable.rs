@@ -61,6 +61,8 @@ impl Portable<'_> {
 
     /// Its value has type `ty`.
     pub fn expression(self, table: &Table, text: &str, ty: Type, zone: &str) -> Result<String> {
+        // An enum's constant is no instant, so text will do for it.
+        let ty = if ty.enum_id().is_some() { Type::Text } else { ty };
         let from = table.qualified_name().quoted();
         let bind = |text: &str| {
             self.trial((None, None), zone, &format!("SELECT CAST(({text}) AS {ty}) FROM {from}"))

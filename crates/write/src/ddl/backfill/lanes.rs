@@ -90,7 +90,7 @@ impl Lanes {
         if Space::of(&range.start) != Some(table.space()) {
             return Err(SqlError::internal("the table's rows moved during a build"));
         }
-        let (mut rows, mut entries) = (snapshot.scan(range)?, Entries::of(table, index)?);
+        let (mut rows, mut entries) = (snapshot.scan(range)?, Entries::of(&catalog, table, index)?);
         let (mut batch, mut count, mut bytes, mut rest) = (Vec::new(), 0, 0, None);
         while let Some(row) = rows.next()? {
             if count == BATCH_ROWS || bytes >= BATCH_BYTES {

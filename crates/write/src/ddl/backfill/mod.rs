@@ -63,10 +63,15 @@ pub(crate) fn begun_at(
 }
 
 /// Fills an index in the statement's own transaction, and says whether it covers the past.
-pub(super) fn at_once(run: &mut Execution<'_>, table: &Table, index: Space) -> Result<bool> {
+pub(super) fn at_once(
+    run: &mut Execution<'_>,
+    catalog: &Catalog,
+    table: &Table,
+    index: Space,
+) -> Result<bool> {
     let index = table.index(index).expect("the caller has added the index");
     let mut rows = run.txn.scan(&table.space().range())?;
-    let mut entries = Entries::of(table, index)?;
+    let mut entries = Entries::of(catalog, table, index)?;
     let old = left_behind(run, table, Some(index.space))?;
     while let Some(row) = rows.next()? {
         crate::run::count_row()?;
@@ -95,9 +100,9 @@ struct Entries<'a> {
 }
 
 impl<'a> Entries<'a> {
-    fn of(table: &'a Table, index: &'a Index) -> Result<Self> {
+    fn of(catalog: &Catalog, table: &'a Table, index: &'a Index) -> Result<Self> {
         let wanted = (0..table.columns.len()).map(|place| index.columns.contains(&place));
-        let formulas = BoundIndex::bind(table, index)?;
+        let formulas = BoundIndex::bind(catalog, table, index)?;
         Ok(Self { table, index, formulas, wanted: wanted.collect(), values: Vec::new() })
     }
 

@@ -1,0 +1,66 @@
+//! The catalog's types in a statement.
+
+use std::sync::Arc;
+
+use daybook_catalog::{Catalog, SearchPath, UserType};
+use daybook_value::{Cast, Coercion, Context, Labels, Result, SqlError, SqlState, Type, Value};
+use sqlparser::ast;
+
+use super::{Binder, Bound, type_from};
+use crate::Expr;
+
+/// A type's name that is not built in.
+pub struct NamedType<'a> {
+    pub definition: &'a Arc<UserType>,
+    pub is_array: bool,
+}
+
+impl<'a> NamedType<'a> {
+    pub fn find(catalog: &'a Catalog, path: &SearchPath, written: &ast::DataType) -> Option<Self> {
+        let text = type_from(written).is_err().then(|| written.to_string())?;
+        let element = text.strip_suffix("[]");
+        let definition = catalog.type_named(path, element.unwrap_or(&text))?;
+        Some(Self { definition, is_array: element.is_some() })
+    }
+
+    pub fn ty(&self) -> Result<Type> {
+        let ty = Type::Enum(self.definition.id.0);
+        Ok(ty.array().filter(|_| self.is_array).unwrap_or(ty))
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn type_named(&self, written: &ast::DataType) -> Result<Type> {
+        let named = NamedType::find(self.catalog, self.path(), written);
+        named.map_or_else(|| type_from(written), |named| named.ty())
+    }
+
+    /// `None` unless `ty` is an enum, or an array of one.
+    pub(super) fn labels(&self, ty: Type) -> Result<Option<Arc<Labels>>> {
+        if ty.enum_id().is_none() {
+            return Ok(None);
+        }
+        // The target of an insert from the past may have a later type.
+        let found = self.catalog.labels(ty).or_else(|| self.viewer?.today.labels(ty));
+        let missing = || SqlError::new(SqlState::UNDEFINED_OBJECT, format!("{ty} does not exist"));
+        found.map(|labels| Some(Arc::new(labels))).ok_or_else(missing)
+    }
+
+    /// A parameter's value. That of an enum arrives as text.
+    pub(super) fn parameter(&mut self, index: usize, ty: Type) -> Result<Expr> {
+        let Some(labels) = self.labels(ty)? else { return Ok(Expr::Param(index)) };
+        let mut cast = Cast::resolve(ty, ty, Coercion::Assignment)?;
+        cast.labels = Some(labels);
+        self.enum_parameters.insert(index, cast.clone());
+        Ok(Expr::Cast { cast, input: Box::new(Expr::Param(index)) })
+    }
+}
+
+impl Bound {
+    /// Refuses an argument that its enum lacks, whether or not a row would come to it.
+    #[inline]
+    pub fn check_labels(&self, arguments: &[Value], context: &Context) -> Result<()> {
+        let mut all = self.enum_parameters.iter();
+        all.try_for_each(|(&index, cast)| cast.apply(arguments[index].clone(), context).map(drop))
+    }
+}

@@ -1,0 +1,74 @@
+-- Each paragraph is one story for test_types.py, written as those of schemas.sql are.
+
+-- an enum's values
+CREATE TYPE state AS ENUM ('open', 'held', 'done', '', 'it''s "x", y'); CREATE TYPE other AS ENUM ('open')
+CREATE TABLE t (id int PRIMARY KEY, s state DEFAULT 'open' CHECK (s <> ''), more state[])
+?SELECT * FROM t WHERE s = 'nope'
+INSERT INTO t VALUES (1, 'done', '{held,NULL}'), (2, DEFAULT, '{}'), (3, 'held', ARRAY['it''s "x", y']::state[]), (4, NULL, NULL)
+?INSERT INTO t VALUES (5, 'Open')
+?INSERT INTO t VALUES (5, '')
+?INSERT INTO t VALUES (5, NULL, '{nope}')
+?INSERT INTO t VALUES (5, 'open'::text)
+?SELECT id FROM t WHERE s = 'open'::other
+?SELECT id FROM t WHERE s = 'open'::text
+?SELECT id FROM t WHERE s LIKE 'o%'
+?SELECT s::other FROM t
+?SELECT s::int FROM t
+?SELECT s::text::other FROM t
+SELECT id, s::text, more::text, s < 'done', s || '!', to_jsonb(s), to_json(more), pg_typeof(more)::text FROM t ORDER BY t.s -- ordered
+SELECT id FROM t ORDER BY more DESC -- ordered
+SELECT min(s)::text, max(s)::text, count(DISTINCT s), array_agg(s ORDER BY s DESC)::text, jsonb_object_agg(s, id) FILTER (WHERE id < 4) FROM t
+SELECT id, coalesce(s, 'held')::text, greatest(s, 'held')::text, nullif(s, 'open')::text, CASE s WHEN 'open' THEN 1 END, format('%s %L', s, s) FROM t
+SELECT id, s IN ('open', 'done'), s = ANY ('{held}'), s BETWEEN 'held' AND 'done', 'held' = ANY (more), more @> '{held}', (more || s)::text FROM t
+SELECT x::text FROM (SELECT s FROM t UNION SELECT 'open') u (x) ORDER BY u.x -- ordered
+SELECT a.id, b.id, rank() OVER (ORDER BY a.s) FROM t a JOIN t b USING (s) WHERE a.s IN (SELECT unnest(more) FROM t)
+PREPARE p AS SELECT id FROM t WHERE s = $1 OR $1 = ANY (more)
+EXECUTE p('held')
+?EXECUTE p('late')
+CREATE INDEX ON t (s); CREATE UNIQUE INDEX ON t ((true)) WHERE s = 'open'
+CREATE TABLE keyed (s state PRIMARY KEY); INSERT INTO keyed SELECT s FROM t WHERE id < 4
+ALTER TABLE t ADD FOREIGN KEY (s) REFERENCES keyed ON UPDATE CASCADE, ADD was state DEFAULT 'held'
+ALTER TYPE state ADD VALUE 'late' BEFORE 'held'; ALTER TYPE state ADD VALUE 'new' BEFORE 'open'; ALTER TYPE state ADD VALUE 'later' AFTER 'late'; ALTER TYPE state ADD VALUE 'last'
+UPDATE keyed SET s = 'late' WHERE s = 'done'
+EXECUTE p('late')
+?UPDATE t SET s = 'last' WHERE id = 4
+?UPDATE t SET s = 'open' WHERE id = 4
+SELECT id, was::text FROM t WHERE s > 'new' ORDER BY s DESC LIMIT 2 -- ordered
+SELECT enumlabel FROM pg_enum WHERE enumtypid = 'state'::regtype ORDER BY enumsortorder -- ordered
+?CREATE INDEX ON t ((s::text))
+
+-- an enum's name, owner and users
+CREATE SCHEMA a; CREATE TYPE a."Odd.one" AS ENUM (); CREATE TYPE a.state AS ENUM ('b', 'a'); CREATE TYPE state AS ENUM ('a', 'b')
+?CREATE TYPE state AS ENUM ()
+?CREATE TYPE twice AS ENUM ('a', 'a')
+?ALTER TYPE state ADD VALUE 'a'
+ALTER TYPE state ADD VALUE IF NOT EXISTS 'a'
+?ALTER TYPE state ADD VALUE 'c' AFTER 'nope'
+?ALTER TYPE nope ADD VALUE 'c'
+?SELECT * FROM state
+?DROP TABLE state
+?GRANT SELECT ON state TO ann
+SET search_path = a, public
+CREATE TABLE public.t (s state, odd "Odd.one"[], n int CHECK ('b'::state < 'a')); CREATE VIEW public.v AS SELECT 'b'::state < 'a' AS is_less
+SET search_path = public
+INSERT INTO t VALUES ('a'); SELECT * FROM v
+SELECT attname, format_type(atttypid, atttypmod), typname, typtype, typcategory, pg_type_is_visible(atttypid) FROM pg_attribute JOIN pg_type y ON y.oid = atttypid WHERE attrelid = 't'::regclass AND attnum > 0
+SELECT data_type::text, udt_schema::text, udt_name::text FROM information_schema.columns WHERE table_name = 't'
+COMMENT ON TYPE state IS 'of a thing'; SELECT obj_description(to_regtype('state'), 'pg_type')
+GRANT CREATE ON SCHEMA public TO ann; GRANT ALL ON ALL TABLES IN SCHEMA public TO ann
+ann> INSERT INTO t VALUES ('b') RETURNING s::text
+ann> ?CREATE TABLE own (s a.state)
+ann> ?ALTER TYPE state ADD VALUE 'c'
+ann> ?DROP TYPE state
+ALTER TYPE state OWNER TO bob
+?DROP ROLE bob
+bob> ALTER TYPE state ADD VALUE 'c'
+?DROP TYPE a."Odd.one"
+ALTER TYPE a."Odd.one" RENAME TO odd; ALTER TYPE a.odd SET SCHEMA public; SELECT pg_typeof(odd)::text FROM t
+?ALTER TYPE a.state SET SCHEMA public
+DROP TABLE t
+?DROP TYPE a.state
+DROP VIEW v
+?DROP SCHEMA a
+DROP SCHEMA a CASCADE; DROP TYPE IF EXISTS nope, state, odd CASCADE; DROP ROLE bob
+SELECT count(*) FROM pg_enum
