@@ -72,3 +72,52 @@ DROP VIEW v
 ?DROP SCHEMA a
 DROP SCHEMA a CASCADE; DROP TYPE IF EXISTS nope, state, odd CASCADE; DROP ROLE bob
 SELECT count(*) FROM pg_enum
+
+-- domains
+CREATE TYPE state AS ENUM ('open', 'done'); CREATE DOMAIN early state DEFAULT 'open' CHECK (VALUE < 'done'::state)
+CREATE DOMAIN dose AS numeric(5,1) DEFAULT 1 NOT NULL CHECK (VALUE > 0) CONSTRAINT most CHECK (value <= 50)
+CREATE DOMAIN code varchar(4) CHECK (VALUE ~ '^[A-Z]\d+$'); CREATE DOMAIN list int[] NULL CHECK (cardinality(VALUE) < 3)
+?CREATE DOMAIN dose int
+?CREATE DOMAIN d int NULL NOT NULL
+?CREATE DOMAIN d int DEFAULT 'x'
+?CREATE DOMAIN d int CHECK (n > 0)
+?CREATE DOMAIN d int CHECK (VALUE IN (SELECT 1))
+CREATE TABLE t (id code PRIMARY KEY, n dose, own dose DEFAULT 2, s early, l list, twice dose GENERATED ALWAYS AS (n * 2) STORED)
+INSERT INTO t (id) VALUES ('A1') RETURNING id, n, own, s::text, l, twice
+INSERT INTO t VALUES ('A2', 1.26, DEFAULT, NULL, '{1}') RETURNING n + 1, length(id), l
+?INSERT INTO t VALUES ('a3')
+?INSERT INTO t VALUES ('A3000')
+?INSERT INTO t VALUES ('A3', NULL)
+?INSERT INTO t VALUES ('A3', 0.04)
+?INSERT INTO t VALUES ('A3', 26)
+?INSERT INTO t VALUES ('A1') ON CONFLICT (id) DO UPDATE SET own = -1
+?UPDATE t SET own = own - 2 WHERE id = 'A1'
+?UPDATE t SET own = own + NULL WHERE id = 'A1'
+?UPDATE t SET s = 'done'
+?UPDATE t SET l = '{1,2,3}'
+ALTER TABLE t ADD later dose
+?ALTER TABLE t ADD bad dose DEFAULT 0
+?ALTER DOMAIN dose ADD CHECK (VALUE > 1)
+?ALTER DOMAIN dose ADD CONSTRAINT most CHECK (true)
+?ALTER DOMAIN list SET NOT NULL
+?ALTER DOMAIN dose DROP CONSTRAINT nope
+?ALTER DOMAIN state DROP DEFAULT
+ALTER DOMAIN dose ADD CHECK (VALUE <> 13); ALTER DOMAIN dose DROP CONSTRAINT most; ALTER DOMAIN dose SET DEFAULT 60; ALTER DOMAIN dose RENAME TO amount
+INSERT INTO t (id) VALUES ('A3') RETURNING n, own, later
+?UPDATE t SET own = own + 11 WHERE id = 'A1'
+SELECT id, later FROM t
+SELECT conname, contype, conrelid FROM pg_constraint WHERE contypid = 'amount'::regtype
+SELECT attname, attnotnull, atthasdef, format_type(atttypid, atttypmod), typtype, typcategory, typnotnull, format_type(typbasetype, typtypmod) FROM pg_attribute JOIN pg_type y ON y.oid = atttypid WHERE attrelid = 't'::regclass AND attnum > 0
+SELECT domain_name::text, data_type::text, udt_name::text, is_nullable::text, numeric_scale::int, character_maximum_length::int FROM information_schema.columns WHERE table_name = 't'
+ALTER DOMAIN amount DROP DEFAULT
+?ALTER TABLE t ADD bad amount
+ALTER DOMAIN amount DROP NOT NULL; ALTER TABLE t ALTER own TYPE numeric(5,1)
+UPDATE t SET own = -1, n = NULL RETURNING twice
+ALTER DOMAIN code SET NOT NULL; CREATE TABLE child (id code REFERENCES t ON DELETE SET NULL); INSERT INTO child VALUES ('A1')
+?DELETE FROM t
+ann> ?ALTER DOMAIN code DROP NOT NULL
+?DROP DOMAIN amount
+DROP TABLE t, child
+?DROP TYPE state
+?DROP DOMAIN state
+DROP DOMAIN amount, early; DROP TYPE state, code

@@ -30,7 +30,10 @@ SET TimeZone = 'Europe/Paris';
 CREATE SCHEMA kinds;
 CREATE TYPE state AS ENUM ('open', 'done'); ALTER TYPE state ADD VALUE 'held' BEFORE 'done';
 CREATE TYPE kinds."Form" AS ENUM ('pill', 'it''s a gel'); COMMENT ON TYPE state IS 'of an order';
-CREATE TABLE rx (id INT, form kinds."Form" DEFAULT 'pill', state state, seen state[],
+CREATE DOMAIN dose NUMERIC(5,1) DEFAULT 1 NOT NULL CHECK (VALUE > 0); COMMENT ON DOMAIN dose IS 'mg';
+CREATE DOMAIN kinds.a_state state CHECK (VALUE < 'done'::state);
+CREATE DOMAIN recent TIMESTAMPTZ DEFAULT '2024-06-01' CHECK (VALUE >= '2024-06-01');
+CREATE TABLE rx (id INT, dose dose, was kinds.a_state, written recent, form kinds."Form" DEFAULT 'pill', state state, seen state[],
   is_over BOOL GENERATED ALWAYS AS (state > 'held') STORED, PRIMARY KEY (form, id));
 INSERT INTO rx (id, state, seen) SELECT g, (ARRAY['open', 'held', 'done']::state[])[g % 3 + 1],
   '{open}' FROM generate_series(1, 3000) g;
@@ -123,6 +126,24 @@ def test_a_repeated_request_gets_its_labels(url: str) -> None:
             assert db.execute(sql, ["held", "{done}"]).fetchall() == [("held", "{done}")]
 
 
+def test_a_domain_binds_copy_and_tells_its_owner_nothing_of_others_rows(url: str) -> None:
+    psql(url, SCHEMA)
+    load = "COPY rx (id, dose) FROM STDIN"
+    with (
+        connected(url) as db,
+        pytest.raises(psycopg.errors.CheckViolation),
+        db.cursor().copy(load) as copy,
+    ):
+        copy.write(b"0\t-1\n")
+    psql(
+        url, "CREATE ROLE clerk LOGIN PASSWORD 'a long password'; ALTER DOMAIN dose OWNER TO clerk"
+    )
+    clerk = make_conninfo(url, user="clerk", password="a long password")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        ask(clerk, "ALTER DOMAIN dose ADD CHECK (VALUE <> 1)")
+    assert "VALUE > 0" in subprocess.check_output(["psql", "-Xc", r"\dD", url], text=True)
+
+
 def test_what_is_left_out_is_refused(url: str) -> None:
     psql(url, SCHEMA)
     for sql in [
@@ -133,6 +154,13 @@ def test_what_is_left_out_is_refused(url: str) -> None:
         "DROP TYPE state CASCADE",
         "DROP SCHEMA kinds CASCADE",
         "ALTER TABLE rx ALTER seen TYPE TEXT",
+        "SELECT 1::dose",
+        "CREATE TABLE t (doses dose[])",
+        "CREATE DOMAIN d dose",
+        'CREATE DOMAIN d TEXT COLLATE "C"',
+        "ALTER DOMAIN dose ADD CHECK (VALUE > 5) NOT VALID",
+        "COMMENT ON CONSTRAINT dose_check ON DOMAIN dose IS 'x'",
+        "ALTER TABLE rx ALTER written TYPE recent",
         "SELECT enum_range(NULL::state)",
     ]:
         with pytest.raises(psycopg.errors.FeatureNotSupported):

@@ -61,5 +61,5 @@ pub use table::{
     Action, Check, Column, Constraint, EarlierType, ForeignKey, Index, IndexNotes, Table, Timing,
     UniqueKey,
 };
-pub use types::{TypeKind, UserType};
+pub use types::{Domain, TypeKind, UserType};
 pub use view::{Source, View, ViewColumn};

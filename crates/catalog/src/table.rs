@@ -47,6 +47,9 @@ pub struct Column {
     pub name: String,
     pub cell: u16,
     pub ty: Type,
+    /// The domain whose rules it has too. Invariant: `ty` is that domain's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domain: Option<Space>,
     pub not_null: bool,
     /// An SQL expression.
     pub default: Option<String>,
@@ -234,6 +237,7 @@ impl Column {
             name,
             cell: 0,
             ty,
+            domain: None,
             not_null: false,
             default: None,
             default_zone: String::new(),

@@ -6,7 +6,7 @@ use daybook_format::Space;
 use daybook_value::{Label, Labels, Type};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, QualifiedName, Relation, SearchPath, name_in_text};
+use crate::{Catalog, Check, Column, QualifiedName, Relation, SearchPath, Table, name_in_text};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UserType {
@@ -23,6 +23,25 @@ pub struct UserType {
 pub enum TypeKind {
     /// Invariant: in order of text. No label is ever changed or removed, since rows hold copies.
     Enum(Arc<[Arc<Label>]>),
+    Domain(Box<Domain>),
+}
+
+/// Rules for columns to share. Their values have its base type, and no expression knows of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Domain {
+    /// Its base type, default and nullability, under the name `value`.
+    pub value: Column,
+    /// Over that column. In order of name, which is the order of testing.
+    pub checks: Vec<Check>,
+}
+
+impl Domain {
+    /// What its checks are bound against.
+    pub fn as_table(&self) -> Table {
+        let mut table = Table::new(Space(0), String::new());
+        table.add_column(self.value.clone());
+        table
+    }
 }
 
 impl UserType {
@@ -31,8 +50,11 @@ impl UserType {
     }
 
     pub fn as_enum(&self) -> Option<&Arc<[Arc<Label>]>> {
-        let TypeKind::Enum(labels) = &self.kind;
-        Some(labels)
+        if let TypeKind::Enum(labels) = &self.kind { Some(labels) } else { None }
+    }
+
+    pub fn as_domain(&self) -> Option<&Domain> {
+        if let TypeKind::Domain(domain) = &self.kind { Some(domain) } else { None }
     }
 }
 
@@ -41,9 +63,12 @@ impl Relation {
     pub fn has_type(&self, id: Space) -> bool {
         let is_it = |ty: Type| ty.enum_id() == Some(id.0);
         match self {
-            Self::Table(table) => table.columns.iter().any(|it| is_it(it.ty)),
+            Self::Table(table) => {
+                table.columns.iter().any(|it| is_it(it.ty) || it.domain == Some(id))
+            }
             Self::View(view) => view.columns.iter().any(|it| is_it(it.ty)),
-            Self::Type(_) | Self::Sequence(_) => false,
+            Self::Type(other) => other.as_domain().is_some_and(|it| is_it(it.value.ty)),
+            Self::Sequence(_) => false,
         }
     }
 }
@@ -64,6 +89,12 @@ impl Catalog {
         let Some(schema) = schema else { return path.iter().find_map(within) };
         // Stored text gives each type's schema, and a view's catalog indexes only its sources' names.
         within(&schema).or_else(|| self.types().find(|it| it.name == name && it.schema == schema))
+    }
+
+    /// A column's domain, with its name.
+    pub fn domain_of(&self, column: &Column) -> Option<(&str, &Domain)> {
+        let found = self.type_by_id(column.domain?)?;
+        Some((&found.name, found.as_domain()?))
     }
 
     /// Those of an enum, or of an array of one.

@@ -1,7 +1,9 @@
 //! Definitions as SQL, in the spelling that tools parse. A relation gets its schema if the path
 //! would not find it.
 
-use daybook_catalog::{Action, Column, Constraint as KeyKind, Formula, Index, Table, Timing, View};
+use daybook_catalog::{
+    Action, Check, Column, Constraint as KeyKind, Domain, Formula, Index, Table, Timing, View,
+};
 use daybook_query::{Portable, ast, parse_expr, shown_definition};
 use daybook_value::{Result, SqlError, Type, quote_identifier};
 
@@ -91,6 +93,18 @@ pub fn default(listing: Listing, table: &Table, column: &Column) -> Result<Strin
         (Some(text), Some(portable)) => portable.default(table, column, text),
         (text, _) => Ok(text.clone().unwrap_or_default()),
     }
+}
+
+pub fn domain_default(listing: Listing, domain: &Domain) -> Result<Option<String>> {
+    match (&domain.value.default, listing.dump.and(listing.portable())) {
+        (Some(text), Some(portable)) => portable.domain_default(domain, text).map(Some),
+        (text, _) => Ok(text.clone()),
+    }
+}
+
+pub fn domain_check(listing: Listing, domain: &Domain, check: &Check) -> Result<String> {
+    let portable = listing.dump.and(listing.portable()).map(|it| it.domain_check(domain, check));
+    Ok(format!("CHECK ({})", portable.transpose()?.as_ref().unwrap_or(&check.expression)))
 }
 
 /// Only the pretty form may leave out the schema.

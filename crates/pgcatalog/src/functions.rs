@@ -13,6 +13,7 @@ use crate::privileges::{
     default_acl, has_any_column_privilege, has_column_privilege, has_schema_privilege,
     has_table_privilege,
 };
+use crate::user_types::domain_checks;
 use crate::{Listing, Sequence, definitions};
 
 type Call = fn(Listing<'_>, &[Value]) -> Result<Value>;
@@ -85,6 +86,12 @@ pub static FUNCTIONS: &[Function] = &[
     function("pg_get_indexdef", &[Oid], Text, index_definition),
     function("pg_get_indexdef", &[Oid, Int4, Bool], Text, index_definition),
     function("pg_get_constraintdef", &[Oid, Bool], Text, |listing, args| {
+        if let Some(defined) = listing.holder(int(&args[0])).and_then(|it| it.as_type())
+            && let Some((_, check)) = domain_checks(defined).find(|it| it.0 == int(&args[0]))
+            && let Some(domain) = defined.as_domain()
+        {
+            return definitions::domain_check(listing, domain, check).map(Value::from);
+        }
         let found = listing.constraint(int(&args[0]));
         let text = found.map(|(table, it)| definitions::constraint(listing, table, &it));
         Ok(text.transpose()?.flatten().into())

@@ -32,7 +32,7 @@ pub mod class {
 /// The last byte of the OID of the index that a table's own key stands for.
 const OWN_KEY: Oid = 1;
 /// The last byte of the OID of a table's first constraint. A table has at most 193.
-const FIRST_CONSTRAINT: Oid = 2;
+pub const FIRST_CONSTRAINT: Oid = 2;
 /// The last byte of the OID of the rule that a view's query stands for.
 pub const RULE: Oid = 254;
 /// The last byte of a default's OID. A table may have too many for one byte, so the rest is a count.

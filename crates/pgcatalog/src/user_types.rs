@@ -1,13 +1,21 @@
 //! The types that statements have defined: their OIDs and names, and who sees them.
 
-use daybook_catalog::{QualifiedName, UserType};
+use daybook_catalog::{Check, QualifiedName, TypeKind, UserType};
 use daybook_value::{Type, quote_identifier};
 
 use crate::Listing;
-use crate::objects::{Oid, space_of};
+use crate::objects::{FIRST_CONSTRAINT, Oid, oid_of, space_of};
 
 pub fn type_oid(defined: &UserType) -> Oid {
-    Type::Enum(defined.id.0).oid().into()
+    match defined.kind {
+        TypeKind::Enum(_) => Type::Enum(defined.id.0).oid().into(),
+        TypeKind::Domain(_) => oid_of(defined.id),
+    }
+}
+
+pub fn domain_checks(defined: &UserType) -> impl Iterator<Item = (Oid, &Check)> {
+    let checks = defined.as_domain().into_iter().flat_map(|domain| &domain.checks);
+    (oid_of(defined.id) + FIRST_CONSTRAINT..).zip(checks)
 }
 
 fn array_oid(defined: &UserType) -> Option<Oid> {

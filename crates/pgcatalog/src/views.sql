@@ -75,7 +75,7 @@ SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_s
        CASE WHEN typname = 'date' THEN 0
             WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6)
        END AS datetime_precision,
-       NULL::name AS collation_name, NULL::name AS domain_name, 'daybook'::name AS udt_catalog,
+       NULL::name AS collation_name, domain_name, 'daybook'::name AS udt_catalog,
        pg_schema_name(typnamespace) AS udt_schema, typname AS udt_name,
        CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
        CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT'
@@ -84,7 +84,11 @@ SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_s
        CASE WHEN attgenerated <> '' THEN adbin END AS generation_expression,
        CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
 FROM pg_class c
-JOIN pg_attribute ON attrelid = c.oid
+JOIN (SELECT attrelid, attname, attnum, attidentity, attgenerated, attnotnull OR typnotnull AS attnotnull,
+             CASE typtype WHEN 'd' THEN typbasetype ELSE atttypid END AS atttypid,
+             greatest(atttypmod, typtypmod) AS atttypmod,
+             CASE typtype WHEN 'd' THEN typname END AS domain_name
+      FROM pg_attribute JOIN pg_type d ON d.oid = atttypid) a ON attrelid = c.oid
 JOIN pg_type t ON t.oid = atttypid
 LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
 WHERE relkind IN ('r', 'v');

@@ -1,10 +1,11 @@
 //! What depends on what. pg_dump orders a dump by this, and pg_restore its parallel jobs.
 
-use daybook_catalog::{Table, View};
+use daybook_catalog::{Table, UserType, View};
 use daybook_value::Result;
 
 use super::{Declaration, Row, Rows, row, rows};
 use crate::objects::{Constraint, Oid, RULE, attnum, class, index_oid, oid_of};
+use crate::user_types::type_oid;
 use crate::{Listing, Sequence};
 
 pub(super) const TABLES: &[Declaration] = &[
@@ -47,6 +48,7 @@ fn dependencies(listing: Listing<'_>) -> Rows<'_> {
         all.extend(Sequence::of(table, column).map(|serial| on(serial.oid, 0, NORMAL)));
     }
     all.extend(listing.tables().flat_map(|table| of_parts(listing, table)));
+    all.extend(listing.types().flat_map(|defined| of_domain(listing, defined)));
     for view in listing.views() {
         all.extend(of_view(listing, view)?);
     }
@@ -76,6 +78,18 @@ fn of_parts(listing: Listing, table: &Table) -> Vec<Row> {
         }
     }
     all
+}
+
+/// The enum that it is over, and those that its text may name. Types are dumped before all that can use them.
+fn of_domain(listing: Listing, defined: &UserType) -> Vec<Row> {
+    let Some(domain) = defined.as_domain() else { return Vec::new() };
+    let texts = || domain.checks.iter().map(|it| &it.expression).chain(&domain.value.default);
+    let enums = listing.catalog.types().filter(|it| it.as_enum().is_some()).filter(|it| {
+        let name = it.qualified_name().quoted();
+        domain.value.ty.enum_id() == Some(it.id.0) || texts().any(|text| text.contains(&name))
+    });
+    let [own, class] = [type_oid(defined), class::TYPE];
+    enums.map(|it| whole((class, own), (class, type_oid(it)), NORMAL)).collect()
 }
 
 fn of_view(listing: Listing, view: &View) -> Result<Vec<Row>> {

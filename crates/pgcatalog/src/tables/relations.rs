@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use daybook_catalog::{Column, Constraint as KeyKind, Index, Relation, Table, Timing};
+use daybook_catalog::{Column, Constraint as KeyKind, Index, Relation, Table, Timing, UserType};
 use daybook_query::{ast, identifier, is_value_word, parse_expr};
 use daybook_value::{Result, Value};
 
@@ -14,6 +14,7 @@ use crate::objects::{
     Constraint, Oid, attnum, class, has_default, index_oid, indexes, oid_of, role_oid,
 };
 use crate::sequences::sequences;
+use crate::user_types::{domain_checks, type_oid};
 use crate::{Listing, Sequence};
 
 pub(super) const TABLES: &[Declaration] = &[
@@ -67,14 +68,15 @@ pub(super) const TABLES: &[Declaration] = &[
         name: "pg_constraint",
         oid: class::CONSTRAINT,
         columns: "oid oid, conrelid oid, convalidated bool, condeferrable bool, condeferred bool,
-            conname name, connamespace oid, contype char, contypid oid = 0,
+            conname name, connamespace oid, contype char, contypid oid,
             conindid oid, conparentid oid = 0, conislocal bool = t, coninhcount int4 = 0,
             connoinherit bool = f, conkey int2[], conbin text, confrelid oid, confupdtype char,
             confdeltype char, confmatchtype char, confkey int2[]",
         rows: |listing| {
-            rows(listing.tables().flat_map(move |table| {
+            let of_tables = listing.tables().flat_map(move |table| {
                 listing.constraints(table).map(move |found| constraint_row(listing, table, found))
-            }))
+            });
+            rows(of_tables.chain(listing.types().flat_map(move |it| domain_rows(listing, it))))
         },
     },
     Declaration {
@@ -192,10 +194,10 @@ fn attribute_row(relation: Oid, column: &Column, acl: Value) -> Row {
     row![
         relation,
         &*column.name,
-        ty.oid(),
+        column.domain.map_or(ty.oid().into(), oid_of),
         ty.size(),
         attnum(column),
-        ty.typmod(),
+        if column.domain.is_some() { -1 } else { ty.typmod() },
         storage(ty),
         column.not_null,
         has_default(column),
@@ -270,16 +272,15 @@ fn constraint_row(listing: Listing, table: &Table, (oid, constraint): (Oid, Cons
     let (is_valid, timing) = (constraint.is_valid(), constraint.timing());
     let is_deferred = timing == Timing::InitiallyDeferred;
     let namespace = listing.namespace_of(&table.schema);
-    let not_foreign = row![0, " ", " ", " ", Value::Null];
     let (own, foreign) = match constraint {
         Constraint::Key(index) => {
             let kind = if index.constraint == Some(KeyKind::PrimaryKey) { "p" } else { "u" };
             let (oid, columns) = (index_oid(table.id, index.space), attnums(table, &index.columns));
-            (row![&*index.name, namespace, kind, oid, columns, Value::Null], not_foreign)
+            (row![&*index.name, namespace, kind, 0, oid, columns, Value::Null], not_foreign())
         }
         Constraint::Check(check) => {
             let columns = columns_in(table, &check.expression);
-            (row![&*check.name, namespace, "c", 0, columns, &*check.expression], not_foreign)
+            (row![&*check.name, namespace, "c", 0, 0, columns, &*check.expression], not_foreign())
         }
         Constraint::Foreign(key) => {
             let index = index_oid(key.parent, key.parent_key);
@@ -290,6 +291,7 @@ fn constraint_row(listing: Listing, table: &Table, (oid, constraint): (Oid, Cons
                     &*key.name,
                     namespace,
                     "f",
+                    0,
                     index,
                     attnums(table, &key.as_declared(&key.columns)),
                     Value::Null
@@ -299,6 +301,19 @@ fn constraint_row(listing: Listing, table: &Table, (oid, constraint): (Oid, Cons
         }
     };
     [row![oid, oid_of(table.id), is_valid, !timing.is_fixed(), is_deferred], own, foreign].concat()
+}
+
+fn domain_rows(listing: Listing, defined: &UserType) -> Vec<Row> {
+    let (namespace, ty) = (listing.namespace_of(&defined.schema), type_oid(defined));
+    let all = domain_checks(defined).map(|(oid, check)| {
+        let own = row![&*check.name, namespace, "c", ty, 0, Value::Null, &*check.expression];
+        [row![oid, 0, true, false, false], own, not_foreign()].concat()
+    });
+    all.collect()
+}
+
+fn not_foreign() -> Row {
+    row![0, " ", " ", " ", Value::Null]
 }
 
 fn sequence_row(it: Sequence) -> Row {

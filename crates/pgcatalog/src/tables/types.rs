@@ -1,11 +1,12 @@
 //! Types, and what is the same in every cluster, such as the one database.
 
-use daybook_catalog::{UserType, spaces};
+use daybook_catalog::{Domain, UserType, spaces};
 use daybook_format::Space;
-use daybook_value::{Type, Value};
+use daybook_value::{Result, Type, Value};
 
 use super::{Declaration, Row, Rows, row, rows, single};
 use crate::Listing;
+use crate::definitions::domain_default;
 use crate::objects::{LABEL, Oid, oid_of, role_oid};
 use crate::procedures::{ARRAY_IN, receiver};
 use crate::user_types::type_oid;
@@ -17,9 +18,9 @@ pub(super) const TABLES: &[Declaration] = &[
         columns: "oid oid, typname name, typnamespace oid, typowner oid, typlen int2,
             typbyval bool, typtype char, typcategory char, typispreferred bool,
             typisdefined bool = t, typdelim char, typrelid oid = 0, typelem oid, typarray oid,
-            typinput regproc, typstorage char, typnotnull bool = f, typbasetype oid = 0, typtypmod int4 = -1,
-            typndims int4 = 0, typcollation oid, typdefault text = null, typacl text[] = null;
-            typreceive regproc, typsend regproc",
+            typinput regproc, typstorage char, typnotnull bool, typbasetype oid, typtypmod int4,
+            typndims int4 = 0, typcollation oid, typdefault text, typacl text[] = null;
+            typreceive regproc, typsend regproc, typdefaultbin text",
         rows: types,
     },
     Declaration {
@@ -84,18 +85,25 @@ pub(super) fn storage(ty: Type) -> &'static str {
 }
 
 fn types(listing: Listing<'_>) -> Rows<'_> {
-    let built_in = |ty: Type| [row![ty.oid(), ty.catalog_name(), 11, 10], nature(ty)].concat();
-    let own = listing.types().flat_map(move |defined| user_rows(listing, defined));
+    let built_in =
+        |ty: Type| [row![ty.oid(), ty.catalog_name(), 11, 10], nature(ty, None, None)].concat();
+    let own = listing.types().map(|defined| user_rows(listing, defined));
+    let own = own.collect::<Result<Vec<_>>>()?.concat();
     rows(Type::all().chain([Type::INT2VECTOR]).map(built_in).chain(own))
 }
 
-fn user_rows(listing: Listing, defined: &UserType) -> Vec<Row> {
-    let home =
-        row![listing.namespace_of(&defined.schema), role_oid(listing.catalog.owner(defined.id))];
-    let named =
-        |(ty, name): (Type, String)| [row![ty.oid(), name], home.clone(), nature(ty)].concat();
-    let (ty, name) = (Type::Enum(defined.id.0), &defined.name);
-    [ty].into_iter().chain(ty.array()).zip([name.clone(), format!("_{name}")]).map(named).collect()
+fn user_rows(listing: Listing, defined: &UserType) -> Result<Vec<Row>> {
+    let UserType { id, schema, name, .. } = defined;
+    let (namespace, owner) = (listing.namespace_of(schema), role_oid(listing.catalog.owner(*id)));
+    if let Some(domain) = defined.as_domain() {
+        let rest = nature(domain.value.ty, Some(domain), domain_default(listing, domain)?);
+        return Ok(vec![[row![type_oid(defined), &**name, namespace, owner], rest].concat()]);
+    }
+    let named = |(ty, name): (Type, String)| {
+        [row![ty.oid(), name, namespace, owner], nature(ty, None, None)].concat()
+    };
+    let both = [Type::Enum(id.0)].into_iter().chain(Type::Enum(id.0).array());
+    Ok(both.zip([name.clone(), format!("_{name}")]).map(named).collect())
 }
 
 /// Their OIDs hold only for one position and role.
@@ -111,9 +119,11 @@ fn labels(listing: Listing<'_>) -> Rows<'_> {
     }))
 }
 
-/// The columns after `typowner`.
-fn nature(ty: Type) -> Row {
+/// The columns after `typowner`, for a type or for a domain over it.
+fn nature(ty: Type, domain: Option<&Domain>, default: Option<String>) -> Row {
+    let own = |other: Option<Type>| other.filter(|_| domain.is_none()).map_or(0, Type::oid);
     let kind = match ty {
+        _ if domain.is_some() => "d",
         Type::Unknown | Type::Void => "p",
         Type::Enum(_) => "e",
         _ => "b",
@@ -123,14 +133,19 @@ fn nature(ty: Type) -> Row {
         (1..=8).contains(&ty.size()),
         kind,
         ty.category().to_string(),
-        ty.is_preferred(),
+        ty.is_preferred() && domain.is_none(),
         ",",
-        ty.element().map_or(0, Type::oid),
-        ty.array().map_or(0, Type::oid),
-        if ty.is_array() { ARRAY_IN } else { 0 },
+        own(ty.element()),
+        own(ty.array()),
+        if own(ty.element()) != 0 { ARRAY_IN } else { 0 },
         storage(ty),
+        domain.is_some_and(|domain| domain.value.not_null),
+        domain.map_or(0, |_| ty.oid()),
+        domain.map_or(-1, |_| ty.typmod()),
         collation(ty),
+        default.clone(),
         receiver(ty),
         receiver(ty) + 1,
+        default,
     ]
 }

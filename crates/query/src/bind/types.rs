@@ -23,7 +23,17 @@ impl<'a> NamedType<'a> {
         Some(Self { definition, is_array: element.is_some() })
     }
 
+    /// Only a new column can have a domain.
     pub fn ty(&self) -> Result<Type> {
+        if self.definition.as_domain().is_some() {
+            let name = &self.definition.name;
+            return Err(SqlError::unsupported(format_args!(
+                "domain {name}, except for a new column,"
+            ))
+            .with_hint(
+                "Use its base type. A column of the domain tests each value that it is given.",
+            ));
+        }
         let ty = Type::Enum(self.definition.id.0);
         Ok(ty.array().filter(|_| self.is_array).unwrap_or(ty))
     }

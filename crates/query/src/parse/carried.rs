@@ -9,7 +9,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 use super::Tuning;
 use super::respell::{is_word, starts_with};
 
-const TAGS: [&str; 10] = [
+const TAGS: [&str; 13] = [
     "COMMENT ON",
     "ALTER SCHEMA",
     "ALTER VIEW",
@@ -20,6 +20,9 @@ const TAGS: [&str; 10] = [
     "CREATE TYPE",
     "ALTER TYPE",
     "DROP TYPE",
+    "CREATE DOMAIN",
+    "ALTER DOMAIN",
+    "DROP DOMAIN",
 ];
 
 /// One such statement.

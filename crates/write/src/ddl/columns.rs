@@ -5,7 +5,7 @@
 
 use daybook_catalog::{Column, Identity, QualifiedName, Table};
 use daybook_format::{Space, row};
-use daybook_query::{Expr, identifier, parse_expr, type_from};
+use daybook_query::{Expr, NamedType, identifier, parse_expr, type_from};
 use daybook_store::Reader;
 use daybook_value::{Reading, Result, SqlError, SqlState, Type, Value, cell};
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
@@ -48,8 +48,15 @@ impl Editor<'_, '_> {
         check_column_name(&table, &name)?;
         check_room(&table)?;
         let serial = serial_type(&definition.data_type);
-        let ty = serial.map_or_else(|| self.storable_type(&definition.data_type), Ok)?;
-        let mut column = Column::new(name, ty);
+        let mut column = match self.named_type(&definition.data_type)? {
+            _ if let Some(ty) = serial => Column::new(name, ty),
+            Some(NamedType { definition: named, is_array: false })
+                if let Some(domain) = named.as_domain() =>
+            {
+                Column { domain: Some(named.id), ..Column::new(name, domain.value.ty) }
+            }
+            _ => Column::new(name, self.storable_type(&definition.data_type)?),
+        };
         if serial.is_some() {
             self.make_identity(&home, &mut column, Numbering::Serial, &[])?;
         }
@@ -84,9 +91,14 @@ impl Editor<'_, '_> {
             self.fill_existing_rows(&table, &mut column)?;
         }
         let has_default = column.missing.is_some();
-        table.add_column(Column { widened_rows: has_default, ..column });
+        let place = table.add_column(Column { widened_rows: has_default, ..column });
         if has_default {
             self.widen_own_rows(&table)?;
+        }
+        if let Some(domain) = self.catalog.domain_of(&table.columns[place])
+            && !self.is_new(id)
+        {
+            self.validate_domain(domain, &table, place)?;
         }
         self.catalog.put_relation(table);
         Ok(constraints)
@@ -214,6 +226,10 @@ impl Editor<'_, '_> {
         if let Some(name) = sequences::named_by_default(default) {
             return self.take_sequence(schema, column, name);
         }
+        self.set_plain_default(column, default)
+    }
+
+    pub(super) fn set_plain_default(&self, column: &mut Column, default: &ast::Expr) -> Result<()> {
         self.definition_binder().expr_as(default, column.ty)?;
         column.default = Some(stored_text(default, parse_expr)?);
         (column.default_zone, column.default_reading) = (self.zone(), Reading::LATEST);

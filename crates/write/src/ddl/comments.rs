@@ -9,6 +9,7 @@ use sqlparser::ast;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
+use super::types::refuse_rest;
 use super::{Editor, check_extension, has_constraint};
 use crate::limits::{self, MAX_DEFINITION_BYTES};
 use crate::names;
@@ -25,7 +26,7 @@ enum Subject {
     Constraint(String),
     Policy(String),
     Schema,
-    Type,
+    Type { is_domain: bool },
     Extension,
 }
 
@@ -38,7 +39,7 @@ fn parse(statement: &Carried) -> Result<(Subject, ast::ObjectName, Comment)> {
             "INDEX" => Subject::Index,
             "SEQUENCE" => Subject::Sequence,
             "SCHEMA" => Subject::Schema,
-            "TYPE" => Subject::Type,
+            "TYPE" | "DOMAIN" => Subject::Type { is_domain: kind == "DOMAIN" },
             "EXTENSION" => Subject::Extension,
             "COLUMN" => Subject::Column(String::new()),
             "CONSTRAINT" => {
@@ -56,6 +57,9 @@ fn parse(statement: &Carried) -> Result<(Subject, ast::ObjectName, Comment)> {
             }
         };
         let mut name = parser.parse_object_name(false)?;
+        if name.to_string().eq_ignore_ascii_case("domain") && !parser.peek_keyword(Keyword::IS) {
+            return Ok(Err(refuse_rest(parser, "COMMENT ON CONSTRAINT ... ON DOMAIN")));
+        }
         if let Subject::Column(column) = &mut subject {
             match name.0.pop().as_ref().and_then(|last| last.as_ident()) {
                 Some(last) if !name.0.is_empty() => *column = identifier(last),
@@ -83,7 +87,7 @@ impl Editor<'_, '_> {
         limits::check(bytes, MAX_DEFINITION_BYTES, "a comment", "bytes")?;
         let name = match subject {
             Subject::Schema => return self.comment_on_schema(&names::bare(&name)?, text),
-            Subject::Type => return self.comment_on_type(&name, text),
+            Subject::Type { is_domain } => return self.comment_on_type((&name, is_domain), text),
             Subject::Policy(policy) => return self.comment_on_policy((&name, &policy), text),
             Subject::Extension => {
                 return check_extension(&ast::Ident::with_quote('"', names::bare(&name)?));

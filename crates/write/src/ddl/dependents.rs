@@ -11,7 +11,7 @@ use daybook_query::{Binder, Bound, BoundIndex, ColumnUse, parse_query};
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::Editor;
-use crate::dml::{Generated, bind_check, bind_default};
+use crate::dml::{Generated, bind_check, bind_default, bind_domain};
 
 impl Editor<'_, '_> {
     pub(super) fn views_over(&self, id: Space) -> Vec<Arc<View>> {
@@ -106,6 +106,10 @@ impl Editor<'_, '_> {
                 columns.try_for_each(|column| bind_default(catalog, extensions, column).map(drop))
             }
             Relation::View(view) => self.read(catalog, view).map(drop),
+            Relation::Type(defined) if let Some(domain) = defined.as_domain() => {
+                bind_default(catalog, extensions, &domain.value)?;
+                bind_domain(catalog, extensions, (&defined.name, domain), 0).map(drop)
+            }
             Relation::Sequence(_) | Relation::Type(_) => Ok(()),
         }
     }

@@ -14,6 +14,7 @@ mod constraints;
 mod create_table;
 mod defaults;
 mod dependents;
+mod domains;
 mod drop;
 mod enums;
 mod formulas;
@@ -172,8 +173,9 @@ impl Editor<'_, '_> {
                 _ if let Some(tuning) = carried.tuning() => self.tune(&tuning),
                 "COMMENT ON" => self.comment(&carried),
                 "CREATE TYPE" => self.create_enum(&carried),
-                "ALTER TYPE" => self.alter_type(&carried),
-                "DROP TYPE" => self.drop_types(&carried),
+                "CREATE DOMAIN" => self.create_domain(&carried),
+                "ALTER TYPE" | "ALTER DOMAIN" => self.alter_type(&carried),
+                "DROP TYPE" | "DROP DOMAIN" => self.drop_types(&carried),
                 "CREATE SCHEMA" => self.create_schema(&carried),
                 "ALTER SCHEMA" => self.alter_schema(&carried),
                 "ALTER TABLE" => self.alter_identity(&carried),

@@ -134,7 +134,7 @@ impl Editor<'_, '_> {
             table.columns[place].earlier.push(EarlierType { width: table.width, ty: from });
             table.width += 1;
         }
-        table.columns[place].ty = to;
+        (table.columns[place].ty, table.columns[place].domain) = (to, None);
         formulas::follow_retype(&self.catalog, &before, &mut table, place)?;
         if let Some(default) = &mut table.columns[place].default {
             *default = checks::default_with_type_kept(default, from, to)?;

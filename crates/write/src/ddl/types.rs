@@ -14,6 +14,7 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
 use super::Editor;
+use super::domains::Clause;
 use super::enums::NewLabel;
 use crate::errors::denied;
 use crate::names;
@@ -23,6 +24,7 @@ enum Change {
     Rename(ast::Ident),
     Schema(ast::Ident),
     AddLabel(NewLabel),
+    OfDomain(Box<Clause>),
     Refused(SqlError),
 }
 
@@ -47,6 +49,8 @@ impl Change {
             let hint =
                 "It would change rows without a version. Add the new label, and UPDATE them.";
             Self::Refused(refuse_rest(parser, "RENAME VALUE").with_hint(hint))
+        } else if tag == "ALTER DOMAIN" {
+            Self::OfDomain(Box::new(Clause::parse_change(parser, tag)?))
         } else {
             Self::Refused(refuse_rest(parser, tag))
         })
@@ -73,11 +77,15 @@ impl Editor<'_, '_> {
         self.check_free(schema, name)
     }
 
-    fn existing_type(&self, name: &ast::ObjectName) -> Result<Arc<UserType>> {
+    /// `TYPE` may stand for a domain too, but `DOMAIN` for nothing else.
+    fn existing_type(&self, name: &ast::ObjectName, is_domain: bool) -> Result<Arc<UserType>> {
         let found = self.catalog.type_named(self.run.extensions.search_path(), &name.to_string());
         let found = found.ok_or_else(|| {
             SqlError::new(SqlState::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"))
         })?;
+        if is_domain && found.as_domain().is_none() {
+            return Err(names::wrong_kind(&found.name, "a domain"));
+        }
         self.require_use(found).map(|()| Arc::clone(found))
     }
 
@@ -115,13 +123,14 @@ impl Editor<'_, '_> {
     pub(super) fn alter_type(&mut self, statement: &Carried) -> Result<()> {
         let (name, change) = statement
             .parse(|it| Ok((it.parse_object_name(false)?, Change::parse(it, statement.tag)?)))?;
-        let found = self.existing_type(&name)?;
+        let found = self.existing_type(&name, statement.tag == "ALTER DOMAIN")?;
         self.require_type_owner(&found)?;
         let mut changed = UserType::clone(&found);
         match change {
             Change::Owner(owner) => return self.change_owner(&Relation::Type(found), &owner),
             Change::Refused(error) => return Err(error),
             Change::AddLabel(label) => self.add_label(&mut changed, &label)?,
+            Change::OfDomain(clause) => self.alter_domain(&mut changed, *clause)?,
             Change::Rename(name) => {
                 changed.name = identifier(&name);
                 self.check_type_name(&changed.schema, &changed.name)?;
@@ -146,10 +155,10 @@ impl Editor<'_, '_> {
 
     pub(super) fn comment_on_type(
         &mut self,
-        name: &ast::ObjectName,
+        (name, is_domain): (&ast::ObjectName, bool),
         comment: Option<String>,
     ) -> Result<()> {
-        let found = self.existing_type(name)?;
+        let found = self.existing_type(name, is_domain)?;
         self.require_type_owner(&found)?;
         self.catalog.put_relation(UserType { comment, ..UserType::clone(&found) });
         Ok(())
@@ -166,7 +175,7 @@ impl Editor<'_, '_> {
             ))
         })?;
         for name in &names {
-            match self.existing_type(name) {
+            match self.existing_type(name, statement.tag == "DROP DOMAIN") {
                 Ok(found) => {
                     self.require_right_to_drop(found.id, &found.name)?;
                     self.catalog.remove_relation(found.id);

@@ -45,7 +45,7 @@ pub(crate) use generated::Generated;
 pub use late::LateRow;
 pub use loader::Loader;
 pub use returning::Stamp;
-pub(crate) use rules::{bind_check, bind_default, without_values};
+pub(crate) use rules::{bind_check, bind_default, bind_domain, without_values};
 
 use self::returning::Returning;
 use self::rules::Rules;

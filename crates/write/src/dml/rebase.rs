@@ -106,7 +106,10 @@ impl Shape {
         for test in checks().flat_map(|check| check.test.clone().conjuncts()) {
             let is_settled = test.dependence() == Dependence::Immutable
                 && !places(&test).any(|place| is_assigned(&place));
-            if !is_settled && !fold_limit(&mut sums, &test, Side::New) {
+            // The leader adds only to a number, and so never makes a NULL.
+            let is_met = matches!(&test, Expr::Not(null) if matches!(&**null, Expr::IsNull(column)
+                if sums.iter().any(|sum| Some(sum.place) == exact_place(column))));
+            if !is_settled && !is_met && !fold_limit(&mut sums, &test, Side::New) {
                 new.extend(places(&test));
             }
         }

@@ -4,9 +4,11 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Check, Column, ForeignKey, Table};
+use daybook_catalog::{Catalog, Check, Column, Domain, ForeignKey, Table};
 use daybook_format::Space;
-use daybook_query::{Binder, BoundFormula, BoundIndex, Env, Expr, Extensions, Purpose, parse_expr};
+use daybook_query::{
+    Binder, BoundFormula, BoundIndex, Env, Expr, Extensions, Purpose, Slot, parse_expr,
+};
 use daybook_value::{Dependence, Result, SqlError, SqlState, Type, Value, key, text};
 
 use super::generated::Generated;
@@ -21,7 +23,7 @@ const SHOWN_BYTES: usize = 64;
 #[derive(Clone)]
 pub(super) struct Rules {
     pub table: Arc<Table>,
-    /// In the order of [`Table::checks`].
+    /// Those of its columns' domains, and then [`Table::checks`].
     pub checks: Vec<BoundCheck>,
     /// Its partial indexes, and those over expressions.
     pub computed: Vec<BoundIndex>,
@@ -39,6 +41,10 @@ pub(crate) struct BoundCheck {
     pub places: Vec<usize>,
     /// Whether every stored row has passed it, and its verdict on a row can never change.
     is_settled: bool,
+    /// Empty for a domain's `NOT NULL`.
+    name: String,
+    /// The name of the domain that has it, unless the table does.
+    domain: Option<String>,
 }
 
 #[derive(Clone)]
@@ -48,6 +54,19 @@ pub(super) struct Referrer {
 }
 
 impl BoundCheck {
+    /// The error for a value that breaks it, if it is a domain's.
+    pub fn domain_error(&self) -> Option<SqlError> {
+        let (domain, check) = (self.domain.as_ref()?, &self.name);
+        Some(if check.is_empty() {
+            let message = format!("domain {domain} does not allow null values");
+            SqlError::new(SqlState::NOT_NULL_VIOLATION, message)
+        } else {
+            let message =
+                format!("value for domain {domain} violates check constraint \"{check}\"");
+            SqlError::new(SqlState::CHECK_VIOLATION, message).with_constraint(check)
+        })
+    }
+
     /// Whether a stored row may fail once `assigned` places change.
     pub fn is_affected_by(&self, assigned: &[usize]) -> bool {
         !self.is_settled || self.places.iter().any(|place| assigned.contains(place))
@@ -71,7 +90,33 @@ pub(crate) fn bind_check(
     let places: Option<_> = test.slots().into_iter().map(|slot| slots.place(slot)).collect();
     let places = places.ok_or_else(|| SqlError::unsupported("a hidden column in a check"))?;
     let is_settled = !check.not_valid && test.dependence() == Dependence::Immutable;
-    Ok(BoundCheck { is_settled, test, places })
+    Ok(BoundCheck { is_settled, test, places, name: check.name.clone(), domain: None })
+}
+
+/// A domain's rules, as checks of the column at `place`.
+pub(crate) fn bind_domain(
+    catalog: &Catalog,
+    extensions: &dyn Extensions,
+    (name, domain): (&str, &Domain),
+    place: usize,
+) -> Result<Vec<BoundCheck>> {
+    let not_null = domain.value.not_null.then(|| {
+        let test = Expr::Not(Box::new(Expr::IsNull(Box::new(Expr::Slot(Slot(0))))));
+        Ok(BoundCheck {
+            test,
+            places: vec![0],
+            is_settled: true,
+            name: String::new(),
+            domain: None,
+        })
+    });
+    let table = domain.as_table();
+    let checks = domain.checks.iter().map(|check| bind_check(catalog, extensions, &table, check));
+    let placed = |mut check: BoundCheck| {
+        check.test.replace(&mut |term| term.as_slot().map(|_| Expr::Slot(Slot(place))));
+        BoundCheck { places: vec![place], domain: Some(name.to_owned()), ..check }
+    };
+    not_null.into_iter().chain(checks).map(|check| check.map(placed)).collect()
 }
 
 pub(crate) fn bind_default(
@@ -79,6 +124,8 @@ pub(crate) fn bind_default(
     extensions: &dyn Extensions,
     column: &Column,
 ) -> Result<Option<Expr>> {
+    let inherited = catalog.domain_of(column).filter(|_| column.default.is_none());
+    let column = inherited.map_or(column, |(_, domain)| &domain.value);
     let Some(text) = &column.default else { return Ok(None) };
     let mut binder = stored_binder(catalog, extensions).with_reading(column.default_reading);
     let default = binder.expr_as(&parse_expr(text)?, column.ty)?.in_zone(&column.default_zone)?;
@@ -100,10 +147,18 @@ fn check_stands_alone(binder: Binder<'_>, expr: &Expr, what: &str) -> Result<()>
 
 impl Rules {
     pub fn new(catalog: &Catalog, extensions: &dyn Extensions, table: &Arc<Table>) -> Result<Self> {
-        let checks = table.checks.iter().map(|check| bind_check(catalog, extensions, table, check));
+        let mut checks = Vec::new();
+        for (place, column) in table.columns.iter().enumerate() {
+            if let Some(domain) = catalog.domain_of(column) {
+                checks.extend(bind_domain(catalog, extensions, domain, place)?);
+            }
+        }
+        for check in &table.checks {
+            checks.push(bind_check(catalog, extensions, table, check)?);
+        }
         Ok(Self {
             table: Arc::clone(table),
-            checks: checks.collect::<Result<_>>()?,
+            checks,
             computed: BoundIndex::all(catalog, table)?,
             generated: Generated::all(catalog, table)?,
             referrers: Referrer::all(catalog, table),
@@ -119,7 +174,7 @@ impl Rules {
         row: &[Value],
         assigned: Option<&[usize]>,
         env: &Env<'_>,
-    ) -> Result<(), Broken> {
+    ) -> Result<(), Broken<'_>> {
         let is_null = |&place: &usize| row[place].is_null() && self.table.columns[place].not_null;
         let null = match assigned {
             Some(assigned) => assigned.iter().copied().find(is_null),
@@ -128,12 +183,12 @@ impl Rules {
         if let Some(place) = null {
             return Err(Broken::NotNull(place));
         }
-        for (number, check) in self.checks.iter().enumerate() {
+        for check in &self.checks {
             if assigned.is_none_or(|assigned| check.is_affected_by(assigned)) {
                 match check.test.eval(row, env) {
-                    Ok(Value::Bool(false)) => return Err(Broken::Check(number)),
+                    Ok(Value::Bool(false)) => return Err(Broken::Check(check)),
                     Ok(_) => {}
-                    Err(error) => return Err(Broken::Failed(number, error)),
+                    Err(error) => return Err(Broken::Failed(check, error)),
                 }
             }
         }
@@ -170,14 +225,14 @@ impl Referrer {
 }
 
 /// A rule that a row does not meet.
-pub(super) enum Broken {
+pub(super) enum Broken<'r> {
     NotNull(usize),
-    Check(usize),
+    Check(&'r BoundCheck),
     /// The check could not be evaluated.
-    Failed(usize, SqlError),
+    Failed(&'r BoundCheck, SqlError),
 }
 
-impl Broken {
+impl Broken<'_> {
     #[cold]
     pub fn into_error(
         self,
@@ -196,8 +251,8 @@ impl Broken {
                 );
                 SqlError::new(SqlState::NOT_NULL_VIOLATION, message).with_column(column)
             }
-            Self::Check(number) => {
-                let check = &table.checks[number].name;
+            Self::Check(check) if let Some(error) = check.domain_error() => error,
+            Self::Check(BoundCheck { name: check, .. }) => {
                 let message = format!(
                     "new row for relation \"{name}\" violates check constraint \"{check}\""
                 );
@@ -205,13 +260,10 @@ impl Broken {
             }
             Self::Failed(_, error) if may_read => return error,
             // The evaluator's message may quote a value.
-            Self::Failed(number, error) => {
-                let check = &table.checks[number].name;
-                SqlError::new(
-                    error.code,
-                    format!("check constraint \"{check}\" failed to evaluate"),
-                )
-            }
+            Self::Failed(BoundCheck { name: check, .. }, error) => SqlError::new(
+                error.code,
+                format!("check constraint \"{check}\" failed to evaluate"),
+            ),
         }
         .with_table(name);
         if !may_read {

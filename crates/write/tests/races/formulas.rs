@@ -96,3 +96,29 @@ fn a_generated_column_is_not_added_past_a_new_row() {
     assert!(!survives(&cluster, slow, "INSERT INTO t VALUES (1)"));
     assert_eq!(cluster.refusal(slow), SqlState::FEATURE_NOT_SUPPORTED);
 }
+
+#[test]
+fn increments_cannot_together_break_a_domain() {
+    for (rule, is_merged) in [("VALUE < 4", true), ("VALUE % 5 <> 4", false)] {
+        let cluster = Cluster::with(&format!(
+            "CREATE DOMAIN few AS INT NOT NULL CHECK ({rule});
+             CREATE TABLE t (id INT PRIMARY KEY, n few); INSERT INTO t VALUES (1, 0)"
+        ));
+        assert_eq!(survives(&cluster, &add("n"), &add("n")), is_merged, "{rule}");
+        cluster.ok("UPDATE t SET n = 2");
+        assert!(!survives(&cluster, &add("n"), &add("n")), "{rule}");
+        assert_eq!(cluster.refusal(&add("n")), SqlState::CHECK_VIOLATION);
+    }
+}
+
+#[test]
+fn a_new_rule_of_a_domain_and_an_increment_that_breaks_it_do_not_both_commit() {
+    let (alter, add) = ("ALTER DOMAIN few ADD CHECK (VALUE < 1)", &*add("n"));
+    for (slow, quick) in [(alter, add), (add, alter)] {
+        let cluster = Cluster::with(
+            "CREATE DOMAIN few INT; CREATE TABLE t (id INT PRIMARY KEY, n few); INSERT INTO t VALUES (1, 0)",
+        );
+        assert!(!survives(&cluster, slow, quick), "{slow}");
+        assert_eq!(cluster.refusal(slow), SqlState::CHECK_VIOLATION);
+    }
+}

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::fmt::Display;
 use std::ops::{ControlFlow, Range};
 
-use daybook_catalog::{Catalog, Check, Column, QualifiedName, Table, View};
+use daybook_catalog::{Catalog, Check, Column, Domain, QualifiedName, Table, View};
 use daybook_format::Space;
 use daybook_value::{Result, TimeZone, Type, interrupt};
 use sqlparser::ast::{self, VisitMut, VisitorMut};
@@ -55,15 +55,25 @@ impl Portable<'_> {
 
     pub fn default(self, table: &Table, column: &Column, text: &str) -> Result<String> {
         let text = self.expression(table, text, column.ty, &column.default_zone)?;
-        let is_whole = grammar::may_follow_default(&parse_expr(&text)?);
-        Ok(if is_whole { text } else { format!("({text})") })
+        after_default(text)
+    }
+
+    pub fn domain_check(self, domain: &Domain, check: &Check) -> Result<String> {
+        self.over(&row_of(domain), &check.expression, Type::Bool, &check.zone)
+    }
+
+    pub fn domain_default(self, domain: &Domain, text: &str) -> Result<String> {
+        let Column { ty, default_zone, .. } = &domain.value;
+        after_default(self.over(&row_of(domain), text, *ty, default_zone)?)
     }
 
     /// Its value has type `ty`.
     pub fn expression(self, table: &Table, text: &str, ty: Type, zone: &str) -> Result<String> {
-        // An enum's constant is no instant, so text will do for it.
-        let ty = if ty.enum_id().is_some() { Type::Text } else { ty };
-        let from = table.qualified_name().quoted();
+        self.over(&table.qualified_name().quoted(), text, ty, zone)
+    }
+
+    fn over(self, from: &str, text: &str, ty: Type, zone: &str) -> Result<String> {
+        let ty = nameable(ty);
         let bind = |text: &str| {
             self.trial((None, None), zone, &format!("SELECT CAST(({text}) AS {ty}) FROM {from}"))
         };
@@ -84,6 +94,21 @@ impl Portable<'_> {
         let open = OpenView { id, catalog, path, zone: Some(TimeZone::parse(zone)?) };
         Binder::new(self.catalog, self.extensions, Vec::new()).trial(open, sql)
     }
+}
+
+/// An enum's constant is no instant, so text will do for it.
+fn nameable(ty: Type) -> Type {
+    if ty.enum_id().is_some() { Type::Text } else { ty }
+}
+
+/// An item of `FROM` that has its one column.
+fn row_of(domain: &Domain) -> String {
+    format!("(SELECT CAST(NULL AS {})) AS own (value)", nameable(domain.value.ty))
+}
+
+fn after_default(text: String) -> Result<String> {
+    let is_whole = grammar::may_follow_default(&parse_expr(&text)?);
+    Ok(if is_whole { text } else { format!("({text})") })
 }
 
 /// The new spelling is used only if it is found to mean the same.
