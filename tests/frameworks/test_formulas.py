@@ -78,6 +78,12 @@ def test_copy_leaves_generated_columns_out(url: str) -> None:
         assert copied() == b"4\t5\n"
 
 
+def test_readers_lists_an_update_that_moves_a_generated_key(url: str) -> None:
+    psql(url, "CREATE TABLE t (n INT, id INT GENERATED ALWAYS AS (n * 2) STORED PRIMARY KEY)")
+    psql(url, "INSERT INTO t VALUES (1); UPDATE t SET n = 5 WHERE id = 2 RETURNING *")
+    assert "UPDATE" in str(ask(url, "SELECT statement FROM daybook.readers('t', '10')"))
+
+
 def test_sqlalchemy_reflects_them(url: str) -> None:
     psql(url, SCHEMA)
     engine = sqlalchemy.create_engine("postgresql+psycopg://", creator=lambda: connected(url))

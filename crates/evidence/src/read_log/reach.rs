@@ -169,6 +169,10 @@ impl Subject<'_> {
         let (alias, reads_versions) = factors.find_map(|factor| self.alias_in(factor))?;
         let tests = conjuncts(condition.as_ref()?);
         let allowed = |column: &&Column| {
+            // An update can give it a value that the statement does not name.
+            if column.generated.is_some() && !assignments.is_empty() {
+                return None;
+            }
             let mut values = tests.iter().find_map(|it| operands(it, &alias, column))?;
             for ast::Assignment { target, value } in assignments {
                 if names(&target.to_string())?.contains(&column.name) {
