@@ -121,3 +121,33 @@ DROP TABLE t, child
 ?DROP TYPE state
 ?DROP DOMAIN state
 DROP DOMAIN amount, early; DROP TYPE state, code
+
+-- a table from a query
+CREATE TYPE state AS ENUM ('open', 'done')
+CREATE TABLE t (id serial PRIMARY KEY, name varchar(5) NOT NULL, n numeric(5,1) DEFAULT 1, c char(3), s state, l int[])
+INSERT INTO t (name, c, s, l) VALUES ('a', 'x', 'done', '{1}'), ('b', NULL, 'open', NULL)
+CREATE TABLE a AS SELECT *, n / 3, 'x' AS word, NULL AS nothing FROM t
+CREATE TABLE b (one, "Two") AS WITH w AS (SELECT max(s), sum(n), count(*) FROM t) SELECT * FROM w WITH DATA
+CREATE TABLE c AS SELECT 1 WITH NO DATA
+CREATE TABLE d (x) AS VALUES (1, 'a'), (2.5, NULL)
+CREATE TABLE IF NOT EXISTS c AS SELECT 2
+?CREATE TABLE c AS SELECT 2
+?CREATE TABLE e (x, y) AS SELECT 1
+?CREATE TABLE e (x int) AS SELECT 1
+?CREATE TABLE e AS SELECT id, id FROM t
+?CREATE TABLE e AS SELECT 1 / (id - 2) FROM t
+?CREATE TABLE e AS SELECT * FROM e
+BEGIN; INSERT INTO t (name) VALUES ('c'); CREATE TABLE e AS (SELECT id FROM t); ALTER TABLE e ADD PRIMARY KEY (id); UPDATE e SET id = -id; COMMIT
+INSERT INTO a DEFAULT VALUES
+SELECT id, name, n, c, s::text, l, "?column?", word, nothing FROM a
+SELECT one::text, "Two", count, d.*, e.* FROM b, d, e
+SELECT * FROM c
+SELECT relname, attname, format_type(atttypid, atttypmod), attnotnull, atthasdef FROM pg_attribute JOIN pg_class r ON r.oid = attrelid WHERE relnamespace = 2200 AND relkind = 'r' AND attnum > 0
+GRANT SELECT (id) ON t TO ann; ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON t USING (s = 'open')
+ann> ?CREATE TABLE own AS SELECT id FROM t
+GRANT CREATE ON SCHEMA public TO ann
+ann> ?CREATE TABLE own AS SELECT * FROM t
+ann> ?CREATE TABLE own AS SELECT * FROM a
+ann> CREATE TABLE own AS SELECT id FROM t
+ann> SELECT * FROM own
+bob> ?SELECT * FROM own

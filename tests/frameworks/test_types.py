@@ -74,7 +74,8 @@ def test_drivers_and_tools(url: str, tmp_path: Path) -> None:
         sql = "SELECT max(state) FROM rx WHERE state < %b"
         assert db.execute(sql, [info.enum["done"]], binary=True).fetchone() == (info.enum["held"],)
     engine = sqlalchemy.create_engine("postgresql+psycopg://", creator=lambda: connected(url))
-    found = sqlalchemy.inspect(engine).get_columns("rx")[2]["type"]
+    columns = sqlalchemy.inspect(engine).get_columns("rx")
+    [found] = (it["type"] for it in columns if it["name"] == "state")
     assert isinstance(found, sqlalchemy.Enum) and found.enums == info.labels
     engine.dispose()
     assert "held" in subprocess.check_output(["psql", "-Xc", r"\dT+ state", url], text=True)

@@ -7,7 +7,7 @@ use daybook_query::{Binder, Bound, Extensions, OutputColumn, RelationUse, Viewer
 use daybook_value::{Result, SqlError, Type};
 use sqlparser::ast::{self, Statement};
 
-use crate::dml::{Dml, Stamp, has_only_with};
+use crate::dml::{Dml, Stamp, TableAs, has_only_with};
 use crate::retention::Procedure;
 use crate::setval::{self, Setval};
 use crate::{Execution, Outcome, ddl};
@@ -20,8 +20,12 @@ pub fn is_write(statement: &Statement) -> bool {
         || setval::of(statement).is_some()
 }
 
+/// Whether it stores the rows of a query, which may then have `AS OF`.
 pub fn is_insert(statement: &Statement) -> bool {
-    matches!(without_with(statement).1, Statement::Insert(_))
+    matches!(
+        without_with(statement).1,
+        Statement::Insert(_) | Statement::CreateTable(ast::CreateTable { query: Some(_), .. })
+    )
 }
 
 pub fn not_for_parts() -> SqlError {
@@ -53,6 +57,7 @@ pub struct Plan {
 
 enum Work {
     Rows(Box<Dml>),
+    TableAs(Box<TableAs>),
     Call(Procedure),
     Setval(Box<Setval>),
     /// Bound as it runs, since its steps change the catalog under each other.
@@ -86,6 +91,9 @@ impl Plan {
         let (with, statement) = without_with(statement);
         with.into_iter().try_for_each(|with| binder.add_with(with))?;
         let work = match (statement, ddl::command(statement)) {
+            (Statement::CreateTable(create), _) if let Some(query) = &create.query => {
+                Work::TableAs(Box::new(TableAs::bind(create, query, &mut binder)?))
+            }
             (_, Some(command)) => Work::Schema { statement: Box::new(statement.clone()), command },
             (Statement::Call(call), _) => Work::Call(Procedure::bind(call, &mut binder)?),
             _ if let Some((query, given)) = setval::of(statement) => {
@@ -199,6 +207,7 @@ impl Plan {
         }
         match &self.work {
             Work::Rows(dml) => dml.execute(&self.catalog, run),
+            Work::TableAs(create) => create.execute(&self.catalog, run),
             Work::Setval(setval) => setval.execute(&self.catalog, run),
             Work::Call(procedure) => procedure.execute(&self.catalog, run),
             Work::Schema { statement, command } => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, RoleId, Table};
 use daybook_projection::Transaction;
-use daybook_query::{Context, Env, Extensions};
+use daybook_query::{Context, Env, Extensions, Plan, Sink};
 use daybook_store::Cursor;
 use daybook_value::{Result, Value};
 
@@ -78,6 +78,12 @@ impl Execution<'_> {
     #[inline]
     pub(crate) fn env(&self) -> Env<'_> {
         Env::new(&*self.txn, self.params, self.context)
+    }
+
+    /// Runs the query whose rows are to be inserted.
+    pub(crate) fn query(&self, plan: &Plan, env: &Env<'_>, sink: &mut Sink<'_>) -> Result<()> {
+        let past = self.past.map(|past| past.beside(env));
+        plan.execute(past.as_ref().unwrap_or(env), sink).map(drop)
     }
 
     /// As entries record it.

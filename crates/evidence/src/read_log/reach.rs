@@ -108,7 +108,14 @@ impl Subject<'_> {
         let Ok(Ok([Parsed { statement, .. }])) = parse(sql).map(<[Parsed; 1]>::try_from) else {
             return Reach::Any;
         };
-        if statement.visit(&mut Strangers { names: self.names, own: Vec::new() }).is_break() {
+        let strangers = &mut Strangers { names: self.names, own: Vec::new() };
+        let search = match &statement {
+            ast::Statement::CreateTable(ast::CreateTable { query: Some(query), .. }) => {
+                query.visit(strangers)
+            }
+            _ => statement.visit(strangers),
+        };
+        if search.is_break() {
             return Reach::Any;
         }
         let is_recorded = self.names.recorded.iter().flatten().any(|id| self.ids.contains(id));

@@ -97,6 +97,7 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     respell::refuse_unicode_names(&tokens)?;
     respell::select_before_conflict(&mut tokens);
     conflict::move_expressions(&mut tokens);
+    respell::table_as(&mut tokens);
     respell::random_uuids(&mut tokens);
     tuning::drop_options(&mut tokens);
     respell::refuse_dropped_words(&tokens)?;

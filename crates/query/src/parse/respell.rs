@@ -307,3 +307,30 @@ pub(super) fn all_on_columns(tokens: &mut Vec<TokenWithSpan>) {
     });
     tokens.splice(1..=end, each.join(&TokenWithSpan::wrap(Token::Comma)));
 }
+
+/// The parser lacks the bare names in `CREATE TABLE t (a, b) AS`, so each gets the type `unknown`. It
+/// also takes the `WITH` in `SELECT 1 WITH NO DATA` for an alias, so that query gets brackets.
+pub(super) fn table_as(tokens: &mut Vec<TokenWithSpan>) {
+    if !starts_with(tokens, "create table") {
+        return;
+    }
+    let Some(word) = tokens.iter().position(|it| is_word(it, "as")) else { return };
+    let ending = |words: &str| {
+        let start = tokens.len().checked_sub(words.split(' ').count())?;
+        (start > word && starts_with(&tokens[start..], words)).then_some(start)
+    };
+    if let Some(end) = ending("with data").or_else(|| ending("with no data")) {
+        tokens.insert(end, TokenWithSpan::wrap(Token::RParen));
+        tokens.insert(word + 1, TokenWithSpan::wrap(Token::LParen));
+    }
+    let Some(open) = tokens[..word].iter().position(|it| it.token == Token::LParen) else { return };
+    let ends = (open + 2..word).step_by(2);
+    if tokens[word - 1].token == Token::RParen
+        && ends.clone().all(|at| matches!(tokens[at].token, Token::Comma | Token::RParen))
+    {
+        let unknown = TokenWithSpan::wrap(Token::make_word("unknown", None));
+        let typed = ends.flat_map(|at| [&tokens[at - 1], &unknown, &tokens[at]]).cloned();
+        let typed = Vec::from_iter(typed);
+        tokens.splice(open + 1..word, typed);
+    }
+}

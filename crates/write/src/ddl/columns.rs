@@ -119,12 +119,7 @@ impl Editor<'_, '_> {
 
     pub(super) fn storable_type(&self, written: &ast::DataType) -> Result<Type> {
         let ty = self.named_type(written)?.map_or_else(|| type_from(written), |it| it.ty())?;
-        if !ty.is_storable() {
-            return Err(
-                SqlError::unsupported(format_args!("a column of type {ty}")).with_hint("Use text.")
-            );
-        }
-        Ok(ty)
+        storable(ty)
     }
 
     pub(super) fn has_rows(&self, table: &Table) -> Result<bool> {
@@ -339,6 +334,15 @@ fn serial_type(written: &ast::DataType) -> Option<Type> {
         "bigserial" | "serial8" => Some(Type::Int8),
         _ => None,
     }
+}
+
+pub(super) fn storable(ty: Type) -> Result<Type> {
+    if !ty.is_storable() {
+        return Err(
+            SqlError::unsupported(format_args!("a column of type {ty}")).with_hint("Use text.")
+        );
+    }
+    Ok(ty)
 }
 
 /// A constraint written on a column, as it would be written on the table.

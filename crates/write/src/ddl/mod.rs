@@ -46,6 +46,7 @@ use sqlparser::ast::{self, Statement};
 
 pub(crate) use self::checks::parse_check;
 pub(crate) use self::constraints::has_constraint;
+pub(crate) use self::create_table::create_table_for;
 use self::harmless::check_extension;
 use crate::errors::denied;
 use crate::limits::{self, MAX_DEFINITION_BYTES, MAX_RELATIONS};

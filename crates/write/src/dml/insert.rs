@@ -267,8 +267,7 @@ impl Insert {
                     }
                     add(&mut slots, staging)
                 };
-                let past = run.past.map(|past| past.beside(&env));
-                plan.execute(past.as_ref().unwrap_or(&env), &mut sink).map(drop)
+                run.query(plan, &env, &mut sink)
             }
         }
     }

@@ -27,6 +27,7 @@ mod returning;
 mod row_wise;
 mod rules;
 mod staging;
+mod table_as;
 mod update;
 
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub use late::LateRow;
 pub use loader::Loader;
 pub use returning::Stamp;
 pub(crate) use rules::{bind_check, bind_default, bind_domain, without_values};
+pub(crate) use table_as::TableAs;
 
 use self::returning::Returning;
 use self::rules::Rules;
