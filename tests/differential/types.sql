@@ -46,10 +46,11 @@ ALTER TYPE state ADD VALUE IF NOT EXISTS 'a'
 ?ALTER TYPE state ADD VALUE 'c' AFTER 'nope'
 ?ALTER TYPE nope ADD VALUE 'c'
 ?SELECT * FROM state
+?CREATE TABLE IF NOT EXISTS state (n int)
 ?DROP TABLE state
 ?GRANT SELECT ON state TO ann
 SET search_path = a, public
-CREATE TABLE public.t (s state, odd "Odd.one"[], n int CHECK ('b'::state < 'a')); CREATE VIEW public.v AS SELECT 'b'::state < 'a' AS is_less
+CREATE TABLE public.t (s state, odd "Odd.one"[], n int CHECK ('b'::state < 'a')); CREATE VIEW public.v AS SELECT state 'b' < ALL ('{a}'::state ARRAY) AS is_less
 SET search_path = public
 INSERT INTO t VALUES ('a'); SELECT * FROM v
 SELECT attname, format_type(atttypid, atttypmod), typname, typtype, typcategory, pg_type_is_visible(atttypid) FROM pg_attribute JOIN pg_type y ON y.oid = atttypid WHERE attrelid = 't'::regclass AND attnum > 0
@@ -78,6 +79,8 @@ CREATE TYPE state AS ENUM ('open', 'done'); CREATE DOMAIN early state DEFAULT 'o
 CREATE DOMAIN dose AS numeric(5,1) DEFAULT 1 NOT NULL CHECK (VALUE > 0) CONSTRAINT most CHECK (value <= 50)
 CREATE DOMAIN code varchar(4) CHECK (VALUE ~ '^[A-Z]\d+$'); CREATE DOMAIN list int[] NULL CHECK (cardinality(VALUE) < 3)
 ?CREATE DOMAIN dose int
+CREATE DOMAIN whole int
+?CREATE TABLE t (id whole GENERATED ALWAYS AS IDENTITY)
 ?CREATE DOMAIN d int NULL NOT NULL
 ?CREATE DOMAIN d int DEFAULT 'x'
 ?CREATE DOMAIN d int CHECK (n > 0)
@@ -129,7 +132,7 @@ INSERT INTO t (name, c, s, l) VALUES ('a', 'x', 'done', '{1}'), ('b', NULL, 'ope
 CREATE TABLE a AS SELECT *, n / 3, 'x' AS word, NULL AS nothing FROM t
 CREATE TABLE b (one, "Two") AS WITH w AS (SELECT max(s), sum(n), count(*) FROM t) SELECT * FROM w WITH DATA
 CREATE TABLE c AS SELECT 1 WITH NO DATA
-CREATE TABLE d (x) AS VALUES (1, 'a'), (2.5, NULL)
+CREATE TABLE d (x) WITH (fillfactor = 80) AS VALUES (1, 'a'), (2.5, NULL)
 CREATE TABLE IF NOT EXISTS c AS SELECT 2
 ?CREATE TABLE c AS SELECT 2
 ?CREATE TABLE e (x, y) AS SELECT 1

@@ -27,6 +27,15 @@ def test_it_copies_the_past_and_is_a_read(url: str) -> None:
         assert ask(copy, "SELECT dose, mg FROM a, b ORDER BY 2") == [(1, 1), (1, 2)]
 
 
+@pytest.mark.parametrize("source", ["daybook.changes(0)", "daybook.changes(0, 'rx')", "v"])
+def test_readers_lists_one_that_does_not_name_the_table(url: str, source: str) -> None:
+    psql(
+        url,
+        f"{SCHEMA}; CREATE VIEW v AS SELECT * FROM rx; CREATE TABLE a AS SELECT * FROM {source}",
+    )
+    assert "CREATE TABLE a" in str(ask(url, "SELECT statement FROM daybook.readers('rx', 'a')"))
+
+
 def test_a_repeated_request_copies_once(url: str) -> None:
     psql(url, SCHEMA)
     for _ in range(2):

@@ -5,7 +5,7 @@ import json
 import subprocess
 from pathlib import Path
 
-import asyncpg
+import asyncpg  # type: ignore[import-untyped]
 import psycopg
 import pytest
 import servers
@@ -155,6 +155,9 @@ def test_what_is_left_out_is_refused(url: str) -> None:
         "DROP TYPE state CASCADE",
         "DROP SCHEMA kinds CASCADE",
         "ALTER TABLE rx ALTER seen TYPE TEXT",
+        "GRANT USAGE ON TYPE state TO PUBLIC",
+        "ALTER TABLE rx ALTER is_over DROP EXPRESSION",
+        "CREATE TABLE t (n INT GENERATED ALWAYS AS (1) STORED)",
         "SELECT 1::dose",
         "CREATE TABLE t (doses dose[])",
         "CREATE DOMAIN d dose",

@@ -198,3 +198,23 @@ def test_schemas_wait_for_the_version(cluster: Cluster, new: Path) -> None:
         cluster.sql(sql)
     assert cluster.sql("SELECT * FROM south.early") == [(1, "north.rx")]
     assert cluster.sql(types.replace("'rx'", "'north.rx'")) == [(["integer"],)]
+
+
+def test_formulas_and_types_wait_for_the_version(cluster: Cluster, new: Path) -> None:
+    statements = [
+        "CREATE UNIQUE INDEX ON rx (id) WHERE id > 0",
+        "CREATE INDEX ON rx ((-id))",
+        "CREATE TABLE made (n int, twice int GENERATED ALWAYS AS (n * 2) STORED)",
+        "CREATE TYPE state AS ENUM ('open')",
+        "CREATE DOMAIN dose int",
+        "CREATE TABLE copied AS SELECT * FROM rx",
+    ]
+    cluster.replace(new, *NODES[:-1])
+    for sql in statements:
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="before cluster version 6"):
+            cluster.sql(sql)
+    cluster.replace(new, NODES[-1])
+    until(lambda: cluster.version() == 6)
+    for sql in statements:
+        cluster.sql(sql)
+    assert cluster.sql("SELECT * FROM copied", "proj3") == [(1,)]

@@ -52,7 +52,7 @@ pub static FUNCTIONS: &[Function] = &[
         Ok(class.map(|it| listing.is_on_path(&it.schema, &it.name)).into())
     }),
     function("pg_type_is_visible", &[Oid], Bool, |listing, args| {
-        let built_in = Type::from_oid(int(&args[0]) as u32).filter(|ty| ty.enum_id().is_none());
+        let built_in = Type::built_in(int(&args[0]) as u32);
         let own = listing.user_type(int(&args[0])).map(|it| listing.is_type_on_path(it));
         Ok(own.or(built_in.map(|_| true)).into())
     }),

@@ -15,11 +15,13 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// A domain counts as its base type.
     pub fn query(table: &str) -> String {
         format!(
-            "SELECT daybook.table_id({}), attname, atttypid, atttypmod, attnotnull \
-             FROM pg_catalog.pg_attribute WHERE attrelid = {}::regclass \
-             AND attnum > 0 AND NOT attisdropped ORDER BY attnum",
+            "SELECT daybook.table_id({}), attname, coalesce(nullif(typbasetype, 0), atttypid), \
+             greatest(atttypmod, typtypmod), attnotnull OR typnotnull \
+             FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid \
+             WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum",
             quote_literal(table),
             quote_literal(&crate::table_in_sql(table))
         )

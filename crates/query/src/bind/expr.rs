@@ -5,7 +5,7 @@ use sqlparser::ast;
 
 use super::compare::{array_of, fields, symbol};
 use super::operators::{comparison_of, has_loosest_operator};
-use super::{Binder, Typed, qualified_name, refuse, type_from, unsupported};
+use super::{Binder, Typed, qualified_name, refuse, unsupported};
 use crate::expr::SubqueryKind;
 use crate::parse::parameter_index;
 use crate::{Comparison, Expr, with_stack};
@@ -115,7 +115,7 @@ impl Binder<'_> {
                 let ty = match data_type {
                     // Only here does no length mean any length.
                     ast::DataType::Char(None) | ast::DataType::Character(None) => Type::BPCHAR,
-                    other => type_from(other)?,
+                    other => self.type_named(other)?,
                 };
                 self.cast(&E::Value(value.clone()), ty)
             }

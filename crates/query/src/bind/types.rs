@@ -18,7 +18,7 @@ pub struct NamedType<'a> {
 impl<'a> NamedType<'a> {
     pub fn find(catalog: &'a Catalog, path: &SearchPath, written: &ast::DataType) -> Option<Self> {
         let text = type_from(written).is_err().then(|| written.to_string())?;
-        let element = text.strip_suffix("[]");
+        let element = text.strip_suffix("[]").or(text.strip_suffix(" ARRAY"));
         let definition = catalog.type_named(path, element.unwrap_or(&text))?;
         Some(Self { definition, is_array: element.is_some() })
     }

@@ -97,12 +97,13 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     respell::refuse_unicode_names(&tokens)?;
     respell::select_before_conflict(&mut tokens);
     conflict::move_expressions(&mut tokens);
-    respell::table_as(&mut tokens);
     respell::random_uuids(&mut tokens);
     tuning::drop_options(&mut tokens);
+    respell::table_as(&mut tokens);
     respell::refuse_dropped_words(&tokens)?;
     respell::refuse_dropped_interval(&tokens)?;
     respell::refuse_key_locks(&tokens)?;
+    respell::refuse_unknown_changes(&tokens)?;
     carried::wrap(&mut tokens);
     let sequence_name = carried::take_sequence_name(&mut tokens);
     let mut statement = parse_whole(tokens, Parser::parse_statement, nested::check_depth)?;

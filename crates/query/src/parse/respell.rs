@@ -170,6 +170,35 @@ pub(super) fn refuse_key_locks(tokens: &[TokenWithSpan]) -> Result<()> {
     })
 }
 
+/// The same for grants on types, and for changes to a generated column's expression.
+pub(super) fn refuse_unknown_changes(tokens: &[TokenWithSpan]) -> Result<()> {
+    let has = |words: &str, test: &dyn Fn(usize) -> bool| {
+        (2..tokens.len()).any(|at| starts_with(&tokens[at..], words) && test(at))
+    };
+    // A table may be called `type`, and a column `expression`.
+    let has_name_next = |at: usize| {
+        tokens.get(at + 2).is_some_and(|next| {
+            matches!(next.token, Token::Word(_)) && !is_word(next, "to") && !is_word(next, "from")
+        })
+    };
+    let is_of_column =
+        |at: usize| at > 2 && ["alter", "column"].iter().any(|word| is_word(&tokens[at - 2], word));
+    if (starts_with(tokens, "grant") || starts_with(tokens, "revoke"))
+        && ["on type", "on domain"].iter().any(|words| has(words, &has_name_next))
+    {
+        return Err(
+            SqlError::unsupported("a grant on a type").with_hint("Grant USAGE on its schema.")
+        );
+    }
+    if starts_with(tokens, "alter table")
+        && ["drop expression", "set expression"].iter().any(|words| has(words, &is_of_column))
+    {
+        return Err(SqlError::unsupported("changing a generated column's expression")
+            .with_hint("Add a plain column, fill it with UPDATE, and drop this one."));
+    }
+    Ok(())
+}
+
 /// Refuses other dialects' column options, which the parser reads and leaves out of its tree.
 pub(super) fn refuse_dropped_words(tokens: &[TokenWithSpan]) -> Result<()> {
     const DROPPED: [&str; 3] = ["auto_increment", "autoincrement", "identity"];

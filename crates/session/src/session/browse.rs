@@ -58,8 +58,12 @@ impl Session {
         types: &[String],
         arguments: &[Option<&str>],
     ) -> Result<Call> {
+        // No statement can declare an enum, so that of a recorded parameter is inferred again.
         let types =
-            types.iter().take(arguments.len()).map(|name| Type::parse(name).map(Type::base));
+            types.iter().take(arguments.len()).map(|name| match name.starts_with("enum ") {
+                true => Ok(Type::Unknown),
+                false => Type::parse(name).map(Type::base),
+            });
         self.bind_text(sql, &types.collect::<Result<Vec<_>>>()?, arguments).await
     }
 

@@ -61,7 +61,7 @@ pub fn quote_literal(text: &str) -> String {
 }
 
 fn format_type(oid: i64, typmod: Option<i64>, context: &Context) -> String {
-    match (Type::from_oid(oid as u32), typmod) {
+    match (Type::built_in(oid as u32), typmod) {
         _ if let Some(name) = context.name_of(Type::RegType, oid as u32) => name,
         (None, _) => if oid == 0 { "-" } else { "???" }.to_owned(),
         (Some(Type::BPCHAR), Some(..0)) => "bpchar".to_owned(),

@@ -154,7 +154,7 @@ pub fn write(out: &mut Vec<u8>, ty: Type, value: &Value, context: &Context) {
             let name = match (ty, oid as u32) {
                 (_, 0) => Some("-".to_owned()),
                 (_, oid) if let Some(name) = context.name_of(ty, oid) => Some(name),
-                (Type::RegType, oid) => Type::from_oid(oid).map(|ty| ty.to_string()),
+                (Type::RegType, oid) => Type::built_in(oid).map(|ty| ty.to_string()),
                 _ => None,
             };
             display(out, name.unwrap_or_else(|| oid.to_string()));

@@ -211,7 +211,12 @@ impl Type {
     pub fn from_oid(oid: u32) -> Option<Self> {
         let id = Some(oid >> 8).filter(|&id| id >= FIRST_ENUM);
         let enums = id.into_iter().flat_map(|id| [Self::Enum(id), Self::Array(Element(id))]);
-        Self::all().chain([Self::INT2VECTOR]).chain(enums).find(|ty| ty.oid() == oid)
+        { enums }.find(|ty| ty.oid() == oid).or_else(|| Self::built_in(oid))
+    }
+
+    /// The same without enums, of which only the catalog knows whether they exist.
+    pub fn built_in(oid: u32) -> Option<Self> {
+        Self::all().chain([Self::INT2VECTOR]).find(|ty| ty.oid() == oid)
     }
 
     /// `pg_type.typlen`, as RowDescription reports it.

@@ -239,7 +239,8 @@ impl Editor<'_, '_> {
         options: &[ast::SequenceOptions],
     ) -> Result<()> {
         check_no_default(column)?;
-        let Some((least, greatest)) = column.ty.integer_range() else {
+        let Some((least, greatest)) = column.ty.integer_range().filter(|_| column.domain.is_none())
+        else {
             let message = "identity column type must be smallint, integer, or bigint";
             return Err(SqlError::invalid_parameter(message));
         };

@@ -12,6 +12,7 @@ use daybook_value::{Result, SqlError, SqlState};
 
 use super::Editor;
 use crate::dml::{Generated, bind_check, bind_default, bind_domain};
+use crate::errors::refuse_if;
 
 impl Editor<'_, '_> {
     pub(super) fn views_over(&self, id: Space) -> Vec<Arc<View>> {
@@ -68,6 +69,12 @@ impl Editor<'_, '_> {
             self.run.env().check()?;
             self.catalog.relation_by_id(id).map_or(Ok(()), |relation| self.breakage(relation))?;
             if let Some(table) = self.catalog.table_by_id(id) {
+                // `COPY` would have no column to carry its rows.
+                let is_all_generated = table.columns.iter().all(|it| it.generated.is_some());
+                refuse_if(
+                    is_all_generated && !table.columns.is_empty(),
+                    "a table of only generated columns",
+                )?;
                 let parents = table.foreign_keys.iter().map(|foreign| foreign.parent);
                 let mut tables = parents.chain([id]).filter_map(|id| self.catalog.table_by_id(id));
                 tables.try_for_each(|table| self.check_cascades(table))?;

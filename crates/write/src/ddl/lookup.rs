@@ -7,6 +7,7 @@ use daybook_query::is_catalog_name;
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 
+use super::types::type_exists;
 use super::{Editor, already_exists};
 use crate::names;
 
@@ -47,7 +48,12 @@ impl Editor<'_, '_> {
         let schema = schema.as_deref().or(path.iter().next()).ok_or_else(|| {
             SqlError::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in")
         })?;
-        Ok(QualifiedName::new(&self.schema_to_create_in(schema)?.name, name))
+        let name = QualifiedName::new(&self.schema_to_create_in(schema)?.name, name);
+        // `IF NOT EXISTS` must not take it for the relation.
+        match self.catalog.type_named(path, &name.quoted()) {
+            Some(_) => Err(type_exists(&name.name)),
+            None => Ok(name),
+        }
     }
 
     pub(super) fn schema_to_create_in(&self, name: &str) -> Result<&Schema> {

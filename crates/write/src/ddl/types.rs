@@ -35,6 +35,10 @@ pub(super) fn refuse_rest(parser: &mut Parser<'_>, tag: &str) -> SqlError {
     SqlError::unsupported(format_args!("{tag} ... {}", rest[..rest.len().min(3)].join(" ")))
 }
 
+pub(super) fn type_exists(name: &str) -> SqlError {
+    SqlError::new(SqlState::DUPLICATE_OBJECT, format!("type \"{name}\" already exists"))
+}
+
 impl Change {
     fn parse(parser: &mut Parser<'_>, tag: &str) -> Result<Self, ParserError> {
         Ok(if parser.parse_keywords(&[Keyword::OWNER, Keyword::TO]) {
@@ -71,8 +75,7 @@ impl Editor<'_, '_> {
     fn check_type_name(&self, schema: &str, name: &str) -> Result<()> {
         let is_built_in = [name, &quote_identifier(name)].iter().any(|it| Type::parse(it).is_ok());
         if is_built_in || self.catalog.is_taken(schema, name) {
-            let message = format!("type \"{name}\" already exists");
-            return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+            return Err(type_exists(name));
         }
         self.check_free(schema, name)
     }
@@ -103,6 +106,13 @@ impl Editor<'_, '_> {
     /// Gives the type of each cast its schema, so that the text means the same under any path.
     pub(super) fn qualify_types(&self, syntax: &mut impl VisitMut) -> Result<()> {
         let qualify = |expr: &mut ast::Expr| {
+            if let ast::Expr::TypedString(ast::TypedString { data_type, value, .. }) = expr
+                && self.named_type(data_type)?.is_some()
+            {
+                let (kind, data_type) = (ast::CastKind::DoubleColon, data_type.clone());
+                let text = Box::new(ast::Expr::Value(value.clone()));
+                *expr = ast::Expr::Cast { kind, expr: text, data_type, format: None };
+            }
             if let ast::Expr::Cast { data_type, .. } = expr
                 && let Some(NamedType { definition, is_array }) = self.named_type(data_type)?
                 && let name =
