@@ -4,7 +4,7 @@
 use sqlparser::ast;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::respell::{is_word, starts_with};
+use super::respell::{closing, is_word, starts_with};
 
 /// It stands in the brackets meanwhile. It is too long for a column's name.
 const MARK: &str = "the expressions of this conflict target are in the row that follows WHERE";
@@ -32,13 +32,7 @@ pub(super) fn move_expressions(tokens: &mut Vec<TokenWithSpan>) {
         three[2].token == Token::LParen && starts_with(three, "on conflict")
     };
     let Some(first) = tokens.windows(3).position(is_start).map(|at| at + 3) else { return };
-    let mut depth = 1;
-    let close = (first..tokens.len()).find(|&at| {
-        let token = &tokens[at].token;
-        depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
-        depth == 0
-    });
-    let Some(close) = close else { return };
+    let Some(close) = closing(tokens, first - 1) else { return };
     let is_action =
         |&at: &usize| ["do nothing", "do update"].iter().any(|it| starts_with(&tokens[at..], it));
     let Some(action) = (close..tokens.len()).find(is_action) else { return };

@@ -68,6 +68,17 @@ pub(super) fn starts_with(tokens: &[TokenWithSpan], words: &str) -> bool {
     words.split(' ').all(|word| tokens.next().is_some_and(|token| is_word(token, word)))
 }
 
+/// Where the bracket that opens at `open` closes. `None` if none does.
+pub(super) fn closing(tokens: &[TokenWithSpan], open: usize) -> Option<usize> {
+    let mut depth = 0;
+    let end = (open..tokens.len()).find(|&at| {
+        let token = &tokens[at].token;
+        depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
+        depth <= 0
+    });
+    end.filter(|&end| end > open)
+}
+
 /// Makes the word in `a.trim(` a plain name. The parser would read the brackets as a special form
 /// and then again as a call, which doubles its work at each level.
 pub(super) fn qualified_calls(tokens: &mut [TokenWithSpan]) {
@@ -170,7 +181,7 @@ pub(super) fn refuse_key_locks(tokens: &[TokenWithSpan]) -> Result<()> {
     })
 }
 
-/// The same for grants on types, and for changes to a generated column's expression.
+/// The same for grants on types, virtual columns, and changes to a generated column's expression.
 pub(super) fn refuse_unknown_changes(tokens: &[TokenWithSpan]) -> Result<()> {
     let has = |words: &str, test: &dyn Fn(usize) -> bool| {
         (2..tokens.len()).any(|at| starts_with(&tokens[at..], words) && test(at))
@@ -189,6 +200,14 @@ pub(super) fn refuse_unknown_changes(tokens: &[TokenWithSpan]) -> Result<()> {
         return Err(
             SqlError::unsupported("a grant on a type").with_hint("Grant USAGE on its schema.")
         );
+    }
+    let is_virtual = |at: usize| {
+        closing(tokens, at + 3).is_some_and(|end| !starts_with(&tokens[end + 1..], "stored"))
+    };
+    if (starts_with(tokens, "create table") || starts_with(tokens, "alter table"))
+        && has("generated always as", &is_virtual)
+    {
+        return Err(SqlError::unsupported("a virtual generated column").with_hint("Write STORED."));
     }
     if starts_with(tokens, "alter table")
         && ["drop expression", "set expression"].iter().any(|words| has(words, &is_of_column))

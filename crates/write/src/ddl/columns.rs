@@ -78,7 +78,10 @@ impl Editor<'_, '_> {
                     let options = sequence_options.as_deref().unwrap_or_default();
                     self.make_identity(&home, &mut column, (*generated_as).into(), options)?;
                 }
-                ColumnOption::Generated { generated_keyword: true, .. } => {}
+                ColumnOption::Generated {
+                    generation_expr_mode: Some(ast::GeneratedExpressionMode::Stored),
+                    ..
+                } => {}
                 other => constraints.push(as_table_constraint(&definition.name, name, other)?),
             }
         }

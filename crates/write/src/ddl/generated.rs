@@ -13,17 +13,11 @@ use crate::names;
 /// The expression that a column is generated from, if it is.
 pub(super) fn expression_of(definition: &ast::ColumnDef) -> Result<Option<&ast::Expr>> {
     let mut found = definition.options.iter().filter_map(|it| match &it.option {
-        ColumnOption::Generated { generation_expr: Some(expr), generation_expr_mode, .. } => {
-            Some((expr, generation_expr_mode))
-        }
+        ColumnOption::Generated { generation_expr, .. } => generation_expr.as_ref(),
         _ => None,
     });
     match (found.next(), found.next()) {
-        (None, _) => Ok(None),
-        (Some((expr, Some(ast::GeneratedExpressionMode::Stored))), None) => Ok(Some(expr)),
-        (_, None) => {
-            Err(SqlError::unsupported("a virtual generated column").with_hint("Write STORED."))
-        }
+        (only, None) => Ok(only),
         _ => Err(SqlError::syntax("multiple generation clauses specified for a column")),
     }
 }
