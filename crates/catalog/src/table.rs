@@ -5,12 +5,13 @@
 //! row never needs rewriting.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use daybook_format::{Position, Space};
 use daybook_value::{Reading, Type};
 use serde::{Deserialize, Serialize};
 
-use crate::Identity;
+use crate::{Computed, Formula, Identity};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -46,6 +47,9 @@ pub struct Column {
     pub name: String,
     pub cell: u16,
     pub ty: Type,
+    /// The domain whose rules it has too. Invariant: `ty` is that domain's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domain: Option<Space>,
     pub not_null: bool,
     /// An SQL expression.
     pub default: Option<String>,
@@ -54,6 +58,9 @@ pub struct Column {
     #[serde(default = "Reading::first", skip_serializing_if = "Reading::is_first")]
     pub default_reading: Reading,
     pub identity: Option<Identity>,
+    /// Invariant: every live row holds its value, and it reads no other generated column.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generated: Option<Box<Formula>>,
     /// The name of the identity's sequence. Releases before 0.3.0 stored none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sequence: Option<String>,
@@ -82,8 +89,10 @@ pub struct Index {
     /// Where its entries are.
     pub space: Space,
     pub name: String,
-    /// Places, in the index's order.
+    /// The places that its entries depend on. Unless it is `computed`, they are its parts, in order.
     pub columns: Vec<usize>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub computed: Option<Arc<Computed>>,
     /// The places declared `DESC`, for display. No answer depends on an index's direction.
     pub descending: Vec<usize>,
     /// The operator classes that were named, by position in `columns`. For display, too.
@@ -137,7 +146,7 @@ pub enum Constraint {
     Unique,
 }
 
-/// A table's own key, or one of its unique indexes.
+/// A table's own key, or one of its unique indexes that is not [`Index::computed`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UniqueKey<'a> {
     pub name: &'a str,
@@ -228,11 +237,13 @@ impl Column {
             name,
             cell: 0,
             ty,
+            domain: None,
             not_null: false,
             default: None,
             default_zone: String::new(),
             default_reading: Reading::First,
             identity: None,
+            generated: None,
             sequence: None,
             sequence_comment: None,
             comment: None,
@@ -278,9 +289,9 @@ impl Table {
         self.indexes.iter().find(|index| index.space == space)
     }
 
-    /// The indexes that a read may use.
+    /// The indexes that are of plain columns, and have an entry for every row.
     pub fn valid_indexes(&self) -> impl Iterator<Item = &Index> {
-        self.indexes.iter().filter(|index| index.valid)
+        self.indexes.iter().filter(|index| index.valid && index.computed.is_none())
     }
 
     /// The places that order the keys in `space`: the table's own, or one of its indexes.
@@ -301,7 +312,8 @@ impl Table {
             constraint: Some(Constraint::PrimaryKey),
             is_enforced: true,
         });
-        let indexes = self.indexes.iter().filter(|index| index.unique).map(|index| UniqueKey {
+        let plain = self.indexes.iter().filter(|index| index.unique && index.computed.is_none());
+        let indexes = plain.map(|index| UniqueKey {
             name: &index.name,
             space: index.space,
             places: &index.columns,

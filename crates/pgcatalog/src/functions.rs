@@ -5,14 +5,15 @@ use daybook_catalog::{Privileges, QualifiedName, spaces};
 use daybook_value::Type::{
     Bool, Char, Int4, Int8, Name, Oid, RegClass, RegNamespace, RegType, Text, Unknown,
 };
-use daybook_value::{Result, Type, Value, quote_identifier};
+use daybook_value::{Result, Type, Value};
 
 use crate::comments::Comment;
-use crate::objects::all_places;
+use crate::index_columns::all_columns;
 use crate::privileges::{
     default_acl, has_any_column_privilege, has_column_privilege, has_schema_privilege,
     has_table_privilege,
 };
+use crate::user_types::domain_checks;
 use crate::{Listing, Sequence, definitions};
 
 type Call = fn(Listing<'_>, &[Value]) -> Result<Value>;
@@ -50,8 +51,10 @@ pub static FUNCTIONS: &[Function] = &[
         let class = listing.class_name(int(&args[0]));
         Ok(class.map(|it| listing.is_on_path(&it.schema, &it.name)).into())
     }),
-    function("pg_type_is_visible", &[Oid], Bool, |_, args| {
-        Ok(Type::from_oid(int(&args[0]) as u32).map(|_| true).into())
+    function("pg_type_is_visible", &[Oid], Bool, |listing, args| {
+        let built_in = Type::built_in(int(&args[0]) as u32);
+        let own = listing.user_type(int(&args[0])).map(|it| listing.is_type_on_path(it));
+        Ok(own.or(built_in.map(|_| true)).into())
     }),
     function("current_schemas", &[Bool], Type::TEXT_ARRAY, |listing, args| {
         let is_implied = args[0].is_true() && listing.path.iter().all(|it| it != "pg_catalog");
@@ -68,8 +71,9 @@ pub static FUNCTIONS: &[Function] = &[
     function("pg_schema_name", &[Oid], Name, |listing, args| {
         Ok(listing.namespace(int(&args[0])).map(|it| it.name).into())
     }),
-    function("to_regtype", &[Text], RegType, |_, args| {
-        Ok(Type::parse(text(&args[0])).ok().map(Type::oid).into())
+    function("to_regtype", &[Text], RegType, |listing, args| {
+        let built_in = Type::parse(text(&args[0])).ok().map(|ty| i64::from(ty.oid()));
+        Ok(built_in.or_else(|| listing.type_named(text(&args[0]))).into())
     }),
     function("pg_get_userbyid", &[Oid], Name, |listing, args| {
         let oid = int(&args[0]);
@@ -82,6 +86,12 @@ pub static FUNCTIONS: &[Function] = &[
     function("pg_get_indexdef", &[Oid], Text, index_definition),
     function("pg_get_indexdef", &[Oid, Int4, Bool], Text, index_definition),
     function("pg_get_constraintdef", &[Oid, Bool], Text, |listing, args| {
+        if let Some(defined) = listing.holder(int(&args[0])).and_then(|it| it.as_type())
+            && let Some((_, check)) = domain_checks(defined).find(|it| it.0 == int(&args[0]))
+            && let Some(domain) = defined.as_domain()
+        {
+            return definitions::domain_check(listing, domain, check).map(Value::from);
+        }
         let found = listing.constraint(int(&args[0]));
         let text = found.map(|(table, it)| definitions::constraint(listing, table, &it));
         Ok(text.transpose()?.flatten().into())
@@ -177,17 +187,17 @@ fn comment<'a>(
     listing.comments_near(oid).into_iter().find(is_it).map(|it| it.text)
 }
 
-/// The whole statement, or with a number above zero, that column's name.
+/// The whole statement, or with a number above zero, that column's name or expression.
 fn index_definition(listing: Listing, args: &[Value]) -> Result<Value> {
     let Some((table, index)) = listing.index(int(&args[0])) else { return Ok(Value::Null) };
     Ok(match args.get(1).map_or(0, int) {
-        0 => definitions::index(listing, table, &index, args.get(2).is_some_and(Value::is_true))
+        0 => definitions::index(listing, table, &index, args.get(2).is_some_and(Value::is_true))?
             .into(),
         number => {
-            let places = all_places(table, &index);
-            let place = usize::try_from(number - 1).ok().and_then(|at| places.get(at));
-            let name = place.map(|&place| quote_identifier(&table.columns[place].name));
-            Value::text(name.unwrap_or_default())
+            let columns = all_columns(table, &index);
+            let column = usize::try_from(number - 1).ok().and_then(|at| columns.get(at));
+            let text = column.map(|column| definitions::index_column(listing, table, column));
+            Value::text(text.transpose()?.unwrap_or_default())
         }
     })
 }

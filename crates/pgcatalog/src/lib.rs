@@ -10,6 +10,7 @@ mod comments;
 mod definitions;
 mod dump;
 mod functions;
+mod index_columns;
 mod names;
 mod namespaces;
 mod objects;
@@ -17,6 +18,7 @@ mod privileges;
 mod procedures;
 mod sequences;
 mod tables;
+mod user_types;
 
 use daybook_catalog::{Catalog, RoleId, SearchPath};
 use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, VirtualTable};

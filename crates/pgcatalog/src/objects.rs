@@ -20,6 +20,7 @@ pub type Oid = i64;
 pub mod class {
     use super::Oid;
 
+    pub const TYPE: Oid = 1247;
     pub const RELATION: Oid = 1259;
     pub const DEFAULT: Oid = 2604;
     pub const CONSTRAINT: Oid = 2606;
@@ -31,7 +32,7 @@ pub mod class {
 /// The last byte of the OID of the index that a table's own key stands for.
 const OWN_KEY: Oid = 1;
 /// The last byte of the OID of a table's first constraint. A table has at most 193.
-const FIRST_CONSTRAINT: Oid = 2;
+pub const FIRST_CONSTRAINT: Oid = 2;
 /// The last byte of the OID of the rule that a view's query stands for.
 pub const RULE: Oid = 254;
 /// The last byte of a default's OID. A table may have too many for one byte, so the rest is a count.
@@ -40,6 +41,8 @@ const DEFAULT: Oid = 255;
 const POLICY: Oid = 253;
 /// The same for a set of default privileges.
 pub const DEFAULT_GRANTS: Oid = 252;
+/// The same for an enum's label. The two bytes above it are those of enums and their arrays.
+pub const LABEL: Oid = 249;
 /// With this, the administrator has the OID of PostgreSQL's first superuser.
 const ROLE_OFFSET: Oid = 9;
 
@@ -71,6 +74,7 @@ pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
         space: table.space(),
         name: table.key_name.clone(),
         columns: table.key.clone(),
+        computed: None,
         descending: Vec::new(),
         classes: Default::default(),
         unique: true,
@@ -88,11 +92,6 @@ pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
 pub fn included(table: &Table, index: &Index) -> Vec<usize> {
     let place = |cell: &u16| table.columns.iter().position(|column| column.cell == *cell);
     index.notes.included.iter().filter_map(place).collect()
-}
-
-/// Those of its key, and then those.
-pub fn all_places(table: &Table, index: &Index) -> Vec<usize> {
-    [index.columns.clone(), included(table, index)].concat()
 }
 
 pub enum Constraint<'a> {
@@ -123,12 +122,17 @@ pub fn constraints(table: &Table) -> impl Iterator<Item = (Oid, Constraint<'_>)>
 }
 
 pub fn has_default(column: &Column) -> bool {
-    column.default.is_some() || column.identity.is_some_and(|identity| identity.is_serial)
+    column.default.is_some()
+        || column.generated.is_some()
+        || column.identity.is_some_and(|identity| identity.is_serial)
 }
 
 impl<'a> Listing<'a> {
     /// A role sees the tables and views on which it holds any privilege today.
     pub(crate) fn sees(self, relation: Space) -> bool {
+        if let Some(defined) = self.catalog.type_by_id(relation) {
+            return self.sees_type(defined);
+        }
         Privileges::all().iter().any(|one| self.today.holds(self.role, relation, one))
             || self.today.holds_columns(self.role, relation, Privileges::ON_COLUMN, [])
     }
@@ -165,7 +169,7 @@ impl<'a> Listing<'a> {
     }
 
     pub(crate) fn relation(self, oid: Oid) -> Option<&'a Relation> {
-        self.holder(oid).filter(|relation| oid_of(relation.id()) == oid)
+        self.holder(oid).filter(|it| oid_of(it.id()) == oid && it.as_type().is_none())
     }
 
     /// The columns that have a default. Their OIDs hold only for one position and role.

@@ -54,9 +54,12 @@ FROM pg_views;
 CREATE VIEW information_schema.columns AS
 SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
        relname AS table_name,
-       attname AS column_name, attnum::int4 AS ordinal_position, adbin AS column_default,
+       attname AS column_name, attnum::int4 AS ordinal_position,
+       CASE attgenerated WHEN '' THEN adbin END AS column_default,
        CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
-       CASE WHEN typelem <> 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END AS data_type,
+       CASE WHEN typelem <> 0 THEN 'ARRAY' WHEN typcategory = 'E' THEN 'USER-DEFINED'
+            ELSE format_type(atttypid, NULL)
+       END AS data_type,
        CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(atttypmod, -1) - 4
        END AS character_maximum_length,
        CASE typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64
@@ -72,15 +75,20 @@ SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_s
        CASE WHEN typname = 'date' THEN 0
             WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6)
        END AS datetime_precision,
-       NULL::name AS collation_name, NULL::name AS domain_name, 'daybook'::name AS udt_catalog,
-       'pg_catalog'::name AS udt_schema, typname AS udt_name,
+       NULL::name AS collation_name, domain_name, 'daybook'::name AS udt_catalog,
+       pg_schema_name(typnamespace) AS udt_schema, typname AS udt_name,
        CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
        CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT'
        END AS identity_generation,
-       'NEVER' AS is_generated, NULL::text AS generation_expression,
+       CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END AS is_generated,
+       CASE WHEN attgenerated <> '' THEN adbin END AS generation_expression,
        CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
 FROM pg_class c
-JOIN pg_attribute ON attrelid = c.oid
+JOIN (SELECT attrelid, attname, attnum, attidentity, attgenerated, attnotnull OR typnotnull AS attnotnull,
+             CASE typtype WHEN 'd' THEN typbasetype ELSE atttypid END AS atttypid,
+             greatest(atttypmod, typtypmod) AS atttypmod,
+             CASE typtype WHEN 'd' THEN typname END AS domain_name
+      FROM pg_attribute JOIN pg_type d ON d.oid = atttypid) a ON attrelid = c.oid
 JOIN pg_type t ON t.oid = atttypid
 LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
 WHERE relkind IN ('r', 'v');

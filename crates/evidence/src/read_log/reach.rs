@@ -108,7 +108,14 @@ impl Subject<'_> {
         let Ok(Ok([Parsed { statement, .. }])) = parse(sql).map(<[Parsed; 1]>::try_from) else {
             return Reach::Any;
         };
-        if statement.visit(&mut Strangers { names: self.names, own: Vec::new() }).is_break() {
+        let strangers = &mut Strangers { names: self.names, own: Vec::new() };
+        let search = match &statement {
+            ast::Statement::CreateTable(ast::CreateTable { query: Some(query), .. }) => {
+                query.visit(strangers)
+            }
+            _ => statement.visit(strangers),
+        };
+        if search.is_break() {
             return Reach::Any;
         }
         let is_recorded = self.names.recorded.iter().flatten().any(|id| self.ids.contains(id));
@@ -169,6 +176,10 @@ impl Subject<'_> {
         let (alias, reads_versions) = factors.find_map(|factor| self.alias_in(factor))?;
         let tests = conjuncts(condition.as_ref()?);
         let allowed = |column: &&Column| {
+            // An update can give it a value that the statement does not name.
+            if column.generated.is_some() && !assignments.is_empty() {
+                return None;
+            }
             let mut values = tests.iter().find_map(|it| operands(it, &alias, column))?;
             for ast::Assignment { target, value } in assignments {
                 if names(&target.to_string())?.contains(&column.name) {

@@ -2,17 +2,19 @@
 
 use std::ops::ControlFlow;
 
-use daybook_catalog::{Column, Constraint as KeyKind, Index, Relation, Table, Timing};
+use daybook_catalog::{Column, Constraint as KeyKind, Index, Relation, Table, Timing, UserType};
 use daybook_query::{ast, identifier, is_value_word, parse_expr};
 use daybook_value::{Result, Value};
 
 use super::types::{DEFAULT_OPCLASS, collation, storage};
 use super::{Declaration, Row, Rows, array, row, rows};
 use crate::definitions::{self, action};
+use crate::index_columns::{IndexColumn, Source, all_columns, key_columns};
 use crate::objects::{
-    Constraint, Oid, all_places, attnum, class, has_default, index_oid, indexes, oid_of, role_oid,
+    Constraint, Oid, attnum, class, has_default, index_oid, indexes, oid_of, role_oid,
 };
 use crate::sequences::sequences;
+use crate::user_types::{domain_checks, type_oid};
 use crate::{Listing, Sequence};
 
 pub(super) const TABLES: &[Declaration] = &[
@@ -36,7 +38,7 @@ pub(super) const TABLES: &[Declaration] = &[
         columns: "attrelid oid, attname name, atttypid oid, attstattarget int4 = -1, attlen int2,
             attnum int2, attndims int4 = 0, atttypmod int4, attstorage char, attcompression char =,
             attnotnull bool, atthasdef bool, atthasmissing bool = f, attidentity char,
-            attgenerated char =, attisdropped bool, attislocal bool = t, attinhcount int4 = 0,
+            attgenerated char, attisdropped bool, attislocal bool = t, attinhcount int4 = 0,
             attcollation oid, attacl text[], attoptions text[] = null,
             attfdwoptions text[] = null; attalign char = i, attmissingval text[] = null",
         rows: |listing| {
@@ -56,23 +58,25 @@ pub(super) const TABLES: &[Declaration] = &[
             indnullsnotdistinct bool = f, indisprimary bool, indisexclusion bool = f,
             indimmediate bool = t, indisclustered bool = f, indisvalid bool, indisready bool = t,
             indislive bool = t, indisreplident bool = f, indkey int2vector, indcollation oid[],
-            indclass oid[], indoption int2vector, indexprs text = null, indpred text = null",
+            indclass oid[], indoption int2vector, indexprs text, indpred text",
         rows: |listing| {
-            rows(listing.tables().flat_map(|t| indexes(t).map(|index| index_row(t, &index))))
+            let of = |table| indexes(table).map(move |index| index_row(listing, table, &index));
+            rows(listing.tables().flat_map(of).collect::<Result<Vec<_>>>()?)
         },
     },
     Declaration {
         name: "pg_constraint",
         oid: class::CONSTRAINT,
         columns: "oid oid, conrelid oid, convalidated bool, condeferrable bool, condeferred bool,
-            conname name, connamespace oid, contype char, contypid oid = 0,
+            conname name, connamespace oid, contype char, contypid oid,
             conindid oid, conparentid oid = 0, conislocal bool = t, coninhcount int4 = 0,
             connoinherit bool = f, conkey int2[], conbin text, confrelid oid, confupdtype char,
             confdeltype char, confmatchtype char, confkey int2[]",
         rows: |listing| {
-            rows(listing.tables().flat_map(move |table| {
+            let of_tables = listing.tables().flat_map(move |table| {
                 listing.constraints(table).map(move |found| constraint_row(listing, table, found))
-            }))
+            });
+            rows(of_tables.chain(listing.types().flat_map(move |it| domain_rows(listing, it))))
         },
     },
     Declaration {
@@ -130,7 +134,7 @@ fn classes(listing: Listing, relation: &Relation) -> Vec<Row> {
                     BTREE,
                     false,
                     "i",
-                    all_places(table, &index).len() as i64,
+                    all_columns(table, &index).len() as i64,
                     0,
                     false,
                     false,
@@ -149,7 +153,7 @@ fn classes(listing: Listing, relation: &Relation) -> Vec<Row> {
             let own = row![0, false, "v", width, 0, false, false, false, acl, options];
             all.push(class(oid_of(id), &view.name, own));
         }
-        Relation::Sequence(_) => {}
+        Relation::Sequence(_) | Relation::Type(_) => {}
     }
     all.extend(sequences(relation).into_iter().map(|it| {
         let acl = it.identity.filter(|it| it.is_serial).map(|_| listing.serial_acl(id));
@@ -164,7 +168,7 @@ fn attributes(listing: Listing, relation: &Relation) -> Vec<Row> {
         attribute_row(oid, &Column { cell, ..Column::new(name.clone(), ty) }, Value::Null)
     };
     match relation {
-        Relation::Sequence(_) => Vec::new(),
+        Relation::Sequence(_) | Relation::Type(_) => Vec::new(),
         Relation::View(view) => {
             (0..).zip(&view.columns).map(|(cell, c)| bare(oid, (cell, &c.name, c.ty))).collect()
         }
@@ -177,9 +181,8 @@ fn attributes(listing: Listing, relation: &Relation) -> Vec<Row> {
             }
             for index in indexes(table) {
                 let oid = index_oid(table.id, index.space);
-                let columns = (0..)
-                    .zip(all_places(table, &index).into_iter().map(|place| &table.columns[place]));
-                rows.extend(columns.map(|(cell, c)| bare(oid, (cell, &c.name, c.ty))));
+                let columns = (0..).zip(all_columns(table, &index));
+                rows.extend(columns.map(|(cell, c)| bare(oid, (cell, c.name, c.ty))));
             }
             rows
         }
@@ -191,14 +194,15 @@ fn attribute_row(relation: Oid, column: &Column, acl: Value) -> Row {
     row![
         relation,
         &*column.name,
-        ty.oid(),
+        column.domain.map_or(ty.oid().into(), oid_of),
         ty.size(),
         attnum(column),
-        ty.typmod(),
+        if column.domain.is_some() { -1 } else { ty.typmod() },
         storage(ty),
         column.not_null,
         has_default(column),
         identity.map_or("", |identity| if identity.always { "a" } else { "d" }),
+        if column.generated.is_some() { "s" } else { "" },
         false,
         collation(ty),
         acl
@@ -208,7 +212,7 @@ fn attribute_row(relation: Oid, column: &Column, acl: Value) -> Row {
 /// A cell that no column has any more. pg_dump stops at a gap in the numbers.
 fn dropped_row(relation: Oid, number: i64) -> Row {
     let name = format!("........pg.dropped.{number}........");
-    row![relation, name, 0, -1, number, -1, "p", false, false, "", true, 0, Value::Null]
+    row![relation, name, 0, -1, number, -1, "p", false, false, "", "", true, 0, Value::Null]
 }
 
 fn defaults(listing: Listing<'_>) -> Rows<'_> {
@@ -239,37 +243,44 @@ fn columns_in(table: &Table, check: &str) -> Value {
     if places.is_empty() { Value::Null } else { attnums(table, &places) }
 }
 
-fn index_row(table: &Table, index: &Index) -> Row {
-    let places = || index.columns.iter();
-    row![
+fn index_row(listing: Listing, table: &Table, index: &Index) -> Result<Row> {
+    let (keys, all) = (key_columns(table, index), all_columns(table, index));
+    let number = |it: &IndexColumn| if let Source::Column(it) = it.source { attnum(it) } else { 0 };
+    let expressions = keys.iter().filter_map(|it| match it.source {
+        Source::Expression(formula) => Some(definitions::formula(listing, table, formula, it.ty)),
+        Source::Column(_) => None,
+    });
+    let expressions = expressions.collect::<Result<Vec<_>>>()?;
+    Ok(row![
         index_oid(table.id, index.space),
         oid_of(table.id),
-        all_places(table, index).len() as i64,
-        places().len() as i64,
+        all.len() as i64,
+        keys.len() as i64,
         index.unique,
         index.constraint == Some(KeyKind::PrimaryKey),
         index.valid,
-        attnums(table, &all_places(table, index)),
-        array(places().map(|&place| collation(table.columns[place].ty))),
-        array(places().map(|_| DEFAULT_OPCLASS)),
-        array(places().map(|place| if index.descending.contains(place) { DESCENDING } else { 0 })),
-    ]
+        array(all.iter().map(number)),
+        array(keys.iter().map(|it| collation(it.ty))),
+        array(keys.iter().map(|_| DEFAULT_OPCLASS)),
+        array(keys.iter().map(|it| if it.is_descending { DESCENDING } else { 0 })),
+        (!expressions.is_empty()).then(|| expressions.join(", ")),
+        definitions::predicate(listing, table, index)?,
+    ])
 }
 
 fn constraint_row(listing: Listing, table: &Table, (oid, constraint): (Oid, Constraint)) -> Row {
     let (is_valid, timing) = (constraint.is_valid(), constraint.timing());
     let is_deferred = timing == Timing::InitiallyDeferred;
     let namespace = listing.namespace_of(&table.schema);
-    let not_foreign = row![0, " ", " ", " ", Value::Null];
     let (own, foreign) = match constraint {
         Constraint::Key(index) => {
             let kind = if index.constraint == Some(KeyKind::PrimaryKey) { "p" } else { "u" };
             let (oid, columns) = (index_oid(table.id, index.space), attnums(table, &index.columns));
-            (row![&*index.name, namespace, kind, oid, columns, Value::Null], not_foreign)
+            (row![&*index.name, namespace, kind, 0, oid, columns, Value::Null], not_foreign())
         }
         Constraint::Check(check) => {
             let columns = columns_in(table, &check.expression);
-            (row![&*check.name, namespace, "c", 0, columns, &*check.expression], not_foreign)
+            (row![&*check.name, namespace, "c", 0, 0, columns, &*check.expression], not_foreign())
         }
         Constraint::Foreign(key) => {
             let index = index_oid(key.parent, key.parent_key);
@@ -280,6 +291,7 @@ fn constraint_row(listing: Listing, table: &Table, (oid, constraint): (Oid, Cons
                     &*key.name,
                     namespace,
                     "f",
+                    0,
                     index,
                     attnums(table, &key.as_declared(&key.columns)),
                     Value::Null
@@ -289,6 +301,19 @@ fn constraint_row(listing: Listing, table: &Table, (oid, constraint): (Oid, Cons
         }
     };
     [row![oid, oid_of(table.id), is_valid, !timing.is_fixed(), is_deferred], own, foreign].concat()
+}
+
+fn domain_rows(listing: Listing, defined: &UserType) -> Vec<Row> {
+    let (namespace, ty) = (listing.namespace_of(&defined.schema), type_oid(defined));
+    let all = domain_checks(defined).map(|(oid, check)| {
+        let own = row![&*check.name, namespace, "c", ty, 0, Value::Null, &*check.expression];
+        [row![oid, 0, true, false, false], own, not_foreign()].concat()
+    });
+    all.collect()
+}
+
+fn not_foreign() -> Row {
+    row![0, " ", " ", " ", Value::Null]
 }
 
 fn sequence_row(it: Sequence) -> Row {

@@ -1,22 +1,33 @@
-//! What is the same in every cluster: types and the one database.
+//! Types, and what is the same in every cluster, such as the one database.
 
-use daybook_value::Type;
+use daybook_catalog::{Domain, UserType, spaces};
+use daybook_format::Space;
+use daybook_value::{Result, Type, Value};
 
-use super::{Declaration, Row, row, rows, single};
-use crate::objects::Oid;
+use super::{Declaration, Row, Rows, row, rows, single};
+use crate::Listing;
+use crate::definitions::domain_default;
+use crate::objects::{LABEL, Oid, oid_of, role_oid};
 use crate::procedures::{ARRAY_IN, receiver};
+use crate::user_types::type_oid;
 
 pub(super) const TABLES: &[Declaration] = &[
     Declaration {
         name: "pg_type",
         oid: 1247,
-        columns: "oid oid, typname name, typnamespace oid = 11, typowner oid = 10, typlen int2,
+        columns: "oid oid, typname name, typnamespace oid, typowner oid, typlen int2,
             typbyval bool, typtype char, typcategory char, typispreferred bool,
             typisdefined bool = t, typdelim char, typrelid oid = 0, typelem oid, typarray oid,
-            typinput regproc, typstorage char, typnotnull bool = f, typbasetype oid = 0, typtypmod int4 = -1,
-            typndims int4 = 0, typcollation oid, typdefault text = null, typacl text[] = null;
-            typreceive regproc, typsend regproc",
-        rows: |_| rows(Type::all().chain([Type::INT2VECTOR]).map(type_row)),
+            typinput regproc, typstorage char, typnotnull bool, typbasetype oid, typtypmod int4,
+            typndims int4 = 0, typcollation oid, typdefault text, typacl text[] = null;
+            typreceive regproc, typsend regproc, typdefaultbin text",
+        rows: types,
+    },
+    Declaration {
+        name: "pg_enum",
+        oid: 3501,
+        columns: "oid oid, enumtypid oid, enumsortorder float4, enumlabel name",
+        rows: labels,
     },
     Declaration {
         name: "pg_database",
@@ -73,22 +84,68 @@ pub(super) fn storage(ty: Type) -> &'static str {
     }
 }
 
-fn type_row(ty: Type) -> Row {
+fn types(listing: Listing<'_>) -> Rows<'_> {
+    let built_in =
+        |ty: Type| [row![ty.oid(), ty.catalog_name(), 11, 10], nature(ty, None, None)].concat();
+    let own = listing.types().map(|defined| user_rows(listing, defined));
+    let own = own.collect::<Result<Vec<_>>>()?.concat();
+    rows(Type::all().chain([Type::INT2VECTOR]).map(built_in).chain(own))
+}
+
+fn user_rows(listing: Listing, defined: &UserType) -> Result<Vec<Row>> {
+    let UserType { id, schema, name, .. } = defined;
+    let (namespace, owner) = (listing.namespace_of(schema), role_oid(listing.catalog.owner(*id)));
+    if let Some(domain) = defined.as_domain() {
+        let rest = nature(domain.value.ty, Some(domain), domain_default(listing, domain)?);
+        return Ok(vec![[row![type_oid(defined), &**name, namespace, owner], rest].concat()]);
+    }
+    let named = |(ty, name): (Type, String)| {
+        [row![ty.oid(), name, namespace, owner], nature(ty, None, None)].concat()
+    };
+    let both = [Type::Enum(id.0)].into_iter().chain(Type::Enum(id.0).array());
+    Ok(both.zip([name.clone(), format!("_{name}")]).map(named).collect())
+}
+
+/// Their OIDs hold only for one position and role.
+fn labels(listing: Listing<'_>) -> Rows<'_> {
+    let all = listing.types().flat_map(|defined| {
+        let mut labels = defined.as_enum().map_or(Vec::new(), |labels| labels.to_vec());
+        labels.sort();
+        (1_u16..).zip(labels).map(move |(place, label)| (defined, place, label))
+    });
+    rows(all.zip(spaces::FIRST_USER.0..).map(|((defined, place, label), count)| {
+        let order = Value::Float4(place.into());
+        row![oid_of(Space(count)) + LABEL, type_oid(defined), order, &*label.text]
+    }))
+}
+
+/// The columns after `typowner`, for a type or for a domain over it.
+fn nature(ty: Type, domain: Option<&Domain>, default: Option<String>) -> Row {
+    let own = |other: Option<Type>| other.filter(|_| domain.is_none()).map_or(0, Type::oid);
+    let kind = match ty {
+        _ if domain.is_some() => "d",
+        Type::Unknown | Type::Void => "p",
+        Type::Enum(_) => "e",
+        _ => "b",
+    };
     row![
-        ty.oid(),
-        ty.catalog_name(),
         ty.size(),
         (1..=8).contains(&ty.size()),
-        if matches!(ty, Type::Unknown | Type::Void) { "p" } else { "b" },
+        kind,
         ty.category().to_string(),
-        ty.is_preferred(),
+        ty.is_preferred() && domain.is_none(),
         ",",
-        ty.element().map_or(0, Type::oid),
-        ty.array().map_or(0, Type::oid),
-        if ty.is_array() { ARRAY_IN } else { 0 },
+        own(ty.element()),
+        own(ty.array()),
+        if own(ty.element()) != 0 { ARRAY_IN } else { 0 },
         storage(ty),
+        domain.is_some_and(|domain| domain.value.not_null),
+        domain.map_or(0, |_| ty.oid()),
+        domain.map_or(-1, |_| ty.typmod()),
         collation(ty),
+        default.clone(),
         receiver(ty),
         receiver(ty) + 1,
+        default,
     ]
 }

@@ -68,6 +68,17 @@ pub(super) fn starts_with(tokens: &[TokenWithSpan], words: &str) -> bool {
     words.split(' ').all(|word| tokens.next().is_some_and(|token| is_word(token, word)))
 }
 
+/// Where the bracket that opens at `open` closes. `None` if none does.
+pub(super) fn closing(tokens: &[TokenWithSpan], open: usize) -> Option<usize> {
+    let mut depth = 0;
+    let end = (open..tokens.len()).find(|&at| {
+        let token = &tokens[at].token;
+        depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
+        depth <= 0
+    });
+    end.filter(|&end| end > open)
+}
+
 /// Makes the word in `a.trim(` a plain name. The parser would read the brackets as a special form
 /// and then again as a call, which doubles its work at each level.
 pub(super) fn qualified_calls(tokens: &mut [TokenWithSpan]) {
@@ -168,6 +179,43 @@ pub(super) fn refuse_key_locks(tokens: &[TokenWithSpan]) -> Result<()> {
     found.map_or(Ok(()), |lock| {
         Err(SqlError::unsupported(lock).with_hint("Use a plain FOR UPDATE."))
     })
+}
+
+/// The same for grants on types, virtual columns, and changes to a generated column's expression.
+pub(super) fn refuse_unknown_changes(tokens: &[TokenWithSpan]) -> Result<()> {
+    let has = |words: &str, test: &dyn Fn(usize) -> bool| {
+        (2..tokens.len()).any(|at| starts_with(&tokens[at..], words) && test(at))
+    };
+    // A table may be called `type`, and a column `expression`.
+    let has_name_next = |at: usize| {
+        tokens.get(at + 2).is_some_and(|next| {
+            matches!(next.token, Token::Word(_)) && !is_word(next, "to") && !is_word(next, "from")
+        })
+    };
+    let is_of_column =
+        |at: usize| at > 2 && ["alter", "column"].iter().any(|word| is_word(&tokens[at - 2], word));
+    if (starts_with(tokens, "grant") || starts_with(tokens, "revoke"))
+        && ["on type", "on domain"].iter().any(|words| has(words, &has_name_next))
+    {
+        return Err(
+            SqlError::unsupported("a grant on a type").with_hint("Grant USAGE on its schema.")
+        );
+    }
+    let is_virtual = |at: usize| {
+        closing(tokens, at + 3).is_some_and(|end| !starts_with(&tokens[end + 1..], "stored"))
+    };
+    if (starts_with(tokens, "create table") || starts_with(tokens, "alter table"))
+        && has("generated always as", &is_virtual)
+    {
+        return Err(SqlError::unsupported("a virtual generated column").with_hint("Write STORED."));
+    }
+    if starts_with(tokens, "alter table")
+        && ["drop expression", "set expression"].iter().any(|words| has(words, &is_of_column))
+    {
+        return Err(SqlError::unsupported("changing a generated column's expression")
+            .with_hint("Add a plain column, fill it with UPDATE, and drop this one."));
+    }
+    Ok(())
 }
 
 /// Refuses other dialects' column options, which the parser reads and leaves out of its tree.
@@ -306,4 +354,31 @@ pub(super) fn all_on_columns(tokens: &mut Vec<TokenWithSpan>) {
         [&[TokenWithSpan::wrap(Token::make_keyword(privilege))], &tokens[start..=end]].concat()
     });
     tokens.splice(1..=end, each.join(&TokenWithSpan::wrap(Token::Comma)));
+}
+
+/// The parser lacks the bare names in `CREATE TABLE t (a, b) AS`, so each gets the type `unknown`. It
+/// also takes the `WITH` in `SELECT 1 WITH NO DATA` for an alias, so that query gets brackets.
+pub(super) fn table_as(tokens: &mut Vec<TokenWithSpan>) {
+    if !starts_with(tokens, "create table") {
+        return;
+    }
+    let Some(word) = tokens.iter().position(|it| is_word(it, "as")) else { return };
+    let ending = |words: &str| {
+        let start = tokens.len().checked_sub(words.split(' ').count())?;
+        (start > word && starts_with(&tokens[start..], words)).then_some(start)
+    };
+    if let Some(end) = ending("with data").or_else(|| ending("with no data")) {
+        tokens.insert(end, TokenWithSpan::wrap(Token::RParen));
+        tokens.insert(word + 1, TokenWithSpan::wrap(Token::LParen));
+    }
+    let Some(open) = tokens[..word].iter().position(|it| it.token == Token::LParen) else { return };
+    let ends = (open + 2..word).step_by(2);
+    if tokens[word - 1].token == Token::RParen
+        && ends.clone().all(|at| matches!(tokens[at].token, Token::Comma | Token::RParen))
+    {
+        let unknown = TokenWithSpan::wrap(Token::make_word("unknown", None));
+        let typed = ends.flat_map(|at| [&tokens[at - 1], &unknown, &tokens[at]]).cloned();
+        let typed = Vec::from_iter(typed);
+        tokens.splice(open + 1..word, typed);
+    }
 }

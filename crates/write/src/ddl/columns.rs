@@ -5,13 +5,13 @@
 
 use daybook_catalog::{Column, Identity, QualifiedName, Table};
 use daybook_format::{Space, row};
-use daybook_query::{Expr, identifier, parse_expr, type_from};
+use daybook_query::{Expr, NamedType, identifier, parse_expr, type_from};
 use daybook_store::Reader;
 use daybook_value::{Reading, Result, SqlError, SqlState, Type, Value, cell};
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
 
 use super::validate::{self, Rule};
-use super::{Editor, sequences, stored_text};
+use super::{Editor, generated, sequences, stored_text};
 use crate::dml::bind_default;
 use crate::errors::{refuse_if, too_large};
 use crate::limits::{self, MAX_COLUMNS};
@@ -34,7 +34,8 @@ impl From<ast::GeneratedAs> for Numbering {
 }
 
 impl Editor<'_, '_> {
-    /// Adds a column, and returns the constraints written on it for the caller to add.
+    /// Adds a column, and returns the constraints written on it for the caller to add. The caller
+    /// also calls [`Editor::set_generation`].
     pub(super) fn add_column(
         &mut self,
         id: Space,
@@ -47,8 +48,15 @@ impl Editor<'_, '_> {
         check_column_name(&table, &name)?;
         check_room(&table)?;
         let serial = serial_type(&definition.data_type);
-        let ty = serial.map_or_else(|| storable_type(&definition.data_type), Ok)?;
-        let mut column = Column::new(name, ty);
+        let mut column = match self.named_type(&definition.data_type)? {
+            _ if let Some(ty) = serial => Column::new(name, ty),
+            Some(NamedType { definition: named, is_array: false })
+                if let Some(domain) = named.as_domain() =>
+            {
+                Column { domain: Some(named.id), ..Column::new(name, domain.value.ty) }
+            }
+            _ => Column::new(name, self.storable_type(&definition.data_type)?),
+        };
         if serial.is_some() {
             self.make_identity(&home, &mut column, Numbering::Serial, &[])?;
         }
@@ -70,6 +78,10 @@ impl Editor<'_, '_> {
                     let options = sequence_options.as_deref().unwrap_or_default();
                     self.make_identity(&home, &mut column, (*generated_as).into(), options)?;
                 }
+                ColumnOption::Generated {
+                    generation_expr_mode: Some(ast::GeneratedExpressionMode::Stored),
+                    ..
+                } => {}
                 other => constraints.push(as_table_constraint(&definition.name, name, other)?),
             }
         }
@@ -78,13 +90,18 @@ impl Editor<'_, '_> {
             let message = format!("conflicting NULL/NOT NULL declarations for column \"{name}\"");
             return Err(SqlError::syntax(message));
         }
-        if !self.is_new(id) {
+        if !self.is_new(id) && generated::expression_of(definition)?.is_none() {
             self.fill_existing_rows(&table, &mut column)?;
         }
         let has_default = column.missing.is_some();
-        table.add_column(Column { widened_rows: has_default, ..column });
+        let place = table.add_column(Column { widened_rows: has_default, ..column });
         if has_default {
             self.widen_own_rows(&table)?;
+        }
+        if let Some(domain) = self.catalog.domain_of(&table.columns[place])
+            && !self.is_new(id)
+        {
+            self.validate_domain(domain, &table, place)?;
         }
         self.catalog.put_relation(table);
         Ok(constraints)
@@ -103,20 +120,27 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
+    pub(super) fn storable_type(&self, written: &ast::DataType) -> Result<Type> {
+        let ty = self.named_type(written)?.map_or_else(|| type_from(written), |it| it.ty())?;
+        storable(ty)
+    }
+
+    pub(super) fn has_rows(&self, table: &Table) -> Result<bool> {
+        Ok(self.run.txn.scan(&table.space().range())?.next()?.is_some())
+    }
+
     /// Fixes what a new column reads as in the rows that are already there.
     fn fill_existing_rows(&self, table: &Table, column: &mut Column) -> Result<()> {
-        let is_empty =
-            || Ok::<_, SqlError>(self.run.txn.scan(&table.space().range())?.next()?.is_none());
         let default = bind_default(&self.catalog, self.run.extensions, column)?;
         if column.identity.is_some() || default.as_ref().is_some_and(Expr::is_volatile) {
             let clause = "adding an identity column or a volatile default to a table with rows";
             let hint = "Add a plain column, set its default, and fill it with UPDATE, through \
                         daybook.in_parts if the table is large.";
-            return refuse_if(!is_empty()?, clause).map_err(|error| error.with_hint(hint));
+            return refuse_if(self.has_rows(table)?, clause).map_err(|error| error.with_hint(hint));
         }
         let value =
             default.map_or(Ok(Value::Null), |default| default.eval(&[], &self.run.env()))?;
-        if value.is_null() && column.not_null && !is_empty()? {
+        if value.is_null() && column.not_null && self.has_rows(table)? {
             return Err(contains_nulls(table, &column.name));
         }
         value.check_limits()?;
@@ -147,6 +171,11 @@ impl Editor<'_, '_> {
                 return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
             }
             Op::DropNotNull => column.not_null = false,
+            Op::SetDefault { .. } | Op::DropDefault | Op::AddGenerated { .. }
+                if column.generated.is_some() =>
+            {
+                return Err(generated::no_default(&column.name));
+            }
             Op::SetDefault { .. } | Op::DropDefault if is_identity => {
                 return Err(SqlError::unsupported("changing the default of an identity column"));
             }
@@ -169,7 +198,7 @@ impl Editor<'_, '_> {
             Op::SetDataType { data_type, using, had_set: _ }
                 if using.as_ref().is_none_or(|using| is_plain_cast(using, name, data_type)) =>
             {
-                return self.change_type(table, place, storable_type(data_type)?);
+                return self.change_type(table, place, self.storable_type(data_type)?);
             }
             other => return Err(SqlError::unsupported(format_args!("ALTER COLUMN ... {other}"))),
         }
@@ -195,6 +224,10 @@ impl Editor<'_, '_> {
         if let Some(name) = sequences::named_by_default(default) {
             return self.take_sequence(schema, column, name);
         }
+        self.set_plain_default(column, default)
+    }
+
+    pub(super) fn set_plain_default(&self, column: &mut Column, default: &ast::Expr) -> Result<()> {
         self.definition_binder().expr_as(default, column.ty)?;
         column.default = Some(stored_text(default, parse_expr)?);
         (column.default_zone, column.default_reading) = (self.zone(), Reading::LATEST);
@@ -209,7 +242,8 @@ impl Editor<'_, '_> {
         options: &[ast::SequenceOptions],
     ) -> Result<()> {
         check_no_default(column)?;
-        let Some((least, greatest)) = column.ty.integer_range() else {
+        let Some((least, greatest)) = column.ty.integer_range().filter(|_| column.domain.is_none())
+        else {
             let message = "identity column type must be smallint, integer, or bigint";
             return Err(SqlError::invalid_parameter(message));
         };
@@ -306,8 +340,7 @@ fn serial_type(written: &ast::DataType) -> Option<Type> {
     }
 }
 
-fn storable_type(written: &ast::DataType) -> Result<Type> {
-    let ty = type_from(written)?;
+pub(super) fn storable(ty: Type) -> Result<Type> {
     if !ty.is_storable() {
         return Err(
             SqlError::unsupported(format_args!("a column of type {ty}")).with_hint("Use text.")

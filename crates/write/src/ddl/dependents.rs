@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Relation, View};
 use daybook_format::Space;
-use daybook_query::{Binder, Bound, ColumnUse, parse_query};
+use daybook_query::{Binder, Bound, BoundIndex, ColumnUse, parse_query};
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::Editor;
-use crate::dml::{bind_check, bind_default};
+use crate::dml::{Generated, bind_check, bind_default, bind_domain};
+use crate::errors::refuse_if;
 
 impl Editor<'_, '_> {
     pub(super) fn views_over(&self, id: Space) -> Vec<Arc<View>> {
@@ -67,6 +68,17 @@ impl Editor<'_, '_> {
         while let Some(id) = waiting.pop() {
             self.run.env().check()?;
             self.catalog.relation_by_id(id).map_or(Ok(()), |relation| self.breakage(relation))?;
+            if let Some(table) = self.catalog.table_by_id(id) {
+                // `COPY` would have no column to carry its rows.
+                let is_all_generated = table.columns.iter().all(|it| it.generated.is_some());
+                refuse_if(
+                    is_all_generated && !table.columns.is_empty(),
+                    "a table of only generated columns",
+                )?;
+                let parents = table.foreign_keys.iter().map(|foreign| foreign.parent);
+                let mut tables = parents.chain([id]).filter_map(|id| self.catalog.table_by_id(id));
+                tables.try_for_each(|table| self.check_cascades(table))?;
+            }
             waiting.extend(
                 self.views_over(id).iter().map(|view| view.id).filter(|&id| seen.insert(id)),
             );
@@ -75,7 +87,7 @@ impl Editor<'_, '_> {
     }
 
     /// What was unusable before the statement does not count, so that it can be mended bit by bit.
-    fn breakage(&self, relation: &Relation) -> Result<()> {
+    pub(super) fn breakage(&self, relation: &Relation) -> Result<()> {
         let Err(error) = self.bind_stored(&self.catalog, relation) else { return Ok(()) };
         let is_rewritten = |old: &Relation| {
             old.as_view().map(|view| &view.sql) != relation.as_view().map(|view| &view.sql)
@@ -92,6 +104,8 @@ impl Editor<'_, '_> {
         let extensions = self.run.extensions;
         match relation {
             Relation::Table(table) => {
+                BoundIndex::all(catalog, table)?;
+                Generated::all(catalog, table)?;
                 let (mut checks, mut columns) = (table.checks.iter(), table.columns.iter());
                 checks.try_for_each(|check| {
                     bind_check(catalog, extensions, table, check).map(drop)
@@ -99,7 +113,11 @@ impl Editor<'_, '_> {
                 columns.try_for_each(|column| bind_default(catalog, extensions, column).map(drop))
             }
             Relation::View(view) => self.read(catalog, view).map(drop),
-            Relation::Sequence(_) => Ok(()),
+            Relation::Type(defined) if let Some(domain) = defined.as_domain() => {
+                bind_default(catalog, extensions, &domain.value)?;
+                bind_domain(catalog, extensions, (&defined.name, domain), 0).map(drop)
+            }
+            Relation::Sequence(_) | Relation::Type(_) => Ok(()),
         }
     }
 

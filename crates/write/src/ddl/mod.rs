@@ -14,7 +14,11 @@ mod constraints;
 mod create_table;
 mod defaults;
 mod dependents;
+mod domains;
 mod drop;
+mod enums;
+mod formulas;
+mod generated;
 mod grants;
 mod harmless;
 mod identities;
@@ -28,6 +32,7 @@ mod room;
 mod schemas;
 mod sequences;
 mod truncate;
+mod types;
 mod validate;
 mod views;
 
@@ -41,6 +46,7 @@ use sqlparser::ast::{self, Statement};
 
 pub(crate) use self::checks::parse_check;
 pub(crate) use self::constraints::has_constraint;
+pub(crate) use self::create_table::create_table_for;
 use self::harmless::check_extension;
 use crate::errors::denied;
 use crate::limits::{self, MAX_DEFINITION_BYTES, MAX_RELATIONS};
@@ -87,7 +93,10 @@ pub(crate) fn execute(
     run: &mut Execution<'_>,
 ) -> Result<Outcome> {
     with_editor(command, before, run, |editor| {
-        editor.edit(statement)?;
+        let mut qualified = statement.clone();
+        editor.qualify_types(&mut qualified)?;
+        editor.edit(&qualified)?;
+        editor.check_users_of_types()?;
         // Even if it changed nothing: an earlier try may have, and may still be waiting.
         if matches!(command, "REVOKE" | "REVOKE ROLE" | "ALTER ROLE" | "DROP ROLE") {
             editor.follow_up().everywhere = true;
@@ -164,6 +173,10 @@ impl Editor<'_, '_> {
                 _ if carried.sets_schema() => self.set_schema(&carried),
                 _ if let Some(tuning) = carried.tuning() => self.tune(&tuning),
                 "COMMENT ON" => self.comment(&carried),
+                "CREATE TYPE" => self.create_enum(&carried),
+                "CREATE DOMAIN" => self.create_domain(&carried),
+                "ALTER TYPE" | "ALTER DOMAIN" => self.alter_type(&carried),
+                "DROP TYPE" | "DROP DOMAIN" => self.drop_types(&carried),
                 "CREATE SCHEMA" => self.create_schema(&carried),
                 "ALTER SCHEMA" => self.alter_schema(&carried),
                 "ALTER TABLE" => self.alter_identity(&carried),

@@ -15,7 +15,7 @@ use daybook_value::{
 
 use super::columns::check_room;
 use super::validate::{self, Rule};
-use super::{Editor, checks};
+use super::{Editor, checks, formulas, generated};
 use crate::dml::{bind_check, bind_default};
 use crate::errors::refuse_if;
 
@@ -105,6 +105,11 @@ impl Editor<'_, '_> {
                 .with_hint("Drop the view, and create it again afterwards."));
         }
         if from != to {
+            let is_generated = table.columns[place].generated.is_some();
+            if is_generated || !generated::readers_of(&self.catalog, &table, place)?.is_empty() {
+                return Err(SqlError::unsupported(change)
+                    .with_detail("It is a generated column, or one reads it."));
+            }
             self.check_unused_by_policies(id, table.columns[place].cell)?;
         }
         let before = table.clone();
@@ -129,7 +134,8 @@ impl Editor<'_, '_> {
             table.columns[place].earlier.push(EarlierType { width: table.width, ty: from });
             table.width += 1;
         }
-        table.columns[place].ty = to;
+        (table.columns[place].ty, table.columns[place].domain) = (to, None);
+        formulas::follow_retype(&self.catalog, &before, &mut table, place)?;
         if let Some(default) = &mut table.columns[place].default {
             *default = checks::default_with_type_kept(default, from, to)?;
         }
@@ -166,6 +172,7 @@ fn loses_nothing(from: Type, to: Type) -> bool {
         }),
         (Type::Float4, Type::Float8) | (Type::Time(_), Type::Time(None)) => true,
         _ if matches!(from.element().unwrap_or(from), Type::TimestampTz(_)) => false,
+        _ if from.enum_id().is_some() => false,
         (_, to) => to == Type::Text || to == Type::VARCHAR,
     }
 }

@@ -13,6 +13,7 @@ use daybook_store::Reader;
 use daybook_value::{Cast, Coercion, Result, SqlError, SqlState, Type, Value};
 
 use super::foreign::{Departures, References, parent_key};
+use super::generated::generate;
 use super::rules::{Referrer, Rules};
 use super::staging::{Staging, differ};
 use crate::Execution;
@@ -237,7 +238,8 @@ impl<'c> Cascades<'c> {
         for (id, fates) in self.fates {
             let table = self.catalog.table_by_id(id).expect("a cascade reached it");
             let rules = Rules::new(self.catalog, run.extensions, table)?;
-            let (mut staging, env) = (Staging::new(self.catalog, &rules, None), run.env());
+            let (mut staging, env) =
+                (Staging::new((self.catalog, run.role), &rules, None), run.env());
             for (key, fate) in &fates {
                 env.check()?;
                 let moved = self.own_rows.get(key).and_then(Option::as_ref);
@@ -251,6 +253,7 @@ impl<'c> Cascades<'c> {
                 };
                 let mut new = old.clone();
                 set(&mut new, values);
+                generate(&rules.generated, &mut new, &staging)?;
                 staging.test(run, &env, &new)?;
                 staging.update(key, &old, &new)?;
             }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Command, Privileges};
+use daybook_catalog::{Catalog, Command, Privileges, RoleId};
 use daybook_query::{Binder, Env, Extensions, OutputColumn, Viewer, identifier, map_in_parallel};
-use daybook_value::{Result, SqlError, Value};
+use daybook_value::{Labels, Result, SqlError, SqlState, Value};
 use sqlparser::ast;
 
 use super::Scope;
@@ -23,10 +23,12 @@ pub struct Loader {
     rules: Rules,
     layout: Layout,
     columns: Vec<OutputColumn>,
+    /// The places of those that are enums. Their values come as text.
+    enums: Vec<(usize, Labels)>,
 }
 
 impl Loader {
-    /// No `columns` mean all of them. As in PostgreSQL, they may include identity columns.
+    /// No `columns` mean all but the generated ones. As in PostgreSQL, they may include identities.
     pub fn new(
         table: &ast::ObjectName,
         columns: &[ast::Ident],
@@ -38,13 +40,21 @@ impl Loader {
         let rules = scope.rules(table)?;
         let table = &rules.table;
         let mut given = names::places(table, columns.iter().map(identifier))?;
+        let is_generated = |place: &usize| table.columns[*place].generated.is_some();
+        if let Some(place) = given.iter().copied().find(is_generated) {
+            let message = format!("column \"{}\" is a generated column", table.columns[place].name);
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)
+                .with_hint("Leave it out of the data."));
+        }
         if given.is_empty() {
-            given.extend(0..table.columns.len());
+            given.extend((0..table.columns.len()).filter(|place| !is_generated(place)));
         }
         let columns = given.iter().map(|&place| &table.columns[place]);
         let columns = columns.map(|c| OutputColumn { name: c.name.clone(), ty: c.ty }).collect();
+        let labels = |&place: &usize| Some((place, catalog.labels(table.columns[place].ty)?));
+        let enums = given.iter().filter_map(labels).collect();
         let layout = Layout::new(table, given, &scope)?;
-        Ok(Self { catalog: Arc::clone(catalog), rules, layout, columns })
+        Ok(Self { catalog: Arc::clone(catalog), rules, layout, columns, enums })
     }
 
     pub fn columns(&self) -> &[OutputColumn] {
@@ -63,7 +73,7 @@ impl Loader {
         rows: impl IntoIterator<Item = Vec<Value>>,
     ) -> Result<u64> {
         let rules = &self.rules_for(run)?;
-        let (mut staging, mut row) = self.start(rules);
+        let (mut staging, mut row) = self.start(rules, run.role);
         for values in rows {
             self.stage(values, &mut row, (run, &run.env()), &mut staging)?;
             // Row by row, so that the caller knows which one was a duplicate. But a policy must not
@@ -92,11 +102,12 @@ impl Loader {
         pieces: Vec<impl Iterator<Item = Result<Vec<Value>>> + Send>,
     ) -> Result<u64> {
         let rules = &self.rules_for(run)?;
-        let (mut all, _) = self.start(rules);
+        let (mut all, _) = self.start(rules, run.role);
         let pieces = {
             let (run, env) = (&*run, run.env());
             map_in_parallel(pieces, true, &env, |rows| {
-                let ((mut staging, mut row), mut writes) = (self.start(rules), NewKeys::default());
+                let ((mut staging, mut row), mut writes) =
+                    (self.start(rules, run.role), NewKeys::default());
                 for values in rows {
                     self.stage(values?, &mut row, (run, &env), &mut staging)?;
                     staging.move_new_keys(&mut writes);
@@ -129,8 +140,11 @@ impl Loader {
     }
 
     /// Room for changes, and for one row.
-    fn start<'s>(&'s self, rules: &'s Rules) -> (Staging<'s>, Vec<Value>) {
-        (Staging::new(&self.catalog, rules, None), vec![Value::Null; rules.table.columns.len()])
+    fn start<'s>(&'s self, rules: &'s Rules, role: RoleId) -> (Staging<'s>, Vec<Value>) {
+        (
+            Staging::new((&self.catalog, role), rules, None),
+            vec![Value::Null; rules.table.columns.len()],
+        )
     }
 
     fn stage(
@@ -147,6 +161,9 @@ impl Loader {
             return Err(SqlError::internal("a loaded row has the wrong number of values"));
         }
         values.into_iter().zip(&self.layout.given).for_each(|(value, &place)| row[place] = value);
+        for (place, labels) in &self.enums {
+            row[*place] = labels.resolve(std::mem::take(&mut row[*place]))?;
+        }
         self.layout.complete(row, (run, env), staging)?;
         staging.insert(run, row)?;
         staging.report(run, env, row)

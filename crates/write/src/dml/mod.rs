@@ -5,12 +5,14 @@
 //! (`foreign`). So it never meets its own rows, and a uniqueness or reference that holds at its end
 //! is enough.
 
+mod arbiters;
 mod assignments;
 mod cascade;
 mod conflict;
 mod deferred;
 mod delete;
 mod foreign;
+mod generated;
 pub(crate) mod holders;
 mod insert;
 mod late;
@@ -25,22 +27,27 @@ mod returning;
 mod row_wise;
 mod rules;
 mod staging;
+mod table_as;
 mod update;
 
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Privileges, RoleId, Route, Table};
-use daybook_query::{Binder, Bound, Expr, Extensions, RelationUse, TableSlots, identifier};
+use daybook_query::{
+    Binder, Bound, BoundIndex, Expr, Extensions, RelationUse, TableSlots, identifier,
+};
 use daybook_value::{Result, SqlError};
 use sqlparser::ast::{self, Statement};
 
 pub(crate) use deferred::set_constraints;
 pub use deferred::{Deferred, DeferredModes, check_deferred};
 pub(crate) use foreign::{no_parent, parent_key};
+pub(crate) use generated::Generated;
 pub use late::LateRow;
 pub use loader::Loader;
 pub use returning::Stamp;
-pub(crate) use rules::{bind_check, bind_default};
+pub(crate) use rules::{bind_check, bind_default, bind_domain, without_values};
+pub(crate) use table_as::TableAs;
 
 use self::returning::Returning;
 use self::rules::Rules;
@@ -103,6 +110,8 @@ impl Dml {
         dml.is_direct &= dml.returning.exprs().all(is_brief) && dml.rules.policies.are_brief();
         dml.is_direct &= matches!(dml.verb, Verb::Delete(_))
             || dml.rules.checks.iter().all(|check| is_brief(&check.test));
+        dml.is_direct &= !dml.rules.computed.iter().any(BoundIndex::may_be_slow)
+            && !dml.rules.generated.iter().any(|it| it.formula.may_be_slow());
         Ok(dml)
     }
 
@@ -163,7 +172,7 @@ impl Dml {
                 (_, Verb::Insert(insert)) => {
                     insert.on_conflict.as_ref().map_or(&[][..], |it| it.assigned())
                 }
-                (_, Verb::Update(update)) => &update.assignments.places,
+                (_, Verb::Update(update)) => &update.assignments.named,
                 (_, Verb::Delete(_)) => &[],
             };
             catalog.check_columns(role, table, needed, places)
@@ -171,7 +180,7 @@ impl Dml {
     }
 
     pub fn execute(&self, catalog: &Catalog, run: &mut Execution<'_>) -> Result<Outcome> {
-        let mut staging = Staging::new(catalog, &self.rules, Some(&self.returning));
+        let mut staging = Staging::new((catalog, run.role), &self.rules, Some(&self.returning));
         let command = match &self.verb {
             Verb::Insert(insert) => insert.stage(run, &mut staging).map(|()| "INSERT 0"),
             Verb::Update(update) => update.stage(run, &mut staging).map(|()| "UPDATE"),

@@ -4,8 +4,8 @@
 //! statement on that row would, and the statement would have given the same results and touched
 //! the same other keys. That holds because each column is one of these:
 //!
-//! - **Expected:** something was computed from its old value, such as a policy's verdict,
-//!   so that must not have changed.
+//! - **Expected:** something was computed from its old value, such as a policy's verdict, an
+//!   index's entry or a generated column, so that must not have changed.
 //! - **Set:** its new value comes only from parameters and expected columns.
 //! - **Added to:** `column ± amount`, where nothing else reads the column, except comparisons with
 //!   values that do not depend on the row. Those become limits on the sum.
@@ -83,7 +83,7 @@ impl Shape {
 
         // `old` and `new` gather the places whose exact value matters, before and after.
         let (mut old, mut new, mut sums) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-        for (&place, fill) in assigned.iter().zip(&assignments.fills) {
+        for (&place, fill) in assignments.named.iter().zip(&assignments.fills) {
             let Some(expr) = fill.as_expr() else { continue };
             match Sum::of(place, table.columns[place].ty, expr) {
                 Some(sum) => sums.push(sum),
@@ -91,6 +91,7 @@ impl Shape {
             }
         }
         new.extend(returning.exprs().filter(|_| keeps_result).flat_map(places));
+        new.extend(assignments.generated.iter().flat_map(|it| &it.formula.places));
         old.extend(rules.policies.found.iter().flat_map(|test| &test.places));
         new.extend(rules.policies.updated.iter().flat_map(|test| &test.places));
         let indexed = table.indexes.iter().map(|index| &index.columns);
@@ -105,7 +106,10 @@ impl Shape {
         for test in checks().flat_map(|check| check.test.clone().conjuncts()) {
             let is_settled = test.dependence() == Dependence::Immutable
                 && !places(&test).any(|place| is_assigned(&place));
-            if !is_settled && !fold_limit(&mut sums, &test, Side::New) {
+            // The leader adds only to a number, and so never makes a NULL.
+            let is_met = matches!(&test, Expr::Not(null) if matches!(&**null, Expr::IsNull(column)
+                if sums.iter().any(|sum| Some(sum.place) == exact_place(column))));
+            if !is_settled && !is_met && !fold_limit(&mut sums, &test, Side::New) {
                 new.extend(places(&test));
             }
         }

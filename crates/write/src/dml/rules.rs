@@ -4,17 +4,18 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Check, Column, ForeignKey, Table};
+use daybook_catalog::{Catalog, Check, Column, Domain, ForeignKey, Table};
 use daybook_format::Space;
-use daybook_query::{Binder, Env, Expr, Extensions, Purpose, parse_expr};
-use daybook_value::{
-    Context, Dependence, Result, SqlError, SqlState, TimeZone, Type, Value, key, text,
+use daybook_query::{
+    Binder, BoundFormula, BoundIndex, Env, Expr, Extensions, Purpose, Slot, parse_expr,
 };
+use daybook_value::{Dependence, Result, SqlError, SqlState, Type, Value, key, text};
 
+use super::generated::Generated;
 use super::policies::Policies;
+use crate::Execution;
 use crate::ddl::parse_check;
 use crate::errors::refuse_if;
-use crate::{Execution, names};
 
 /// The most of one value that an error shows.
 const SHOWN_BYTES: usize = 64;
@@ -22,8 +23,11 @@ const SHOWN_BYTES: usize = 64;
 #[derive(Clone)]
 pub(super) struct Rules {
     pub table: Arc<Table>,
-    /// In the order of [`Table::checks`].
+    /// Those of its columns' domains, and then [`Table::checks`].
     pub checks: Vec<BoundCheck>,
+    /// Its partial indexes, and those over expressions.
+    pub computed: Vec<BoundIndex>,
+    pub generated: Vec<Generated>,
     /// The foreign keys that point at this table.
     pub referrers: Vec<Referrer>,
     /// Set once the statement has been bound.
@@ -37,6 +41,10 @@ pub(crate) struct BoundCheck {
     pub places: Vec<usize>,
     /// Whether every stored row has passed it, and its verdict on a row can never change.
     is_settled: bool,
+    /// Empty for a domain's `NOT NULL`.
+    name: String,
+    /// The name of the domain that has it, unless the table does.
+    domain: Option<String>,
 }
 
 #[derive(Clone)]
@@ -46,6 +54,19 @@ pub(super) struct Referrer {
 }
 
 impl BoundCheck {
+    /// The error for a value that breaks it, if it is a domain's.
+    pub fn domain_error(&self) -> Option<SqlError> {
+        let (domain, check) = (self.domain.as_ref()?, &self.name);
+        Some(if check.is_empty() {
+            let message = format!("domain {domain} does not allow null values");
+            SqlError::new(SqlState::NOT_NULL_VIOLATION, message)
+        } else {
+            let message =
+                format!("value for domain {domain} violates check constraint \"{check}\"");
+            SqlError::new(SqlState::CHECK_VIOLATION, message).with_constraint(check)
+        })
+    }
+
     /// Whether a stored row may fail once `assigned` places change.
     pub fn is_affected_by(&self, assigned: &[usize]) -> bool {
         !self.is_settled || self.places.iter().any(|place| assigned.contains(place))
@@ -64,12 +85,38 @@ pub(crate) fn bind_check(
 ) -> Result<BoundCheck> {
     let mut binder = stored_binder(catalog, extensions).with_reading(check.reading);
     let slots = binder.add_table(&Arc::new(table.clone()), &table.name)?;
-    let test = in_zone(binder.condition(&parse_check(&check.expression)?)?, &check.zone)?;
+    let test = binder.condition(&parse_check(&check.expression)?)?.in_zone(&check.zone)?;
     check_stands_alone(binder, &test, "a check constraint")?;
     let places: Option<_> = test.slots().into_iter().map(|slot| slots.place(slot)).collect();
     let places = places.ok_or_else(|| SqlError::unsupported("a hidden column in a check"))?;
     let is_settled = !check.not_valid && test.dependence() == Dependence::Immutable;
-    Ok(BoundCheck { is_settled, test, places })
+    Ok(BoundCheck { is_settled, test, places, name: check.name.clone(), domain: None })
+}
+
+/// A domain's rules, as checks of the column at `place`.
+pub(crate) fn bind_domain(
+    catalog: &Catalog,
+    extensions: &dyn Extensions,
+    (name, domain): (&str, &Domain),
+    place: usize,
+) -> Result<Vec<BoundCheck>> {
+    let not_null = domain.value.not_null.then(|| {
+        let test = Expr::Not(Box::new(Expr::IsNull(Box::new(Expr::Slot(Slot(0))))));
+        Ok(BoundCheck {
+            test,
+            places: vec![0],
+            is_settled: true,
+            name: String::new(),
+            domain: None,
+        })
+    });
+    let table = domain.as_table();
+    let checks = domain.checks.iter().map(|check| bind_check(catalog, extensions, &table, check));
+    let placed = |mut check: BoundCheck| {
+        check.test.replace(&mut |term| term.as_slot().map(|_| Expr::Slot(Slot(place))));
+        BoundCheck { places: vec![place], domain: Some(name.to_owned()), ..check }
+    };
+    not_null.into_iter().chain(checks).map(|check| check.map(placed)).collect()
 }
 
 pub(crate) fn bind_default(
@@ -77,23 +124,13 @@ pub(crate) fn bind_default(
     extensions: &dyn Extensions,
     column: &Column,
 ) -> Result<Option<Expr>> {
+    let inherited = catalog.domain_of(column).filter(|_| column.default.is_none());
+    let column = inherited.map_or(column, |(_, domain)| &domain.value);
     let Some(text) = &column.default else { return Ok(None) };
     let mut binder = stored_binder(catalog, extensions).with_reading(column.default_reading);
-    let default = in_zone(binder.expr_as(&parse_expr(text)?, column.ty)?, &column.default_zone)?;
+    let default = binder.expr_as(&parse_expr(text)?, column.ty)?.in_zone(&column.default_zone)?;
     check_stands_alone(binder, &default, "a default")?;
     Ok(Some(default))
-}
-
-/// Fixes the constants that depend on a time zone, so that no writer's own zone can move them.
-fn in_zone(mut expr: Expr, zone: &str) -> Result<Expr> {
-    let settings = Context { zone: TimeZone::parse(zone)?, ..Context::default() };
-    expr.replace(&mut |term| {
-        let Expr::Cast { cast, input } = term else { return None };
-        let constant = input.as_const().filter(|_| cast.from == Type::Unknown)?;
-        let fixed = cast.apply(constant.clone(), &settings).ok()?;
-        (cast.dependence_for(constant) == Dependence::Settings).then(|| Expr::constant(fixed))
-    });
-    Ok(expr)
 }
 
 fn check_stands_alone(binder: Binder<'_>, expr: &Expr, what: &str) -> Result<()> {
@@ -110,10 +147,20 @@ fn check_stands_alone(binder: Binder<'_>, expr: &Expr, what: &str) -> Result<()>
 
 impl Rules {
     pub fn new(catalog: &Catalog, extensions: &dyn Extensions, table: &Arc<Table>) -> Result<Self> {
-        let checks = table.checks.iter().map(|check| bind_check(catalog, extensions, table, check));
+        let mut checks = Vec::new();
+        for (place, column) in table.columns.iter().enumerate() {
+            if let Some(domain) = catalog.domain_of(column) {
+                checks.extend(bind_domain(catalog, extensions, domain, place)?);
+            }
+        }
+        for check in &table.checks {
+            checks.push(bind_check(catalog, extensions, table, check)?);
+        }
         Ok(Self {
             table: Arc::clone(table),
-            checks: checks.collect::<Result<_>>()?,
+            checks,
+            computed: BoundIndex::all(catalog, table)?,
+            generated: Generated::all(catalog, table)?,
             referrers: Referrer::all(catalog, table),
             policies: Policies::default(),
         })
@@ -127,7 +174,7 @@ impl Rules {
         row: &[Value],
         assigned: Option<&[usize]>,
         env: &Env<'_>,
-    ) -> Result<(), Broken> {
+    ) -> Result<(), Broken<'_>> {
         let is_null = |&place: &usize| row[place].is_null() && self.table.columns[place].not_null;
         let null = match assigned {
             Some(assigned) => assigned.iter().copied().find(is_null),
@@ -136,16 +183,22 @@ impl Rules {
         if let Some(place) = null {
             return Err(Broken::NotNull(place));
         }
-        for (number, check) in self.checks.iter().enumerate() {
+        for check in &self.checks {
             if assigned.is_none_or(|assigned| check.is_affected_by(assigned)) {
                 match check.test.eval(row, env) {
-                    Ok(Value::Bool(false)) => return Err(Broken::Check(number)),
+                    Ok(Value::Bool(false)) => return Err(Broken::Check(check)),
                     Ok(_) => {}
-                    Err(error) => return Err(Broken::Failed(number, error)),
+                    Err(error) => return Err(Broken::Failed(check, error)),
                 }
             }
         }
         Ok(())
+    }
+
+    /// `None` for an index of plain columns and all rows.
+    #[inline]
+    pub fn formulas_of(&self, index: Space) -> Option<&BoundIndex> {
+        self.computed.iter().find(|bound| bound.index.space == index)
     }
 
     /// Whether a change of these places may have to look for children, which has no bound.
@@ -172,14 +225,14 @@ impl Referrer {
 }
 
 /// A rule that a row does not meet.
-pub(super) enum Broken {
+pub(super) enum Broken<'r> {
     NotNull(usize),
-    Check(usize),
+    Check(&'r BoundCheck),
     /// The check could not be evaluated.
-    Failed(usize, SqlError),
+    Failed(&'r BoundCheck, SqlError),
 }
 
-impl Broken {
+impl Broken<'_> {
     #[cold]
     pub fn into_error(
         self,
@@ -198,8 +251,8 @@ impl Broken {
                 );
                 SqlError::new(SqlState::NOT_NULL_VIOLATION, message).with_column(column)
             }
-            Self::Check(number) => {
-                let check = &table.checks[number].name;
+            Self::Check(check) if let Some(error) = check.domain_error() => error,
+            Self::Check(BoundCheck { name: check, .. }) => {
                 let message = format!(
                     "new row for relation \"{name}\" violates check constraint \"{check}\""
                 );
@@ -207,51 +260,57 @@ impl Broken {
             }
             Self::Failed(_, error) if may_read => return error,
             // The evaluator's message may quote a value.
-            Self::Failed(number, error) => {
-                let check = &table.checks[number].name;
-                SqlError::new(
-                    error.code,
-                    format!("check constraint \"{check}\" failed to evaluate"),
-                )
-            }
+            Self::Failed(BoundCheck { name: check, .. }, error) => SqlError::new(
+                error.code,
+                format!("check constraint \"{check}\" failed to evaluate"),
+            ),
         }
         .with_table(name);
         if !may_read {
             return error;
         }
-        let values = (0..table.columns.len()).map(|place| show(run, table, place, &row[place]));
+        let values =
+            (0..table.columns.len()).map(|place| show(run, table.columns[place].ty, &row[place]));
         error.with_detail(format!("Failing row contains ({}).", Vec::from_iter(values).join(", ")))
     }
 }
 
-/// Adds the detail "Key (a, b)=(1, 2) `predicate`." for an encoded key over `places`.
+/// The evaluator's message may quote a value, so this gives another. `what` has the formula.
 #[cold]
-pub(super) fn with_key(
+pub(crate) fn without_values(error: SqlError, what: std::fmt::Arguments<'_>) -> SqlError {
+    if !BoundFormula::is_fault_of_row(&error) {
+        return error;
+    }
+    SqlError::new(error.code, format!("{what} failed to evaluate for a row"))
+}
+
+/// Adds the detail "Key (a, b)=(1, 2) `predicate`." for an encoded key that has `parts`.
+#[cold]
+pub(super) fn with_key<'p>(
     error: SqlError,
     (run, catalog): (&Execution<'_>, &Catalog),
-    (table, places): (&Table, &[usize]),
+    (table, parts): (&Table, impl IntoIterator<Item = (&'p str, Type)>),
     key: &[u8],
     predicate: &str,
 ) -> SqlError {
-    let mut parts = &key[Space::PREFIX_BYTES..];
-    let shown = places.iter().map(|&place| {
-        key::take(&mut parts, table.columns[place].ty).map(|value| show(run, table, place, &value))
-    });
-    match shown.collect::<Result<Vec<_>>>() {
-        Ok(values) if catalog.reads_whole(run.role, table.id) => {
-            let (names, values) =
-                (names::column_names(table, places).join(", "), values.join(", "));
+    let mut rest = &key[Space::PREFIX_BYTES..];
+    let shown = parts
+        .into_iter()
+        .map(|(name, ty)| key::take(&mut rest, ty).map(|value| (name, show(run, ty, &value))));
+    match shown.collect::<Result<(Vec<_>, Vec<_>)>>() {
+        Ok((names, values)) if catalog.reads_whole(run.role, table.id) => {
+            let (names, values) = (names.join(", "), values.join(", "));
             error.with_detail(format!("Key ({names})=({values}) {predicate}."))
         }
         _ => error,
     }
 }
 
-fn show(run: &Execution<'_>, table: &Table, place: usize, value: &Value) -> String {
+fn show(run: &Execution<'_>, ty: Type, value: &Value) -> String {
     if value.is_null() {
         return "null".to_owned();
     }
-    let shown = text::to_string(table.columns[place].ty, value, run.context.settings);
+    let shown = text::to_string(ty, value, run.context.settings);
     match shown.floor_char_boundary(SHOWN_BYTES) {
         end if end < shown.len() => format!("{}...", &shown[..end]),
         _ => shown,
