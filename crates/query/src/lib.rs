@@ -19,6 +19,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
 mod bind;
+mod earlier;
 mod edition;
 mod env;
 mod exec;
@@ -40,6 +41,7 @@ pub use bind::{
     Aim, Binder, Bound, ColumnUse, Portable, Purpose, RelationUse, Typed, bind_policy,
     is_catalog_name, is_value_word, qualified_name, shown_definition, type_from,
 };
+pub use earlier::{Earlier, EarlierPoints};
 pub use edition::Edition;
 pub use env::{Context, Env};
 pub use exec::{label_values, map_in_parallel};

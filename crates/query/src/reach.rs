@@ -1,6 +1,6 @@
 //! Which of a statement's tables an `AS OF` reaches.
 //!
-//! A statement is read at one position. So unless its text puts every table there, it is refused.
+//! Unless a statement's text says where each table is read, it is refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,8 +11,8 @@ use sqlparser::tokenizer::Location;
 use crate::bind::{Mention, Mentions, Part, Read};
 
 /// The way on wherever two positions are wanted.
-pub(crate) const COPY_FIRST: &str = "To use two positions, first copy the past to a table of its \
-    own with INSERT ... SELECT ... AS OF, or use diff().";
+pub(crate) const TWO_POSITIONS: &str = "To use two positions in a query, give every table an AS OF \
+    of one kind. For a write, first copy the past to a table with INSERT ... SELECT ... AS OF.";
 
 pub(crate) struct Reach<'a> {
     pub mentions: &'a Mentions,
@@ -31,16 +31,29 @@ impl Reach<'_> {
                 format!("reading \"{name}\" without AS OF, in a statement that has one elsewhere,");
             return Err(SqlError::unsupported(what)
                 .with_detail("A clause reaches the tables of its own FROM, and of the queries inside that query.")
-                .with_hint(format!("If \"{name}\" is meant at that position too, repeat the clause after it. {COPY_FIRST}")));
+                .with_hint(format!("If \"{name}\" is meant at that position too, repeat the clause after it. {TWO_POSITIONS}")));
         }
         if self.without_clause(&BTreeSet::new()).any(|it| it.read == Read::Feed) {
             return Err(SqlError::unsupported("reading the feed under another table's AS OF")
                 .with_hint(format!(
                     "The feed would end at that position. If that is meant, repeat the clause \
-                     after it. {COPY_FIRST}"
+                     after it. {TWO_POSITIONS}"
                 )));
         }
         Ok(())
+    }
+
+    /// Where positions differ, no table takes another's.
+    pub fn check_each_has_own(&self) -> Result<()> {
+        let is_wrong = |it: &&Mention| self.has_clause(it) == query_of(it).is_some();
+        let wrong = self.mentions.all.iter().filter(is_wrong).min_by_key(|it| it.is_indirect);
+        let Some(wrong @ Mention { name, .. }) = wrong else { return Ok(()) };
+        let what = match self.has_clause(wrong) {
+            true => format!("AS OF after the WITH query \"{name}\""),
+            false => format!("reading \"{name}\" without AS OF"),
+        };
+        Err(SqlError::unsupported(format_args!("{what}, in a query of several positions,"))
+            .with_hint("Give each table and view a clause of its own."))
     }
 
     /// An insert's target is `id` today, and any table that had its `name` may be taken for it.
@@ -56,7 +69,7 @@ impl Reach<'_> {
             format!("an insert from the past that reads its target \"{name}\" without AS OF");
         Err(SqlError::unsupported(what).with_hint(format!(
             "It would not see today's rows. If that is meant, repeat the clause there. To skip \
-             the rows that are there, use ON CONFLICT DO NOTHING. {COPY_FIRST}"
+             the rows that are there, use ON CONFLICT DO NOTHING. {TWO_POSITIONS}"
         )))
     }
 
@@ -82,7 +95,7 @@ impl Reach<'_> {
         let Some(both) = bare.into_iter().find(is_both) else { return Ok(()) };
         let what = format!("reading \"{}\" both with and without AS OF", both.name);
         Err(SqlError::unsupported(what).with_hint(format!(
-            "If one position is meant, repeat the clause at each use. {COPY_FIRST}"
+            "If one position is meant, repeat the clause at each use. {TWO_POSITIONS}"
         )))
     }
 

@@ -28,7 +28,8 @@ pub struct OutputColumn {
     pub ty: Type,
 }
 
-/// It depends on one catalog and one set of policies, and on no role, setting or position.
+/// It depends on one catalog and one set of policies, and on no role or setting. It depends on a
+/// position only through [`crate::Binder::with_earlier`].
 #[derive(Debug)]
 pub struct Plan {
     columns: Vec<OutputColumn>,

@@ -68,6 +68,8 @@ pub(crate) struct Scan {
     pub versions: Versions,
     /// What its policies ask of a version. To the rest of the statement, no other exists.
     pub guard: Option<Arc<crate::RowTest>>,
+    /// What it reads, if that is before its query's position. Invariant: it is then of live rows.
+    pub earlier: Option<Arc<daybook_store::Snapshot>>,
 }
 
 impl Scan {

@@ -7,7 +7,7 @@ use daybook_catalog::{Catalog, RoleId, SearchPath};
 use daybook_format::Position;
 use daybook_pgcatalog::Names;
 use daybook_projection::Transaction;
-use daybook_query::{Bound, Env, ReadClause, Sink, Viewer};
+use daybook_query::{Bound, EarlierPoints, Edition, Env, ReadClause, Sink, Viewer};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, Timestamp, Value, interrupt};
 use daybook_write::{Drawn, Execution};
@@ -177,6 +177,31 @@ impl Job {
     ) -> Result<Option<Arc<Planned>>> {
         let asker = (&self.path(past, catalog), Some(Viewer { today: catalog, role: self.role() }));
         self.plan_by(source, |source| source.plan_from_past(catalog, asker, past).map(Some))
+    }
+
+    /// The plan of a query of several positions.
+    pub async fn plan_with_earlier(
+        &self,
+        source: &Arc<Source>,
+        latest: &Snapshot,
+        earlier: EarlierPoints,
+    ) -> Result<Arc<Planned>> {
+        let (job, source, latest) = (self.clone(), Arc::clone(source), latest.clone());
+        let plan = move || {
+            let (catalogs, role) = (&job.shared().catalogs, job.role());
+            let (catalog, today) = (catalogs.of(&latest)?, &catalogs.of(&latest.view().latest())?);
+            let names_at = |then: &Snapshot| {
+                interrupt::check()?;
+                let catalog = catalogs.definitions_under(then, &job.settings.search_path, role)?;
+                Ok((Arc::clone(&catalog), job.path(&catalog, today)))
+            };
+            let asker = (&job.path(&catalog, today), Some(Viewer { today, role }));
+            Budget::new(&job, Pace::Patient).watch(|| {
+                let earlier = earlier.open(&latest, Edition::in_force(&latest)?, names_at)?;
+                job.plan_by(&source, |it| it.plan_with_earlier(&catalog, asker, &earlier).map(Some))
+            })
+        };
+        Ok(self.caller.on_thread(plan).await??.expect("a patient job always plans"))
     }
 
     /// A plan that takes the call's arguments as they are, and gives what its client expects.

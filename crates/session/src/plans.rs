@@ -3,14 +3,14 @@
 use std::sync::{Arc, OnceLock};
 
 use daybook_catalog::{Catalog, SearchPath};
-use daybook_evidence::read_log::meaning;
+use daybook_evidence::read_log::meaning_of_query;
 use daybook_format::Position;
 use daybook_memory::Account;
 use daybook_query::{
-    Binder, Bound, Carried, Guards, Limits, OutputColumn, Parsed, ReadClause, ReadPoint, Viewer,
-    ast,
+    Binder, Bound, Carried, Earlier, EarlierPoints, Guards, Limits, OutputColumn, Parsed,
+    ReadClause, ReadPoint, Viewer, ast,
 };
-use daybook_value::{Result, SqlError, Type, Value};
+use daybook_value::{Context, Result, SqlError, Type, Value};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
@@ -75,7 +75,7 @@ pub struct Planned {
     pub needs: Arc<Needs>,
     pub parameters: Vec<Type>,
     pub columns: Option<Arc<[Column]>>,
-    /// 0 for one that is never kept.
+    /// 0 for an insert from the past.
     pub memory_bytes: usize,
     /// Held by the queries that keep it from being evicted.
     pub(crate) share: CommonShare,
@@ -174,6 +174,24 @@ impl Source {
         let arguments = vec![Value::Int(0); self.declared_types().len()];
         let point = self.at.as_ref().map(|it| it.resolve(&arguments, &<_>::default()));
         point.is_some_and(|it| !matches!(it, Ok(ReadPoint::AtLeast(_))))
+    }
+
+    /// Whether its text alone does not show that it reads only one position.
+    pub fn may_name_several(&self) -> bool {
+        self.at.as_ref().is_some_and(ReadClause::may_name_several)
+    }
+
+    /// What its clauses ask for. Only a query may have earlier points too.
+    pub fn points(
+        &self,
+        arguments: &[Value],
+        context: &Context,
+    ) -> Result<Option<(ReadPoint, EarlierPoints)>> {
+        let points = |clause: &ReadClause| match self.is_write {
+            true => Ok((clause.resolve(arguments, context)?, EarlierPoints::default())),
+            false => clause.resolve_all(arguments, context),
+        };
+        self.at.as_ref().map(points).transpose()
     }
 
     fn parse(sql: &str, declared: &[Type], is_shared: bool, sources: &Sources) -> Result<Self> {
@@ -289,7 +307,7 @@ impl Source {
         account: &Account,
     ) -> Result<Arc<Planned>> {
         let tree = self.tree()?;
-        let planned = account.charge(|| self.bind(&tree, catalog, asker, None))?;
+        let planned = account.charge(|| self.bind(&tree, catalog, asker, None, &[]))?;
         // The binder may have passed over an interruption, so such a plan is not kept.
         daybook_value::interrupt::check()?;
         let memory_bytes = account.bytes().max(self.sql.len());
@@ -313,7 +331,22 @@ impl Source {
         past: &Catalog,
     ) -> Result<Arc<Planned>> {
         let tree = self.tree()?;
-        self.limits.account().charge(|| self.bind(&tree, catalog, asker, Some(past))).map(Arc::new)
+        self.limits
+            .account()
+            .charge(|| self.bind(&tree, catalog, asker, Some(past), &[]))
+            .map(Arc::new)
+    }
+
+    /// The plan of a query of several positions. It is not kept, and may take long.
+    pub fn plan_with_earlier(
+        &self,
+        latest: &Arc<Catalog>,
+        asker: (&SearchPath, Option<Viewer>),
+        earlier: &[Earlier],
+    ) -> Result<Arc<Planned>> {
+        let (tree, account) = (self.tree()?, self.limits.account());
+        let planned = account.charge(|| self.bind(&tree, latest, asker, None, earlier))?;
+        Ok(Arc::new(Planned { memory_bytes: account.bytes(), ..planned }))
     }
 
     fn bind(
@@ -322,6 +355,7 @@ impl Source {
         catalog: &Arc<Catalog>,
         (path, viewer): (&SearchPath, Option<Viewer>),
         past: Option<&Catalog>,
+        earlier: &[Earlier],
     ) -> Result<Planned> {
         let declared = self.declared.clone();
         let (plan, parameters, columns): (_, Vec<Type>, Option<Arc<[Column]>>);
@@ -337,7 +371,8 @@ impl Source {
             plan = Plan::Write(Box::new(write));
         } else {
             let (query, explain) = query_of(statement, &self.sql)?;
-            let mut binder = Binder::new(catalog, &names, declared).with_viewer(viewer);
+            let mut binder =
+                Binder::new(catalog, &names, declared).with_viewer(viewer).with_earlier(earlier);
             let query = binder.statement(query)?;
             let bound = binder.finish()?;
             parameters = bound.parameters.clone();
@@ -345,11 +380,7 @@ impl Source {
                 Some(_) => [Column { name: "QUERY PLAN".into(), ty: Type::Text }].into(),
                 None => to_columns(&query.columns()[..query.columns().len() - bound.locked.len()]),
             });
-            let meant = meaning(
-                bound.relations.iter().map(|used| used.id),
-                !bound.guards.is_empty(),
-                Some(path),
-            );
+            let meant = meaning_of_query(&bound, path);
             needs = Needs::new((bound.clone(), meant), catalog, names.calls_receipt.get());
             let (uses_system, needs) = (names.is_used.get(), Arc::clone(&needs));
             plan = Plan::Read(Box::new(ReadPlan { query, bound, needs, explain, uses_system }));

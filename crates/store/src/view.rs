@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use daybook_format::{KeyRange, Op, Position, Timestamp, Tip, probe, reads};
+use daybook_format::{KeyRange, Op, Position, Timestamp, Tip, key, probe, reads};
 
 use crate::cursors::{Deletes, Latest};
 use crate::directory::Sought;
@@ -14,7 +14,7 @@ use crate::source::{Source, Window};
 use crate::stamps::{self, StampRef};
 use crate::table::Trail;
 use crate::tail::Segment;
-use crate::{Result, Snapshot, Stamp, StateDigest, StoreError, Version, keys};
+use crate::{Reader, Result, Snapshot, Stamp, StateDigest, StoreError, Version, keys};
 
 /// Where the versions are. Invariant: the first segment starts just after the layout's head.
 pub struct Parts {
@@ -143,6 +143,19 @@ impl View {
             })?;
         }
         Ok(Position::new(found))
+    }
+
+    /// The same, but a restore's genesis that only repeats the time before it does not count, since
+    /// it was written at some later time that nobody vouched for.
+    pub fn present_at(&self, time: Timestamp) -> Result<Position> {
+        let (log, mut position) = (self.latest(), self.position_at(time)?);
+        while position > self.horizon().max(Position::ORIGIN.next())
+            && self.at(position)?.get(&key::restore_after(position.previous()))?.is_some()
+            && log.stamp(position)?.time <= log.stamp(position.previous())?.time.whole_millisecond()
+        {
+            position = position.previous();
+        }
+        Ok(position)
     }
 
     /// The time of an entry that searches often ask about.

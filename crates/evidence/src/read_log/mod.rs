@@ -31,7 +31,7 @@ use batches::Batches;
 pub(crate) use blocks::BlockAudit;
 pub use blocks::{Round, records_bytes_of_left};
 pub use daybook_format::reads::KEY_BYTES;
-pub use meaning::meaning;
+pub use meaning::{meaning, meaning_of_query};
 pub use passwords::{BLANK, CUT, sets_password};
 use readers::{Certainty, Sieve};
 pub use refusals::{MAX_REFUSED_BYTES, may_quote_rows};
@@ -206,7 +206,7 @@ impl Found<'_> {
                 "_time_zone" => text(record.time_zone),
                 "_search_path" => shown(record.search_path()),
                 "_relations" => record.relations().map_or(Value::Null, |ids| {
-                    Value::Array(ids.split_terminator(',').map(Value::from).collect())
+                    Value::Array(meaning::ids_in(ids).map(|id| id.0.to_string().into()).collect())
                 }),
                 "position" => record.position.map_or(Value::Null, position),
                 "sqlstate" => text(record.sqlstate),

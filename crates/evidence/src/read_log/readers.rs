@@ -298,7 +298,13 @@ impl<'a> Sieve<'a> {
             _ => None,
         });
         let columns = own.map_or(&[][..], |table| &table.columns);
-        let reach = Subject { names, ids, key, columns }.reach(sql);
+        // At its other positions, its names may have stood for other tables, views and columns.
+        let elsewhere = names.recorded.iter().flatten().filter(|_| record.has_several_positions());
+        let has_other_views = elsewhere.clone().any(|&id| catalog.table_by_id(id).is_none());
+        let reach = match elsewhere.clone().any(|id| self.kin.tables.contains_key(id)) {
+            true => Reach::Any,
+            false => Subject { names, ids, key, columns }.reach(sql),
+        };
         let tests = match (&reach, own, &self.past) {
             (Reach::Keys(asked), Some(table), Some(past)) => tests_of(asked, table, past),
             _ => Vec::new(),
@@ -312,7 +318,8 @@ impl<'a> Sieve<'a> {
         let judged = Judged {
             reach,
             tests,
-            can_be_settled: !is_narrowed && can_be_settled(sql, names, has_horizon),
+            can_be_settled: !(is_narrowed || has_other_views)
+                && can_be_settled(sql, names, has_horizon),
             was_corrected: was_corrected(sql, names),
         };
 

@@ -8,7 +8,8 @@
 use daybook_catalog::{Catalog, CatalogCache, SearchPath};
 use daybook_format::Timestamp;
 use daybook_query::{
-    Binder, Bound, Context, Edition, Env, Parsed, Plan, ReadPoint, Viewer, ast, parse,
+    Binder, Bound, Context, EarlierPoints, Edition, Env, Parsed, Plan, ReadPoint, Viewer, ast,
+    parse,
 };
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{self as value, Result, SqlError, Type, Value, text};
@@ -83,15 +84,19 @@ impl Question {
         self.parameters.iter().zip(types).map(argument).collect()
     }
 
-    /// What the statement's own `AS OF` or `AT LEAST` asks for.
+    /// What the statement's own `AS OF` or `AT LEAST` asks for, or the latest of several.
     pub fn read_point(&self) -> Result<Option<ReadPoint>> {
+        Ok(self.read_points()?.map(|(latest, _)| latest))
+    }
+
+    fn read_points(&self) -> Result<Option<(ReadPoint, EarlierPoints)>> {
         let Some(clause) = self.parsed()?.at else { return Ok(None) };
         let mut declared = vec![None; self.parameters.len()];
         clause.declare(&mut declared);
         let types: Vec<_> = declared.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
         let asked_at = |now| {
             let settings = value::Context { now: Timestamp(now).into(), ..Default::default() };
-            clause.resolve(&self.arguments(&types, &settings)?, &settings)
+            clause.resolve_all(&self.arguments(&types, &settings)?, &settings)
         };
         let point = asked_at(0)?;
         if point != asked_at(ANOTHER_DAY_MICROS)? {
@@ -121,11 +126,15 @@ impl Question {
         let is_past = at.as_ref().is_some_and(|clause| clause.is_past());
         at.inspect(|clause| clause.declare(&mut declared));
         let names = ReceiptNames(path);
-        let mut binder = Binder::new(catalog, &names, declared).with_viewer(viewer);
+        let ((point, earlier), catalogs) = (self.read_points()?.unzip(), CatalogCache::default());
+        let names_at = |then: &Snapshot| Ok((catalogs.of(then)?, path.clone()));
+        let earlier = earlier.unwrap_or_default().open(snapshot, edition, names_at)?;
+        let mut binder =
+            Binder::new(catalog, &names, declared).with_viewer(viewer).with_earlier(&earlier);
         let (plan, bound) = (binder.query(&query)?, binder.finish()?);
         bound.check_storable(edition, "a receipt")?;
         let time = snapshot.stamp(snapshot.position())?.time;
-        let now = match self.read_point()? {
+        let now = match point {
             Some(ReadPoint::AsOfTime(asked)) if edition.is_corrected() => asked,
             _ => time,
         };

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
-use daybook_format::{Position, Timestamp, key};
-use daybook_store::{Reader, Snapshot, View};
+use daybook_format::{Position, Timestamp};
+use daybook_store::{Snapshot, View};
 
 use super::waits::Waits;
 use crate::{Awaited, Projection, ReadError};
@@ -17,19 +17,6 @@ pub enum ReadAt {
     AsOf(Position),
     /// The last position whose entry's time is not after this.
     AsOfTime(Timestamp),
-}
-
-/// The last position whose time is not after `time`. A restore's genesis that only repeats the time
-/// before it does not count, since it was written at some later time that nobody vouched for.
-fn present_at(view: &View, time: Timestamp) -> Result<Position, ReadError> {
-    let (log, mut position) = (view.latest(), view.position_at(time)?);
-    while position > view.horizon().max(Position::ORIGIN.next())
-        && view.at(position)?.get(&key::restore_after(position.previous()))?.is_some()
-        && log.stamp(position)?.time <= log.stamp(position.previous())?.time.whole_millisecond()
-    {
-        position = position.previous();
-    }
-    Ok(position)
 }
 
 impl Projection {
@@ -50,7 +37,7 @@ impl Projection {
             ReadAt::AsOf(position) => retained(waits.at_least(position).await?, position),
             ReadAt::AsOfTime(time) => {
                 let view = past(&mut waits, time).await?;
-                let position = present_at(&view, time)?;
+                let position = view.present_at(time)?;
                 retained(view, position)
             }
         }

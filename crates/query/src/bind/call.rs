@@ -191,6 +191,7 @@ impl Binder<'_> {
             {
                 first.ty = Type::Text;
             }
+            self.refuse_earlier_call(name)?;
             self.is_volatile |= function.volatile;
             self.guards.asks_roles |= name == "pg_has_role" && !self.open_policies.is_empty();
             let args = self.coerce_all(args, function.parameters.iter().copied())?;

@@ -7,6 +7,7 @@ mod call;
 mod coerce;
 mod compare;
 mod cte;
+mod earlier;
 mod early;
 mod expand_array;
 mod expr;
@@ -52,8 +53,8 @@ use crate::expr::slots_of;
 use crate::limits::{MAX_SLOTS, MAX_STAGES, MAX_TERMS};
 use crate::tree::{Branch, Join, JoinKind, Member, Node, STAGE_DEPTH, Scan, Versions};
 use crate::{
-    Edition, Expr, Extensions, Guards, HistoryUses, OutputColumn, Plan, Slot, Slots, TableSlots,
-    Target, Viewer, identifier,
+    Earlier, Edition, Expr, Extensions, Guards, HistoryUses, OutputColumn, Plan, Slot, Slots,
+    TableSlots, Target, Viewer, identifier,
 };
 
 /// Binds the parts of one statement, which share their parameters and one row of slots.
@@ -111,6 +112,9 @@ pub struct Binder<'a> {
     outer_view: Option<Space>,
     /// There, the slots that names have stood for.
     named_slots: Slots,
+    earlier: &'a [Earlier],
+    /// The one of those whose table or view is being bound.
+    open_earlier: Option<&'a Earlier>,
 }
 
 /// What the text being bound is.
@@ -175,6 +179,8 @@ pub struct Bound {
     /// Each view that names a table so without having it as a source, and that table.
     pub unrecorded_sources: BTreeSet<(Space, Space)>,
     pub(crate) mentions: Mentions,
+    /// Whether its tables name different positions.
+    pub has_several_positions: bool,
     /// The caller enters these before each execution.
     pub guards: Guards,
     /// Whether it calls a function that may give another value at each call.
@@ -337,6 +343,8 @@ impl<'a> Binder<'a> {
             open_policies: Vec::new(),
             outer_view: None,
             named_slots: Slots::new(),
+            earlier: &[],
+            open_earlier: None,
         }
     }
 
@@ -520,6 +528,7 @@ impl<'a> Binder<'a> {
             named_tables: self.named_tables,
             unrecorded_sources: self.unrecorded_sources,
             mentions: self.mentions,
+            has_several_positions: !self.earlier.is_empty(),
             guards: self.guards,
             is_volatile: self.is_volatile,
             scans: self.scanned.iter().map(|(_, table, _)| table.id).collect(),

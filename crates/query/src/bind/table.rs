@@ -115,8 +115,11 @@ impl Binder<'_> {
         self.note_mention(Read::Relation(used.id), name);
         if !self.relations.contains(&used) {
             self.relations.push(used);
-            self.expanded.extend(relation.as_view().cloned());
+        } else if self.earlier.is_empty() {
+            return Some(relation);
         }
+        // At another position, the same view may have another query.
+        self.expanded.extend(relation.as_view().cloned());
         Some(relation)
     }
 
@@ -136,6 +139,16 @@ impl Binder<'_> {
             return self.derived(query, &name, alias);
         }
         self.note_relation_meant(written);
+        self.at_position_of(written, |binder| binder.stored(schema, name, alias))
+    }
+
+    /// What a name stands for that is no `WITH` query's.
+    fn stored(
+        &mut self,
+        schema: Option<&str>,
+        name: String,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(Node, Scope)> {
         let schema = schema.or_else(|| self.system_schema_of(&name));
         let relation = self.relation(schema, &name);
         let home = relation.as_ref().filter(|_| alias.is_none()).map(|it| it.schema().to_owned());
@@ -298,6 +311,7 @@ impl Binder<'_> {
         {
             named.key = Some((slots, places.iter().map(|&place| slots.column(place)).collect()));
         }
+        self.refuse_earlier(changes, "a view of history() or diff()")?;
         self.reads_versions |= changes;
         self.live_tables.extend((!changes).then_some(table.id));
         let undisguised = Arc::clone(self.catalog.table_by_id(table.id).unwrap_or(table));
@@ -308,6 +322,7 @@ impl Binder<'_> {
             slots,
             versions,
             guard: None,
+            earlier: self.open_earlier.map(|it| Arc::clone(&it.snapshot)),
         };
         self.note_history(&scan);
         Ok((scan, scope))
@@ -323,6 +338,7 @@ impl Binder<'_> {
         let (written, (schema, name)) = (name, qualified_name(name)?);
         let schema = schema.as_deref();
         self.start_mention(Some(written));
+        self.refuse_earlier_rows(written)?;
         if matches!((schema, name.as_str()), (None | Some("daybook"), "history" | "diff")) {
             refuse([(ordinality, "WITH ORDINALITY on history() or diff()")])?;
             let (table, versions, is_bare) =
@@ -457,6 +473,7 @@ impl Binder<'_> {
         args: &[&ast::Expr],
         table_arguments: Range<usize>,
     ) -> Result<Query> {
+        self.refuse_earlier(true, "a system table or a sequence")?;
         let args = self.bind_exprs(args.iter().copied())?;
         let mut args = self.coerce_all(args, table.parameters.iter().copied())?;
         let mut written = Vec::new();

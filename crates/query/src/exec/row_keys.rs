@@ -46,7 +46,7 @@ impl RowKeys {
             Versions::Diff(_) => {
                 snapshot.get_or_init(|| committed(env)).as_ref().map_err(Clone::clone)?
             }
-            _ => env.reader,
+            _ => scan.reader(env),
         };
         let past = (scan.versions != Versions::Live).then(|| Past::of(table, env)).transpose()?;
         let eras = past.map(|past| past.eras(env.reader.position()));

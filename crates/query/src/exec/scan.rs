@@ -151,7 +151,7 @@ impl ScanPlan {
         if !self.put_prefix(&mut entry_key, row, env)? {
             return Ok(false);
         }
-        let Some(entry) = env.reader.get(&entry_key)? else { return Ok(false) };
+        let Some(entry) = self.scan.reader(env).get(&entry_key)? else { return Ok(false) };
         self.scan.table.row_key(index, &entry_key, &entry.value, key).map(|()| true)
     }
 
@@ -214,7 +214,7 @@ impl ScanPlan {
     /// Gives `out` the live row with this key, if there is one and it passes.
     #[inline]
     pub fn fetch(&self, key: &[u8], row: &mut Row, env: &Env, out: &mut Out) -> Flow {
-        self.offer_found(key, env.reader.get(key)?, row, env, out)
+        self.offer_found(key, self.scan.reader(env).get(key)?, row, env, out)
     }
 
     #[inline]
@@ -296,7 +296,7 @@ impl ScanPlan {
             let keys = RowKeys::of(&self.scan, &self.path, row, env)?;
             let (count, each) = (keys.len(), keys.len().div_ceil(parts).max(1));
             return Ok(Stream::new(count.div_ceil(each), move |part, row, out| {
-                let mut get = env.reader.getter();
+                let mut get = self.scan.reader(env).getter();
                 let mut keys = (part * each..count.min((part + 1) * each)).map(|at| keys.get(at));
                 keys.try_for_each(|key| match self.scan.versions {
                     Versions::Live => self.offer_found(key, get(key)?, row, env, out),
@@ -309,7 +309,7 @@ impl ScanPlan {
         if cuts > 1 {
             ranges = ranges
                 .iter()
-                .map(|range| env.reader.split(range, cuts))
+                .map(|range| self.scan.reader(env).split(range, cuts))
                 .collect::<Result<Vec<_>, _>>()?
                 .concat();
         }
@@ -350,14 +350,14 @@ impl ScanPlan {
     ) -> Result<Box<dyn Cursor>> {
         Ok(match &self.scan.versions {
             Versions::Live if let Some(span) = self.path.span => {
-                env.reader.scan_after(range, span.after)?
+                self.scan.reader(env).scan_after(range, span.after)?
             }
             Versions::Live if self.path.is_lookup() || env.mode == Mode::Brief => {
-                env.reader.scan(range)?
+                self.scan.reader(env).scan(range)?
             }
             Versions::Live => {
                 let watch = || ScanWatch::of(self, &self.used, only, env);
-                env.reader.scan_watched(range, &watch)?
+                self.scan.reader(env).scan_watched(range, &watch)?
             }
             Versions::History(_) => self.history(range, env)?,
             Versions::Diff(ends) => {
@@ -367,7 +367,7 @@ impl ScanPlan {
     }
 
     fn history(&self, range: &KeyRange, env: &Env) -> Result<Box<dyn Cursor>> {
-        let (reader, start) = (env.reader, self.scan.start(env)?);
+        let (reader, start) = (self.scan.reader(env), self.scan.start(env)?);
         let retained = if self.scan.table.moved_to.is_some() {
             let eras = Past::of(&self.scan.table, env)?.eras(reader.position());
             Box::new(Spliced::new(&eras, range, reader)?)
@@ -445,7 +445,7 @@ impl ScanPlan {
             return None;
         }
         let [range] = self.path.ranges(&[], env).ok()?.try_into().ok()?;
-        let places = env.reader.split(&range, SAMPLE_PLACES).ok()?;
+        let places = self.scan.reader(env).split(&range, SAMPLE_PLACES).ok()?;
         let mut row = Row::new(self.scan.slots.first + self.scan.slots.width());
         let (mut tried, mut passed) = (0.0, 0.0);
         for place in &places {
@@ -456,7 +456,7 @@ impl ScanPlan {
                 passed += f64::from(self.load(&version, None, &mut row, env).ok()?);
             }
         }
-        Some(env.reader.estimate(&range).ok()? as f64 * (passed + 0.5) / (tried + 1.0))
+        Some(self.scan.reader(env).estimate(&range).ok()? as f64 * (passed + 0.5) / (tried + 1.0))
     }
 }
 

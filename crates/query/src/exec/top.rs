@@ -75,7 +75,7 @@ impl Walker<'_> {
 
     fn forward(&mut self, range: &KeyRange) -> Flow {
         self.row.tick(self.env)?;
-        let mut entries = self.env.reader.scan(range)?;
+        let mut entries = self.walk.plan.scan.reader(self.env).scan(range)?;
         while let Some(entry) = entries.next()? {
             self.visit(&entry)?;
             if self.kept.len() >= self.wanted && self.walk.ties != Ties::All {
@@ -89,9 +89,9 @@ impl Walker<'_> {
     fn backward(&mut self, mut left: KeyRange) -> Flow {
         let (mut size, mut chunk) = (self.wanted as u64, Copies::default());
         while !left.is_empty() {
-            let start = self.env.reader.start_of_last(&left, size)?;
+            let start = self.walk.plan.scan.reader(self.env).start_of_last(&left, size)?;
             let range = KeyRange { end: std::mem::replace(&mut left.end, start.clone()), start };
-            let mut entries = self.env.reader.scan(&range)?;
+            let mut entries = self.walk.plan.scan.reader(self.env).scan(&range)?;
             chunk.clear();
             self.row.tick(self.env)?;
             while let Some(entry) = entries.next()? {
@@ -136,7 +136,7 @@ impl Walker<'_> {
         let (plan, mut key) = (&self.walk.plan, Vec::new());
         let Some(index) = &plan.path.index else { return self.keep_if_passing(entry) };
         plan.scan.table.row_key(index, entry.key, entry.value, &mut key)?;
-        match self.env.reader.get(&key)? {
+        match self.walk.plan.scan.reader(self.env).get(&key)? {
             Some(found) if plan.scan.table.has_entry((&key, &found.value), index, entry.key)? => {
                 self.keep_if_passing(&found.with_key(&key))
             }

@@ -9,18 +9,18 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use super::respell::is_word;
 use super::{parameter_index, parse_whole};
-use crate::reach::{COPY_FIRST, Reach};
-use crate::{Bound, type_from};
+use crate::reach::{Reach, TWO_POSITIONS};
+use crate::{Bound, EarlierPoints, type_from};
 
 /// The position that a statement asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ReadPoint {
     AsOf(Position),
     AsOfTime(Timestamp),
     AtLeast(Position),
 }
 
-/// A statement's clauses, which must all come to the same [`ReadPoint`].
+/// A statement's clauses, which are all of one kind.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReadClause {
     kind: Kind,
@@ -75,18 +75,44 @@ impl ReadClause {
         }
         let reach =
             Reach { mentions: &bound.mentions, dated: self.names.iter().copied().collect() };
+        if bound.has_several_positions {
+            return reach.check_each_has_own();
+        }
         reach.check()?;
         target.map_or(Ok(()), |table| reach.check_target(table.id, &table.name))
     }
 
+    /// Whether some arguments could make its positions differ.
+    pub fn may_name_several(&self) -> bool {
+        self.is_past() && self.others.iter().any(|other| *other != self.first)
+    }
+
+    /// For a statement that can have only one position.
     pub fn resolve(&self, params: &[Value], settings: &Context) -> Result<ReadPoint> {
-        let point = self.kind.resolve(&self.first, params, settings)?;
-        for other in &self.others {
-            if self.kind.resolve(other, params, settings)? != point {
-                return Err(two_positions());
-            }
+        let (point, earlier) = self.resolve_all(params, settings)?;
+        if earlier.is_empty() { Ok(point) } else { Err(two_positions()) }
+    }
+
+    /// The latest that it asks for, and the others.
+    pub fn resolve_all(
+        &self,
+        params: &[Value],
+        settings: &Context,
+    ) -> Result<(ReadPoint, EarlierPoints)> {
+        let resolve = |operand| self.kind.resolve(operand, params, settings);
+        let first = resolve(&self.first)?;
+        let others: Vec<_> = self.others.iter().map(resolve).collect::<Result<_>>()?;
+        let latest = others.iter().copied().fold(first, Ord::max);
+        let mut earlier = EarlierPoints::default();
+        let all = [first].into_iter().chain(others).zip(&self.names);
+        for (point, &name) in all.filter(|(point, _)| *point != latest) {
+            earlier.0.entry(point).or_default().push(name);
         }
-        Ok(point)
+        if self.is_past() || earlier.is_empty() {
+            Ok((latest, earlier))
+        } else {
+            Err(two_positions())
+        }
     }
 }
 
@@ -298,6 +324,5 @@ fn computed() -> SqlError {
 }
 
 fn two_positions() -> SqlError {
-    SqlError::unsupported("reading at two different positions in one statement")
-        .with_hint(COPY_FIRST)
+    SqlError::unsupported("reading at two different positions in this way").with_hint(TWO_POSITIONS)
 }

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use daybook_catalog::Table;
+use daybook_store::Reader;
 use daybook_value::Text;
 use itertools::Itertools;
 
@@ -126,6 +127,9 @@ impl Printer<'_> {
     fn scan<'s>(&self, plan: &ScanPlan) -> Description<'s> {
         let (table, path) = (&plan.scan.table, &plan.path);
         let source = match &plan.scan.versions {
+            Versions::Live if let Some(earlier) = &plan.scan.earlier => {
+                format!("{} as of position {}", table.name, earlier.position())
+            }
             Versions::Live => table.name.clone(),
             Versions::History(None) => format!("history({})", table.name),
             Versions::History(Some(start)) => {

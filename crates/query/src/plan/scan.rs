@@ -66,7 +66,7 @@ impl<'a> Planner<'a> {
             {
                 // A live row may be hidden by any later version.
                 let read = if scan.versions == Versions::Live {
-                    Span { through: env.reader.position(), ..span }
+                    Span { through: scan.reader(env).position(), ..span }
                 } else {
                     span
                 };
@@ -152,7 +152,7 @@ impl<'a> Planner<'a> {
     /// Roughly how many versions the whole table has.
     pub(super) fn table_versions(self, scan: &Scan) -> Result<f64> {
         let Some(env) = self.estimator(scan) else { return Ok(BLIND_VERSIONS) };
-        Ok((env.reader.estimate_whole(scan.table.space())? as f64).max(1.0))
+        Ok((scan.reader(env).estimate_whole(scan.table.space())? as f64).max(1.0))
     }
 
     pub(super) fn reach(self, scan: &Scan, path: &Path) -> Result<Reach> {
@@ -173,8 +173,10 @@ impl<'a> Planner<'a> {
         let mut reach = match known {
             Some((env, ranges)) => {
                 let sample = &ranges[..ranges.len().min(ESTIMATED_RANGES)];
-                let versions: u64 =
-                    sample.iter().map(|range| env.reader.estimate(range)).sum::<Result<_, _>>()?;
+                let versions: u64 = sample
+                    .iter()
+                    .map(|range| scan.reader(env).estimate(range))
+                    .sum::<Result<_, _>>()?;
                 let each = (versions as f64 / sample.len().max(1) as f64).max(1.0);
                 let is_key_list = matches!(path.tail, Tail::OneOf(_))
                     && path.index.is_none()
@@ -200,7 +202,7 @@ impl<'a> Planner<'a> {
         if let (Versions::Diff(ends), Some(env)) = (&scan.versions, self.env)
             && let [Some(from), Some(to)] = ends.each_ref().map(|end| end.as_const()?.as_int())
         {
-            let retained = env.reader.position().since(env.reader.horizon()).max(1);
+            let retained = scan.reader(env).position().since(scan.reader(env).horizon()).max(1);
             reach.versions *= ((to as f64 - from as f64) / retained as f64).clamp(0.0, 1.0);
         }
         Ok(reach)

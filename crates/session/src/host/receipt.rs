@@ -1,7 +1,7 @@
 //! `daybook.receipt`: a query's answer, signed.
 
 use daybook_catalog::SearchPath;
-use daybook_evidence::read_log::meaning;
+use daybook_evidence::read_log::meaning_of_query;
 use daybook_evidence::receipt::{Present, Question, Receipt, Recording, Testimony};
 use daybook_format::Position;
 use daybook_projection::ReadAt;
@@ -73,11 +73,7 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         is_of_own_schema: false,
         follows_write: false,
         is_in_utc: true,
-        meaning: &meaning(
-            prepared.bound.relations.iter().map(|used| used.id),
-            !guards.is_empty(),
-            Some(&prepared.path),
-        ),
+        meaning: &meaning_of_query(&prepared.bound, &prepared.path),
     };
     host.job.witness_inner_read(asked, (at, &today))?;
     let (answer, policies) = host.job.within(snapshot, &today, |context| {

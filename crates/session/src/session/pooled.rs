@@ -53,8 +53,8 @@ impl Session {
     pub async fn has_varying_columns(&mut self, call: &Call) -> Result<bool> {
         let Action::Planned(source) = call.action() else { return Ok(false) };
         // A driver that declares no types has the statement described, which gives today's columns.
-        let is_argument = source.has_given_types
-            && source.at.as_ref().is_some_and(|it| it.resolve(&[], &self.context()).is_err());
+        let is_argument = source.has_given_types && source.points(&[], &self.context()).is_err();
+        let has_several = is_argument && !self.earlier_points(call)?.is_empty();
         let point = self.read_point(call)?;
         let is_past = matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_)));
         if !is_past || !is_argument && self.settings_of(call).as_of.is_none() {
@@ -62,13 +62,16 @@ impl Session {
         }
         // The query's own run gives any other error.
         let Some(planned) = unless_final(self.plan_at(source, point).await)? else {
-            return Ok(false);
+            return Ok(has_several);
         };
         let Plan::Read(plan) = &planned.plan else { return Ok(false) };
         let names = BTreeSet::from_iter(plan.bound.relations.iter().map(|it| it.name.clone()));
         let latest = self.shared().projection.view().latest();
         let changes = self.caller().on_thread(move || definitions_of(&latest, &names)).await??;
-        if changes.len() > MAX_DEFINITIONS {
+        // The combinations of several positions are too many to try.
+        let may_mix = has_several && changes.iter().any(|of_name| of_name.len() > 1);
+        let changes = BTreeSet::from_iter(changes.into_iter().flatten());
+        if may_mix || changes.len() > MAX_DEFINITIONS {
             return Ok(true);
         }
         let expected = Expected::of(planned.columns.clone());
@@ -84,12 +87,14 @@ impl Session {
     }
 }
 
-/// The first retained position of each definition that has had one of these names.
-fn definitions_of(reader: &dyn Reader, names: &BTreeSet<String>) -> Result<BTreeSet<Position>> {
-    let mut positions = BTreeSet::new();
-    for name in names {
+/// The first retained position of each definition that has had a name, for each of these.
+fn definitions_of(
+    reader: &dyn Reader,
+    names: &BTreeSet<String>,
+) -> Result<Vec<BTreeSet<Position>>> {
+    let starts = |name: &String| {
         let spans = bearers(reader, None, name)?;
-        positions.extend(spans.iter().map(|(_, span)| span.start.max(reader.horizon())));
-    }
-    Ok(positions)
+        Ok(spans.iter().map(|(_, span)| span.start.max(reader.horizon())).collect())
+    };
+    names.iter().map(starts).collect()
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, RoleId, SearchPath};
-use daybook_query::ReadPoint;
+use daybook_query::{EarlierPoints, ReadPoint};
 use daybook_value::{Result, SqlError, SqlState, Type};
 
 use super::{Session, TransactionStatus};
@@ -207,9 +207,17 @@ impl Session {
         fits_today: bool,
         freshness: Freshness,
     ) -> Option<Result<Arc<Planned>>> {
-        let point = match &source.at {
-            Some(clause) => clause.resolve(&[], &self.context()).ok(),
-            None => self.settings().as_of.map(ReadPoint::AsOf),
+        let point = match source.points(&[], &self.context()) {
+            Ok(Some((latest, earlier))) if !earlier.is_empty() => {
+                let action = Action::Planned(Arc::clone(source));
+                let call = Call::new(Statement::new(action, Vec::new(), Ok(None)), Vec::new());
+                return Some(
+                    Box::pin(self.plan_with_earlier(call, source, (latest, earlier))).await,
+                );
+            }
+            Ok(Some((point, _))) => Some(point),
+            Ok(None) => self.settings().as_of.map(ReadPoint::AsOf),
+            Err(_) => None,
         };
         match point {
             Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_)) if source.is_insert_with_clause() => {
@@ -222,6 +230,16 @@ impl Session {
                 .filter(|planned| planned.is_ok() || freshness == Freshness::Current),
             None => None,
         }
+    }
+
+    async fn plan_with_earlier(
+        &mut self,
+        call: Call,
+        source: &Arc<Source>,
+        (latest, earlier): (ReadPoint, EarlierPoints),
+    ) -> Result<Arc<Planned>> {
+        let job = self.job(call.expecting(Expected::Any));
+        job.plan_with_earlier(source, &self.snapshot(Some(latest)).await?, earlier).await
     }
 
     async fn plan_from_past(
@@ -365,7 +383,11 @@ impl Session {
             Action::Planned(source) if call.returns_rows() => Arc::clone(source),
             _ => return self.describe_statement(&call.statement).await,
         };
-        let point = self.read_point(call)?;
+        let (point, earlier) = (self.read_point(call)?, self.earlier_points(call)?);
+        if let Some(latest) = point.filter(|_| !earlier.is_empty()) {
+            let planned = self.plan_with_earlier(call.clone(), &source, (latest, earlier));
+            return Ok(Box::pin(planned).await?.columns.clone());
+        }
         let (job, is_past) = (
             self.job(call.clone().expecting(Expected::Any)),
             matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_))),

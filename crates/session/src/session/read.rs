@@ -6,7 +6,7 @@ use std::time::Duration;
 use daybook_catalog::Catalog;
 use daybook_format::Timestamp;
 use daybook_projection::ReadAt;
-use daybook_query::{Edition, ReadPoint, Sink};
+use daybook_query::{EarlierPoints, Edition, ReadPoint, Sink};
 use daybook_read_log::wall_clock;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError};
@@ -70,17 +70,26 @@ impl Query {
 }
 
 impl Session {
-    /// The position that a call asks for, by its own clause or else by the settings.
+    fn own_points(&mut self, call: &Call) -> Result<Option<(ReadPoint, EarlierPoints)>> {
+        match call.action() {
+            Action::Planned(source) if source.at.is_some() => {
+                let zone = self.settings_of(call).zone.clone();
+                source.points(call.arguments.given().1, &Context { zone, ..self.context() })
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Those that a query asks for besides its [`Session::read_point`].
+    pub(super) fn earlier_points(&mut self, call: &Call) -> Result<EarlierPoints> {
+        let may_have_any = matches!(call.action(), Action::Planned(it) if it.may_name_several());
+        let points = if may_have_any { self.own_points(call)? } else { None };
+        Ok(points.map(|(_, earlier)| earlier).unwrap_or_default())
+    }
+
+    /// The position that a call asks for, by its latest clause or else by the settings.
     pub(super) fn read_point(&mut self, call: &Call) -> Result<Option<ReadPoint>> {
-        let clause = match call.action() {
-            Action::Planned(source) => source.at.as_ref(),
-            _ => None,
-        };
-        let settings = self.settings_of(call);
-        let mut context = || Context { zone: settings.zone.clone(), ..self.context() };
-        let own = clause
-            .map(|clause| clause.resolve(call.arguments.given().1, &context()))
-            .transpose()?;
+        let (own, settings) = (self.own_points(call)?.map(|it| it.0), self.settings_of(call));
         let (as_of, floor) = (settings.as_of, settings.floor);
         match (own, as_of) {
             (Some(ReadPoint::AtLeast(least)), Some(as_of)) if as_of < least => {
@@ -109,6 +118,7 @@ impl Session {
     }
 
     pub(super) async fn read(&mut self, call: Call, point: Option<ReadPoint>) -> Result<Reply> {
+        let earlier = &self.earlier_points(&call)?;
         let job = self.job(call);
         let snapshot = match point.is_none().then(|| job.shared().projection.early_read()).flatten()
         {
@@ -122,11 +132,11 @@ impl Session {
                 }
             },
         };
-        let mut query = self.query_at(job, snapshot).await?;
+        let mut query = self.query_at(job, snapshot, earlier).await?;
         if point.is_some() && query.has_lookups() {
             Box::pin(self.snapshot(None)).await?;
             let snapshot = Box::pin(self.snapshot(point)).await?;
-            query = Box::pin(self.query_at(query.job, snapshot)).await?;
+            query = Box::pin(self.query_at(query.job, snapshot, earlier)).await?;
         }
         if point.is_none() && query.plan().uses_system && self.barrier.is_some() {
             let shows_records = query.plan().needs.shows_records;
@@ -134,7 +144,7 @@ impl Session {
             if shows_records {
                 let whole = ReadPoint::AtLeast(Box::pin(self.pass(barrier)).await?);
                 let snapshot = Box::pin(self.snapshot(Some(whole))).await?;
-                query = Box::pin(self.query_at(query.job, snapshot)).await?;
+                query = Box::pin(self.query_at(query.job, snapshot, earlier)).await?;
             }
         }
         if query.plan().bound.uses_clock && matches!(point, None | Some(ReadPoint::AtLeast(_))) {
@@ -142,7 +152,7 @@ impl Session {
             let oldest = Timestamp(present.0 - CLOCK_TOLERANCE.as_micros() as i64);
             if query.snapshot.view().time() < oldest {
                 let later = Box::pin(self.caller().view_after(oldest)).await?;
-                query = Box::pin(self.query_at(query.job, later.latest())).await?;
+                query = Box::pin(self.query_at(query.job, later.latest(), earlier)).await?;
             }
         }
         if let Some(ReadPoint::AsOfTime(time)) = point
@@ -172,7 +182,12 @@ impl Session {
         Ok(reply)
     }
 
-    async fn query_at(&self, mut job: Job, snapshot: Snapshot) -> Result<Query> {
+    async fn query_at(
+        &self,
+        mut job: Job,
+        snapshot: Snapshot,
+        earlier: &EarlierPoints,
+    ) -> Result<Query> {
         let Action::Planned(source) = job.call.action() else { unreachable!("a query has a plan") };
         let (source, catalogs, view) =
             (Arc::clone(source), &self.shared().catalogs, snapshot.view());
@@ -182,7 +197,10 @@ impl Session {
         let later = if is_current { None } else { Some(catalogs.of(&view.latest())?) };
         let today = later.as_ref().unwrap_or(&catalog);
         let path = job.path(&catalog, today);
-        let mut planned = job.plan_anywhere_under(&source, (&catalog, today), path.clone()).await?;
+        let mut planned = match earlier.is_empty() {
+            true => job.plan_anywhere_under(&source, (&catalog, today), path.clone()).await?,
+            false => Box::pin(job.plan_with_earlier(&source, &snapshot, earlier.clone())).await?,
+        };
         if planned.catalog.as_ref().is_some_and(|kept| !kept.is_whole()) {
             planned =
                 Box::pin(job.plan_anywhere_under(&source, (&catalogs.of(&snapshot)?, today), path))

@@ -86,9 +86,19 @@ impl Job {
             let read = repeat.relations().filter(|_| is_whole).map(|all| {
                 meaning(all.iter().map(|it| Space(it.id)), repeat.policies().is_some(), None)
             });
-            self.witness_late_as(Some(at), false, &read.unwrap_or_default());
+            self.witness_late_as(
+                Some(at),
+                self.has_several_positions(source),
+                &read.unwrap_or_default(),
+            );
         }
         answer
+    }
+
+    /// If so, no one catalog tells what its names stood for.
+    fn has_several_positions(&self, source: &Source) -> bool {
+        let points = || source.points(self.call.arguments.given().1, &self.context());
+        source.may_name_several() && matches!(points(), Ok(Some((_, it))) if !it.is_empty())
     }
 
     fn may_have_lost_privilege(&self, since: Position) -> Result<bool> {
@@ -175,7 +185,8 @@ impl Job {
             if expired.allows_all(repeat.relations())? {
                 return Ok(None);
             }
-            expired.denial(source, &self.path(&today, &today), changes_schema(repeat))
+            let has_other_names = changes_schema(repeat) || self.has_several_positions(source);
+            expired.denial(source, &self.path(&today, &today), has_other_names)
         };
         let Some(then) = self.catalog_at(entry)? else { return by_today_alone() };
         // The path is as the first try had it, with any schema that the role has lost since.
@@ -196,7 +207,8 @@ impl Job {
         let is_clear = first.is_some() && !changes_schema(repeat) && !may_shadow && !has_past_names;
         // Its own transaction may have made the table.
         let planned = first.or_else(|| source.plan(&then, &self.path(&then, &then)).ok());
-        let needs = planned.as_ref().map(|planned| &planned.needs);
+        let unknown = self.has_several_positions(source).then(Needs::unknown);
+        let needs = unknown.as_ref().or(planned.as_ref().map(|planned| &planned.needs));
         if let Some((needs, rules)) = needs.zip(rules.as_ref())
             && let Err(denial) = needs.check_roles((rules, &today), role)
         {

@@ -34,6 +34,7 @@ mod retries;
 mod revocations;
 mod schema_errors;
 mod seeded;
+mod several_positions;
 mod shared_threads;
 mod shown;
 mod snapshots;

@@ -41,11 +41,21 @@ struct Generator {
     defined: Vec<(usize, Query)>,
     names: usize,
     clauses: BTreeSet<State>,
+    /// Whether most tables have a clause, and those often differ.
+    is_varied: bool,
+    /// Whether some table has no clause, or some WITH query has one.
+    shares_clause: bool,
 }
 
 impl Generator {
-    fn clause(&mut self) -> Option<State> {
-        let clause = self.random.random_bool(0.4).then(|| self.random.random_bool(0.05).into());
+    fn clause(&mut self, is_table: bool) -> Option<State> {
+        let (any, second) = match (self.is_varied, is_table) {
+            (false, _) => (0.4, 0.05),
+            (true, true) => (0.95, 0.5),
+            (true, false) => (0.05, 0.5),
+        };
+        let clause = self.random.random_bool(any).then(|| self.random.random_bool(second).into());
+        self.shares_clause |= clause.is_some() != is_table;
         self.clauses.extend(clause);
         clause
     }
@@ -77,11 +87,11 @@ impl Generator {
             1..4 if !self.defined.is_empty() => {
                 let pick = self.random.random_range(0..self.defined.len());
                 let (name, query) = self.defined[pick].clone();
-                Item::Named(name, Box::new(query), self.clause())
+                Item::Named(name, Box::new(query), self.clause(false))
             }
             kind => {
                 let number = self.random.random_range(0..TABLES);
-                Item::Table { number, by_view: kind == 5, clause: self.clause() }
+                Item::Table { number, by_view: kind == 5, clause: self.clause(true) }
             }
         }
     }
@@ -196,11 +206,17 @@ async fn a_statement_is_refused_or_reads_each_table_where_its_text_says() {
         model.positions.push(say(db, "SHOW daybook.position").await[0].replace("| ", ""));
         model.states.push(state);
     }
-    let mut counts = BTreeMap::<_, u32>::new();
-    for seed in 0..3000 {
+    let (mut counts, mut several) = (BTreeMap::<_, u32>::new(), 0);
+    for seed in 0..4500 {
         let (random, is_insert) = (ChaCha8Rng::seed_from_u64(seed), seed % 4 == 0);
-        let mut generator =
-            Generator { random, defined: Vec::new(), names: 0, clauses: BTreeSet::new() };
+        let mut generator = Generator {
+            random,
+            defined: Vec::new(),
+            names: 0,
+            clauses: BTreeSet::new(),
+            is_varied: seed >= 3000,
+            shares_clause: false,
+        };
         let query = generator.query(seed as u32 % 3 + 1);
         model.reads.clear();
         let (expected, text) = (model.rows(&query, TODAY, false), model.text(&query));
@@ -217,7 +233,7 @@ async fn a_statement_is_refused_or_reads_each_table_where_its_text_says() {
         let hides_target = is_insert
             && model.reads.iter().any(|it| (it.0, it.2) == (TARGET, false) && it.1 != TODAY);
         let is_refused = answer == ["error 0A000"];
-        if is_mixed || hides_target {
+        if is_mixed && (is_insert || generator.shares_clause) || hides_target {
             assert!(is_refused, "seed {seed}: {text}: {answer:?}");
         } else if is_refused {
             // What is left is to name one thing both with a clause and without.
@@ -231,8 +247,10 @@ async fn a_statement_is_refused_or_reads_each_table_where_its_text_says() {
             assert_eq!(answer.len(), expected.len(), "seed {seed}: {text}: {answer:?}");
             assert_eq!(BTreeSet::from_iter(answer), expected, "seed {seed}: {text}");
         }
+        several += u32::from(is_mixed && !is_refused);
         let is_inherited = model.reads.iter().any(|it| it.1 != TODAY && !it.2);
         *counts.entry((is_refused, is_inherited)).or_default() += 1;
     }
+    assert!(several >= 100, "{several}");
     assert!(counts.len() == 4 && counts.values().all(|&count| count >= 100), "{counts:?}");
 }

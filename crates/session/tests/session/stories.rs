@@ -83,6 +83,7 @@ stories!(
     schemas,
     settings,
     statements,
+    several_positions,
     taken_roles,
     column_grants,
     truncate,

@@ -81,7 +81,7 @@ pub(super) fn open<'a>(
         }),
         (Method::Loop, Some(scan)) if scan.is_point && env.mode != Mode::Analyze => {
             Stream::new(outer.parts, move |part, row, out| {
-                let (mut get, mut key) = (env.reader.getter(), Vec::new());
+                let (mut get, mut key) = (scan.scan.reader(env).getter(), Vec::new());
                 (outer.run)(part, row, &mut |row| {
                     pair(join, row, env, out, |row, found| {
                         key.clear();
