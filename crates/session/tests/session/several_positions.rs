@@ -104,7 +104,7 @@ async fn each_table_is_read_as_a_copy_made_at_its_position() {
         let expected = say(asker, &of_copies).await;
         assert!(!expected.concat().starts_with("error"), "{of_copies}: {expected:?}");
         assert_eq!(say(asker, &text).await, expected, "{text}");
-        plans.extend(say(asker, &format!("EXPLAIN {text}")).await);
+        plans.extend(say(asker, &format!("EXPLAIN SELECT * FROM ({text}) q")).await);
     }
     for step in ["Key Lookup", "Key Range", "Index Scan", "Union Scan", "Merge", "Hash", "backward"]
     {
