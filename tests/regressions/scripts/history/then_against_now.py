@@ -2,7 +2,7 @@
 
 Steps: three rows at position p. One is then changed, one deleted and one added. Each statement in CASES names the table
 twice, once with AS OF and once without.
-Expected: the differences, or a refusal, as two different positions in one statement already get.
+Expected: the differences, or a refusal.
 Got: no rows and no warning, and `INSERT 0 0` for the statement that should bring the deleted row back. docs/sql.md does
 say that the clause "governs the whole statement", even from inside a subquery.
 """

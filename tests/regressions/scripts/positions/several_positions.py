@@ -45,6 +45,12 @@ def check() -> list[str]:
             reads = db.execute("SELECT 1 FROM daybook.readers(%s, '1') WHERE role = 'ann'", [table])
             if bool(reads.fetchall()) != expected:
                 found.append(f"whether Ann read {table} should be {expected}")
+        # By the later names, this asks `ry` for another record alone. But `rx` was that table too.
+        both = "SELECT x.n FROM rx AS OF POSITION %s x, ry AS OF POSITION %s y WHERE y.id = 2"
+        ann.execute(both, [position for position, _ in stamps])
+        listed = db.execute("SELECT statement FROM daybook.readers('ry', '1') WHERE role = 'ann'")
+        if not any("y.id" in statement for (statement,) in listed):
+            found.append("a read under the table's earlier name was cleared")
 
         db.execute(f"CALL daybook.advance_horizon({stamps[1][0]})".encode())
         try:
