@@ -70,6 +70,8 @@ pub(crate) struct Scan {
     pub guard: Option<Arc<crate::RowTest>>,
     /// The partial indexes, and those over expressions, that it may read. They are over its slots.
     pub computed: Vec<Arc<crate::BoundIndex>>,
+    /// What it reads, if that is before its query's position. Invariant: it is then of live rows.
+    pub earlier: Option<Arc<daybook_store::Snapshot>>,
 }
 
 impl Scan {
