@@ -97,3 +97,5 @@ The run used 14 of the 32 cores on average. Whether the load or the cluster set 
 
 **`diff()` of ten rows among 30,000,050 meets the floor of 50 ms.** In five old places it took 23.2, 6.1, 6.3, 5.9 and 8.5 ms, with five or six runs in the store. A whole scan took 253 ms, and a version 16.3 bytes.
 The experiment takes 153 s, and an earlier try was stopped after 150.
+
+**The question for a quiet machine of 32 cores:** how long does `readers()` take among 100 million reads? The machine at hand has a load of 25, and too little disk for twelve stores.

@@ -369,7 +369,8 @@ experiment_old_reads() {
   start_trimming 0
   read -ra before < <(reads_totals)
   while ((made < reads)); do
-    run_load old-reads --rate 1 --connections 8 --auditors $((rate / 50)) --fixed-horizon --warmup 0 --seconds "$seconds"
+    # The load has a thread for each 32 pharmacies at most, and one thread makes some 50,000 lookups a second.
+    run_load old-reads --rate 1 --connections 320 --auditors $((rate / 50)) --fixed-horizon --warmup 0 --seconds "$seconds"
     made=$((made + $(jq '[.rounds[].answers_checked] | add' "$work/run.json")))
   done
   read -ra after < <(reads_totals)

@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use daybook_evidence::read_log::Round;
+use daybook_format::Position;
 use daybook_format::protocol::OWN_WAIT_LIMIT;
-use daybook_format::{ClusterVersion, Position, key};
 use daybook_projection::{Projection, ReadAt, State};
 use daybook_runtime::{random, sleep, spawn_blocking};
-use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 use daybook_write::{read_error, write_error};
 
-use crate::entries::{Start, transact};
+use crate::entries::{Start, has_sixth_version, transact};
 
 /// Each waits a random share of this, so that two seldom do the same work.
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
@@ -36,8 +35,7 @@ pub async fn make_blocks(projection: &Projection, window_bytes: u64) -> Result<(
     loop {
         let snapshot = projection.view().latest();
         let next = spawn_blocking(move || -> Result<_> {
-            let version = snapshot.get(key::VERSION)?.map(|it| ClusterVersion::decode(&it.value));
-            let has_blocks = version.transpose()? >= Some(ClusterVersion::SIXTH);
+            let has_blocks = has_sixth_version(&snapshot)?;
             Ok(if has_blocks { Round::next(&snapshot, window_bytes)? } else { None })
         });
         let next = next.await.map_err(|error| SqlError::internal(error.to_string()))?;

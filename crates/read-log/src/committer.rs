@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::task::{Poll, ready};
 
-use daybook_evidence::read_log::{COMPRESSED_FROM_BYTES, Name};
+use daybook_evidence::read_log::{COMPRESSED_FROM_BYTES, Name, Packer};
 use daybook_format::{Position, Timestamp};
 use daybook_lock::Mutex;
 use daybook_projection::Projection;
@@ -21,7 +21,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use zstd::bulk::Compressor;
 
-use crate::entries::{Start, insert, transact};
+use crate::entries::{Start, has_sixth_version, insert, transact};
 use crate::{Batch, LINGER, ReadLog, wall_clock};
 
 /// Each batch is an entry that every node applies, so more would cost writers more than readers gain.
@@ -128,9 +128,12 @@ impl Committer<'_> {
         let is_brief = batch.packer.bytes() < COMPRESSED_FROM_BYTES;
         let (name, process) = (self.log.name.clone(), self.log.process);
         let compressor = Arc::clone(&self.compressor);
+        let latest = (!is_brief).then(|| self.projection.view().latest());
         let finish = move || {
+            let has_columns = latest.is_some_and(|it| has_sixth_version(&it).unwrap_or(false));
+            let finish = if has_columns { Packer::finish_in_columns } else { Packer::finish };
             let name = Name { projection: &name, process, sequence: batch.number };
-            let stored = batch.packer.finish(name, &mut compressor.lock());
+            let stored = finish(&batch.packer, name, &mut compressor.lock());
             (stored, batch)
         };
         let (stored, batch) = if is_brief { finish() } else { spawn_blocking(finish).await? };

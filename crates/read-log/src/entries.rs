@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use daybook_evidence::read_log::{KEY_BYTES, Stored, records_bytes_of_left};
 use daybook_format::probe::planted;
-use daybook_format::{Label, Position};
+use daybook_format::{ClusterVersion, Label, Position, key};
 use daybook_projection::{Ack, Finish, Projection, Transaction};
 use daybook_runtime::sleep;
 use daybook_store::Reader;
@@ -34,6 +34,12 @@ pub fn insert(txn: &mut Transaction, batch: &[u8]) -> Result<bool> {
     let value = if from == 0 { value.to_vec() } else { own.without_first(from)? };
     txn.insert(key, value).map_err(|error| write_error(error.into()))?;
     Ok(true)
+}
+
+/// Whether witnesses, blocks and columns may be used.
+pub fn has_sixth_version(reader: &dyn Reader) -> Result<bool> {
+    let version = reader.get(key::VERSION)?.map(|it| ClusterVersion::decode(&it.value));
+    Ok(version.transpose()? >= Some(ClusterVersion::SIXTH))
 }
 
 #[derive(Clone, Copy)]

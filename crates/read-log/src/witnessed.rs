@@ -12,16 +12,16 @@ use std::time::Duration;
 
 use daybook_evidence::read_log::Name;
 use daybook_format::witness::{Chunk, FromWitness, ToWitness};
-use daybook_format::{ClusterVersion, LogId, Now, Time, key};
+use daybook_format::{LogId, Now, Time};
 use daybook_lock::Mutex;
 use daybook_projection::Projection;
 use daybook_runtime::{Instant, first, timeout_at};
-use daybook_store::Reader;
 use daybook_witness::{Agent, BarrierId, Census, Effect, Timing};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::{Notify, oneshot};
 
+use crate::entries::has_sixth_version;
 use crate::{Batch, Queue, ReadLog, Ticket, WitnessFigures, wall_clock};
 
 /// The way to the log replicas. Their replies go to [`ReadLog::hear`].
@@ -216,12 +216,7 @@ impl Witnessed {
     /// Tells the agent of the streams that this projection has applied, once there can be any.
     pub fn observe(&self, projection: &Projection) {
         let latest = projection.view().latest();
-        let has_witnesses = || {
-            let version = latest.get(key::VERSION).ok().flatten();
-            version.and_then(|it| ClusterVersion::decode(&it.value).ok())
-                >= Some(ClusterVersion::SIXTH)
-        };
-        if (self.is_on.load(SeqCst) || has_witnesses())
+        if (self.is_on.load(SeqCst) || has_sixth_version(&latest).unwrap_or(false))
             && let Ok(census) = Census::read(&latest)
         {
             self.state.lock().agent.observe(census);

@@ -26,6 +26,13 @@ pub struct LagSample {
     pub lag: Micros,
 }
 
+/// The first time that a host could not be probed.
+pub struct Outage {
+    pub host: usize,
+    pub at: Micros,
+    pub error: String,
+}
+
 #[derive(Clone, Copy)]
 pub struct HorizonMove {
     pub horizon: Position,
@@ -36,8 +43,7 @@ pub struct HorizonMove {
 #[derive(Default)]
 pub struct Watched {
     pub lags: Vec<LagSample>,
-    /// Hosts that could not be probed at some time.
-    pub down: Vec<usize>,
+    pub down: Vec<Outage>,
     pub moves: Vec<HorizonMove>,
     /// The highest horizon asked for, confirmed or not.
     pub horizon_asked: Position,
@@ -76,10 +82,10 @@ pub fn during<T>(
         let mut watched =
             mover.map_or_else(Watched::default, |m| m.join().expect("the mover panicked"));
         watched.passwords_changed = changer.join().expect("the changer panicked");
-        for (probe, host) in probes.into_iter().zip(hosts) {
-            let (lags, was_down) = probe.join().expect("a lag probe panicked");
+        for probe in probes {
+            let (lags, outage) = probe.join().expect("a lag probe panicked");
             watched.lags.extend(lags);
-            watched.down.extend(was_down.then_some(*host));
+            watched.down.extend(outage);
         }
         (result, watched)
     })
@@ -98,16 +104,16 @@ impl Watch<'_> {
         self.start.elapsed().as_micros() as Micros
     }
 
-    fn lag(&self, host: usize) -> (Vec<LagSample>, bool) {
-        let (mut samples, mut was_down) = (Vec::new(), false);
-        while self.probe_until_lost(host, &mut samples).is_err() {
-            was_down = true;
+    fn lag(&self, host: usize) -> (Vec<LagSample>, Option<Outage>) {
+        let (mut samples, mut outage) = (Vec::new(), None);
+        while let Err(error) = self.probe_until_lost(host, &mut samples) {
+            outage.get_or_insert_with(|| Outage { host, at: self.now(), error: error.to_string() });
             if !self.running() {
                 break;
             }
             thread::sleep(5 * TICK);
         }
-        (samples, was_down)
+        (samples, outage)
     }
 
     fn probe_until_lost(&self, host: usize, samples: &mut Vec<LagSample>) -> Result<()> {

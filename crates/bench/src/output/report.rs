@@ -71,6 +71,8 @@ pub struct RoundReport {
     errors: BTreeMap<String, ErrorCount>,
     connections_lost: u64,
     hosts_down: Vec<String>,
+    /// When each of those first failed its probe, and how.
+    outages: Vec<String>,
     horizon_moves: usize,
     horizon_error: Option<String>,
     tool: ToolCost,
@@ -217,7 +219,7 @@ impl RoundReport {
         let usual =
             || round.record.samples.iter().filter(|sample| Clients::Usual.sent(load, sample));
         let failed = usual().filter(|sample| sample.outcome == Outcome::Failed).count();
-        let down = round.watched.down.iter().filter(|host| !load.apart.contains(host)).count();
+        let down = round.watched.down.iter().filter(|it| !load.apart.contains(&it.host)).count();
         let line = |clients, (name, seconds): &Window<'_>| {
             let figures = Figures::over(&round, clients, seconds.clone());
             let mut limits_missed = figures.misses();
@@ -252,7 +254,10 @@ impl RoundReport {
             failed,
             errors: record.errors,
             connections_lost: record.connections_lost,
-            hosts_down: watched.down.iter().map(|host| host_names[*host].clone()).collect(),
+            hosts_down: watched.down.iter().map(|it| host_names[it.host].clone()).collect(),
+            outages: (watched.down.iter())
+                .map(|it| format!("{} at {} ms: {}", host_names[it.host], it.at / 1000, it.error))
+                .collect(),
             passwords_changed: watched.passwords_changed.len(),
             horizon_moves: watched.moves.len(),
             horizon_error: watched.horizon_error,
@@ -317,6 +322,7 @@ impl RoundReport {
         }
         if !self.hosts_down.is_empty() {
             println!("  down for some of the time: {}", self.hosts_down.join(", "));
+            self.outages.iter().for_each(|outage| println!("    {outage}"));
         }
         if let Some(error) = &self.horizon_error {
             println!("  the horizon did not move: {error}");

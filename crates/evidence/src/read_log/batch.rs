@@ -14,18 +14,21 @@ use daybook_value::Type;
 use foldhash::HashMap;
 use zstd::bulk::{Compressor, Decompressor};
 
+use super::columns::{self, Columns};
+
 /// Their records have no time zone and no types.
 const EARLY_PLAIN: u8 = 1;
 const EARLY_COMPRESSED: u8 = 2;
 const PLAIN: u8 = 3;
 const COMPRESSED: u8 = 4;
+const IN_COLUMNS: u8 = 5;
 /// In place of a record's kind: it was never true, and readers pass over it.
 pub const VOID: u8 = 5;
 /// Every node hashes and stores a batch, so one of this size is worth compressing first.
 pub const COMPRESSED_FROM_BYTES: usize = 4 << 10;
 /// Above any batch's records.
 const MAX_RECORDS_BYTES: u64 = daybook_format::MAX_BODY_BYTES as u64;
-const BAD_FRAME: DecodeError = DecodeError::Invalid("compressed records");
+pub(super) const BAD_FRAME: DecodeError = DecodeError::Invalid("compressed records");
 /// Invariant: a record's time is not before its batch's, and less than this after it.
 const SPAN_MICROS: i64 = 10_000_000;
 
@@ -200,6 +203,14 @@ impl Packer {
         stored
     }
 
+    /// The same for a cluster of version 6, in fewer bytes if it is worth compressing.
+    pub fn finish_in_columns(&self, name: Name<'_>, compressor: &mut Compressor<'_>) -> Vec<u8> {
+        let mut stored = self.start(name, IN_COLUMNS, self.positions);
+        put_varint(&mut stored, self.bytes() as u64);
+        columns::split(&self.records, compressor, &mut stored);
+        stored
+    }
+
     /// What makes the same batch of any records that follow it, claiming every position.
     pub fn opening(&self, name: Name<'_>) -> Vec<u8> {
         self.start(name, PLAIN, (0, u64::MAX))
@@ -249,50 +260,84 @@ pub struct Stored<'a> {
     /// Covers every position that its records read. Empty if they read none.
     pub positions: RangeInclusive<u64>,
     first: Timestamp,
-    is_compressed: bool,
+    packing: Packing,
     is_early: bool,
     records: &'a [u8],
+}
+
+#[derive(Clone, Copy)]
+enum Packing {
+    Plain,
+    Compressed,
+    InColumns { records_bytes: u64 },
+}
+
+fn checked_size(size: Option<u64>) -> Result<usize, DecodeError> {
+    size.filter(|&size| size <= MAX_RECORDS_BYTES).map(|size| size as usize).ok_or(BAD_FRAME)
+}
+
+fn size_in(frame: &[u8]) -> Result<usize, DecodeError> {
+    checked_size(zstd::zstd_safe::get_frame_content_size(frame).ok().flatten())
+}
+
+pub(super) fn decompress(
+    decompressor: &mut Decompressor<'_>,
+    frame: &[u8],
+    out: &mut Vec<u8>,
+) -> Result<(), DecodeError> {
+    out.clear();
+    out.reserve(size_in(frame)?);
+    decompressor.decompress_to_buffer(frame, out).map(drop).map_err(|_| BAD_FRAME)
 }
 
 /// What unpacking one batch after another reuses.
 #[derive(Default)]
 pub struct Scratch {
     decompressor: Decompressor<'static>,
+    columns: Columns,
     records: Vec<u8>,
 }
 
 impl<'a> Stored<'a> {
     pub fn new(key: &[u8], value: &'a [u8]) -> Result<Self, DecodeError> {
         let (first, mut input) = (time_of(key)?, Decoder(value));
-        let (is_compressed, is_early) = match input.byte()? {
-            EARLY_PLAIN => (false, true),
-            EARLY_COMPRESSED => (true, true),
-            PLAIN => (false, false),
-            COMPRESSED => (true, false),
-            version => return Err(DecodeError::UnknownVersion(version)),
-        };
+        let version = input.byte()?;
+        if !(EARLY_PLAIN..=IN_COLUMNS).contains(&version) {
+            return Err(DecodeError::UnknownVersion(version));
+        }
         let (positions, projection) = (input.varint()?..=input.varint()?, input.text()?);
-        Ok(Self { positions, projection, first, is_compressed, is_early, records: input.0 })
+        let packing = match version {
+            EARLY_PLAIN | PLAIN => Packing::Plain,
+            EARLY_COMPRESSED | COMPRESSED => Packing::Compressed,
+            _ => Packing::InColumns { records_bytes: input.varint()? },
+        };
+        let is_early = version < PLAIN;
+        Ok(Self { positions, projection, first, packing, is_early, records: input.0 })
     }
 
     /// The length of its records, unpacked.
     pub fn records_bytes(&self) -> Result<usize, DecodeError> {
-        if !self.is_compressed {
-            return Ok(self.records.len());
+        match self.packing {
+            Packing::Plain => Ok(self.records.len()),
+            Packing::Compressed => size_in(self.records),
+            Packing::InColumns { records_bytes } => checked_size(Some(records_bytes)),
         }
-        let size = zstd::zstd_safe::get_frame_content_size(self.records).ok().flatten();
-        size.filter(|&size| size <= MAX_RECORDS_BYTES).map(|size| size as usize).ok_or(BAD_FRAME)
     }
 
     pub fn unpack(&self, scratch: &'a mut Scratch) -> Result<Unpacker<'a>, DecodeError> {
-        let mut records = self.records;
-        if self.is_compressed {
-            let Scratch { decompressor, records: plain } = scratch;
-            plain.clear();
-            plain.reserve(self.records_bytes()?);
-            decompressor.decompress_to_buffer(records, plain).map_err(|_| BAD_FRAME)?;
-            records = plain;
-        }
+        let Scratch { decompressor, columns, records: plain } = scratch;
+        let records = match self.packing {
+            Packing::Plain => self.records,
+            Packing::Compressed => {
+                decompress(decompressor, self.records, plain)?;
+                plain
+            }
+            Packing::InColumns { .. } => {
+                let stored = (self.records, self.records_bytes()?);
+                columns::join(stored, (decompressor, columns), plain)?;
+                plain
+            }
+        };
         let (first, is_early) = (self.first, self.is_early);
         Ok(Unpacker { first, is_early, texts: Vec::new(), input: Decoder(records) })
     }
@@ -385,6 +430,9 @@ impl<'a> Unpacker<'a> {
 
 #[cfg(test)]
 mod tests {
+    use rand::prelude::*;
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
 
     const NAME: Name<'_> = Name { projection: "p", process: 1, sequence: 2 };
@@ -464,6 +512,96 @@ mod tests {
             .for_each(|micros| assert_eq!(batch.next(), Ok(Some((Timestamp(micros), LOOKUP)))));
         assert_eq!(batch.next(), Ok(None));
         assert!(Stored::new(key, &value[..value.len() - 1]).unwrap().unpack(scratch).is_err());
+    }
+
+    fn unpacked(stored: &[u8]) -> Result<Vec<u8>, DecodeError> {
+        let (key, value) = stored.split_at(KEY_BYTES);
+        Ok(Stored::new(key, value)?.plain(&mut Scratch::default())?.records)
+    }
+
+    #[test]
+    fn columns_have_the_specified_bytes() {
+        let mut packer = Packer::new(Timestamp(0));
+        for (time, position, parameters) in [(5, 19, b"\x04a-7\x0319"), (3, 21, b"\x04b42\x0319")] {
+            let position = Some(Position::new(position));
+            let record = Record { position, parameters, statement: "S", types: "", ..LOOKUP };
+            packer.push(Timestamp(time), &record);
+        }
+        let stored = packer.finish_in_columns(NAME, &mut Compressor::default());
+        let mut value = Decoder(&stored[KEY_BYTES..]);
+        assert_eq!(value.array(), Ok([5, 19, 21, 1, b'p', packer.bytes() as u8]));
+        let forms = [
+            &b"\0\0\0\0\x07\0\x03ann\x01\0\x02\x01S\x01\x06\x04a-0\x031\x03\x03UTC\x01"[..],
+            b"\0\x02\x01\x07\x04b00\x0300\x03\x01",
+        ];
+        for column in [&forms.concat()[..], &[0, 0], &[10, 40, 3, 4], b"74219"] {
+            assert_eq!(zstd::decode_all(value.bytes().unwrap()).unwrap(), column);
+        }
+        assert!(value.is_empty());
+    }
+
+    #[test]
+    fn columns_give_back_every_byte_of_any_records_and_damage_is_no_panic() {
+        let (random, compressor) = (&mut ChaCha8Rng::seed_from_u64(0), &mut Compressor::default());
+        for count in 0..300 {
+            let mut packer = Packer::new(Timestamp(0));
+            for _ in 0..count {
+                let numbers = [0, 1, 10, u64::MAX - 1, random.random::<u64>() >> (count % 63 + 1)];
+                let mut text = |_| {
+                    String::from_iter((0..random.random_range(0..4)).map(|_| {
+                        let around = *["", "0", "1", "-", "é\0"].choose(random).unwrap();
+                        format!("{around}{}", numbers.choose(random).unwrap())
+                    }))
+                };
+                let texts: [String; 8] = std::array::from_fn(&mut text);
+                let [actor, address, statement, sqlstate, time_zone, types, given @ ..] = &texts;
+                let parameters = &mut Vec::new();
+                for text in given {
+                    put_parameter(parameters, (!text.is_empty()).then_some(text.as_bytes()));
+                }
+                let record = Record {
+                    kind: *[Kind::Refusal, Kind::CommittedRead].choose(random).unwrap(),
+                    session: random.random_range(0..3) << 30,
+                    position: numbers.get(random.random_range(0..6)).copied().map(Position::new),
+                    actor,
+                    address,
+                    statement,
+                    parameters,
+                    sqlstate,
+                    time_zone,
+                    types,
+                };
+                let offset = packer.bytes();
+                packer.push(Timestamp(random.random_range(0..SPAN_MICROS)), &record);
+                if random.random_ratio(1, 9) {
+                    packer.make_void(offset);
+                }
+            }
+            let mut stored = packer.finish_in_columns(NAME, compressor);
+            assert_eq!(unpacked(&stored).unwrap(), packer.records());
+            let place = random.random_range(KEY_BYTES..stored.len());
+            assert!(unpacked(&stored[..place]).is_err());
+            assert!(unpacked(&[&stored[..], &[0]].concat()).is_err());
+            stored[place] = random.random();
+            _ = unpacked(&stored);
+        }
+    }
+
+    #[test]
+    fn a_lookup_in_columns_costs_little_more_than_its_key_time_and_position() {
+        let (random, mut packer) = (&mut ChaCha8Rng::seed_from_u64(0), Packer::new(Timestamp(0)));
+        for number in 0..200 {
+            let (position, parameters) = (random.random_range(0..1 << 32), &mut Vec::new());
+            for value in [random.random_range(0..1_u64 << 40), position] {
+                put_parameter(parameters, Some(value.to_string().as_bytes()));
+            }
+            let (position, session) = (Some(Position::new(position)), random.random_range(0..16));
+            let time = Timestamp(number << 10 | random.random_range(0..1 << 10));
+            packer.push(time, &Record { position, parameters, session, ..LOOKUP });
+        }
+        // Those and the session are 86 random bits.
+        let bytes = packer.finish_in_columns(NAME, &mut Compressor::new(1).unwrap()).len();
+        assert!(bytes < 200 * 16, "{bytes}");
     }
 
     #[test]

@@ -5,6 +5,7 @@
 mod batch;
 mod batches;
 mod blocks;
+mod columns;
 mod corrected;
 mod excerpt;
 mod held;

@@ -104,7 +104,7 @@ impl Shedding {
             drop(judge);
             if is_shedding != was_shedding {
                 match is_shedding {
-                    true => tracing::warn!(?delay, "too slow, so sending clients elsewhere"),
+                    true => self.log_cause(delay),
                     false => tracing::info!("taking clients again"),
                 }
                 server.shed(is_shedding);
@@ -114,6 +114,19 @@ impl Shedding {
                 self.0.projection.end_waits_to_catch_up();
             }
         }
+    }
+
+    /// A delay beyond the staleness is the disk's. A stale projection that is not behind has not
+    /// heard from the log.
+    fn log_cause(&self, delay: Duration) {
+        let (status, store) = (self.0.projection.status(), self.0.projection.store());
+        tracing::warn!(
+            ?delay,
+            staleness = ?status.staleness.unwrap_or_default(),
+            entries_behind = status.commit.since(status.replayed),
+            is_store_full = store.is_full(),
+            "too slow, so sending clients elsewhere"
+        );
     }
 
     /// Starts a probe of the disk, unless one is under way.
