@@ -32,7 +32,9 @@ def test_every_node_can_go_back_with_what_this_build_stored(
     request("proj1")
     cluster.sql("CREATE VIEW large AS SELECT * FROM rx WHERE id > 1; CREATE INDEX ON rx (id)")
     cluster.sql("CREATE ROLE auditor; GRANT SELECT ON large TO auditor")
-    assert cluster.sql("SELECT * FROM large") == [(2,)]
+    # Its record is long enough to be compressed.
+    assert cluster.sql(f"SELECT * FROM large WHERE id::text <> '{'x' * 5000}'") == [(2,)]
+    until(lambda: bool(cluster.sql("SELECT 1 FROM daybook.reads WHERE length(statement) > 5000")))
     backup = tmp_path / "backup"
     succeed(new, "backup", "--config", cluster.folder, "--to", backup)
     cluster.assert_version_stays(5)
