@@ -20,10 +20,13 @@ it would have shown the earlier rows by the later clock, which matches neither d
 ## `readers()` and repeats
 
 Both judge a statement by the catalog at its record's position. If two tables swapped names in between, that would clear a reader of the wrong one.
-So the record is marked, and its ids alone decide. The text could not tell, since `$1` and `$2` may be equal, and such old records must keep their answers.
-A repeat's rows are likewise withheld once the role has lost anything.
+So the record is marked with its earliest position, and its ids alone decide until that schema expires. The text could not tell, since `$1` and `$2` may be equal, and such old records must keep their answers.
+A repeat is planned again with all its positions. At first its rows were withheld once the role had lost anything since the position read, which refused even an immediate repeat.
 
 ## Tests
 
 `reach.rs` generates where clauses stand. `several_positions.rs` compares 600 queries with the same ones on copies made at each position, across
 swapped names, `TRUNCATE`, changed indexes and a replaced view, and under a later policy. It also checks that the plans used each way of reading a table.
+
+A second round, on real processes, found six faults, each with a script in `tests/regressions/scripts/positions`. Two came from enums, which were written apart.
+The worst was that the old refusal of two positions had also been catching a clause after a column or a call, which the tokens cannot tell from a table.

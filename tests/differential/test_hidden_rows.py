@@ -189,7 +189,7 @@ def told(db: Db, sql: str) -> Result | Refusal:
             db.execute("ROLLBACK")
 
 
-def check_statements(admin: Db, crowd: Db, alone: Db, probes: Probes) -> None:
+def check_statements(admin: Db, crowd: Db, alone: Db, probes: Probes, later: str) -> None:
     with_rows = 0
     for _ in range(300):
         query = probes.query()
@@ -205,9 +205,10 @@ def check_statements(admin: Db, crowd: Db, alone: Db, probes: Probes) -> None:
             with_rows += bool(ours.rows)
         else:
             # Under an added key, the twins store Ann's own rows in different orders.
-            assert re.sub(r"\b\d{1,3}\b", "", repr(ours)) == re.sub(
-                r"\b\d{1,3}\b", "", repr(twins)
-            ), report
+            shown = [repr(ours), repr(twins)]
+            if later:
+                shown = [re.sub(r"\b\d{1,3}\b", "", it) for it in shown]
+            assert shown[0] == shown[1], report
             assert isinstance(ours, Refusal) and (
                 ours.state[:2] in ("22", "23") or "new row" in ours.message
             ), report
@@ -247,7 +248,7 @@ def test_hidden_rows_change_nothing(tmp_path: Path, seed: int) -> None:
                     done(admin, sql)
                 done(admin, "UPDATE public.staff SET shop = shop")
                 probes = Probes(random, range(first, position(admin) + 1))
-                check_statements(admin, crowd, alone, probes)
+                check_statements(admin, crowd, alone, probes, later)
                 receipts: list[str] = []
                 while len(receipts) < 4:
                     sql = probes.query()

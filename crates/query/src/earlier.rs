@@ -35,7 +35,7 @@ impl EarlierPoints {
         self.0.is_empty()
     }
 
-    /// `latest` is where the query runs. It may take long.
+    /// Gives them oldest first. `latest` is where the query runs. It may take long.
     pub fn open(
         self,
         latest: &Snapshot,

@@ -43,17 +43,21 @@ impl Reach<'_> {
         Ok(())
     }
 
-    /// Where positions differ, no table takes another's.
-    pub fn check_each_has_own(&self) -> Result<()> {
+    /// Where positions differ, no table takes another's, and each of the `clauses` has its table.
+    pub fn check_each_has_own(&self, clauses: usize) -> Result<()> {
+        let items = BTreeSet::from_iter(self.mentions.items.iter().map(|it| it.at));
         let is_wrong = |it: &&Mention| self.has_clause(it) == query_of(it).is_some();
         let wrong = self.mentions.all.iter().filter(is_wrong).min_by_key(|it| it.is_indirect);
-        let Some(wrong @ Mention { name, .. }) = wrong else { return Ok(()) };
-        let what = match self.has_clause(wrong) {
-            true => format!("AS OF after the WITH query \"{name}\""),
-            false => format!("reading \"{name}\" without AS OF"),
+        let what = match wrong {
+            Some(it) if self.has_clause(it) => {
+                format!("AS OF after the WITH query \"{}\"", it.name)
+            }
+            Some(it) => format!("reading \"{}\" without AS OF", it.name),
+            None if self.dated.intersection(&items).count() == clauses => return Ok(()),
+            None => "AS OF after anything but a table's name".to_owned(),
         };
         Err(SqlError::unsupported(format_args!("{what}, in a query of several positions,"))
-            .with_hint("Give each table and view a clause of its own."))
+            .with_hint("Give each table and view a clause of its own, and nothing else one."))
     }
 
     /// An insert's target is `id` today, and any table that had its `name` may be taken for it.

@@ -7,15 +7,15 @@
 use std::collections::BTreeSet;
 
 use daybook_catalog::{Catalog, Relation, SearchPath};
-use daybook_format::Space;
+use daybook_format::{Position, Space};
 use daybook_query::Bound;
 
 use super::Record;
 
 /// It follows the ids of a statement that was under a policy.
 const GUARDED: &str = ",p";
-/// It comes before the ids of a query that read several positions. Its record has the latest.
-const SEVERAL: &str = "m,";
+/// It and the earliest position come before the ids of a query that read several. Its record has the latest.
+const SEVERAL: char = 'm';
 
 /// `relations` must have all that the statement reads or writes, those behind its views too.
 pub fn meaning(
@@ -31,14 +31,18 @@ pub fn meaning(
 pub fn meaning_of_query(bound: &Bound, path: &SearchPath) -> String {
     let relations = bound.relations.iter().map(|used| used.id);
     let mut text = meaning(relations, !bound.guards.is_empty(), Some(path));
-    text.insert_str(1, if bound.has_several_positions { SEVERAL } else { "" });
+    if let Some(earliest) = bound.earliest_position {
+        text.insert_str(1, &format!("{SEVERAL}{earliest},"));
+    }
     text
 }
 
 impl<'a> Record<'a> {
-    pub(super) fn has_several_positions(&self) -> bool {
-        self.relations().is_some_and(|ids| ids.starts_with(SEVERAL))
+    /// `None` unless it read several.
+    pub(super) fn earliest_position(&self) -> Option<Position> {
+        self.relations()?.strip_prefix(SEVERAL)?.split(',').next()?.parse().ok().map(Position::new)
     }
+
     pub(super) fn type_names(&self) -> &'a str {
         self.part_of_types(0).unwrap_or_default()
     }

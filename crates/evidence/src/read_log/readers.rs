@@ -301,12 +301,15 @@ impl<'a> Sieve<'a> {
         });
         let columns = own.map_or(&[][..], |table| &table.columns);
         // At its other positions, its names may have stood for other tables, views and columns.
-        let elsewhere = names.recorded.iter().flatten().filter(|_| record.has_several_positions());
+        let earliest = record.earliest_position();
+        let elsewhere = names.recorded.iter().flatten().filter(|_| earliest.is_some());
+        let has_expired = earliest.is_some_and(|it| it < self.first_known);
         let has_other_views = elsewhere.clone().any(|&id| catalog.table_by_id(id).is_none());
-        let reach = match elsewhere.clone().any(|id| self.kin.tables.contains_key(id)) {
-            true => Reach::Any,
-            false => Subject { names, ids, key, columns }.reach(sql),
-        };
+        let reach =
+            match has_expired || elsewhere.clone().any(|id| self.kin.tables.contains_key(id)) {
+                true => Reach::Any,
+                false => Subject { names, ids, key, columns }.reach(sql),
+            };
         let tests = match (&reach, own, &self.past) {
             (Reach::Keys(asked), Some(table), Some(past)) => tests_of(asked, table, past),
             _ => Vec::new(),

@@ -119,6 +119,19 @@ impl Question {
         edition: Edition,
         viewer: Option<Viewer>,
     ) -> Result<Prepared<'a>> {
+        self.prepare_by_paths(snapshot, (catalog, &|_| path.clone()), edition, viewer)
+    }
+
+    /// The same, with the path in effect under each catalog. A name must mean the same by all of
+    /// them, since the receipt keeps only the latest.
+    pub fn prepare_by_paths<'a>(
+        &self,
+        snapshot: &'a Snapshot,
+        (catalog, path_in): (&Catalog, &dyn Fn(&Catalog) -> SearchPath),
+        edition: Edition,
+        viewer: Option<Viewer>,
+    ) -> Result<Prepared<'a>> {
+        let path = &path_in(catalog);
         let Parsed { statement: ast::Statement::Query(query), at } = self.parsed()? else {
             return Err(SqlError::unsupported("a receipt for a statement that is not a query"));
         };
@@ -127,7 +140,11 @@ impl Question {
         at.inspect(|clause| clause.declare(&mut declared));
         let names = ReceiptNames(path);
         let ((point, earlier), catalogs) = (self.read_points()?.unzip(), CatalogCache::default());
-        let names_at = |then: &Snapshot| Ok((catalogs.of(then)?, path.clone()));
+        let names_at = |then: &Snapshot| {
+            let catalog = catalogs.of(then)?;
+            let path = path_in(&catalog);
+            Ok((catalog, path))
+        };
         let earlier = earlier.unwrap_or_default().open(snapshot, edition, names_at)?;
         let mut binder =
             Binder::new(catalog, &names, declared).with_viewer(viewer).with_earlier(&earlier);

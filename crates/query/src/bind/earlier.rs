@@ -39,13 +39,15 @@ impl<'a> Binder<'a> {
             return Err(SqlError::unsupported(what).with_hint("Give the schema that it had then."));
         }
         let latest = replace(&mut self.catalog, &earlier.catalog);
-        let outside = [&mut self.uses_clock, &mut self.uses_names].map(take);
+        let outside =
+            [&mut self.uses_clock, &mut self.uses_names, &mut self.uses_type_names].map(take);
         self.open_earlier = Some(earlier);
         let bound = bind(self)?;
         self.refuse_earlier(self.uses_clock, "a view that may ask the time")?;
-        self.refuse_earlier(self.uses_names, "a view that converts an object's name")?;
+        let uses_names = self.uses_names || self.uses_type_names;
+        self.refuse_earlier(uses_names, "a view that converts an object's name")?;
         (self.catalog, self.open_earlier) = (latest, None);
-        [self.uses_clock, self.uses_names] = outside;
+        [self.uses_clock, self.uses_names, self.uses_type_names] = outside;
         Ok(bound)
     }
 

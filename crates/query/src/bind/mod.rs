@@ -36,7 +36,8 @@ use std::sync::Arc;
 use daybook_catalog::{
     Catalog, Condition, Privileges, RoleId, Route, SearchPath, Table, View, split_name,
 };
-use daybook_format::Space;
+use daybook_format::{Position, Space};
+use daybook_store::Reader;
 use daybook_value::{Cast, Coercion, Reading, Result, SqlError, SqlState, Text, TimeZone, Type};
 use sqlparser::ast;
 
@@ -187,8 +188,8 @@ pub struct Bound {
     /// Each view that names a table so without having it as a source, and that table.
     pub unrecorded_sources: BTreeSet<(Space, Space)>,
     pub(crate) mentions: Mentions,
-    /// Whether its tables name different positions.
-    pub has_several_positions: bool,
+    /// If its tables name different positions, the first of them.
+    pub earliest_position: Option<Position>,
     /// The caller enters these before each execution.
     pub guards: Guards,
     /// Whether it calls a function that may give another value at each call.
@@ -541,7 +542,7 @@ impl<'a> Binder<'a> {
             named_tables: self.named_tables,
             unrecorded_sources: self.unrecorded_sources,
             mentions: self.mentions,
-            has_several_positions: !self.earlier.is_empty(),
+            earliest_position: self.earlier.first().map(|it| it.snapshot.position()),
             guards: self.guards,
             is_volatile: self.is_volatile,
             scans: self.scanned.iter().map(|(_, table, _)| table.id).collect(),

@@ -50,8 +50,11 @@ impl Binder<'_> {
         if ty.enum_id().is_none() {
             return Ok(None);
         }
-        // The target of an insert from the past may have a later type.
-        let found = self.catalog.labels(ty).or_else(|| self.viewer?.today.labels(ty));
+        // An earlier table's type may have been dropped, and the target of an insert from the past
+        // may have a later one.
+        let earlier = self.earlier.iter().rev().map(|it| &*it.catalog);
+        let others = earlier.chain(self.viewer.map(|it| it.today));
+        let found = [self.catalog].into_iter().chain(others).find_map(|it| it.labels(ty));
         let missing = || SqlError::new(SqlState::UNDEFINED_OBJECT, format!("{ty} does not exist"));
         found.map(|labels| Some(Arc::new(labels))).ok_or_else(missing)
     }

@@ -75,8 +75,8 @@ impl ReadClause {
         }
         let reach =
             Reach { mentions: &bound.mentions, dated: self.names.iter().copied().collect() };
-        if bound.has_several_positions {
-            return reach.check_each_has_own();
+        if bound.earliest_position.is_some() {
+            return reach.check_each_has_own(self.names.len());
         }
         reach.check()?;
         target.map_or(Ok(()), |table| reach.check_target(table.id, &table.name))

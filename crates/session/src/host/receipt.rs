@@ -1,6 +1,6 @@
 //! `daybook.receipt`: a query's answer, signed.
 
-use daybook_catalog::SearchPath;
+use daybook_catalog::{Catalog, SearchPath};
 use daybook_evidence::read_log::meaning_of_query;
 use daybook_evidence::receipt::{Present, Question, Receipt, Recording, Testimony};
 use daybook_format::Position;
@@ -39,13 +39,13 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         let edition = Edition::in_force(snapshot)?;
         let catalog = shared.catalogs.of(snapshot)?;
         // A receipt of version 1 has no path.
-        let path = if edition.is_corrected() {
-            host.job.path(&catalog, &today)
-        } else {
-            SearchPath::default()
+        let path_in = |then: &Catalog| match edition.is_corrected() {
+            true => host.job.path(then, &today),
+            false => SearchPath::default(),
         };
         let viewer = Viewer { today: &today, role: host.job.role() };
-        let prepared = question.prepare(snapshot, (&catalog, &path), edition, Some(viewer))?;
+        let prepared =
+            question.prepare_by_paths(snapshot, (&catalog, &path_in), edition, Some(viewer))?;
         prepared.bound.check(&today, viewer.role)?;
         question.check_new(&prepared.bound)?;
         let shows_records = !prepared.bound.virtual_tables.is_empty();

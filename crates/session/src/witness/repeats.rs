@@ -6,9 +6,9 @@ use daybook_catalog::Catalog;
 use daybook_evidence::read_log::{may_quote_rows, meaning};
 use daybook_format::probe::planted;
 use daybook_format::{Position, Space};
-use daybook_query::Viewer;
+use daybook_query::{Earlier, Edition, Viewer};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Context, Result, SqlError, SqlState, TimeZone};
 
 use super::expired::Expired;
 use super::writes::may_be_of_value;
@@ -99,6 +99,24 @@ impl Job {
     fn has_several_positions(&self, source: &Source) -> bool {
         let points = || source.points(self.call.arguments.given().1, &self.context());
         source.may_name_several() && matches!(points(), Ok(Some((_, it))) if !it.is_empty())
+    }
+
+    /// The first try's earlier positions, unless they have expired or depend on its zone or clock.
+    fn first_earlier(
+        &self,
+        source: &Source,
+        latest: &Snapshot,
+        rights: &Catalog,
+    ) -> Option<Vec<Earlier>> {
+        let points = |context| source.points(self.call.arguments.given().1, &context).ok()?;
+        let elsewhere = Context { zone: TimeZone::parse("Asia/Tokyo").ok()?, ..self.context() };
+        let fixed = points(Context::default());
+        let (_, earlier) = points(elsewhere).filter(|it| Some(it) == fixed.as_ref())?;
+        let names_at = |then: &Snapshot| {
+            let catalog = self.shared().catalogs.of(then)?;
+            Ok((Arc::clone(&catalog), self.path(&catalog, rights)))
+        };
+        earlier.open(latest, Edition::Current, names_at).ok()
     }
 
     fn may_have_lost_privilege(&self, since: Position) -> Result<bool> {
@@ -197,9 +215,16 @@ impl Job {
             repeat.policies().map(|used| used.version).filter(|&it| it != Position::UNCOMMITTED);
         let rules = rules.map(|version| self.catalog_at(version)).transpose()?.flatten();
         let viewer = rules.as_deref().map(|today| Viewer { today, role });
-        let first = self
-            .catalog_at(at)?
-            .and_then(|it| source.plan_for(&it, &self.path(&it, rights), viewer).ok());
+        let has_several = self.has_several_positions(source);
+        let first = self.catalog_at(at)?.and_then(|catalog| {
+            let path = &self.path(&catalog, rights);
+            if !has_several {
+                return source.plan_for(&catalog, path, viewer).ok();
+            }
+            let earlier = self.first_earlier(source, &latest, rights)?;
+            source.plan_with_earlier(&catalog, (path, viewer), &earlier).ok()
+        });
+        let unknown = (has_several && first.is_none()).then(Needs::unknown);
         // On a longer path, even a new table or a grant may give a name another meaning.
         let may_shadow = then.version() == entry && then.schemas().nth(1).is_some();
         // The record lacks the position whose names an insert from the past used.
@@ -207,7 +232,6 @@ impl Job {
         let is_clear = first.is_some() && !changes_schema(repeat) && !may_shadow && !has_past_names;
         // Its own transaction may have made the table.
         let planned = first.or_else(|| source.plan(&then, &self.path(&then, &then)).ok());
-        let unknown = self.has_several_positions(source).then(Needs::unknown);
         let needs = unknown.as_ref().or(planned.as_ref().map(|planned| &planned.needs));
         if let Some((needs, rules)) = needs.zip(rules.as_ref())
             && let Err(denial) = needs.check_roles((rules, &today), role)
