@@ -3,6 +3,7 @@
 //! `sqlparser` accepts many dialects. Its nodes are taken apart without `..` wherever they carry
 //! a clause, so that a clause is either handled or refused, and a new one fails to compile.
 
+mod bound;
 mod call;
 mod coerce;
 mod compare;
@@ -27,20 +28,19 @@ mod sequence;
 mod shown;
 mod subquery;
 mod table;
+mod target;
 mod types;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use daybook_catalog::{
-    Catalog, Condition, Privileges, RoleId, Route, SearchPath, Table, View, split_name,
-};
-use daybook_format::{Position, Space};
-use daybook_store::Reader;
+use daybook_catalog::{Catalog, Condition, SearchPath, Table, View, split_name};
+use daybook_format::Space;
 use daybook_value::{Cast, Coercion, Reading, Result, SqlError, SqlState, Text, TimeZone, Type};
 use sqlparser::ast;
 
+pub use self::bound::{Bound, ColumnUse, RelationUse};
 pub use self::call::is_value_word;
 use self::cte::Cte;
 use self::locks::Locked;
@@ -53,12 +53,11 @@ use self::shown::Meanings;
 pub use self::shown::{Portable, shown_definition};
 pub use self::table::is_catalog_name;
 pub use self::types::NamedType;
-use crate::expr::slots_of;
 use crate::limits::{MAX_SLOTS, MAX_STAGES, MAX_TERMS};
-use crate::tree::{Branch, Join, JoinKind, Member, Node, STAGE_DEPTH, Scan, Versions};
+use crate::tree::{Branch, JoinKind, Member, Node, STAGE_DEPTH, Scan};
 use crate::{
-    Earlier, Edition, Expr, Extensions, Guards, HistoryUses, OutputColumn, Plan, Slot, Slots,
-    TableSlots, Target, Viewer, identifier,
+    Earlier, Expr, Extensions, Guards, HistoryUses, OutputColumn, Plan, Slot, Slots, TableSlots,
+    Viewer, identifier,
 };
 
 /// Binds the parts of one statement, which share their parameters and one row of slots.
@@ -148,87 +147,6 @@ pub struct Typed {
     pub ty: Type,
 }
 
-/// What a whole statement needs.
-#[derive(Clone, Debug, Default)]
-pub struct Bound {
-    pub parameters: Vec<Type>,
-    /// The tables and views read, not counting those given to [`Binder::add_table`].
-    pub relations: Vec<RelationUse>,
-    /// The tables' columns that are named, or taken by `*`, `USING`, `NATURAL` or an alias's list.
-    pub columns: BTreeSet<ColumnUse>,
-    /// The `regclass` constants of stored views, as written, each with its view.
-    pub classes: Box<[(Space, String)]>,
-    /// The views among the relations, as they were defined at the position read.
-    pub views: Vec<Arc<View>>,
-    /// The tables of `FOR UPDATE`.
-    pub locked: Vec<Locked>,
-    /// Whether any of those views leaves rows out, or merges them.
-    pub hides_rows: bool,
-    /// The ids of the host's tables that are read, each with the view that names it.
-    pub virtual_tables: Vec<(u32, Option<Space>)>,
-    /// Whether it, or a view beneath it, may ask what time it is.
-    pub uses_clock: bool,
-    /// The caller checks these against the horizon before each execution.
-    pub history: HistoryUses,
-    /// Something in it that 0.4.0 cannot read.
-    new_form: Option<&'static str>,
-    /// Whether it, or a view beneath it, reads `history()` or `diff()`.
-    pub reads_versions: bool,
-    /// The tables whose rows it reads as they stand, and not only their versions.
-    pub live_tables: BTreeSet<Space>,
-    /// The tables of which it names a column that only a commit fills, such as `_position`.
-    pub stamped_tables: BTreeSet<Space>,
-    /// Whether it converts a value to or from an object's name, such as a `regclass`.
-    pub uses_names: bool,
-    /// The same for a type's name, which needs the catalog only if the type is not built in.
-    pub uses_type_names: bool,
-    enum_parameters: BTreeMap<usize, Cast>,
-    /// The tables whose names its own text gives to system functions, which check their own privileges.
-    pub named_tables: BTreeSet<Space>,
-    /// Each view that names a table so without having it as a source, and that table.
-    pub unrecorded_sources: BTreeSet<(Space, Space)>,
-    pub(crate) mentions: Mentions,
-    /// If its tables name different positions, the first of them.
-    pub earliest_position: Option<Position>,
-    /// The caller enters these before each execution.
-    pub guards: Guards,
-    /// Whether it calls a function that may give another value at each call.
-    pub is_volatile: bool,
-    /// A table's id for each time that it was put in scope.
-    scans: Vec<Space>,
-    /// The views whose own queries may depend on their time zone.
-    zoned_views: BTreeSet<Space>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RelationUse {
-    pub id: Space,
-    pub name: String,
-    /// The view that names it, whose owner's privileges count. `None` if the statement does.
-    pub through: Option<Space>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ColumnUse {
-    pub table: Space,
-    pub cell: u16,
-    /// The view that names its table. `None` if the statement does.
-    pub through: Option<Space>,
-}
-
-impl ColumnUse {
-    /// Stands for `_reason`, which may tell of any column. No grant on a column covers it.
-    pub const REASON: u16 = u16::MAX;
-}
-
-impl RelationUse {
-    /// The privilege that reading it takes, and the cells among `columns` that it must cover.
-    pub fn needs(&self, columns: &BTreeSet<ColumnUse>) -> (Privileges, impl Iterator<Item = u16>) {
-        let own = columns.iter().filter(|it| (it.table, it.through) == (self.id, self.through));
-        (Privileges::SELECT, own.map(|it| it.cell))
-    }
-}
-
 /// A query's rows and its columns.
 #[derive(Clone)]
 struct Query {
@@ -242,64 +160,6 @@ impl Query {
             node: self.node,
             outputs: self.columns.into_iter().map(|c| c.value.expr).collect(),
         }
-    }
-}
-
-impl Bound {
-    /// How often a table was put in scope, by [`Binder::add_table`] or a policy too.
-    pub fn scans_of(&self, table: Space) -> usize {
-        let lookups = self.guards.lookups.iter().map(|used| &used.id);
-        self.scans.iter().chain(lookups).filter(|&&scanned| scanned == table).count()
-    }
-
-    /// Whether `role` may read everything, by `today`'s grants.
-    pub fn check(&self, today: &Catalog, role: RoleId) -> Result<()> {
-        self.relations.iter().try_for_each(|used| {
-            // No grant may be able to give a view back what it has lost of the past.
-            let is_past = |&view: &Space| today.is_dropped(view) || today.is_dropped(used.id);
-            let needs_no_view = |view: &Space| is_past(view) && today.reads_whole(role, used.id);
-            let view = used.through.filter(|view| !needs_no_view(view));
-            let (reader, route) =
-                view.map_or((role, Route::Direct), |view| (today.reader(view), Route::View));
-            today
-                .decide_columns(reader, used.id, used.needs(&self.columns), route)
-                .map_err(|it| it.error(&used.name))
-        })?;
-        for Locked { table, .. } in &self.locked {
-            let decision =
-                today.decide_columns(role, table.id, (Privileges::UPDATE, []), Route::Direct);
-            decision.map_err(|it| it.error(&table.name))?;
-        }
-        self.guards.check(Viewer { today, role })?;
-        // A grant on a view stands for today's query. An earlier one may have shown more.
-        let is_replaced =
-            |view: &&Arc<View>| today.has_replaced(view, self.zoned_views.contains(&view.id));
-        for view in self.views.iter().filter(is_replaced) {
-            for source in self.relations.iter().filter(|used| used.through == Some(view.id)) {
-                today.check_whole(role, source.id, &source.name).map_err(|error| {
-                    error.with_detail(format!(
-                        "View {} has been replaced since the position read, so its grants do not cover it there.",
-                        view.name
-                    ))
-                })?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Refuses to keep it in `what` while a member of the cluster may be unable to read it.
-    pub fn check_storable(&self, edition: Edition, what: &str) -> Result<()> {
-        let Some(form) = self.new_form.filter(|_| !edition.is_corrected()) else { return Ok(()) };
-        Err(SqlError::unsupported(format_args!("{form} in {what}, before cluster version 6,"))
-            .with_hint("Finish the upgrade of every member. A query can have it already."))
-    }
-
-    /// Whether `role` may also see the plan, whose counts include rows that a view leaves out.
-    pub fn check_explain(&self, today: &Catalog, role: RoleId) -> Result<()> {
-        let mut behind = self.relations.iter().filter(|_| self.hides_rows);
-        let allowed = behind.try_for_each(|used| today.check_whole(role, used.id, &used.name));
-        allowed
-            .map_err(|error| error.with_detail("EXPLAIN would count rows that a view leaves out."))
     }
 }
 
@@ -410,40 +270,6 @@ impl<'a> Binder<'a> {
         )
     }
 
-    /// Puts a table's columns in scope, in the next free slots.
-    pub fn add_table(&mut self, table: &Arc<Table>, alias: &str) -> Result<TableSlots> {
-        let (scan, scope) = self.scan(table, alias, Versions::Live)?;
-        self.level()
-            .scope
-            .extend(scope.in_schema((alias == table.name).then_some(&table.schema)))?;
-        self.tables.push(scan.clone());
-        Ok(scan.slots)
-    }
-
-    /// The same, for a second row of a table, as in `excluded.drug`. A bare name could mean either,
-    /// except that of a hidden column.
-    pub fn add_qualified_table(&mut self, table: &Arc<Table>, alias: &str) -> Result<TableSlots> {
-        let (scan, mut scope) = self.scan(table, alias, Versions::Live)?;
-        scope.columns.retain(|column| !column.hidden);
-        self.level().scope.extend(scope)?;
-        Ok(scan.slots)
-    }
-
-    /// Takes the table of [`Binder::add_qualified_table`] out of scope again.
-    pub fn remove_qualified_table(&mut self, alias: &str) {
-        let Scope { tables, columns } = &mut self.level().scope;
-        for table in tables.extract_if(.., |table| table.name == alias) {
-            let own = slots_of(table.columns.iter().map(|column| &column.value.expr));
-            columns.retain(|column| !column.value.expr.reads_any(&own));
-        }
-    }
-
-    /// Notes that the statement compares these columns of an added table.
-    pub fn use_columns(&mut self, table: &Table, places: &[usize]) {
-        let cells = places.iter().map(|&place| table.columns[place].cell);
-        self.columns.extend(cells.map(|cell| ColumnUse { table: table.id, cell, through: None }));
-    }
-
     /// Makes a statement's WITH queries visible to all that is bound later.
     pub fn add_with(&mut self, with: &ast::With) -> Result<()> {
         self.bind_with(with)
@@ -476,35 +302,6 @@ impl<'a> Binder<'a> {
         Ok(columns.into_iter().map(|column| (column.output(), column.value.expr)).collect())
     }
 
-    /// Binds the rows of an added table that a statement picks. The tables of `from` stay in scope.
-    pub fn target(
-        &mut self,
-        table: TableSlots,
-        from: &[ast::TableWithJoins],
-        selection: Option<&ast::Expr>,
-    ) -> Result<Target> {
-        let scan = self.tables.iter().find(|scan| scan.slots == table).cloned();
-        let mut scan = scan.ok_or_else(|| SqlError::internal("the target was never added"))?;
-        scan.bind_indexes(self.catalog)?;
-        let mark = self.history_mark();
-        let (others, scope) = self.apart(0, |binder| binder.bind_from(from))?;
-        let needed = slots_of(scope.visible().map(|column| &column.value.expr));
-        self.level().scope.extend(scope)?;
-        // Spare slots are taken only for a real join, so that a lookup's row stays short.
-        let ordinal = if from.is_empty() { table.key() } else { self.new_slot("row")? };
-        let first =
-            Member { node: Node::Scan(scan), kind: JoinKind::Inner, on: Vec::new(), ordinal };
-        let mut join = Join { members: vec![first], filter: others.filter };
-        join.members.extend(others.members);
-        if let Some(selection) = selection {
-            join.filter.extend(self.condition(selection)?.conjuncts());
-            self.note_floors(mark, &join.filter);
-        }
-        let node = Node::Join(join);
-        check_depth(node.depth())?;
-        Target::new(node, table, needed, self.width())
-    }
-
     /// How many slots have been given out.
     pub fn width(&self) -> usize {
         self.names.len()
@@ -513,41 +310,6 @@ impl<'a> Binder<'a> {
     /// Each parameter's type, if it has been given one so far.
     pub fn parameter_types(&self) -> &[Option<Type>] {
         &self.parameters
-    }
-
-    pub fn finish(self) -> Result<Bound> {
-        let typed = self.parameters.iter().enumerate().map(|(index, ty)| {
-            let message = || format!("could not determine data type of parameter ${}", index + 1);
-            ty.ok_or_else(|| SqlError::new(SqlState::INDETERMINATE_DATATYPE, message()))
-        });
-        let parameters = typed.collect::<Result<_>>()?;
-        Ok(Bound {
-            parameters,
-            relations: self.relations,
-            columns: self.columns,
-            classes: self.classes.into_iter().collect(),
-            locked: self.locked,
-            views: self.expanded,
-            hides_rows: self.hides_rows,
-            virtual_tables: self.virtual_tables,
-            uses_clock: self.uses_clock,
-            history: self.history,
-            new_form: self.new_form,
-            reads_versions: self.reads_versions,
-            live_tables: self.live_tables,
-            stamped_tables: self.stamped_tables,
-            uses_names: self.uses_names,
-            uses_type_names: self.uses_type_names,
-            enum_parameters: self.enum_parameters,
-            named_tables: self.named_tables,
-            unrecorded_sources: self.unrecorded_sources,
-            mentions: self.mentions,
-            earliest_position: self.earlier.first().map(|it| it.snapshot.position()),
-            guards: self.guards,
-            is_volatile: self.is_volatile,
-            scans: self.scanned.iter().map(|(_, table, _)| table.id).collect(),
-            zoned_views: self.zoned_views,
-        })
     }
 
     fn assign(&mut self, value: Typed, ty: Type) -> Result<Expr> {
