@@ -117,6 +117,14 @@ impl Caller {
 }
 
 impl daybook_projection::Client for Caller {
+    fn wait_left(&self) -> Duration {
+        self.waits.left()
+    }
+
+    fn note_wait(&self, waited: Duration) {
+        self.waits.take(waited);
+    }
+
     fn is_canceled(&self) -> bool {
         self.is_canceled.load(Relaxed)
     }

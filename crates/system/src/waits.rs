@@ -24,7 +24,7 @@ impl<'a> LogWaits<'a> {
     pub fn new(statement: &'a WaitBudget) -> Self {
         let own = WaitBudget::new(statement.limit());
         if !interrupt::is_detached() {
-            own.set_left(statement.left());
+            own.lower_to(statement.left());
         }
         Self { statement, own, has_asked: AtomicBool::new(false) }
     }
@@ -66,7 +66,7 @@ mod tests {
     fn an_answer_has_what_its_statement_left_and_only_the_first_is_charged() {
         let (statement, left) =
             (WaitBudget::new(Duration::from_secs(7200)), Duration::from_secs(3600));
-        statement.set_left(left);
+        statement.lower_to(left);
         let (waits, wait) = (LogWaits::new(&statement), Duration::from_millis(5));
         let ask = || {
             let answer = async |given| {
@@ -85,7 +85,7 @@ mod tests {
         let (limit, left) = (Duration::from_secs(7200), Duration::from_secs(3600));
         let (next, query) =
             (WaitBudget::new(limit), interrupt::Interrupt::new(None, Arc::default()));
-        next.set_left(left);
+        next.lower_to(left);
         query.detach();
         let answer = async |given| {
             block_for(Duration::from_millis(5));

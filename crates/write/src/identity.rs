@@ -165,7 +165,7 @@ fn shared(run: &Execution<'_>, catalog: &Catalog, counter: Space, largest: u64) 
                 })?;
                 // Further reservations are work that grows with the rows, and not a wait.
                 if draws.ordinals.is_empty() {
-                    run.waits.set_left(left.saturating_sub(started.elapsed()));
+                    run.waits.lower_to(left.saturating_sub(started.elapsed()));
                 }
                 ordinal
             }

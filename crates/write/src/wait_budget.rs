@@ -1,4 +1,4 @@
-//! One statement's wait limit, which all of its waits draw on.
+//! One statement's wait limit, which all of its waits draw on. It only falls until the next statement.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +21,9 @@ pub struct WaitBudget {
     /// The longest limit among those.
     limit_before_output: AtomicU64,
 }
+
+/// What the next statement had left when the output of earlier ones began to wait.
+pub struct NextStatement(Duration);
 
 impl WaitBudget {
     pub fn new(limit: Duration) -> Self {
@@ -46,9 +49,12 @@ impl WaitBudget {
         Duration::from_micros(self.left.load(Relaxed))
     }
 
-    /// For waits that have kept their own count.
-    pub fn set_left(&self, left: Duration) {
+    fn set_left(&self, left: Duration) {
         self.left.store(left.as_micros() as u64, Relaxed);
+    }
+
+    pub fn lower_to(&self, left: Duration) {
+        self.left.fetch_min(left.as_micros() as u64, Relaxed);
     }
 
     pub fn take(&self, waited: Duration) {
@@ -57,18 +63,25 @@ impl WaitBudget {
     }
 
     /// Leaves the output what its statements did not use.
-    pub fn begin_output(&self) {
+    pub fn begin_output(&self) -> NextStatement {
         let spent = Duration::from_micros(self.before_output.swap(0, Relaxed));
         let limit = Duration::from_micros(self.limit_before_output.swap(0, Relaxed));
         let unused = self.limit().max(limit).saturating_sub(spent);
-        self.set_left(self.left().min(unused));
+        let next = NextStatement(self.left());
+        self.lower_to(unused);
+        next
+    }
+
+    /// The output's waits belong to statements that have ended, and not to the next.
+    pub fn end_output(&self, next: NextStatement) {
+        self.set_left(next.0);
     }
 
     /// Gives `wait` the time that is left, and takes off what it used.
     pub async fn spend<F: Future>(&self, wait: impl FnOnce(Duration) -> F) -> F::Output {
         let (left, started) = (self.left(), Instant::now());
         let output = wait(left).await;
-        self.set_left(left.saturating_sub(started.elapsed()));
+        self.lower_to(left.saturating_sub(started.elapsed()));
         output
     }
 

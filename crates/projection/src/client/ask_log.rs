@@ -23,7 +23,7 @@ impl Projection {
         let (mut patience, mut open) = (waits.patience(), Open::new());
         loop {
             for log in (0..logs).map(|step| LogId((first.0 + step) % logs)) {
-                let deadline = waits.now() + waits.left;
+                let deadline = waits.now() + waits.left();
                 open.push((log, waits.leave(|desk| desk.query(log, query.clone(), deadline))));
                 match next_answer(&mut waits, &mut open, patience).await {
                     Some(Answer::Unavailable) => {}
@@ -44,7 +44,7 @@ impl Projection {
 async fn next_answer(waits: &mut Waits, open: &mut Open, patience: Duration) -> Option<Answer> {
     loop {
         let started = waits.now();
-        let deadline = started + patience.min(waits.left);
+        let deadline = started + patience.min(waits.left());
         let mut timer = waits.leave(|desk| desk.await_position(Position::UNCOMMITTED, deadline));
         let answer = poll_fn(|context| {
             for place in 0..open.len() {
@@ -56,7 +56,7 @@ async fn next_answer(waits: &mut Waits, open: &mut Open, patience: Duration) -> 
             Pin::new(&mut timer).poll(context).map(|_| None)
         });
         let answer = answer.await;
-        waits.left = waits.left.saturating_sub(waits.now().since(started));
+        waits.spend_since(started);
         if answer.as_ref().is_some_and(|answer| *answer != Answer::Unavailable) {
             return answer;
         }

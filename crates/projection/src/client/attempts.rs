@@ -118,15 +118,10 @@ impl Attempts {
         self.queueing.first_space = first_space;
     }
 
-    /// Gives later waits their whole limit again: for the next statement of an open transaction.
-    pub fn set_wait_limit(&mut self, wait_limit: Duration) {
-        (self.waits.limit, self.waits.left, self.first_conflict) = (wait_limit, wait_limit, None);
-        self.revalidated_for = Duration::ZERO;
-    }
-
-    /// What is left of the wait limit. A caller that has waits of its own takes them off here.
-    pub fn wait_left(&mut self) -> &mut Duration {
-        &mut self.waits.left
+    /// Call when its client has started on another statement, which has this limit.
+    pub fn note_statement(&mut self, wait_limit: Duration) {
+        self.waits.note_statement(wait_limit);
+        (self.first_conflict, self.revalidated_for) = (None, Duration::ZERO);
     }
 
     /// The default is [`Ack::OnApply`].
@@ -191,7 +186,7 @@ impl Attempts {
         let run_time = self.waits.now().since(self.begun);
         let mut proposal = run.proposal(label)?;
         let extra = Duration::from_secs((proposal.body.len() / BYTES_PER_EXTRA_SECOND) as u64);
-        self.waits.left = self.waits.left.saturating_add(extra);
+        self.waits.allow_extra(extra);
         let mut sending = SENDING_PER_MIB * (proposal.body.len() >> 20) as u32;
         let is_bulk = proposal.body.len() >= BULK_BYTES;
         // Whoever changes the schema or the horizon expects to find it changed here. And the wait
@@ -362,10 +357,10 @@ impl Attempts {
         let is_long = run_time > LONGEST_HELD_RUN;
         let is_outrun = is_long && self.conflicts >= QUEUE_AFTER;
         let is_late = trying_for >= self.waits.limit;
-        if is_outrun && (is_late || self.waits.left.is_zero()) {
+        if is_outrun && (is_late || self.waits.left().is_zero()) {
             return Err(CommitError::Outrun { run_time });
         }
-        if (is_late && self.conflicts >= LEAST_RUNS) || self.waits.left.is_zero() {
+        if (is_late && self.conflicts >= LEAST_RUNS) || self.waits.left().is_zero() {
             return Err(CommitError::Conflict { conflicts: self.conflicts });
         }
         match is_long {

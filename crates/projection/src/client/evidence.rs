@@ -27,7 +27,7 @@ impl Projection {
         let mut patience = waits.patience();
         loop {
             let (query, started) = (inquiry.query(), waits.now());
-            let by = started + patience.min(waits.left);
+            let by = started + patience.min(waits.left());
             let mut replies: Vec<_> = waits.leave(|desk| {
                 let logs = (0..self.0.config.logs).map(LogId);
                 logs.map(|log| (log, desk.query(log, query.clone(), by))).collect()
@@ -39,7 +39,7 @@ impl Projection {
                     (_, None) => was_silent = true,
                 }
             }
-            waits.left = waits.left.saturating_sub(waits.now().since(started));
+            waits.spend_since(started);
             match heard {
                 Heard::Evidence(evidence) => return Ok(evidence),
                 Heard::Agreed(_) => {}

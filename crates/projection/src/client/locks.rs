@@ -61,7 +61,7 @@ impl Attempts {
             if self.queueing.locked_weight + weight > MAX_LOCKED_WEIGHT {
                 return Err(CommitError::TooManyLocks);
             }
-            let grant = match self.claim_in_time(claim, self.waits.left).await {
+            let grant = match self.claim_in_time(claim, self.waits.left()).await {
                 Ok(grant) => grant,
                 Err(denial) => {
                     self.after_denial(denial).await?;
@@ -155,7 +155,7 @@ impl Attempts {
                 range.start = unnamed.max(&range.start).to_vec();
             }
             spans.retain(|span| !span.range.is_empty());
-            if self.waits.left.is_zero() {
+            if self.waits.left().is_zero() {
                 return Err(Denial::Ended);
             }
         }

@@ -1,4 +1,4 @@
-//! How the client of a transaction ends its waits early.
+//! How the client of a transaction counts its waits, and ends them early.
 //!
 //! It is never asked while a proposal is with the leader, so whatever it stops was not written.
 
@@ -11,6 +11,11 @@ use daybook_format::queue::{Claim, Denial, Grant};
 use super::attempts::Attempts;
 
 pub trait Client: Send + Sync {
+    /// What is left of its statement's wait limit. There is no other count of that.
+    fn wait_left(&self) -> Duration;
+
+    fn note_wait(&self, waited: Duration);
+
     fn is_canceled(&self) -> bool;
 
     /// Completes once it is.
@@ -26,7 +31,7 @@ pub trait Client: Send + Sync {
 impl Attempts {
     #[must_use]
     pub fn for_client(mut self, client: Arc<dyn Client>) -> Self {
-        self.waits.client = Some(client);
+        self.waits.draw_on(client);
         self
     }
 
@@ -53,11 +58,8 @@ impl Attempts {
             Err(taken @ Denial::Taken(_)) => taken,
             answer => return answer,
         };
-        let (spare, started) = (self.waits.left.saturating_sub(timeout), self.waits.now());
-        self.waits.left -= spare;
-        let answer = self.claim(claim, timeout).await;
-        self.waits.left += spare;
-        match answer {
+        let started = self.waits.now();
+        match self.claim_within(claim, timeout).await {
             Err(Denial::Ended) if self.waits.now().since(started) >= timeout => Err(taken),
             answer => answer,
         }

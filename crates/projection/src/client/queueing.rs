@@ -46,11 +46,20 @@ impl Attempts {
     /// Adds a claim to its place, taking one if it has none.
     pub(super) async fn claim(&mut self, claim: Claim, longest: Duration) -> Result<Grant, Denial> {
         // A holder takes a wait that ends early for the end of its place.
-        let longest = if self.is_locking() { self.waits.left } else { longest };
+        let longest = if self.is_locking() { self.waits.left() } else { longest };
+        self.claim_within(claim, longest).await
+    }
+
+    /// [`Attempts::claim`], for which even a holder of locks waits no longer than `longest`.
+    pub(super) async fn claim_within(
+        &mut self,
+        claim: Claim,
+        longest: Duration,
+    ) -> Result<Grant, Denial> {
         let (place, now) = (&mut self.queueing.place, self.waits.now());
         let reply = self.waits.leave(|desk| {
             let place = *place.get_or_insert_with(|| desk.places().open());
-            desk.places().claim(place, claim, now + longest.min(self.waits.left))
+            desk.places().claim(place, claim, now + longest.min(self.waits.left()))
         });
         let answer = self.waits.wait_for_turn(reply, now);
         answer.await.unwrap_or(Err(Denial::Ended)).inspect_err(|_| self.leave_unless_locked())
@@ -89,7 +98,7 @@ impl Attempts {
             if view.is_some() {
                 return view;
             }
-            if !self.has_place() || self.waits.left.is_zero() {
+            if !self.has_place() || self.waits.left().is_zero() {
                 self.leave_unless_locked();
                 return None;
             }

@@ -17,14 +17,53 @@ use crate::{Awaited, Client, Projection, ReadError};
 pub(super) struct Waits {
     pub projection: Projection,
     pub limit: Duration,
-    /// Time spent running statements is not taken from it.
-    pub left: Duration,
+    /// What is left besides the client's count, which is never copied here. Time spent running
+    /// statements is taken from neither.
+    own: Duration,
+    /// The most that an entry's size has added to this request's limit.
+    extra: Duration,
     pub client: Option<Arc<dyn Client>>,
 }
 
 impl Waits {
     pub fn new(projection: &Projection, limit: Duration) -> Self {
-        Self { projection: projection.clone(), limit, left: limit, client: None }
+        Self {
+            projection: projection.clone(),
+            limit,
+            own: limit,
+            extra: Duration::ZERO,
+            client: None,
+        }
+    }
+
+    /// From now on, every wait is taken from the client's count.
+    pub fn draw_on(&mut self, client: Arc<dyn Client>) {
+        (self.client, self.own) = (Some(client), Duration::ZERO);
+    }
+
+    /// The client has started on another statement. This adds no time.
+    pub fn note_statement(&mut self, limit: Duration) {
+        self.own = self.own.saturating_sub(std::mem::take(&mut self.extra));
+        self.limit = limit;
+    }
+
+    pub fn left(&self) -> Duration {
+        self.client.as_ref().map_or(self.own, |client| self.own.saturating_add(client.wait_left()))
+    }
+
+    /// Takes off a wait that ends now.
+    pub fn spend_since(&mut self, started: Time) {
+        let waited = self.now().since(started);
+        if let Some(client) = &self.client {
+            client.note_wait(waited.saturating_sub(self.own));
+        }
+        self.own = self.own.saturating_sub(waited);
+    }
+
+    /// Lets the request wait this much beyond its limit in all, however often it is proposed.
+    pub fn allow_extra(&mut self, extra: Duration) {
+        self.own = self.own.saturating_add(extra.saturating_sub(self.extra));
+        self.extra = self.extra.max(extra);
     }
 
     pub fn now(&self) -> Time {
@@ -50,7 +89,7 @@ impl Waits {
         request: impl FnOnce(&mut Desk, Time) -> Reply<T>,
     ) -> Option<T> {
         let started = self.now();
-        let deadline = started + longest.min(self.left);
+        let deadline = started + longest.min(self.left());
         let reply = self.leave(|desk| request(desk, deadline));
         self.wait(reply, started).await
     }
@@ -64,7 +103,7 @@ impl Waits {
         let (shared, started) = (&*self.projection.0, self.now());
         let (reply, wake, may_withdraw) = {
             let mut desk = shared.desk.lock();
-            let reply = propose(&mut desk, started + self.left);
+            let reply = propose(&mut desk, started + self.left());
             let may_withdraw = desk.link().may_withdraw(&reply);
             (reply, desk.has_proposals_due(started) && desk.needs_waking(), may_withdraw)
         };
@@ -97,7 +136,7 @@ impl Waits {
         started: Time,
     ) -> Option<T> {
         let reply = reply.await.ok();
-        self.left = self.left.saturating_sub(self.now().since(started));
+        self.spend_since(started);
         reply
     }
 
@@ -134,7 +173,7 @@ impl Waits {
 
     /// The longest to wait in a queue. Some of the limit is kept for the commit itself.
     pub fn for_queue(&self) -> Duration {
-        self.left.mul_f64(0.9)
+        self.left().mul_f64(0.9)
     }
 
     pub fn refusal(&self, awaited: Awaited) -> ReadError {
@@ -147,7 +186,7 @@ impl Waits {
         if self.is_canceled() {
             return Err(ReadError::Canceled);
         }
-        if self.left.is_zero() || self.projection.failure().is_some() {
+        if self.left().is_zero() || self.projection.failure().is_some() {
             return Err(self.refusal(awaited));
         }
         Ok(())
@@ -158,7 +197,8 @@ impl Waits {
         &mut self,
         footprint: Option<Footprint>,
     ) -> Result<CommitPoint, ReadError> {
-        let point = self.reply(self.left, |desk, by| desk.await_commit_point(footprint, by)).await;
+        let point =
+            self.reply(self.left(), |desk, by| desk.await_commit_point(footprint, by)).await;
         point.ok_or_else(|| self.refusal(Awaited::CommitPoint))
     }
 
@@ -172,7 +212,7 @@ impl Waits {
     }
 
     pub async fn applied(&mut self, position: Position) -> Result<View, ReadError> {
-        let view = self.try_applied(position, self.left).await;
+        let view = self.try_applied(position, self.left()).await;
         view.ok_or_else(|| self.refusal(Awaited::Position(position)))
     }
 

@@ -63,7 +63,6 @@ impl Work {
         let (actor, reason) = (&self.caller.actor(&settings.person), &settings.reason);
         let label = Label { actor, request_id: &self.request.id, reason };
         self.caller.admit_writes(&run.txn, label, &run.committed)?;
-        *self.attempts.wait_left() = self.caller.waits.left();
         let finish = if run.txn.written_bytes() > LARGE_BYTES {
             Box::pin(self.propose_large()).await
         } else {
@@ -72,7 +71,6 @@ impl Work {
         // They have left the cache during the wait, and all of both is about to be read or dropped.
         prefetch_whole(&*self.steps);
         self.run.own().into_iter().for_each(prefetch_whole);
-        self.caller.waits.set_left(*self.attempts.wait_left());
         if finish.as_ref().is_err_and(|error| error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN)
         {
             self.fate = Fate::InDoubt;
@@ -126,7 +124,6 @@ impl Work {
         self.fresh_run().await?;
         let Self { caller, attempts, run, .. } = self;
         let txn = &run.get().txn;
-        *attempts.wait_left() = caller.waits.left();
         let holds = async {
             attempts.await_holders(txn).await.map_err(commit_error)?;
             attempts.holds_now(txn).await.map_err(read_error)
@@ -136,7 +133,6 @@ impl Work {
             // A cancel leaves its claim in the queue.
             attempts.unlock();
         }
-        caller.waits.set_left(*attempts.wait_left());
         if !holds? {
             self.run_again().await?;
             self.settle().await?;
@@ -151,7 +147,7 @@ impl Work {
         settings: &Arc<Settings>,
         released: &mut Vec<Outcome>,
     ) -> Result<()> {
-        self.attempts.set_wait_limit(settings.wait_limit);
+        self.attempts.note_statement(settings.wait_limit);
         (self.settings, self.stage) = (Arc::clone(settings), Stage::Ending);
         if !self.streams.is_empty() && self.note_rows_taken() {
             Box::pin(self.run_again()).await?;

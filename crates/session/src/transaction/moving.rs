@@ -16,17 +16,15 @@ use crate::statement::Action;
 impl Work {
     pub(super) async fn begin(&mut self, is_fresh: bool) -> Result<Transaction> {
         let Self { caller, attempts, floor, .. } = self;
-        *attempts.wait_left() = caller.waits.left();
-        let txn = caller.unless_canceled(async {
-            let txn = match is_fresh {
-                true => attempts.begin_fresh(*floor).await,
-                false => attempts.begin(*floor).await,
-            };
-            txn.map_err(read_error)
-        });
-        let txn = txn.await;
-        caller.waits.set_left(*attempts.wait_left());
-        txn
+        caller
+            .unless_canceled(async {
+                let txn = match is_fresh {
+                    true => attempts.begin_fresh(*floor).await,
+                    false => attempts.begin(*floor).await,
+                };
+                txn.map_err(read_error)
+            })
+            .await
     }
 
     pub(super) fn new_run(&self, txn: Transaction) -> Result<Box<Attempt>> {

@@ -102,7 +102,7 @@ impl Work {
 
     /// What an earlier try was given for a query of the past. `None` if it is to run.
     pub async fn recall(&mut self, job: &Job) -> Result<Option<Outcome>> {
-        self.attempts.set_wait_limit(job.settings.wait_limit);
+        self.attempts.note_statement(job.settings.wait_limit);
         self.name_request(&job.settings)?;
         let fingerprint = self.fingerprint(job);
         let run = self.fresh_run().await?;

@@ -122,10 +122,8 @@ impl Script for Work {
     async fn lock(&mut self) -> Result<bool> {
         let Self { caller, attempts, run, .. } = self;
         let txn = &run.get().txn;
-        *attempts.wait_left() = caller.waits.left();
         let lock = async { attempts.lock(txn).await.map_err(commit_error) };
         let is_current = caller.unless_canceled(lock).await;
-        caller.waits.set_left(*attempts.wait_left());
         // The locks are held now, so this run must not pass for one that was made under them.
         run.take_if(|_| is_current == Ok(false));
         is_current

@@ -100,8 +100,7 @@ impl Caller {
 
     /// The statement that these records are of has ended, so they have what it left of its limit.
     pub async fn wait_for_records(&self) -> Result<()> {
-        let (unsent, left) = (&self.unsent, self.waits.left());
-        self.waits.begin_output();
+        let (unsent, next) = (&self.unsent, self.waits.begin_output());
         unsent.release_unsaved();
         let waits = [
             (&unsent.to_commit, Outlive::Disk),
@@ -113,7 +112,7 @@ impl Caller {
                 Box::pin(self.wait_until_safe(Ticket(ticket), outlive)).await?;
             }
         }
-        self.waits.set_left(left);
+        self.waits.end_output(next);
         if unsent.is_paced.swap(false, Relaxed)
             && let Some(turn) = self.read_log().turn_of(&self.name, self.allowance.get())
         {
