@@ -1,6 +1,6 @@
 # The log's storage
 
-The formats are in `docs/log.md`. Timings are from a shared 32-core machine under load.
+The formats are in `crates/log/README.md`. Timings are from a shared 32-core machine under load.
 
 ## Never overwrite a synced frame
 

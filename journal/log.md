@@ -1,6 +1,6 @@
 # The log's protocol
 
-The manual is `docs/log.md`. This is how it came to be so. Timings are from a shared 32-core
+The manual is `crates/log/README.md`. This is how it came to be so. Timings are from a shared 32-core
 machine under a load of 30 to 60, so compare them only with each other.
 
 ## One step takes a batch

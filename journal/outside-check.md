@@ -50,7 +50,7 @@ The simulator's last long run for 0.2.0, also at abe95f0, was 100,000 fresh seed
 ## Runs on the way to 0.3.0
 
 Those with a load average were on one shared machine of 32 cores. None lost a write or gave a stale answer. One dated an entry wrongly (finding 20).
-[Fault testing](../docs/fault-testing.md#results) has the runs on the release.
+[Fault testing](../docs/guarantees.md#how-it-is-tested) has the runs on the release.
 
 | Build | Processes | Load average | Operations | Faults | Result |
 |---|---|---|---|---|---|

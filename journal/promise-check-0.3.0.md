@@ -48,3 +48,22 @@ These were matched to known bugs by rule and printed examples, and not case by c
 - **Not checked:** P3 (known), P42 (no older binary), P55 at 25,000 a second, P66 at the brief's rate, P57 apart from r3's timing,
   P85 with a real power cut, P16's sweep, P41 with months or years, P14 and P15 across schema changes, portals fetched in parts, S3, and 12 projections.
 - **The rest** held as far as the checker's rules and the probes reach. I did not run `repro/`'s scripts, so a known bug that only they trigger still stands.
+
+## The long runs
+
+Each is the only such run of 0.3.0's last change to the code, 561f94b, with 5 log replicas and 12 projections.
+[The journal](outside-check.md) has the runs of earlier builds, several of which failed, and what they found.
+It also has [the runs of the last candidate for 0.4.0](promise-check-0.4.0-fifth.md), on one busy machine, and the rules that they failed.
+
+| Run | Minutes | Operations | Faults | Catch-ups over the bound | Least margin | Other rules |
+|---|--:|--:|--:|---|--:|---|
+| Separate machines of 2 to 8 cores, one site, with the probes and four power cuts | 9 | 1,640,198 | 40 | 0 of 456 | 0.40 s | Passed |
+| The same machines as three sites, 50 ms apart | 5 | 187,789 | 26 | 0 of 288 | 0.18 s | Passed |
+| One machine of 8 cores, clients included | 30 | 3,884,475 | 194 | 0 of 2,136 | 0.08 s | Passed |
+| One shared machine of 32 cores, upgraded one node at a time | 2 | 268,951 | 24 | 0 of 264 | 0.51 s | Passed |
+
+- The power cuts took all projections, all log replicas, all 17, and all projections with slow disks. No traced read lost its record
+  to one, and 470,078 were judged in that run.
+- `A` is the projection's own report, which in 0.3.0 counted its waits for a source. It can be measured only in a replay of 0.25 s or more, and was
+  37 times. The report was under 80% of that 10 times, and the bound then used the 80%.
+- `backlog.py` was last run at 16c6b3e, on 32 cores: 0 of 144 catch-ups passed the bound. The longest took 5.29 s, after six disks were emptied.

@@ -148,3 +148,13 @@ It found no bug. The Merkle tree counts leaves from position 1, so that build ha
   rebuild was over before the burst began. The script now asserts how far behind the projection fell.
 - **A seventh of a seed's time went on making zstd contexts.** Each runs `cpuid`, which a virtual machine traps. The
   log now keeps one for each thread, which also spares every read of a sealed block.
+
+## The campaigns of 0.3.0 and 0.4.0
+
+At 561f94b, 0.3.0's last change to the code, 100,000 fresh seeds from 50000000 all passed: 233 simulated hours and 16 million faults. They reached every
+rare path but `tree-tile-mended`. From seed 51000000 all 50 planted bugs were caught, the slowest after 1,170 seeds, as were the six in the fetch's own tests.
+Each scenario also ran on 16 fresh seeds. Only `polls` failed, since the simulated reader itself rested past the script's 150 ms.
+A hundred seeds also passed with the origin just below 2^32.
+
+At 0.4.0's last change to the simulated code, 20,000 fresh seeds from 7100000000 all passed: 46 simulated hours. Its planted bugs were not run again.
+A few seeds failed on earlier builds, and [the list of open bugs](bugs/open.md) has those that were never traced.

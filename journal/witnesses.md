@@ -1,6 +1,6 @@
 # Witnesses
 
-[The manual](../docs/witnesses.md) has the protocol. This has the choices. [witness-speed.md](witness-speed.md) has the timings.
+[The manual](../crates/witness/README.md) has the protocol. This has the choices. [witness-speed.md](witness-speed.md) has the timings.
 
 ## The problem
 

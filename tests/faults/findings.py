@@ -5,7 +5,7 @@ from enum import StrEnum
 
 
 class Rule(StrEnum):
-    """docs/fault-testing.md gives the promise behind each."""
+    """tests/faults/README.md gives the promise behind each."""
 
     CHAIN = "chain"
     SALTED = "salted"

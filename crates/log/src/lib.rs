@@ -2,7 +2,7 @@
 //!
 //! A driver gives a [`Replica`] the time and its [`Input`]s, and carries out the [`Effect`]s:
 //! messages to send, and [`Job`]s for the disk, which run beside it. The server and the
-//! simulator are two such drivers. `docs/log.md` describes the protocol and the files.
+//! simulator are two such drivers. `crates/log/README.md` describes the protocol and the files.
 //!
 //! - `raft` elects, replicates and commits, by the quorum rule in `core` and `hard_state`.
 //! - `serve` certifies proposals and feeds projections.

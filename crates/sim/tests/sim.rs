@@ -147,7 +147,7 @@ fn every_scenario_prints_what_its_script_says() {
 
 #[test]
 fn the_script_in_the_manual_passes() {
-    let manual = include_str!("../../../docs/simulator.md");
+    let manual = include_str!("../README.md");
     let script = manual.split("```text\n").nth(1).and_then(|rest| rest.split("```").next());
     assert_eq!(run_script(script.unwrap(), 1, false).violation, None);
 }

@@ -12,7 +12,7 @@
 //! takes a new incarnation and counts toward no majority until it is confirmed ([`Core::is_quorum`]).
 //! Nothing here needs a clock to be right: timers decide only when an election is tried.
 //!
-//! This file routes messages and changes roles. `docs/log.md` lists the rules.
+//! This file routes messages and changes roles. `crates/log/README.md` lists the rules.
 
 mod election;
 mod follower;

@@ -1,7 +1,7 @@
 //! One replica's copy of the log: the tail in memory, the segments on disk, and the jobs
 //! that move entries from one to the other.
 //!
-//! Only [`Storage::open`] touches the disk itself. `docs/log.md` specifies the files.
+//! Only [`Storage::open`] touches the disk itself. `crates/log/README.md` specifies the files.
 
 mod catalog;
 mod catch_up;

@@ -1,4 +1,4 @@
-//! Checks every state of a small model of the protocol. `docs/log.md` gives its bounds.
+//! Checks every state of a small model of the protocol. `crates/log/README.md` gives its bounds.
 
 mod protocol;
 

@@ -1,7 +1,7 @@
 //! Scenarios: short scripts that drive the same world, under the same checks, as a random seed.
 //!
 //! A script is a series of blocks: commands, `---`, and what those commands must print. A blank
-//! line ends a block, and `#` starts a comment. `docs/simulator.md` lists the commands.
+//! line ends a block, and `#` starts a comment. `crates/sim/README.md` lists the commands.
 
 mod clients;
 mod command;

@@ -3,7 +3,7 @@
 Steps: three log replicas. A relay puts log1 a round trip of 150 ms from the rest. Clients write 10 MB a second,
 which log1 follows without trouble. Its machine reboots (a kill, and the marker is removed), and it is back a
 second later with its disk. Wait 15 s. Then the leader's machine dies.
-Expected: log1 is serving within seconds, and the two that are left elect a leader. docs/log.md: "A replica is
+Expected: log1 is serving within seconds, and the two that are left elect a leader. crates/log/README.md: "A replica is
 confirmed once the entry that first named its incarnation has committed, and its disk holds the log up to the last
 incarnation entry", and "One or two machines reboot: the others carry on and confirm them".
 Got: its log stays about a quarter of a second behind the leader's, thousands of entries past that entry, but it is

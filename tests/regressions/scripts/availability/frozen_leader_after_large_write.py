@@ -3,7 +3,7 @@
 Steps: five log replicas. One INSERT of 60 MB commits, and is applied. Then the leader alone freezes
 (SIGSTOP, as a power cut or a cut cable would look), and two clients each send one small request.
 Expected: both are answered, as they are in 0.2 s without that INSERT. Four replicas are healthy and idle.
-docs/failover.md gives a timeout of 550 ms for a large entry, and docs/fault-testing.md says that one sick
+docs/failover.md gives a timeout of 550 ms for a large entry, and tests/faults/README.md says that one sick
 node fails nobody else's request.
 Got: no election for about 7 s. The write gets 40003 and the read YD003, at the wait limit.
 """

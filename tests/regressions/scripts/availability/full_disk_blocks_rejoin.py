@@ -4,7 +4,7 @@ Steps: three log replicas, all running and in touch from start to end. One follo
 (needs root, or user namespaces). Rows are written until that disk is full, and the other two go on committing.
 The other follower's machine then reboots: its process is stopped, its marker is removed, and it starts again with all
 its data. CONTROL=1 leaves the disk with room.
-Expected: writes go on. docs/guarantees.md: "A full disk stops that node's writing". docs/log.md: "One or two machines
+Expected: writes go on. docs/guarantees.md: "A full disk stops that node's writing". crates/log/README.md: "One or two machines
 reboot: the others carry on and confirm them".
 Got: the rebooted replica holds the whole log, yet stays `recovering`. Every write and fresh read is refused.
 `status` says that it "is catching up, at position N+1 of N", and to do nothing about it.

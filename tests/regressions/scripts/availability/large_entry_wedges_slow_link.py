@@ -3,7 +3,7 @@
 Steps: three log replicas, with relays that limit the links between them. Small writes commit at once.
   one down:  log3's links carry 8 Mbit/s, and log2 is down. Insert a row of 7 MB, which the link carries in 7 s.
   no fault:  every link carries 25 Mbit/s. Insert a row of 1.9 MB, which a link carries in 0.6 s.
-Expected: the row commits, and writes go on. docs/log.md: "An entry over 2 MiB goes in pieces ... so that followers
+Expected: the row commits, and writes go on. crates/log/README.md: "An entry over 2 MiB goes in pieces ... so that followers
 keep hearing their leader". docs/guarantees.md: "A fault may cost time".
 Got: bytes that are arriving do not count as hearing a peer, and one message outlasts the longest timeout.
   one down:  the row never commits, and nor does anything after it; fresh reads fail too. The leader resigns, only

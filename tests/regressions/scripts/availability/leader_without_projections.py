@@ -5,7 +5,7 @@ projections, as one wrong firewall rule or route on the leader's machine would. 
 log replicas and every projection are in touch with each other. Wait 15 s.
 
 Expected: service resumes. Under partitions, "writes and fresh reads wait while no quorum of log replicas is in touch"
-(docs/guarantees.md), and "one sick node fails nobody else's request" (docs/fault-testing.md).
+(docs/guarantees.md), and "one sick node fails nobody else's request" (tests/faults/README.md).
 Got: no election. No write or fresh read succeeds anywhere, and after ten seconds nor does AS OF or a login.
 """
 

@@ -3,7 +3,7 @@
 Steps: three log replicas and two projections. A client of proj2 inserts a row of 1.3 MB twice a second, and a client of
 proj1 counts the rows. What one follower, the one that feeds proj1, sends to proj1 is then limited to 3 Mbit/s.
 CONTROL=1 limits the other follower instead.
-Expected: proj1 changes its source within half a second, and no read fails (P56; docs/catching-up.md).
+Expected: proj1 changes its source within half a second, and no read fails (P56; crates/fetch/README.md).
 Got: arriving bytes of a message over 1.2 MB excuse the source for as long as they come.
 """
 

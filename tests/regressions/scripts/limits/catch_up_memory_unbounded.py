@@ -2,7 +2,7 @@
 
 Steps: three log replicas. Stop a follower. Write 30 MB of noise, and then 2.4 GB of rows that compress very well,
 such as blank scans. Start the follower. Its syncs take 20 ms longer, as a spinning disk's do (needs a C compiler).
-Expected: its memory stays bounded, as that of the other two does, at about 250 MiB. docs/catching-up.md: "A
+Expected: its memory stays bounded, as that of the other two does, at about 250 MiB. crates/fetch/README.md: "A
 receiver whose disk or store is behind allows no more bytes". The target in docs/performance.md is 1 GiB.
 Got: it passes 1 GiB, and grows with the backlog, so a longer one ends in the system's out-of-memory killer. The
 fetch's budget counts compressed bytes, and each parcel that arrives is unpacked at once, room or not.

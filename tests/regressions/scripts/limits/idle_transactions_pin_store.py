@@ -5,7 +5,7 @@ does by default, and leaves them idle. With CONTROL=1 it commits first.
   memory: another role updates a table of 20 MB again and again. A session is opened after each three updates.
   disk:   a table has 150 MB. A session is opened, a few rows are deleted, and the horizon is moved. Five times.
 Expected: no idle client can exhaust a projection (P61). `store_memory_mib` is 1,216, and a merge needs one spare file
-for each input (docs/store.md). Ending the oldest of these transactions with an error would be right too.
+for each input (crates/store/README.md). Ending the oldest of these transactions with an error would be right too.
 Got: each session keeps the whole memory tail and every file of its moment, for up to an hour. No limit counts them. The
 script stops at 3 GiB of memory; without that the kernel ends the projection. The folder grows to over five times the store.
 """

@@ -2,7 +2,7 @@
 
 Steps: back up a one-replica cluster A, and restore it as B, which never runs. A acknowledges another write, and stops.
 B's one sealed file is copied into A's folder. A starts. REBOOT=1 removes its marker first.
-Expected (docs/log.md): the stray file is set aside, or the replica "stops, and deletes nothing".
+Expected (crates/log/README.md): the stray file is set aside, or the replica "stops, and deletes nothing".
 Got: A's open segment is removed. With its marker it then refuses to start, for good. After a reboot it serves without the write.
 CONTROL=1 copies no file.
 """

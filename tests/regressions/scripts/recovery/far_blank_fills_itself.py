@@ -2,7 +2,7 @@
 
 Steps: log3 is down while 30 MB are written. The leader log1 is paused. log2 and log3 restart, elect a leader and acknowledge
 a write. Both are lost, and start with empty folders (BUNDLE=1: from their bundles). log1 resumes.
-Expected: no leader (P76; docs/log.md, "A leader fills a blank disk only once a majority of others has answered").
+Expected: no leader (P76; crates/log/README.md, "A leader fills a blank disk only once a majority of others has answered").
 Got: log1 ignores log3's answers but still tells it to fetch. Then it is not blank, and the position is used again.
 CONTROL=1 keeps log3 up during the 30 MB.
 """

@@ -2,7 +2,7 @@
 
 Steps: log1's folder is copied to a new disk, and the cluster goes on. Later log1 is stopped, `log1` becomes a link to the
 copy, which nobody brought up to date, and it is started with the same command. The machine does not reboot.
-Expected (docs/log.md): "A lone replica that is behind its marker does not start."
+Expected (crates/log/README.md): "A lone replica that is behind its marker does not start."
 Got: the marker is named by the canonical path, so none is found. It serves, and uses the positions again.
 CONTROL=1 moves the old copy into place instead, and is refused.
 """

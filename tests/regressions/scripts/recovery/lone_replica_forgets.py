@@ -5,7 +5,7 @@ marker still holds the synced position and its hash. Then one of these happens t
   zeroed:     one 4 KiB page at the end of its frames reads as zeros
   cut short:  the file loses the second half of its frames
 Start the replica, and a projection whose folder is empty. Write again.
-Expected: it refuses to start, and names the position. docs/log.md: "Damage with no peer: reports the position
+Expected: it refuses to start, and names the position. crates/log/README.md: "Damage with no peer: reports the position
 and file, and does not start if it is in an open segment".
 Got: it starts with no warning, `status` has no advice, acknowledged rows are gone, and `AS OF POSITION` of an
 acknowledged write answers with other rows. The new entries overwrite what was left of the old ones.

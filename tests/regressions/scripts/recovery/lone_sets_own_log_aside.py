@@ -3,7 +3,7 @@
 Steps: one log replica. Stop it, and reboot (its marker goes). One sealed segment of another, longer cluster is copied
 into its folder. It starts, and never serves. The operator stops it, deletes the stray file, and starts it again
 after another reboot, since the marker now holds the stray file's position.
-Expected (docs/log.md): the stray file is set aside, or the replica stops; and a lone one that has lost entries does not start.
+Expected (crates/log/README.md): the stray file is set aside, or the replica stops; and a lone one that has lost entries does not start.
 Got: the first start renames the replica's OWN open segment to `.aside`. The second serves without those acknowledged
 writes, and gives their positions to others. CONTROL=1 copies no file.
 """

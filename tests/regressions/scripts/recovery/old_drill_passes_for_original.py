@@ -2,7 +2,7 @@
 
 Steps: on 0.3.0 (OLD), back up A and restore it as B, which seals a segment. Both are upgraded, and B seals more.
 A's bundle is unpacked over B's folder, and A starts on it after a reboot.
-Expected (docs/log.md): it stops. Got: A serves B's row. CONTROL=1 uses the new build throughout.
+Expected (crates/log/README.md): it stops. Got: A serves B's row. CONTROL=1 uses the new build throughout.
 """
 
 import os

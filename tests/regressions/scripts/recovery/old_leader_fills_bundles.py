@@ -2,7 +2,7 @@
 
 Steps: three log replicas. log1 leads and is paused. log2 and log3 elect a leader and acknowledge a write. Both machines
 are lost, and are installed again from their bundles (EMPTY=1: with empty folders, as the manual says). log1 resumes.
-Expected: no leader (P76; docs/log.md: "A majority of disks is empty, or installed again from bundles").
+Expected: no leader (P76; crates/log/README.md: "A majority of disks is empty, or installed again from bundles").
 Got: log1 goes on in its old term and fills both disks. The write is gone, and its position is used again.
 CONTROL=1 pauses a follower instead.
 """

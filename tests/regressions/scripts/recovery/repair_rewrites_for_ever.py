@@ -3,7 +3,7 @@
 Steps: one log replica. Write 30 MB, so that segments are sealed. Stop it, flip a byte near the end of the largest sealed
 segment's entries, start it, and read the log so that the damage is found. Count what the idle replica writes in 10 s.
 CONTROL=1 flips nothing.
-Expected: it reports the damage and waits for a peer (docs/log.md: "Damage with no peer: reports the position and file").
+Expected: it reports the damage and waits for a peer (crates/log/README.md: "Damage with no peer: reports the position and file").
 Got: it copies the segment up to the damage, finds no peer, and starts again, for as long as it runs.
 """
 

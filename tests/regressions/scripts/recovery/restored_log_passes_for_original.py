@@ -3,7 +3,7 @@
 Steps: back up cluster A, and restore it as B, as in a drill. Both go on with other writes.
   segment: one replica of A gets B's sealed segments in place of its own.
   bundle:  A's bundle for log1 is unpacked over B's log1 folder, and A's three machines reboot.
-Expected (docs/log.md): another cluster's segment is never served, and a folder with another cluster's log is refused.
+Expected (crates/log/README.md): another cluster's segment is never served, and a folder with another cluster's log is refused.
 Got: B's log has A's genesis too, which is all that is checked. See the lines printed.
 CONTROL=1 makes B with `init`, so that it is no descendant of A.
 """

@@ -1,7 +1,7 @@
 """A projection that finds damage while it publishes a snapshot keeps the old files, and has no room to rebuild.
 
 Needs root, for a tmpfs in a mount namespace of its own. The disk has 1.6 times the store.
-Expected (docs/catching-up.md): it empties its store, and serves again. With CONTROL=1 no snapshot is under way.
+Expected (crates/fetch/README.md): it empties its store, and serves again. With CONTROL=1 no snapshot is under way.
 """
 
 import os

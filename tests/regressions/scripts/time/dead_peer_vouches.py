@@ -3,7 +3,7 @@
 Steps: three log replicas. One follower is killed. From then on the leader's machine runs 1.5% slow, wall and monotonic
 clocks alike, as while a time service slews it (needs x86-64 and a C compiler; docs/guarantees.md allows 2%). For 28 s: read the
 clock, wait 150 ms, insert a row. Then ask `AS OF TIME` of each reading. CONTROL=1 leaves the follower alive.
-Expected: a refused write, or a time within 100 ms. docs/log.md: "one wrong clock moves an entry by no more than that".
+Expected: a refused write, or a time within 100 ms. crates/log/README.md: "one wrong clock moves an entry by no more than that".
 Got: rows dated up to 420 ms before they were sent, which `AS OF TIME` shows too early, for good.
 """
 

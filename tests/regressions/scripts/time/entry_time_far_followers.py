@@ -3,7 +3,7 @@
 Steps: three log replicas with one and the same right clock. A relay delays what they send each other
 by 200 ms; the projection is near them all. Read the clock, then send an INSERT. Ask `AS OF TIME` of that
 reading.
-Expected: no row. docs/log.md: "on agreeing clocks an entry's time lies between the request and its
+Expected: no row. crates/log/README.md: "on agreeing clocks an entry's time lies between the request and its
 acknowledgement".
 Got: the row, whose `_time` is about 100 ms before it was sent. The leader takes each late ping for a slow
 clock, and holds its own right clock down to them.

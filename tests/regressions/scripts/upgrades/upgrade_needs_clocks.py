@@ -3,7 +3,7 @@
 Steps: 0.3.0 runs on three log replicas whose clocks are -1 s, 0 and +1 s off (needs a C compiler), and `status` finds
 nothing wrong. Stop every node, and start them all with the new binary. Log in as a `synced` role and read
 `AS OF POSITION`. Then try the old binary again. CONTROL=1 leaves the clocks right.
-Expected: the row. Only writes wait for clocks (docs/log.md: "Elections and reads go on"), and "projections take
+Expected: the row. Only writes wait for clocks (crates/log/README.md: "Elections and reads go on"), and "projections take
 clients once a majority of the log replicas has committed the new version".
 Got: 57P03 at login for as long as the clocks differ, and 0.3.0 refuses the folders.
 
