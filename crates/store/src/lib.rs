@@ -6,7 +6,7 @@
 //! retains. The **manifest** names the runs, and the position that they amount to.
 //!
 //! The store has no write-ahead log: after a crash its caller applies again from
-//! [`Store::durable`]. It has no threads or clock either. `crates/store/README.md` gives the byte formats.
+//! [`Store::durable`]. It has no threads or clock either. `README.md` gives the byte formats.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 

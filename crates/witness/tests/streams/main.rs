@@ -1,4 +1,4 @@
-//! Checks every state of one stream on three witnesses. `crates/witness/README.md` gives the bounds.
+//! Checks every state of one stream on three witnesses. The README gives the bounds.
 
 mod protocol;
 
