@@ -35,3 +35,11 @@ At `e033a9a1`, an ordinary release build on 32 cores of an AMD EPYC, with under 
 
 30 million rows were changed in 87.4 s, beside the main job at 25,000 a second. **The longest write took 47.7 ms, against a floor of 250.**
 Over the whole 140 s the main job met its limits: the p99 was 19 ms for writes and 5.12 for lookups, with no failure, wrong answer or election. The p99 of the 87 s alone was not taken, and is probably higher.
+
+## Measuring bulk work
+
+```sh
+scripts/benchmark --projections 3 --rates '150 10000' --seconds 8 bulk-update
+scripts/benchmark --projections 3 --seconds 120 in-parts
+scripts/benchmark --projections 1 index
+```

@@ -58,3 +58,24 @@ broken `member add` for a new host, or made every client fetch it again. A secon
 key, constrained to today's projections, verifies the same leaves. Two traps: a kind of name that is not mentioned is
 not constrained, so IP addresses are excluded outright if there are none; and a host called `app` would permit all of
 `.app`. It was checked with webpki, OpenSSL and curl, not with a browser.
+
+## Fine points of privileges
+
+The manual gives the rules. These are their corners, as built for 0.5.0.
+
+A verifier is sealed with ChaCha20-Poly1305, and bound to the role's name.
+To find the borrowed views that the horizon has passed, the upgrade reads the log up to the last expired change of a superuser's view.
+`REVOKE` and its like wait even if they changed nothing. They wait after the answering projection starts only in a cluster that has ever had one removed or replaced.
+
+Unlike in PostgreSQL, a cursor is checked again at each `FETCH` or Execute, and a result at each batch of rows but a first that comes within a second. It fails with `42501`
+if its query would now be refused, and with `YD003` if the projection has lost the log. So does a portal with rows of `RETURNING`. One that reads the log,
+the feed or the read log, makes receipts, or holds a repeat's stored rows fails once the role loses `SELECT` on anything. If a view is replaced while it is read through
+its own grant, the query fails with `55000`, unless the view only gained columns, from the same tables, and has no `LIMIT` or `DISTINCT ON`. `DROP ROLE` and `NOLOGIN` end the role's sessions and console logins, and giving `LOGIN` back revives none.
+
+A grant on a view stands for the view's query of today. At positions where it had another query, or the same text for other columns, which may
+have shown more, the reader also needs `SELECT` on what that query named. So does the reader of a view
+that was replaced and then dropped. To widen a view and keep its past open, create a second view instead.
+
+A view's past is read with its owner's privileges of today. So a view that a non-superuser has replaced
+cannot be given to a role with other privileges. A dropped view keeps reading as its last owner, even once it is revoked from that role.
+Where the view or what it read has been dropped, the reader's own `SELECT` on that source is enough too, so a superuser can always read the past.

@@ -47,3 +47,23 @@ It also had five ways for a stopped load to be settled. One is enough: a later l
 ## Left as it is
 
 An edited copy under a new name is added whole. A load that 0.4.0 stopped has no note, so only a file with its first row finds it.
+
+## What a load asks
+
+A file that starts as one's own unfinished load with no name, but lacks its parts, needs `--again` too. "The table" includes any that had its name when it was loaded.
+With no name, a dump is known by its first statement or row.
+
+The rules rest on requests whose ids start with `import/1/`, and so never expire. Besides its parts, a load commits a few entries with no rows, which claim its name and note it under its table.
+It asks through these functions. The first three need `INSERT` on the table.
+
+| Function | Answer |
+|---|---|
+| `daybook.table_is_empty('t')` | Whether it has no rows |
+| `daybook.load_is_known('t', digests)` | Whether any role has loaded a file with one of those digests |
+| `daybook.load_is_unfinished('t')` | Whether a load is unfinished, and no other has begun since |
+| `daybook.load_name_is_taken(name)` | Whether another role has claimed the name |
+| `daybook.load_receipt(id)` | The position and digest of one of the role's own parts |
+
+- `daybook.request_rows(id, 't')` needs `INSERT`. It is `kept` if a row that the request inserted has never been deleted,
+  or else `empty` if the table is, `refilled` if it has been since, `expired` if the horizon hides where an updated row came from,
+  `replaced` if a row of today may be one of them under a new key, or `unknown`.

@@ -118,3 +118,20 @@ the whole backlog as one window, which the horizon overtook a second later. Begi
 | **Four shares while new entries wait** | Chosen. It used 6% of a core, and trailed by 2 to 8 s |
 | Finish an overtaken window from a pinned view | Peers have no such view, so they could not answer |
 | **Overtaken twice running, skip to the newest entries** | Chosen. The pass covers what was skipped, and `since` says so |
+
+## Fine points
+
+A projection checks each checkpoint and proof against the agreed root before it leaves. The two computations of a root are:
+
+| Case | The two |
+|---|---|
+| Usually | Any two log replicas' trees |
+| `daybook backup` | Its own and one replica's, so a lone survivor is enough |
+| A cluster with one log replica | Its tree and a *twin*, which it computes and stores separately |
+| No two of the roots that can be had agree | Each of those replicas makes a twin from its entries, and drops it once a root is agreed |
+
+Daybook's commands trust a key under any origin, and a restored cluster's keys include the old projections'.
+
+The standing comparison takes versions, and each entry's time, actor and reason, in slices of a megabyte. It asks a peer for the SHA-256 of the same slice at the same position and horizon.
+It uses up to four times `compare_percent` while new entries wait. After a pass it rests four times as long, between ten seconds and an hour.
+The hints that let a read skip rows are checked by each projection's own scrub.

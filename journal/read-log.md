@@ -129,3 +129,86 @@ Only a record's bytes past 1 KiB were paced, so a role that could only log in ad
 Holding output back is not enough by itself: a client can pipeline, cancel the wait or hang up. Refusing is not enough either, since a refusal is recorded with up to 32 KiB of text.
 So past its allowance such a role is held back, its queries are refused, and its refusals lose their text. It can read no row, so that text could clear or name no reader.
 Each refusal, like anyone's failed login, still adds a short record.
+
+## Fine points
+
+The manual gives the rules. These are their corners, as built for 0.5.0.
+
+### What `readers()` lists
+
+| A read | `certainty` |
+|---|---|
+| Names the table once, and its `WHERE` asks for this key with `=`, `IN` or `= ANY ($1)`, or it moves a row that it so asks for to this key | `certain` |
+| Asks in that way for other keys only, or does not use the table | Not listed |
+| Is a query that asks in that way for values of another column, such as a patient's number, none of which the record has ever had | Not listed |
+| Uses the table in any other way, in a query of several positions, or through a view, `daybook.changes()` or `daybook.log` | `possible` |
+| Ran in a transaction that had changed the schema, had its strings withheld or its text cut, changed keys through a foreign key, or read a position whose schema has expired | `possible` |
+| Is a refusal whose message may have quoted a row, of a statement that names the table, a view of it or a table whose changes cascade to it. Its `position` is NULL. So is such a refusal whose text was cut, and one for a deferred foreign key | `possible` |
+| Is no read, but one end of a gap in which reads may be missing. Its `role` is NULL | `gap` |
+
+A settled read runs under the officer's role, session and clock. So a possible read has a `position` only if it, and every view beneath it, keeps to tables, views, `diff()`, `history()` while there is no horizon, the feed of named tables,
+and functions of their arguments alone. Any other cannot be settled, and stays `possible` with a NULL `position`: one with `current_user`, `current_setting`, `now()`, `current_date`, a system table, the feed of all tables
+or another `daybook.` function, or with the word `now`, `today`, `tomorrow` or `yesterday` in a string or parameter. So does one that was cut or withheld, one that came after a write in its own transaction, a repeat's stored answer,
+and one that uses `diff()` or the feed at a position from before cluster version 6, which corrected them.
+A record from before cluster version 6 does not say whether it followed a write, so it clears nobody. It has a `position` here only `AS OF` a position of an earlier version.
+
+Another column clears a read only if the record's values are known. So the read stays `possible` if it followed a write in its transaction, or is from before cluster version 6.
+It does if it may have met a version that has expired, as any `history()` or `diff()` from before the horizon last moved may.
+`readers()` judges by today's horizon. So a move can add `possible` rows, even within a transaction or under `AS OF`. A legal hold prevents that.
+It does if the primary key was added later, the column was converted to another type, or the record has had over 64 values there or 64 MiB of versions.
+
+Reads of a table that had one of this table's names before it count too, until that gave the name up.
+A transaction that reads the records and then writes does not conflict with those from the 10 s before it began, or later.
+
+### What is recorded
+
+- **A read** is any query that runs: alone, in a transaction, in `COPY ... TO`, a cursor or a
+  receipt, or from the console. A write counts too if it has a `RETURNING` of more
+  than `_position` and `_time`, or draws on a query or another table, even if it is rolled back.
+  So does one that changes a primary key, and an `UPDATE`, `DELETE` or `ON CONFLICT` whose count of rows may have no versions behind it: it matched
+  nothing, it left a conflicting row alone, or its count was sent before a commit, or its transaction has a savepoint. So does a write that fails, if its refusal would not show which tables it used.
+  A repeat under a request id that is given stored rows is a read of the first try's position. If the role may no longer read them, it gets `40003`, which names the position of the commit.
+  Where the statement's text does not say what it read, as with the feed, a receipt, an insert from the past or a transaction that altered or dropped something or made a view, any loss of `SELECT` counts.
+  If the horizon has passed a later change of the schema or of roles, such a statement needs `SELECT` on every table and view. So may one whose own tables or views have changed since:
+  if it no longer binds, if any view was changed or anything dropped, or if the role may have lost a table that was changed or made since. A stored error that may quote a row is withheld likewise, with `42501`. One that is stored with no position may instead keep its code and lose its text.
+  A transaction that the server runs again has its reads recorded for each run.
+  If it queued for a busy row and then committed, they are recorded once more, at the position before its entry. So is a `RETURNING` that shows what another wrote meanwhile.
+- **A refusal** is any error that a logged-in client's request gets, or that ends its connection. Those that a failed disk could not keep show as a gap. A query that fails as it runs
+  has both records. `statement` is NULL for an error in `SET`, `COMMIT` or the like, or in binding
+  arguments. The first 16 KiB of the statement are kept, and the parameters if they take no more.
+  For a console request that is no single query, `statement` is its path, and the one parameter is its body.
+- **A login** is recorded once its password is proved, even if its settings are then refused.
+- **Not recorded:** other writes, which are entries with their actor if they commit; `SET` and `SHOW`; and connections that end before proving a password.
+
+No role's password is recorded:
+
+- A refused text that is anything but one query or change of rows loses its comments, its strings and its parameters.
+  So does one that has the keyword `PASSWORD` or builds a statement that sets one. It ends at that keyword, at a role's unknown option
+  that has a value, at a bare URL, `PGPASSWORD` or `IDENTIFIED BY`, or, if it has a stray quote, at its first string.
+- A read may build a statement, as for psql's `\gexec`. It counts as one that sets a password if, in its text or parameters, a string or a slot
+  of `format()` follows the word `password`, or if it joins text and has both that word and the start of a `CREATE` or `ALTER` of a role. It loses its
+  comments and, unless that was all, its strings and parameters. Its text then ends with `/* withheld */`.
+
+### Syncs, batches and gaps
+
+While nothing is being written, a short `synced` read's record is synced as it waits for its commit point. If the position has moved after all, that record is made void and the true one added.
+
+`synced` readers share syncs. In a busy cluster on one machine, all projections sync together every 3 ms. Once one has waited 10 ms for the disk, they ask for the commit too until a sync is quick again, so a slow, stalled or full
+disk costs a commit. If neither comes within what the statement has left of `daybook.wait_limit` (a second, if that is 0), or within those 10 ms, the unsent results are dropped and the
+connection ends with `YD003`, or with `40003` if a write committed in the same request.
+
+A strict read does not wait for its projection to catch up, but on a slow link word of its record can be late behind that backlog.
+Its connection ends, with `40003`, only where the results' own transaction has committed. While the log's disks are full, reads go on until the witnesses' rings are too.
+
+Until a record commits, it is in memory and in a file in the projection's data folder. The projection sends
+a batch 200 ms after its first record, or sooner if the batch reaches 256 KiB or a reader is waiting for its commit.
+Up to eight are on their way at once. With no records it sends no batch.
+
+A gap for a removed projection or a new folder ends 11 s after it is committed, since the old process may be cut off and still answering.
+Until the log knows a new folder, which takes one commit, every role's reads on it are as for `strict`.
+
+So that a copy can be told from its folder, each projection commits the folder's age every 10 s while any role is `synced` or `batched`,
+even when it is idle. A copy passes for the folder if no later age reached the log: if it is newer than that, if the log could
+not write in all that time, or if no role had such a mode and the projection was idle. In the last case only logins and refusals can be missing.
+
+For a role with no privilege, changes of password and outcomes under request ids count toward its allowance too. One that does not fit gets `54000` and writes nothing; if a `ROLLBACK` was to store it, a later try gets `YD004`.

@@ -36,3 +36,32 @@ The last costs a flag for files with every field quoted, which 0.4.0 read as mos
 
 About 75 ways of saving each sample file, into new tables and old, gave 300 runs. None was misread. Three ordinary forms are refused by name:
 every field quoted, an extra column, and rows of only separators that could be NULLs.
+
+## The exact refusals
+
+The manual gives each with an example. These are the conditions, as built for 0.5.0.
+
+| | Read without being told | Option |
+|---|---|---|
+| A row above the header that could be data: it fills most columns, or several as the data does | Refused, unless an empty line parts them. A line of only separators counts as one, except below a full row like the data | `--header-line` |
+| A first row with a number, a date, a time, a UUID, `true`, `false` or `\N` | Refused, unless most of it names the table's columns | `--header-line` or `--columns` |
+| A header with a name that is also a value of its column | Refused, unless it names several columns of a table that exists, and there is no `--create` | `--header-line` or `--columns` |
+| No header, and a bar after each field of every row, as in RxNorm's files | Read so under `--columns`, unless there is only one row, or a backslash before a bar | |
+| Other rows that end with more separators than the header does, or with any under `--columns` | Refused, since `1,12,50,` may be a split `12,50` and an empty last column | Quote such values. If every row just ends so, `--trailing-separators 1`, or as many as it has |
+| `""` in a column of text, or `"n/a"` under `--null n/a` | Text, as for `COPY`. Refused if the first row has even its plain words in quotes, and no NULL is without them. `"n/a"` is refused in other columns | `--quotes csv` for values, or `all` for NULLs |
+| Far years, in a date column | Every year that SQL has, in each of those spellings: `99991231` `31/01/12024` `March 15, 44 BC` | |
+
+Three more layouts can be read two ways, and are refused until their option is given:
+
+- **Quotes, where the separator is not a comma or semicolon** and no name in the header is quoted. Many programs write such
+  files with no quoting. So a quoted field is refused if nothing in it needs the quotes, or if its lines could be whole rows.
+- **A row of empty fields that may be a row of NULLs.** That is when the table exists, none of the file's columns is
+  `NOT NULL`, and the file starts as a database writes CSV: a header with commas, no byte order mark, and LF.
+- **A title right above a header whose commas have spaces after them,** for a new table. It may be one column of text, such as addresses.
+
+Under `--create`, only `--type` declares a type. A guessed one settles nothing for another column, since `70,75` may be
+a list of codes. Beside such a value `1.234` is refused in any file, and beside `12.50` the value itself is.
+
+An `INTERVAL` column neither follows other columns nor settles their mark. In an ISO 8601 duration, such as `PT1.250S`,
+a point or a comma is always the decimal mark, whatever `--decimal` says.
+Otherwise the rules for numbers hold for floats, an array's elements and the numbers in an `INTERVAL` too.

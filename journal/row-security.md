@@ -32,3 +32,14 @@ A grant on a column goes by its cell, so swapping two names opens nothing in the
 `SET ROLE` changes what is allowed, and never who is recorded, so a pool's login cannot write under another name. Membership never gave `SUPERUSER`
 here. Had `SET ROLE` given it, as in PostgreSQL, an upgrade would have promoted the members of every superuser. Request ids stay with the login, and the
 role is part of a request's digest: a retry that forgets its `SET ROLE` is refused, and does not write twice.
+
+## What it cost at `aebe04c`
+
+With 3,000 logins and a policy that looks one up for every row written, the main job keeps 82% of its highest rate. The aim is 80%, and three of six pairs of runs fell just short (78% to 88%).
+These are medians and ranges from `scripts/benchmark --rates '25000 300000 300000' --seconds 10 policies`, run three times at `aebe04c` on one machine of 32 cores. Nothing failed or was wrong.
+
+| Writes offered a second | Figure | No policy | Policy |
+|---|---|--:|--:|
+| 25,000 | Write, median, in ms | 3.28 (3.25 to 3.39) | 3.69 (3.49 to 3.93) |
+| | Write, slowest 1% | 7.67 (7.61 to 8.26) | 7.54 (7.53 to 8.2) |
+| 300,000 | Acknowledged a second | 130,511 (124,222 to 137,318) | 107,157 (102,963 to 110,649) |

@@ -111,3 +111,30 @@ same rows as a scan. The machine's load was over 120, so the times (21 and 33 s 
 The scripts for writes, conflicts, constraints, foreign keys and `ALTER` were also run on PostgreSQL 15.
 Rows, command tags and error codes agreed, except for the order of two `RETURNING` results, which is key
 order here.
+
+## Fine points
+
+The manual gives the rules. These are their corners, as built for 0.5.0.
+
+`TRUNCATE` moves a table of over 1,000 rows or 256 KiB to new spaces. The past shows an update for a key that the same transaction puts back.
+If the transaction also loads the table, its other writers wait while the entry is sent. `RESTART IDENTITY` leaves alone a sequence with no `OWNED BY`.
+A hidden key keeps each session's rows in the order of their insertion.
+
+A column that a view uses cannot be retyped, or dropped without `CASCADE` (`2BP01`). It uses those that it names, and those that it takes
+by `*`, `TABLE`, `USING`, `NATURAL` or an alias's list. A view never sees the columns that a table or a view below it gains later. Its
+`'name'::regclass` follows that table, index or sequence through renames, and a drop of it needs `CASCADE`. When a
+column is retyped, the quoted constants in its default and checks keep their old type. A change that would leave a view, a check or
+a default unusable is refused. A word that is a value, such as `user` or `current_role`, names a column only in double quotes.
+
+Where today's names would not do, as after the rename of a column in `USING`, the table gets a list of aliases.
+A `*` stays only for a subquery's columns that share a name. If no text is found that means the same, as when a new column
+hides the `_person` that the view shows, the definition is NULL.
+
+`CREATE TABLE ... AS` is recorded as a read, without its strings, and runs again whole if a row that it read changes.
+An index is filled on up to eight threads of low priority. `ON CONFLICT`, `GROUP BY`, `diff()` and foreign keys do not use an unfinished key, and the catalogs do not call it validated.
+
+The horizon follows in steps of a hundredth of the period, but at least a second and at most a minute
+apart, so history is never kept for less than the period. Months and days are those of UTC. What is a month
+old on a day that the month lacks, such as 30 February, waits for that month's end. Entry
+times decide what may expire, and a projection's own clock can only delay it. The horizon governs queries and
+projections' disks; the log keeps every entry.

@@ -147,3 +147,48 @@ which only working on several rows at a time would overlap. Questions 1 to 3 are
 
 A parallel query's threads now run at a lower priority. With one on every core, 5,000 index lookups a second had a
 slowest 1% of 0.73 ms, against 0.47 ms without it. I did not measure that before the change.
+
+## Fine points of plans
+
+The manual gives the rules. These are their corners, as built for 0.5.0.
+
+`gen_random_uuid()` and `nextval` draw where they are written. An uncorrelated subquery draws once in the statement, an item of `FROM` once for each of its own rows,
+and a condition once for each row that it tests.
+An item of `FROM` that draws it runs once for each run of its query, however it is joined, unless it reads another item's row.
+
+A join's key may be `IS NOT DISTINCT FROM`, or stand in each arm of an `OR`. A date's index serves a comparison with a timestamp, and an integer's one with a numeric.
+
+`min`, `max`, and `ORDER BY` with a `LIMIT` of up to 10,000 walk a key or an index from either end. Over a join, a grouping or a window that only looks back, they try the rows at that end first. The first scan
+to cross a long stretch of deleted keys reads it all. Later ones jump over it, until the projection restarts.
+
+A query whose client pauses runs again and skips what it has sent. It compares a digest of those rows, and fails with
+`XX000` if they differ. `pg_stat_activity` is read once for a statement.
+
+Memory is counted as it is allocated, so values, sorts, hash tables, aggregates and plans all count.
+A statement that holds less than 2 MiB is never refused for what others hold. One call or one growing
+buffer can pass the limit before it is checked, by about four times the largest value or by the buffer's size.
+
+Only lookups run on the threads that serve connections. Any other statement gets a thread of its own, as
+does a lookup that reads a thousand versions, allocates 2 MiB, or calls a function that can be slow.
+
+`statement_timeout` and a client's cancel request give `57014`, also while a statement is bound and inside one long call.
+
+- A `WITH` query is planned and run at each use, with the same rows. If it is `MATERIALIZED`, or itself uses another twice,
+  its later uses share one result, unless it depends on an outer query's row. Uses that no condition narrows share a `GROUP BY` of up to an eighth of the statement's memory.
+- A step begins to spill only if there is room for as much as its statement may hold in memory. Otherwise the limit on memory applies.
+- A join on disk also writes all of its outer rows, unless they come in order of the key, or a `LIMIT` of up to a million is right above it. So an inner side under 1/64 of the statement's memory never spills.
+- A correlated subquery with no index to use copies its table once, by its equalities. A large copy is on disk.
+- A long value that many rows share in memory, as after a join, takes room for each of them on disk.
+- A query of several positions is planned at each execution. If its positions are parameters, it is described with today's columns until they are given.
+  At an earlier position it refuses a bare name whose schema has since left the path, and a view that calls a system function other than for its role or a setting.
+- A primary key that is dropped and added again is a new key, unless one transaction does both around a `TRUNCATE` that moves the table.
+  Under an added key, `history()` is in key order throughout, NULL last. An earlier version's `_op` and `_until` are those of its row, except that a delete lasts until the next version that has its key.
+  A span whose keys need more than a sixteenth of the statement's memory goes through that whole index.
+
+`scripts/audit-questions DIR` asks thirteen typical audit questions of Daybook and of PostgreSQL
+holding the same generated history. It checks that every answer agrees, and prints the times.
+`tests/differential/run` sends random queries, writes and schema changes to both, and compares values,
+text, types and error classes. It also checks some two hundred clauses, each of which must be refused
+or have PostgreSQL's effect.
+
+A statement uses at most one core for each 16 MiB that it may hold. Spill files are in the data folder, and have no names. If anything else takes the disk's last 2 GiB, the largest are deleted at once.

@@ -89,3 +89,63 @@ parsing is the cost to avoid.
 hours old, so a query about the present that mentions the clock asks the leader for an entry when
 the last one is over a second old. The test for "mentions" is by words, through views, and errs
 toward yes.
+
+## Fine points of sessions
+
+The manual gives the rules. These are their corners, as built for 0.5.0.
+
+`RETURNING _position` and `RETURNING _time` work outside `BEGIN`. They are refused with `0A000`
+when the row is wanted before the commit: inside `BEGIN`, or if the client sends Flush and waits,
+as psycopg's `executemany(returning=True)` does. If a later statement of the request fails, such a write gives its tag and no rows,
+and then that error comes. With a savepoint between them, the write gets `0A000`.
+
+A short query with no clause does not wait for entries that cannot change its answer. So, like a write, it may
+report a position that its projection has yet to apply. `SELECT 1` waits until the projection is current.
+If the last entry is more than a second old by the log's clock, a query about the present that uses the clock first
+has the leader append one. In a write or inside `BEGIN`, `now()` is when the transaction began.
+
+A write's result includes its notices, shown or not, and the tables and columns that its names
+and places stood for. So an answered write gets `40001` if one of its tables is replaced or has a column retyped, if its values
+would go to other columns, if a column that it uses is renamed, or if a name or `*` would stand for others.
+
+- A cursor, `COPY`, `PREPARE`, `DEALLOCATE` or a long query sends the results before it at once. An error that shows up only on a later run is reported at its own statement.
+- A scan's filter includes subqueries that do not depend on the row, and the first join to a small table, up to 256 KiB of values each, but no condition from the first correlated subquery on.
+- Any change of schema, such as `GRANT` or `setval`, makes every open write run again. One that has lost in that way, and runs for
+  up to 3 s, holds further changes off until it commits. After one loss it does so only if no change is waiting. A longer one needs a gap between them.
+- If the horizon passes a transaction's snapshot, it moves to a later one, or gets `YD002` if its results would differ there.
+- A statement's error never costs the `SAVEPOINT` that was sent with it, even if the statement cannot be parsed. If one of
+  the three commands itself cannot be carried out, the transaction cannot go on. It and all that follow but `ROLLBACK` then get `40001`, or `40000` if a retry would fail too.
+  Only where nothing has been answered yet does the first error keep its own code. After any `40001`, `ROLLBACK TO` and `COMMIT` give it again.
+- A cancel stops the whole request, at its next statement, during `COPY` data or at its commit, unless the leader has that and has yet to answer.
+  It does not stop a cursor or portal that no statement is reading.
+- Of two in a deadlock, the second to ask loses its locks at once, and fails in the same way. But a transaction whose client
+  has seen no result under its locks just takes them again.
+- A transaction that only locks and reads commits an empty entry, to prove that its locks held. It still reports the position read.
+- A leader that needs room for locks ends the largest idle holder first.
+- `pg_sequence_last_value` counts as a read of a transaction, unless that draws from the sequence and changes no schema.
+
+If a pipelined `BEGIN ... COMMIT` fails to commit, the error stands in place of the first result
+that had not been sent. The transaction has failed, and none of its later statements runs. `COMMIT` then fails too, and after `40003`
+repeats that error. It answers `ROLLBACK` only after a statement's own error.
+
+Parsed statements and plans count toward none of these. A projection keeps the latest 128 MiB of small ones and as much of large ones, and makes the rest again from their text.
+Only a plan of over 2 MiB counts with the texts, once, while queries or cursors outside a transaction run it.
+Results that a client has not taken count, beyond 2 MiB, with both its role's cursors and its transactions. What passes the role's limit refuses only that role.
+
+An idle transaction keeps no old versions alive, unless it has a cursor or an `INSERT ... AS OF`, or the horizon has passed it and it has writes, locks or a request id. Past that limit, the role that keeps most loses
+its sessions with the oldest, with `54000`.
+
+Entries commit and apply in order, so other writes, and fresh reads, wait while a large one does.
+
+Key lookups and small writes run on the connection's own thread. Every other statement gets a thread
+of its own, streams at its client's pace, and can be canceled. It is canceled within about a second
+if its client closes the connection, as is a wait for a lock. An index's build then goes on.
+
+A transaction that scanned busy tables catches up before it commits, in passes that each judge what was written during the one before.
+If a pass takes longer than the first by the whole wait limit, it fails with `YD003`.
+
+A query whose client stops reading, as with an idle cursor, waits for as long as it has itself run, or 100 ms. Then it reads
+up to 16 MiB ahead and gives up its thread. It later runs again on the same snapshot, and skips what was sent. One that calls a
+volatile function keeps its thread. A transaction depends only on the batches of rows that its client has begun to read.
+Once it has moved to a later snapshot, as for a lock, each further batch is first compared with the rows there. If they differ, it gets `40001`,
+or `YD002` if it only reads and the horizon has moved it.

@@ -63,3 +63,16 @@ differences, both of the last kind. No value differed.
 
 Random valid input missed a panic that a second test found at once, by calling every signature with
 extreme arguments: `to_char` sliced a template in the middle of `é`.
+
+## Checking against PostgreSQL
+
+`cargo test -p daybook-value` compares with answers recorded from PostgreSQL 15. To try new random
+cases against a server that `psql` reaches:
+
+```sh
+cd crates/value/tests/postgres
+python3 generate.py 7 100000 > /tmp/cases.tsv && ./record.sh /tmp/cases.tsv
+DAYBOOK_CASES=/tmp/cases.tsv cargo test -p daybook-value --test postgres -- --nocapture
+```
+
+A write refuses a value that would be refused as input, however it was built. A value that has been saved is read, and shown in the change feed, whatever its size.

@@ -1,5 +1,5 @@
 """Sigstore's client reads the notes and checks inclusion. The rest follows RFC 9162 and
-docs/evidence.md, and shares nothing with the server."""
+docs/formats.md, and shares nothing with the server."""
 
 import base64
 import hashlib

@@ -1,7 +1,7 @@
 """A follower of the feed that keeps its position across a restore skips changes, and the manual gave it no way to tell.
 
 Steps: a follower keeps two positions, from before and after a backup. The backup is restored, and gets more writes than
-were lost. The follower checks each position as docs/transactions.md says.
+were lost. The follower checks each position as docs/change-feed.md says.
 Expected: the first passes, and the second is found to be from another history.
 
 Run it from the checkout, since it takes the check from the manual.
@@ -21,7 +21,7 @@ def insert(db: psycopg.Connection, n: int) -> int:
 
 
 def check() -> list[str]:
-    manual = Path("docs/transactions.md").read_text()
+    manual = Path("docs/change-feed.md").read_text()
     recipe = re.search("`(SELECT hash FROM daybook.applied AS OF POSITION) p`", manual)
     if not recipe:
         return ["the manual does not say how a follower can tell a restore"]

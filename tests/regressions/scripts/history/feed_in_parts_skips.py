@@ -1,6 +1,6 @@
 """The manual's way to take the change feed in parts skips changes when the backlog ends.
 
-Steps: docs/transactions.md said to add `WHERE position <= p` and "go on from `p`". A follower does as the manual now
+Steps: docs/change-feed.md said to add `WHERE position <= p` and "go on from `p`". A follower does as the manual now
 says, in steps of 100 positions, beside a writer. On YD001 it does what the error says, and asks again later.
 Expected: every change once (P40).
 Got, by the old recipe: the part that passes the commit point is answered short, and going on from its p skips the rest.
@@ -27,7 +27,7 @@ def write(c: Cluster, ids: range) -> None:
 
 
 def check() -> list[str]:
-    manual = " ".join(Path("docs/transactions.md").read_text().split())
+    manual = " ".join(Path("docs/change-feed.md").read_text().split())
     [takes_smaller] = [smaller for words, smaller in RECIPES.items() if words in manual]
     with Cluster() as c, c.connect() as db, ThreadPoolExecutor() as pool:
         db.execute("CREATE TABLE rx (id INT PRIMARY KEY); CREATE TABLE other (id INT PRIMARY KEY)")

@@ -1,4 +1,4 @@
-"""The change feed gives rows for schema changes, although docs/transactions.md says that they are not rows of the feed.
+"""The change feed gives rows for schema changes, although docs/change-feed.md says that they are not rows of the feed.
 
 Steps: fill a table with 2 rows. Add a column with a default, rename the table, and drop it. Read the feed after each.
 Expected: no rows, as in 0.2.0 and as the manual says: "Schema changes are not rows of the feed."
@@ -21,7 +21,7 @@ CHANGES = [
 
 
 def check() -> list[str]:
-    manual = Path("docs/transactions.md")
+    manual = Path("docs/change-feed.md")
     if manual.exists() and "Schema changes are not rows of the feed" not in manual.read_text():
         return []
     wrong = []

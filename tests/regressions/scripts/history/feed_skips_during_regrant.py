@@ -1,6 +1,6 @@
 """A follower of the change feed silently loses changes if it polls while its grants are being renewed.
 
-Steps: a role may read `rx`, and follows `daybook.changes(p)` as transactions.md says. Three rows are written. An operator's
+Steps: a role may read `rx`, and follows `daybook.changes(p)` as change-feed.md says. Three rows are written. An operator's
 script then runs `REVOKE ALL` and `GRANT SELECT`, one after the other, and one poll falls between the two.
 Expected: the follower gets the three rows in the end, or an error. It could read `rx` when they were written, and can now.
 Got: that poll has no rows, no error and a later position. The rows never come, and the next change is an update of a row

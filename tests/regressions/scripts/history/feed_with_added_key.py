@@ -3,7 +3,7 @@
 Steps: in one transaction, delete record 2 and give record 1 its number. In another, add 1 to every number. Keep a
 copy by the plain rule: for each row of the feed in turn, remove `old`'s key and store `new`. Do this for a table
 with a declared key, and for one with an added key.
-Expected: both copies equal their tables. The feed is "within an entry by table and key" (docs/transactions.md).
+Expected: both copies equal their tables. The feed is "within an entry by table and key" (docs/change-feed.md).
 Got: with the added key the feed is by hidden key. It says "1 became 2" and then "2 was deleted", so the copy has no
 record 2. It says "3 became 4" and then "4 became 5", so the copy has no record 4.
 """
