@@ -31,6 +31,11 @@ pub enum ImportError {
     Value { line: u64, column: String, value: String, problem: ValueProblem },
     #[error("{option} names {}, which is not a column of the file", shown(.name))]
     UnknownColumn { option: &'static str, name: String },
+    #[error(
+        "the table generates column {}, so the file's values cannot be loaded. To have them worked \
+         out again, add --ignore {number}", shown(.name)
+    )]
+    Generated { name: String, number: usize },
     #[error("there is no table {}; add --create to make it from the file", shown(.0))]
     NoTable(String),
     #[error("table {} already exists, and has rows. {APPEND}", shown(.0))]

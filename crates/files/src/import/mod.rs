@@ -96,6 +96,15 @@ pub async fn import(
         let is_dry_run = options.dry_run;
         let table = found.as_ref().map_or((&[][..], &[][..]), |it| (&it.columns, &it.required));
         let plan = Plan::make(file, options, table, Arc::clone(&watcher))?;
+        if let Some(Shape { generated, .. }) = &found
+            && let Some(it) =
+                plan.converter.readings.iter().find(|it| generated.contains(&it.column.name))
+        {
+            return Err(ImportError::Generated {
+                name: it.column.name.clone(),
+                number: it.place + 1,
+            });
+        }
         if found.is_none() {
             watcher(Event::Note(plan.create_statement()));
         } else if plan.converter.source.options.create {
