@@ -67,6 +67,9 @@ impl Trace {
                         self.node(&query.node);
                     }
                 }
+                Expr::Cast { cast, .. } if let Some(id) = cast.to.enum_id() => {
+                    self.put(b'y', id.into());
+                }
                 _ => self.put(b'e', 0),
             }
         }
