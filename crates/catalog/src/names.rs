@@ -130,8 +130,11 @@ impl Catalog {
     }
 
     /// The schema in which a bare name is found, if it may be an index's or a sequence's too.
+    /// As in [`Catalog::resolve`], a type hides nothing.
     pub fn locate<'p>(&self, path: &'p SearchPath, name: &str) -> Option<&'p str> {
-        path.iter().find(|schema| self.is_taken(schema, name))
+        path.iter().find(|schema| {
+            self.relation_in(schema, name).is_some() || self.table_with_part(schema, name).is_some()
+        })
     }
 
     /// The table that a system function is given: by its exact name on the path, or as

@@ -177,6 +177,7 @@ impl Editor<'_, '_> {
             })
         });
         if self.catalog.is_taken(&table.schema, &name) {
+            self.check_no_type(&QualifiedName::new(&table.schema, &name))?;
             return self.skip_if(*if_not_exists, already_exists(&name));
         }
         names::check_new(&name)?;

@@ -49,11 +49,13 @@ impl Editor<'_, '_> {
             SqlError::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in")
         })?;
         let name = QualifiedName::new(&self.schema_to_create_in(schema)?.name, name);
-        // `IF NOT EXISTS` must not take it for the relation.
-        match self.catalog.type_named(path, &name.quoted()) {
-            Some(_) => Err(type_exists(&name.name)),
-            None => Ok(name),
-        }
+        self.check_no_type(&name).map(|()| name)
+    }
+
+    /// `IF NOT EXISTS` must not take a type for what it is to make.
+    pub(super) fn check_no_type(&self, name: &QualifiedName) -> Result<()> {
+        let found = self.catalog.type_named(self.run.extensions.search_path(), &name.quoted());
+        found.map_or(Ok(()), |_| Err(type_exists(&name.name)))
     }
 
     pub(super) fn schema_to_create_in(&self, name: &str) -> Result<&Schema> {
