@@ -11,11 +11,13 @@ pub enum Reading {
     First,
     /// These are as in PostgreSQL. The name is stored; no release wrote a second.
     Third,
+    /// `generate_subscripts` counts an `int2vector` from 0. It is stored from cluster version 6.
+    Fourth,
 }
 
 impl Reading {
     /// That of a new statement.
-    pub const LATEST: Self = Self::Third;
+    pub const LATEST: Self = Self::Fourth;
 
     /// That of a definition that was stored without one.
     pub fn first() -> Self {

@@ -330,7 +330,7 @@ impl Binder<'_> {
         args: &[&ast::Expr],
     ) -> Result<(SetFunction, Vec<Expr>)> {
         let args = self.bind_exprs(args.iter().copied())?;
-        let mut function = SetFunction::resolve(name, &types_of(&args))?.under(self.reading());
+        let mut function = SetFunction::resolve(name, &types_of(&args), self.reading())?;
         function.zone = self.own_zone(function.dependence);
         let args = self.coerce_all(args, function.args.iter().copied())?;
         Ok((function, args))

@@ -14,7 +14,12 @@ impl Binder<'_> {
     pub(super) fn expand_array(&mut self, array: &ast::Expr) -> Result<Typed> {
         let first = ast::Expr::value(ast::Value::Number("1".to_owned(), false));
         let element = self.set_call("unnest", &[array])?;
-        let place = self.set_call("generate_subscripts", &[array, &first])?;
+        // Places count from 1, as only a plain array's subscripts do.
+        let plain = ast::ArrayElemTypeDef::SquareBracket(Box::new(ast::DataType::Int2(None)), None);
+        let (kind, data_type) = (ast::CastKind::Cast, ast::DataType::Array(plain));
+        let plain =
+            ast::Expr::Cast { kind, expr: Box::new(array.clone()), data_type, format: None };
+        let place = self.set_call("generate_subscripts", &[&plain, &first])?;
         let [element, place] =
             [element, place].map(|it| self.coerce(it, Type::Int2, Coercion::Assignment));
         Ok(Typed { expr: array_of(vec![element?, place?]), ty: Type::INT2VECTOR })

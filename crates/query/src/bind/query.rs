@@ -318,8 +318,11 @@ impl Binder<'_> {
             } else {
                 least(args)
             };
-            let source =
-                Source::Functions(vec![SetFunction::resolve("generate_series", &[Type::Int8; 2])?]);
+            let source = Source::Functions(vec![SetFunction::resolve(
+                "generate_series",
+                &[Type::Int8; 2],
+                self.reading(),
+            )?]);
             let slots = vec![self.new_slot("copy")?];
             self.expand(node, Generator { source, args: vec![Expr::constant(1), copies], slots })?
         } else if except {

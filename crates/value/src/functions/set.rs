@@ -136,29 +136,27 @@ pub struct SetFunction {
 }
 
 impl SetFunction {
-    /// The function that a definition with this reading means.
-    #[must_use]
-    pub fn under(mut self, reading: Reading) -> Self {
-        if reading.is_first() && self.name == "regexp_split_to_table" {
-            self.call = f!(|text: &str, p: &str, flags: Option<&str>| pattern::split::<true>(
-                text, p, flags
-            )?);
-        }
-        self
-    }
-
     pub fn exists(name: &str) -> bool {
         SETS.contains(name)
     }
 
-    pub fn resolve(name: &str, args: &[Type]) -> Result<Self> {
+    /// The function that a text with this reading means.
+    pub fn resolve(name: &str, args: &[Type], reading: Reading) -> Result<Self> {
         let found = SETS.resolve(name, args, Syntax::Function)?;
         let (name, strict, call) =
             (found.signature.name, found.signature.strict, found.signature.body);
-        let is_from_zero = name == "generate_subscripts" && args[0] == Type::INT2VECTOR;
-        let from_zero: SetFn =
-            f!(|items: &[Value], dimension: i64| subscripts(0, items, dimension));
-        let (call, dependence) = (if is_from_zero { from_zero } else { call }, found.dependence());
+        let call: SetFn = match name {
+            "regexp_split_to_table" if reading.is_first() => {
+                f!(|text: &str, p: &str, flags: Option<&str>| pattern::split::<true>(
+                    text, p, flags
+                )?)
+            }
+            "generate_subscripts" if reading >= Reading::Fourth && args[0] == Type::INT2VECTOR => {
+                f!(|items: &[Value], dimension: i64| subscripts(0, items, dimension))
+            }
+            _ => call,
+        };
+        let dependence = found.dependence();
         Ok(Self {
             name,
             args: found.args,

@@ -13,7 +13,7 @@ pub fn evaluate(case: &str, context: &Context) -> Result<Typed> {
         return parser(case, None).term();
     };
     let (name, args) = parser(from, None).call()?;
-    let function = SetFunction::resolve(name, &types(&args))?;
+    let function = SetFunction::resolve(name, &types(&args), daybook_value::Reading::LATEST)?;
     let values = function.rows(&coerce(args, &function.args, context)?, context)?;
 
     let (name, args) = parser(select, Some((Value::Null, function.result))).call()?;

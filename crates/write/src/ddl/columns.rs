@@ -7,7 +7,7 @@ use daybook_catalog::{Column, Identity, QualifiedName, Table};
 use daybook_format::{Space, row};
 use daybook_query::{Expr, NamedType, identifier, parse_expr, type_from};
 use daybook_store::Reader;
-use daybook_value::{Reading, Result, SqlError, SqlState, Type, Value, cell};
+use daybook_value::{Result, SqlError, SqlState, Type, Value, cell};
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
 
 use super::validate::{self, Rule};
@@ -230,7 +230,7 @@ impl Editor<'_, '_> {
     pub(super) fn set_plain_default(&self, column: &mut Column, default: &ast::Expr) -> Result<()> {
         self.definition_binder().expr_as(default, column.ty)?;
         column.default = Some(stored_text(default, parse_expr)?);
-        (column.default_zone, column.default_reading) = (self.zone(), Reading::LATEST);
+        (column.default_zone, column.default_reading) = (self.zone(), self.reading()?);
         bind_default(&self.catalog, self.run.extensions, column).map(drop)
     }
 

@@ -4,7 +4,7 @@
 use daybook_catalog::{Action, Check, Constraint, ForeignKey, Index, Privileges, Table, Timing};
 use daybook_format::Space;
 use daybook_query::identifier;
-use daybook_value::{Reading, Result, SqlError, SqlState, Type};
+use daybook_value::{Result, SqlError, SqlState, Type};
 use sqlparser::ast::{self, TableConstraint};
 
 use super::indexes::Wanted;
@@ -157,7 +157,7 @@ impl Editor<'_, '_> {
             name: String::new(),
             expression,
             zone: self.zone(),
-            reading: Reading::LATEST,
+            reading: self.reading()?,
             not_valid,
             comment: None,
         };

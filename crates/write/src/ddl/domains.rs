@@ -2,7 +2,7 @@
 
 use daybook_catalog::{Check, Column, Domain, Table, TypeKind, UserType};
 use daybook_query::{Carried, identifier};
-use daybook_value::{Reading, Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
@@ -131,7 +131,8 @@ impl Editor<'_, '_> {
             let refusal = check.domain_error().expect("it is a domain's");
             let rule = Rule::Check(check.test, check.places);
             validate::all_rows(self.run, table, rule, |_| refusal).map_err(|error| {
-                let error = match error.code.as_str().starts_with("22") {
+                // These classes may quote a value, and this is not recorded as a read of its table.
+                let error = match ["22", "42"].contains(&&error.code.as_str()[..2]) {
                     true => without_values(error, format_args!("domain {}", domain.0)),
                     false => error,
                 };
@@ -187,7 +188,7 @@ impl Editor<'_, '_> {
             let message = format!("constraint \"{name}\" for domain \"{own_name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
         }
-        let (table, zone, reading) = (domain.as_table(), self.zone(), Reading::LATEST);
+        let (table, zone, reading) = (domain.as_table(), self.zone(), self.reading()?);
         let expression = checks::stored(&self.catalog, self.run.extensions, &table, test)?;
         let check = Check { name, expression, zone, reading, not_valid: false, comment: None };
         bind_check(&self.catalog, self.run.extensions, &table, &check)?;

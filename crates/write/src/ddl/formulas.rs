@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Formula, Table};
 use daybook_query::{BoundFormula, BoundIndex, Yield, parse_expr};
-use daybook_value::{Reading, Result, SqlError};
+use daybook_value::{Result, SqlError};
 use sqlparser::ast;
 
 use super::{Editor, checks, stored_text};
@@ -20,7 +20,7 @@ impl Editor<'_, '_> {
         let zone = self.zone();
         BoundFormula::check_new(self.definition_binder(), table, (written, &zone), wanted)?;
         let expression = stored_text(&checks::unqualified(unnested(written).clone()), parse_expr)?;
-        let formula = Formula { expression, zone, reading: Reading::LATEST };
+        let formula = Formula { expression, zone, reading: self.reading()? };
         BoundFormula::bind(&self.catalog, table, &formula, wanted).map(|bound| (formula, bound))
     }
 }

@@ -8,7 +8,7 @@ use daybook_catalog::{
 };
 use daybook_format::Space;
 use daybook_query::{bind_policy, identifier, parse_expr};
-use daybook_value::{Reading, Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast::{self, CreatePolicyCommand as For};
 
 use super::{Editor, stored_text};
@@ -171,7 +171,7 @@ impl Editor<'_, '_> {
         let mut condition = Condition {
             sql: stored_text(written, parse_expr)?,
             zone: self.zone(),
-            reading: Reading::LATEST,
+            reading: self.reading()?,
             table: Source::of(&Table::clone(table).into()),
             path: self.path_to(&sources)?,
             sources,

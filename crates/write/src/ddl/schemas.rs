@@ -3,7 +3,7 @@
 use daybook_catalog::{NewObjects, Privileges, Relation, RoleId, SYSTEM_SCHEMAS, Schema, spaces};
 use daybook_pgcatalog::classes_of;
 use daybook_query::{Carried, Edition, identifier};
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Reading, Result, SqlError, SqlState};
 use sqlparser::ast;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
@@ -173,6 +173,11 @@ impl Editor<'_, '_> {
     /// Whether every member can read a schema's record.
     pub(super) fn has_schemas(&self) -> Result<bool> {
         Ok(Edition::in_force(self.run.txn.snapshot())?.is_corrected())
+    }
+
+    /// That of a new definition: the latest that every member knows.
+    pub(super) fn reading(&self) -> Result<Reading> {
+        Ok(if self.has_schemas()? { Reading::LATEST } else { Reading::Third })
     }
 
     pub(super) fn require_schemas(&self) -> Result<()> {

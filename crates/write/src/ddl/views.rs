@@ -50,7 +50,7 @@ impl Editor<'_, '_> {
         let sql = stored_text(query, parse_query)?;
         // A definition that is only given again keeps its meaning, and so its types.
         let same = replaced.as_ref().and_then(Relation::as_view).filter(|old| old.sql == sql);
-        let mut reading = same.map_or(Reading::LATEST, |old| old.reading);
+        let mut reading = same.map_or(self.reading()?, |old| old.reading);
         if let Some(relation @ Relation::View(old)) = &replaced
             && same.is_none()
             && renames.is_empty()
