@@ -212,3 +212,29 @@ even when it is idle. A copy passes for the folder if no later age reached the l
 not write in all that time, or if no role had such a mode and the projection was idle. In the last case only logins and refusals can be missing.
 
 For a role with no privilege, changes of password and outcomes under request ids count toward its allowance too. One that does not fit gets `54000` and writes nothing; if a `ROLLBACK` was to store it, a later try gets `YD004`.
+
+## Blocks of old records, as built
+
+Once 2 MiB of records or 1,024 batches have gathered, or an eighth of a small window, a projection commits a *block* for them. Blocks stay in the stores, at 2 to 3 bytes for each lookup and about ten for each batch.
+
+- Its *list* has each batch's key, entry and length. So a query knows what it must fetch, and a file or a witness that offers an old batch again is found to be a repeat.
+- Its *filter* has each statement's text once, and hashes of the parameters that the statement tests for equality.
+
+The same entry moves the *floor of reads* if the listed batches above it pass the window. Merges then drop the batches up to there, and the tables of old runs that hold some are written again.
+The metric `daybook_store_reads_floor_position` is that floor. A late batch can keep one table for one more window. Gaps, claims and streams never leave.
+
+The standing comparison, a snapshot's check and `verify` leave out the batches below that floor.
+A replay checks every block against its batches. One that could hide a record fails `verify --data PROJECTION --log LOG`, and any receipt of these two tables.
+`scripts/planted-bugs 0 reads-` plants mistakes about the floor in the simulator.
+
+### What `readers()` unpacks
+
+It judges each filter's statements as it would judge their records, and unpacks only the batches that may have a row for it. One search in a thousand also names up to 16 batches in vain.
+
+| Reads | Are unpacked |
+|---|---|
+| Of other tables, and logins | Never |
+| That test a column of the record against a parameter, if it is a text, an integer, a UUID, a date or a boolean | Where the value's hash is found |
+| The same, of another type, or where one value in the block is spelt otherwise than its type writes it, such as `007` | Wherever that statement is |
+| That are `possible` whatever their parameters | Likewise |
+| Whose texts pass 16 KiB in one block, or a sixteenth of its records if that is more; or that no block lists yet | Always |
