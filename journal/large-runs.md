@@ -91,3 +91,9 @@ The 30,000 logins were made at about 150 a second. The followers replaced the le
 
 **60 million entries** of the main job would need about 70 GB on one machine, so they were written here. Two runs of 170 s at 160,000 acknowledged 153,237 and 158,726 a second, and reached 67 million. [The manual](../docs/performance/seven-years.md#the-main-jobs-rows) has what followed.
 Of eight machines, log replicas peaked at 659 MiB and projections at 1,968. On one machine, with archives, the experiment is `--projections 3 --preload 10000000 --position 60000000 --rates '25000 150000' --seconds 60 trim grow ladder`. It has not been run.
+
+## The second set
+
+**The question for eleven small machines:** with archives, snapshots and trimming, does the main job meet its limits at 25,000 after 60 million entries? A machine of 32 cores has 32 GB of disk, and that needs about 70.
+
+**The question for one more, of 8 cores:** what holds a projection up during the cleanup of 1.2 billion versions? A sampler will note each thread's state whenever one is stale.
