@@ -1,8 +1,12 @@
 //! One archive, read a part at a time and without listing all of it.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
 use daybook_format::probe::planted;
 use daybook_format::{ClusterId, Position, Tip};
 use daybook_proof::PublicKeys;
+use parking_lot::Mutex;
 
 use super::excerpt::{Excerpt, read_block};
 use crate::file::{File, Kind, part_name};
@@ -17,6 +21,13 @@ const REACH_FACTOR: u64 = 16;
 const PAGE: usize = 1000;
 /// How many earlier parts are searched for a lost one's entry, before another archive is asked.
 const STARTS: usize = 1000;
+/// Readers of single blocks share one listing for each span of this many entries.
+const LISTED_TOGETHER: u64 = 1 << 20;
+const KEPT_LISTINGS: usize = 1024;
+
+/// A failure is shared too, or each reader would wait for a silent archive in turn. A shelf that has
+/// failed is opened anew.
+type Listing = Arc<OnceLock<Result<Vec<Position>, String>>>;
 
 /// Its `objects` must block.
 pub struct Shelf<O> {
@@ -25,9 +36,15 @@ pub struct Shelf<O> {
     pub keys: Keyring,
     /// `None` if the caller checks the entries itself.
     pub signers: Option<PublicKeys>,
+    /// By the position that each span follows. They are only hints: a block's header says what it holds.
+    listings: Mutex<BTreeMap<u64, Listing>>,
 }
 
 impl<O: Objects> Shelf<O> {
+    pub fn new(objects: O, cluster: ClusterId, keys: Keyring, signers: Option<PublicKeys>) -> Self {
+        Self { objects, cluster, keys, signers, listings: Mutex::default() }
+    }
+
     /// How far its head says that it goes.
     pub(super) fn reached(&self) -> Result<Head, ArchiveError> {
         let (head, _) = blocking(Head::read(&self.objects))?;
@@ -47,35 +64,47 @@ impl<O: Objects> Shelf<O> {
         blocking(objects::read(&self.objects, &part_name(after), open))
     }
 
-    /// The positions that the last parts which begin by `position` follow, latest first.
-    fn starts(&self, position: Position) -> Result<Vec<Position>, ArchiveError> {
-        let (mut reach, mut starts) = (FIRST_REACH, Vec::new());
+    /// The positions that the last parts which begin by `last` follow, rising. The earliest of
+    /// them begins by `first`.
+    fn starts(&self, first: Position, last: Position) -> Result<Vec<Position>, ArchiveError> {
+        let mut reach = FIRST_REACH;
         loop {
-            let earliest = Position::new(position.get().saturating_sub(reach));
-            let mut from = Some(earliest);
+            let earliest = Position::new(first.get().saturating_sub(reach));
+            let (mut from, mut starts) = (Some(earliest), Vec::new());
             while let Some(start) = from {
                 let page = blocking(list_parts(&self.objects, start, PAGE))?;
-                from = page.get(PAGE - 1).map(|it| it.0.next()).filter(|&next| next < position);
-                starts.extend(page.into_iter().map(|it| it.0).filter(|&after| after < position));
+                from = page.get(PAGE - 1).map(|it| it.0.next()).filter(|&next| next < last);
+                starts.extend(page.into_iter().map(|it| it.0).filter(|&after| after < last));
             }
-            if !starts.is_empty() {
-                return Ok(starts.into_iter().rev().take(STARTS).collect());
+            if starts.first().is_some_and(|&after| after < first) {
+                return Ok(starts);
             }
             if earliest <= Position::ORIGIN {
-                return Ok(vec![Position::ORIGIN]);
+                return Ok([vec![Position::ORIGIN], starts].concat());
             }
             reach = reach.saturating_mul(REACH_FACTOR);
         }
     }
 
+    /// The position that the part with this entry most likely follows.
+    fn likely_start(&self, position: Position) -> Result<Position, ArchiveError> {
+        let before = position.previous().get() / LISTED_TOGETHER * LISTED_TOGETHER;
+        let mut listings = self.listings.lock();
+        if listings.len() > KEPT_LISTINGS {
+            listings.clear();
+        }
+        let listing = listings.entry(before).or_default().clone();
+        drop(listings);
+        let [first, last] = [1, LISTED_TOGETHER].map(|it| Position::new(before + it));
+        let starts = listing.get_or_init(|| self.starts(first, last).map_err(|it| it.to_string()));
+        let starts = starts.as_ref().map_err(|it| ArchiveError::failed("find", "a part")(&**it))?;
+        Ok(*starts.iter().rfind(|&&after| after < position).expect("one is before the span"))
+    }
+
     /// The block that has the entry at `position`, if it can be read by itself. A part that reaches
     /// `floor` cannot, since it must be [joined](join) there.
-    pub(super) fn block(
-        &self,
-        floor: Tip,
-        position: Position,
-    ) -> Result<Option<Excerpt>, ArchiveError> {
-        let name = part_name(self.starts(position)?[0]);
+    pub fn block(&self, floor: Tip, position: Position) -> Result<Option<Excerpt>, ArchiveError> {
+        let name = part_name(self.likely_start(position)?);
         let found = blocking(read_block((&self.objects, &self.keys), &name, position))?;
         Ok(found.filter(|Excerpt { header, .. }| {
             header.cluster == self.cluster
@@ -100,7 +129,8 @@ impl<O: Objects> Shelf<O> {
             None => {}
         }
         // A listing may leave some out, so it goes on by their names.
-        let starts = self.starts(position)?;
+        let starts = self.starts(position, position)?.into_iter();
+        let starts = Vec::from_iter(starts.rev().take(STARTS));
         let error = match go_on_from(starts[0]) {
             Err(error) if error.is_loss() => error,
             outcome => return outcome,

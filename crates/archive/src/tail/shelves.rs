@@ -110,7 +110,7 @@ impl<A: Access> Shelves<A> {
             signers.add(Name::of_log(source.cluster), key);
             signers
         });
-        Ok(Shelf { objects, cluster: source.cluster, keys, signers })
+        Ok(Shelf::new(objects, source.cluster, keys, signers))
     }
 
     /// What a part has beyond the floor was joined to nothing, so a higher floor cannot use it.

@@ -45,7 +45,7 @@ fn both_readers_find_an_entry_just_if_some_part_has_it() {
             bucket.contents.lock().files.insert(name(11), again);
             bucket.contents.lock().files.remove(&name(lost));
             let objects = bucket.link(false, false);
-            let shelf = Shelf { objects, cluster: CLUSTER, keys: keys(), signers: None };
+            let shelf = Shelf::new(objects, CLUSTER, keys(), None);
             for at in lost - 1..=lost + 2 {
                 let is_held = (11..=long).contains(&at) || ![lost, lost + 1].contains(&at);
                 let (after, tip) = (Position::new(at - 1), log.tip(at));
@@ -59,4 +59,23 @@ fn both_readers_find_an_entry_just_if_some_part_has_it() {
             }
         }
     }
+}
+
+#[test]
+fn single_blocks_share_one_listing_and_a_lost_part_gives_none() {
+    let log = MadeLog::new("a");
+    log.commit.set(LENGTH);
+    let bucket = cut_at(&log, (2..=LENGTH).step_by(2));
+    bucket.contents.lock().listed_names = 0;
+    let shelf = Shelf::new(bucket.link(false, false), CLUSTER, keys(), None);
+    let end_of_block = |at| {
+        let found = shelf.block(log.tip(LENGTH), Position::new(at)).unwrap();
+        found.map(|it| it.block.after)
+    };
+    for at in 1..=100 {
+        assert_eq!(end_of_block(at), Some(log.tip(at.next_multiple_of(2))));
+    }
+    assert_eq!(bucket.contents.lock().listed_names as u64, LENGTH / 2);
+    bucket.contents.lock().files.remove(&name(11));
+    assert_eq!([10, 11, 13].map(end_of_block), [Some(log.tip(10)), None, Some(log.tip(14))]);
 }
