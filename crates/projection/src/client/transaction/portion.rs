@@ -7,7 +7,8 @@ use std::sync::Arc;
 use daybook_format::{KeyRange, Space};
 use daybook_store::{Cursor, Reader, Result, Version, VersionRef};
 
-use super::{MakeWatch, Transaction};
+use super::Transaction;
+use super::reading::MakeWatch;
 
 #[derive(Clone, Debug)]
 pub struct Portion {

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use daybook_format::{KeyRange, Op, Space};
 use daybook_store::{Reader, Result, Snapshot};
 
-use super::{Pending, Transaction};
+use super::Transaction;
+use super::pending::Pending;
 use crate::WriteError;
 
 #[derive(Clone, Copy, Debug)]

@@ -4,7 +4,8 @@ use daybook_format::{Op, Space, SpeculativeRead};
 use daybook_store::{Reader, Result, View};
 use parking_lot::Mutex;
 
-use super::{Pending, Transaction};
+use super::Transaction;
+use super::pending::Pending;
 use crate::client::speculation::Speculation;
 use crate::desk::{Loser, Permit, Proposed};
 
