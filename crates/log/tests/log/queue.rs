@@ -333,3 +333,68 @@ fn a_scan_passes_a_lock_and_does_not_end_it_while_it_waits_for_another() {
     cluster.run(700);
     assert_eq!(heard(cluster), "5:ended 6");
 }
+
+/// Has the link go on awaiting an answer for 300 ms, and say so this often.
+fn hear_late(cluster: &mut Cluster, script: &Script, reminders: u64) {
+    assert_eq!(say(cluster, script, [join(1, Access::Write, &["else"])]), "1");
+    for _ in 0..reminders {
+        cluster.run(300 / reminders);
+        say(cluster, script, [Note::Keep { place: 1, awaited: Some(0) }]);
+    }
+    say(cluster, script, [leave(1)]);
+}
+
+/// What a quick link's place 9 brings about within 50 ms, by asking for the row.
+fn ask_quickly(cluster: &mut Cluster) -> String {
+    let leader = cluster.leader().unwrap();
+    cluster.send(leader, ToLog::OpenLink(LinkName { process: 10, count: 1 }));
+    cluster.run(20);
+    let link = cluster.history.tip().position;
+    cluster.heard.clear();
+    cluster.send(leader, ToLog::Queue { link, notes: vec![join(9, Access::Both, &["row"])] });
+    cluster.run(50);
+    heard(cluster)
+}
+
+#[test]
+fn a_slow_link_takes_turns_with_itself_and_gives_way_to_a_quick_one() {
+    let (cluster, slow) = &mut start(Sizes::default());
+    hear_late(cluster, slow, 3);
+    say(cluster, slow, [2, 3].map(|place| join(place, Access::Both, &["row"])));
+    cluster.run(45);
+    assert_eq!(heard(cluster), "2");
+    assert_eq!(ask_quickly(cluster), "2:ended 3:unheard 9");
+}
+
+#[test]
+fn a_slow_link_gets_a_lock_only_on_a_quiet_row_and_then_keeps_it() {
+    let claim = Claim { is_lock: true, ..claim(Access::Both, &["row"]) };
+    let locks = || [2, 3].map(|place| Note::Join { place, step: 0, claim: claim.clone() });
+    let (cluster, slow) = &mut start(Sizes::default());
+    hear_late(cluster, slow, 3);
+    assert_eq!(say(cluster, slow, locks()), "");
+    assert_eq!(ask_quickly(cluster), "2:ended 3:unheard 9");
+
+    let (cluster, slow) = &mut start(Sizes::default());
+    hear_late(cluster, slow, 3);
+    say(cluster, slow, locks());
+    cluster.run(320);
+    assert_eq!(heard(cluster), "2");
+    assert_eq!(ask_quickly(cluster), "3:unheard");
+    assert_eq!(say(cluster, slow, [leave(2)]), "9");
+}
+
+#[test]
+fn a_link_that_only_paused_or_has_healed_keeps_its_turn() {
+    for has_healed in [false, true] {
+        let (cluster, script) = &mut start(Sizes::default());
+        hear_late(cluster, script, if has_healed { 3 } else { 1 });
+        for place in (2..4).filter(|_| has_healed) {
+            say(cluster, script, [join(place, Access::Both, &["else"])]);
+            say(cluster, script, [leave(place)]);
+            cluster.run(250);
+        }
+        assert_eq!(say(cluster, script, [join(4, Access::Both, &["row"])]), "4");
+        assert_eq!(ask_quickly(cluster), "");
+    }
+}
