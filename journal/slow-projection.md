@@ -1,0 +1,38 @@
+# A slow projection and busy rows
+
+## The problem
+
+The [third promise check](promise-check-0.5.0-third.md) saw writers on healthy projections reach their wait limit while one projection's link was slow.
+A turn holds its row from the grant until the proposal arrives, which is a round trip, and a lock for several. So a slow projection can read and write a busy row only by making everyone wait.
+
+## Options
+
+| Option | Why or why not |
+|---|---|
+| A shorter lease | Each slow place would still cost its lease, and then lapse. A cluster that is slow everywhere would commit nothing on a busy row |
+| Shedding its clients | Exists. It needs four waiting requests, and leaves open transactions alone |
+| The projection reports its round trip | That includes the quorum's, takes half a second or more to rise, and needs a new message |
+| **The leader times each link, and a slow one gives way** | Chosen. The reminders that a projection already sends show how late an answer arrives, so no message changed |
+
+Slow links queue fairly among themselves. The price is that their writers of a row that others keep busy are refused, and that each of their transactions' first lock takes 300 ms more.
+
+Such a writer has a proposal in flight for much of its time, so it would often end in `40003`. A loser now sends none in the last one and a half round trips of its limit, and gets `YD003`.
+
+## Figures
+
+Debug builds on a busy machine, one run each. Four near and three far writers of one row for 12 s, with the far projection hearing the log 0.4 s late.
+
+| Far writers | Build | Near: commits, failures, longest wait | Far: commits, `YD003` |
+|---|---|---|---|
+| Update | Before | 862, 0, 0.49 s | 27, 0 |
+| | After | 1,324, 0, 0.24 s | 3, 6 |
+| Lock, then update | Before | 62, 8, 5.02 s | 12, 0 |
+| | Giving way alone | 78, 0, 2.55 s | 11, 0 |
+| | With the trial of a lock | 1,140, 0, 1.29 s | 3, 6 |
+
+I expected giving way to be enough for locks. But the near writers clear the queue in milliseconds, so the next slow lock always found the row free. Hence the trial.
+
+## Left open
+
+`availability/slow_projection_keeps_granted_lock`. A granted lock is honoured for its lease, since its client may have been shown the row. That covers a lock taken before the link was seen to be slow,
+one on a row that was quiet for the trial, `NOWAIT`, and a transaction's further locks, whose trial would lengthen its first.
