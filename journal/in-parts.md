@@ -29,6 +29,19 @@ Each part reads the progress and writes it, so the certifier keeps two callers a
 - I compared the set of columns used, and views by id. Two columns could swap names, and a replaced view could start from another table, which gave rows twice.
 - The planner took a portion's size for its table's, and so expected each parent to match every child. It never used the children's index, and beside their writer parts shrank to one row: 588 of 50,000 rows in two minutes.
 
+## One rule
+
+Those fixes are cases of one rule: **a part is the caller's statement and a range of keys, and whatever would depend on the split is refused.** A part already has the statement's own plan, role and policies. So only two things can differ between parts:
+
+- What it reads. Nothing read through its query, its views or its policies may be in a table that it or its cascades change, but for the row in hand. That is now one set, where it was three tests.
+- What its words mean. Each name must stand for the same object, of the same type, under the same settings.
+
+`parts_as_whole.rs` draws statements and policies, stops the work, changes the schema or a setting, and compares the end with the single statement's. Seed 23 found a fourth case:
+a column went from `INT` to `NUMERIC`, and later parts divided differently. Types are now compared too, less the limits that only refuse values, since raising one is the way on from an overflow.
+Of 600 seeds, 246 are then refused at once, 126 after the change, and 228 never. None differs.
+
+Refusing after any change of schema would be simpler. But dropping the constraint or adding the index that stopped the work is how it goes on. Comparing plans fails for the same reason.
+
 ## Figures
 
 At `e033a9a1`, an ordinary release build on 32 cores of an AMD EPYC, with under 1% steal, five log replicas and ext4. The sync time was not taken. One run of `scripts/benchmark --projections 3 --seconds 140 in-parts`, with a million prescriptions and a fixed horizon.

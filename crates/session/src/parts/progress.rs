@@ -4,7 +4,7 @@ use daybook_catalog::{Catalog, spaces};
 use daybook_format::{KeyRange, Space};
 use daybook_projection::Transaction;
 use daybook_store::Reader;
-use daybook_value::{Result, SqlError, Timestamp};
+use daybook_value::{Precision, Result, SqlError, Timestamp, Type};
 use daybook_write::{Plan, write_error};
 use serde::{Deserialize, Serialize};
 
@@ -29,13 +29,13 @@ pub struct Progress {
     pub rows: u64,
 }
 
-/// What a statement's text stood for, and the settings that it used.
+/// What each name in a statement stood for, with its type, and the settings that it used.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Meaning {
     /// The target's id, and those of the tables and views read.
     relations: Vec<u32>,
-    /// The table, cell and name of each column that it reads or gives a value.
-    columns: Vec<(u32, u16, String)>,
+    /// The table, cell, name and [`kind`] of each column that it reads or gives a value.
+    columns: Vec<(u32, u16, String, Type)>,
     /// The text of each view read.
     views: Vec<Fingerprint>,
     zone: String,
@@ -85,7 +85,8 @@ impl Progress {
         let Some(was) = &self.meaning else { return Ok(()) };
         let is = Meaning::of(job, plan, read)?;
         if (&was.relations, &was.columns, &was.views) != (&is.relations, &is.columns, &is.views) {
-            let message = "the statement's tables, views or columns have been renamed or replaced";
+            let message =
+                "the statement's tables, views or columns have been renamed, retyped or replaced";
             return Err(SqlError::invalid_parameter(message).with_hint(
                 "Undo that change, or do the rest under a new name, with a WHERE that leaves out \
                  the rows that are done.",
@@ -131,11 +132,25 @@ impl Meaning {
         let text = |sql: &str| Fingerprint::text(job.shared(), &Outline::of(sql));
         Ok(Self {
             relations: [table.id.0].into_iter().chain(read).collect(),
-            columns: columns.map(|(table, it)| (table.0, it.cell, it.name.clone())).collect(),
+            columns: columns
+                .map(|(table, it)| (table.0, it.cell, it.name.clone(), kind(it.ty)))
+                .collect(),
             views: bound.views.iter().map(|view| text(&view.sql)).collect(),
             zone: job.settings.get("timezone")?.1.to_owned(),
             circumstances: Circumstances::of(job),
         })
+    }
+}
+
+/// The type, less any limit that only refuses values. Raising that is the way on from an overflow.
+fn kind(ty: Type) -> Type {
+    match ty {
+        _ if ty.is_integer() => Type::Int8,
+        Type::Varchar(_) => Type::Text,
+        Type::Numeric(Some(Precision { scale, .. })) => {
+            Type::Numeric(Some(Precision { digits: scale.max(1), scale }))
+        }
+        _ => ty,
     }
 }
 

@@ -164,6 +164,7 @@ async fn what_has_no_clear_meaning_in_parts_is_refused_and_takes_no_name() {
         "INSERT INTO copy SELECT id FROM rx WHERE n = (SELECT max(n) FROM rx)",
         "INSERT INTO copy WITH r AS MATERIALIZED (TABLE rx) SELECT a.id FROM r a JOIN r b ON a.id = b.kind",
         "INSERT INTO copy SELECT id FROM rx WHERE id NOT IN (SELECT id FROM copy)",
+        "INSERT INTO copy SELECT id FROM rx WHERE id > (SELECT count(*) FROM history('copy'))",
         "INSERT INTO rx SELECT id + 5000 FROM rx",
         "INSERT INTO kinds SELECT id, n FROM rx ON CONFLICT (kind) DO UPDATE SET step = 2",
     ] {

@@ -21,6 +21,7 @@ mod locks;
 mod long_work;
 mod mending;
 mod old_reads;
+mod parts_as_whole;
 mod past;
 mod pins;
 mod pipelining;

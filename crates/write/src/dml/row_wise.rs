@@ -78,21 +78,21 @@ impl Dml {
         if !bound.virtual_tables.is_empty() {
             return refuse("reading a system table", STAGE);
         }
-        // The past does not change, so an insert may read its own target there.
-        let reads_target = bound.scans_of(target.id) > 1 && !self.reads_past();
-        let reached = if may_cascade { reached_from(catalog, target.id) } else { BTreeSet::new() };
+        // Nothing that it reads may be in a table that it changes, but for the row in hand.
+        let mut changed =
+            if may_cascade { reached_from(catalog, target.id) } else { BTreeSet::new() };
+        let cascades_to_itself = !changed.insert(target.id);
+        // A policy would be shown only a part's portion of the leading table.
         let is_in_play = |table| {
-            table == target.id
-                || reached.contains(&table)
-                || self.leading_table().is_some_and(|it| it.id == table)
+            changed.contains(&table) || self.leading_table().is_some_and(|it| it.id == table)
         };
         if let Some(used) = bound.guards.lookups.iter().find(|used| is_in_play(used.id)) {
             let hint = "The statement changes that table, or goes through it. Call it as a role \
                         that is exempt from the policy, with a WHERE for the rows that are meant.";
             return refuse(&format!("a policy that reads \"{}\"", used.name), hint);
         }
-        let mut read = bound.relations.iter().map(|used| used.id).chain([target.id]);
-        if reads_target || read.any(|table| reached.contains(&table)) {
+        let mut read = bound.relations.iter().filter(|_| !self.reads_past());
+        if cascades_to_itself || read.any(|used| changed.contains(&used.id)) {
             let hint = format!("Later parts would see what earlier ones did. {STAGE}");
             return refuse("reading a table that the statement or its cascades change", &hint);
         }
