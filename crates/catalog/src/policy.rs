@@ -1,10 +1,10 @@
 //! Row security: which policies a role is under. Always ask today's catalog, whatever position is read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use daybook_format::Space;
-use daybook_value::{Reading, Result, SqlError, SqlState};
+use daybook_value::{Reading, Result, SqlError, SqlState, Type};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Privileges, RoleId, SearchPath, Source};
@@ -55,6 +55,9 @@ pub struct Condition {
     /// Where their bare names are looked for, among those.
     #[serde(default, skip_serializing_if = "SearchPath::is_public")]
     pub path: SearchPath,
+    /// The enums that its casts name, by their spelling. A later type of that name is another.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub types: BTreeMap<String, Type>,
 }
 
 /// The policies of one table that one role is under. With none, it gets no row.

@@ -117,6 +117,8 @@ pub struct Binder<'a> {
     outer_view: Option<Space>,
     /// There, the slots that names have stood for.
     named_slots: Slots,
+    /// There, the catalog of the position read, which may have types that have since been dropped.
+    governed: Option<&'a Catalog>,
     earlier: &'a [Earlier],
     /// The one of those whose table or view is being bound.
     open_earlier: Option<&'a Earlier>,
@@ -214,6 +216,7 @@ impl<'a> Binder<'a> {
             open_policies: Vec::new(),
             outer_view: None,
             named_slots: Slots::new(),
+            governed: None,
             earlier: &[],
             open_earlier: None,
         }

@@ -117,11 +117,12 @@ impl<'a> Binder<'a> {
         }
         let mut own = Binder::new(today, &PolicyNames, Vec::new()).with_viewer(self.viewer);
         (own.outer_view, own.terms) = (self.open_view(), self.terms);
+        own.governed = Some(self.catalog);
         own.open_policies.clone_from(&self.open_policies);
         let test = crate::with_stack(|| own.bind_condition(condition, table));
         let test = test.map_err(|error| match error.code {
             // Nothing keeps what the policy of a dropped table reads.
-            SqlState::UNDEFINED_TABLE | SqlState::UNDEFINED_COLUMN => {
+            SqlState::UNDEFINED_TABLE | SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_OBJECT => {
                 denied(table, "reads what has since been dropped").with_detail(error.to_string())
             }
             _ => error,
@@ -135,15 +136,19 @@ impl<'a> Binder<'a> {
         guards.tests.extend(inner.tests);
         guards.columns.extend(columns.into_iter().chain(inner.columns));
         guards.views.extend(views.into_iter().chain(inner.views));
-        for used in relations.into_iter().chain(inner.lookups) {
+        let has_enums =
+            !condition.types.is_empty() || table.columns.iter().any(|it| it.ty.enum_id().is_some());
+        if has_enums || !relations.is_empty() {
             guards.definitions_id = Some(today.definitions_id());
+        }
+        for used in relations.into_iter().chain(inner.lookups) {
             guards.lookups.extend((!guards.lookups.contains(&used)).then_some(used));
         }
         Ok(test)
     }
 
     fn bind_condition(&mut self, condition: &Condition, table: &Table) -> Result<Expr> {
-        let Condition { sql, zone, reading, table: own, sources, path } = condition;
+        let Condition { sql, zone, reading, table: own, sources, path, types: _ } = condition;
         table.columns.iter().try_for_each(|column| self.new_slot(&*column.name).map(drop))?;
         let columns = own.columns.iter().map(|(cell, name)| {
             let place = table.place_of_cell(*cell).ok_or_else(|| lacks_column(table, name))?;

@@ -41,6 +41,13 @@ impl<'a> NamedType<'a> {
 
 impl Binder<'_> {
     pub(super) fn type_named(&self, written: &ast::DataType) -> Result<Type> {
+        if let Some(policy) = self.open_policies.last().filter(|_| self.stored_view().is_none()) {
+            return policy
+                .types
+                .get(&written.to_string())
+                .copied()
+                .map_or_else(|| type_from(written), Ok);
+        }
         let named = NamedType::find(self.catalog, self.path(), written);
         named.map_or_else(|| type_from(written), |named| named.ty())
     }
@@ -53,7 +60,7 @@ impl Binder<'_> {
         // An earlier table's type may have been dropped, and the target of an insert from the past
         // may have a later one.
         let earlier = self.earlier.iter().rev().map(|it| &*it.catalog);
-        let others = earlier.chain(self.viewer.map(|it| it.today));
+        let others = earlier.chain(self.governed).chain(self.viewer.map(|it| it.today));
         let found = [self.catalog].into_iter().chain(others).find_map(|it| it.labels(ty));
         let missing = || SqlError::new(SqlState::UNDEFINED_OBJECT, format!("{ty} does not exist"));
         found.map(|labels| Some(Arc::new(labels))).ok_or_else(missing)

@@ -174,6 +174,7 @@ impl Editor<'_, '_> {
             reading: self.reading()?,
             table: Source::of(&Table::clone(table).into()),
             path: self.path_to(&sources)?,
+            types: self.types_cast_to(written)?,
             sources,
         };
         let (_, cells) = bind_policy(&self.catalog, table, &condition).map_err(beyond_policies)?;

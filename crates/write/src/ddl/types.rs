@@ -2,11 +2,13 @@
 //!
 //! Columns know a type by its id. Stored text has its whole name, which it then keeps from changing.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use daybook_catalog::{Privileges, Relation, TypeKind, UserType};
-use daybook_query::{Carried, NamedType, bind_policy, identifier, parse_expr};
+use daybook_format::Space;
+use daybook_query::{Carried, NamedType, identifier, parse_expr};
 use daybook_value::{Result, SqlError, SqlState, Type, quote_identifier};
 use sqlparser::ast::{self, VisitMut};
 use sqlparser::keywords::Keyword;
@@ -130,6 +132,20 @@ impl Editor<'_, '_> {
         done.break_value().map_or(Ok(()), Err)
     }
 
+    /// Those that are not built in, by their spelling. The syntax has been [qualified](Self::qualify_types).
+    pub(super) fn types_cast_to(&self, syntax: &ast::Expr) -> Result<BTreeMap<String, Type>> {
+        let mut all = Vec::new();
+        let _ = ast::visit_expressions(syntax, |expr| {
+            if let ast::Expr::Cast { data_type, .. } = expr
+                && let Some(named) = self.named_type(data_type).transpose()
+            {
+                all.push(named.and_then(|it| Ok((data_type.to_string(), it.ty()?))));
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        all.into_iter().collect()
+    }
+
     pub(super) fn alter_type(&mut self, statement: &Carried) -> Result<()> {
         let (name, change) = statement
             .parse(|it| Ok((it.parse_object_name(false)?, Change::parse(it, statement.tag)?)))?;
@@ -229,11 +245,9 @@ impl Editor<'_, '_> {
                 return Err(refusal(relation.name()));
             }
         }
-        for (id, policy) in self.catalog.policies() {
-            let Some(table) = self.catalog.table_by_id(id) else { continue };
-            let binds =
-                |catalog| policy.conditions().all(|it| bind_policy(catalog, table, it).is_ok());
-            if !binds(&self.catalog) && binds(self.before) {
+        for (_, policy) in self.catalog.policies() {
+            let named = policy.conditions().flat_map(|it| it.types.values());
+            if !named.filter_map(|ty| self.before.type_by_id(Space(ty.enum_id()?))).all(is_kept) {
                 return Err(refusal(&policy.name));
             }
         }

@@ -44,7 +44,7 @@ fn selecting(test: &impl std::fmt::Display, table: &QualifiedName) -> String {
 }
 
 fn as_view(
-    Condition { sql, zone, reading, table, sources, path }: &Condition,
+    Condition { sql, zone, reading, table, sources, path, types: _ }: &Condition,
     today: &Table,
 ) -> View {
     // No source can lack a column of its key.
