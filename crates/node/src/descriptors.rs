@@ -17,6 +17,8 @@ const OWN_PER_CORE: usize = 2 * 4;
 const SPARE_SOCKETS: usize = 128;
 /// Anyone may open these, and each may hold a request's head in memory.
 const MOST_HTTP_SOCKETS: usize = 1024;
+/// The kernel's table for this many takes half a MiB.
+const MOST_READY: usize = 1 << 16;
 
 /// A peer that has vanished is noticed after a minute of silence and six unanswered probes.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(60);
@@ -34,7 +36,7 @@ pub(crate) struct Descriptors {
 
 impl Descriptors {
     pub fn of_process() -> Self {
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24) as usize;
+        let limit = limit();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let store_files = daybook_store::Options::default().max_open_files.min(limit / 4);
         let own = (OWN + OWN_PER_CORE * cores).min(limit / 2);
@@ -44,6 +46,18 @@ impl Descriptors {
         let http = (spare / 2).max(MOST_HTTP_SOCKETS.min(sockets / 16));
         Self { store_files, spill_files, sessions: sockets - spare, http, sockets }
     }
+}
+
+/// Linux doubles a process's table of descriptors when it is full. The thread that caused that waits
+/// until every core has let go of the old one, and the thread that accepts clients also has the links.
+pub(crate) fn grow_table() {
+    let last = limit().min(MOST_READY) - 1;
+    // If it fails, the table grows later.
+    _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last as i32);
+}
+
+fn limit() -> usize {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24) as usize
 }
 
 /// Leaves connections in the kernel's queue while the node has no descriptor for them.

@@ -37,6 +37,7 @@ pub struct Options {
 pub fn run(options: &Options) -> Result<(), NodeError> {
     process::stop_on_panic();
     process::raise_open_file_limit();
+    crate::descriptors::grow_table();
     let membership = Membership::load(&options.home, options.name)?;
     let runtime = client_threads::runtime("network", Slice::Short)?;
     let outcome = runtime.block_on(live(options, membership));

@@ -1,5 +1,7 @@
 //! From an accepted socket to a session: TLS, the startup message, then SCRAM.
 
+mod turnstile;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio_rustls::server::TlsStream;
 
+use self::turnstile::Turnstile;
 use crate::backend::{Authentication, Messages, Severity};
 use crate::frontend::{Fields, Opening, Startup, violation};
 use crate::input::Input;
@@ -33,11 +36,13 @@ pub struct Door {
     tls: daybook_lock::RwLock<Tls>,
     engine: Engine,
     waiting: Semaphore,
+    turnstile: Turnstile,
 }
 
 impl Door {
     pub fn new(tls: Tls, engine: Engine) -> Self {
-        Self { tls: tls.into(), engine, waiting: Semaphore::new(MAX_WAITING) }
+        let (waiting, turnstile) = (Semaphore::new(MAX_WAITING), Turnstile::of_machine());
+        Self { tls: tls.into(), engine, waiting, turnstile }
     }
 
     pub fn set_tls(&self, tls: Tls) {
@@ -64,13 +69,15 @@ impl Door {
 
     async fn try_admit(
         &self,
-        socket: TcpStream,
+        mut socket: TcpStream,
         dismissal: Option<&'static str>,
     ) -> Result<Option<(Stream, Input, Session)>, Fault> {
         let _place = self.waiting.acquire().await;
         socket.set_nodelay(true)?;
         let (peer, tls) = (socket.peer_addr()?, self.tls.read().clone());
-        let Some(mut stream) = self.secure(socket, &tls).await? else { return Ok(None) };
+        let Some(start) = self.await_tls(&mut socket).await? else { return Ok(None) };
+        let _turn = self.turnstile.pass().await;
+        let Some(mut stream) = secure(socket, start, &tls).await? else { return Ok(None) };
         let mut input = Input::new();
         match self.log_in(&mut stream, &mut input, peer, &tls, dismissal).await {
             Ok(session) => Ok(session.map(|session| (stream, input, session))),
@@ -83,28 +90,24 @@ impl Door {
         }
     }
 
-    /// Starts TLS. Nothing is read ahead here, so no plain byte can pass for an encrypted one.
-    async fn secure(&self, mut socket: TcpStream, tls: &Tls) -> Result<Option<Stream>, Fault> {
+    /// Nothing is read ahead here, so no plain byte can pass for an encrypted one.
+    async fn await_tls(&self, socket: &mut TcpStream) -> Result<Option<TlsStart>, Fault> {
         let mut first = [0];
         socket.peek(&mut first).await?;
         if first == [TLS_HANDSHAKE] {
-            let stream = tls.acceptor.accept(Socket(socket)).await?;
-            return Ok((stream.get_ref().1.alpn_protocol() == Some(ALPN)).then_some(stream));
+            return Ok(Some(TlsStart::Direct));
         }
         loop {
-            match read_opening(&mut socket).await? {
+            match read_opening(socket).await? {
                 Opening::AskGss => socket.write_all(b"N").await?,
-                Opening::AskTls => {
-                    socket.write_all(b"S").await?;
-                    return Ok(Some(tls.acceptor.accept(Socket(socket)).await?));
-                }
+                Opening::AskTls => return Ok(Some(TlsStart::Asked)),
                 // Before version 17, libpq cancels without TLS.
                 Opening::Cancel(key) => return Ok(self.cancel(key)),
                 Opening::Startup(_) => {
                     let code = SqlState::INVALID_AUTHORIZATION_SPECIFICATION;
                     let error = SqlError::new(code, "Daybook accepts only TLS connections")
                         .with_hint("Connect with sslmode=verify-full or sslmode=require.");
-                    Messages::default().error(Severity::Fatal, &error).send(&mut socket).await?;
+                    Messages::default().error(Severity::Fatal, &error).send(socket).await?;
                     return Ok(None);
                 }
             }
@@ -165,6 +168,25 @@ impl Door {
         out.send(stream).await?;
         Ok(Some(session))
     }
+}
+
+#[derive(PartialEq, Eq)]
+enum TlsStart {
+    Asked,
+    Direct,
+}
+
+async fn secure(
+    mut socket: TcpStream,
+    start: TlsStart,
+    tls: &Tls,
+) -> Result<Option<Stream>, Fault> {
+    if start == TlsStart::Asked {
+        socket.write_all(b"S").await?;
+    }
+    let stream = tls.acceptor.accept(Socket(socket)).await?;
+    let is_ours = start == TlsStart::Asked || stream.get_ref().1.alpn_protocol() == Some(ALPN);
+    Ok(is_ours.then_some(stream))
 }
 
 async fn read_opening(stream: &mut (impl AsyncRead + Unpin)) -> Result<Opening, Fault> {
