@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use daybook_fetch::Gathering;
 use daybook_format::parts::ProposalPart;
 use daybook_format::{Proposals, Time};
 use rangemap::RangeSet;
@@ -31,7 +32,7 @@ struct Waiting {
 
 #[derive(Debug)]
 enum Stage {
-    Arriving(Vec<u8>, RangeSet<usize>),
+    Arriving(Gathering, RangeSet<usize>),
     /// A job checks its body and hashes its keys.
     Preparing,
     Ready(Proposals),
@@ -54,12 +55,12 @@ impl Anteroom {
             Stage::Preparing => return None,
             Stage::Ready(_) => return Some(span),
         };
-        all.get_mut(span.clone())?.copy_from_slice(bytes.bytes());
+        all.put(offset, bytes.bytes())?;
         arrived.insert(span.clone());
-        if arrived.first() != Some(&(0..all.len())) {
+        if arrived.first() != Some(&(0..waiting.whole_bytes)) {
             return Some(span);
         }
-        let proposals = Proposals::of_pieces(std::mem::take(all).into());
+        let proposals = Proposals::of_pieces(std::mem::take(all).finish());
         waiting.stage = Stage::Preparing;
         core.out.run(Work::Prepare(name, proposals));
         None
@@ -68,7 +69,7 @@ impl Anteroom {
     fn admit(&mut self, name: Name, whole_bytes: usize) -> Option<&mut Waiting> {
         let room = MAX_HELD_BYTES - self.0.values().map(|it| it.whole_bytes).sum::<usize>();
         if !self.0.contains_key(&name) && whole_bytes <= room {
-            let stage = Stage::Arriving(vec![0; whole_bytes], RangeSet::new());
+            let stage = Stage::Arriving(Gathering::new(whole_bytes), RangeSet::new());
             self.0.insert(name, Waiting { whole_bytes, heard_at: Time::default(), stage });
         }
         self.0.get_mut(&name)

@@ -73,6 +73,7 @@ impl Storage {
             disk,
             ballot: unsaved,
             frames,
+            slice_bytes: 4 * self.config.sizes.message_bytes,
             term: vote.term,
             commit: self.commit,
             time,

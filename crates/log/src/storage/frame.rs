@@ -9,7 +9,7 @@ use daybook_format::codec::{DecodeError, Decoder};
 use daybook_format::packable::decompress;
 use daybook_format::protocol::Stretch;
 use daybook_format::{Batch, Hash, MAX_BODY_BYTES, Position, Term, Tip};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 /// The payload is as its file has always had it: plain if open, and compressed if sealed.
 pub const FIRST_VERSION: u8 = 1;
@@ -79,7 +79,8 @@ impl<'a> Slice<'a> {
 
 /// Appends the frame that belongs at `offset` in a file with this salt.
 pub fn encode(out: &mut Vec<u8>, salt: u64, offset: u64, stamp: Stamp, entries: Slice<'_>) {
-    encode_as(FIRST_VERSION, out, salt, offset, stamp, entries);
+    encode_header(FIRST_VERSION, out, salt, offset, stamp, entries);
+    out.extend_from_slice(entries.bytes);
 }
 
 /// Segments are filled, read and sealed by their bytes on disk. This bounds the memory and time
@@ -91,18 +92,24 @@ pub fn packed_payload(Stretch { entries, .. }: &Stretch) -> Option<&bytes::Bytes
     entries.packed().filter(|packed| entries.len_bytes() <= packed.len() * MOST_SHRINKAGE)
 }
 
-/// As [`encode`] for an open segment, which takes the batch compressed if that is worth it.
-pub fn encode_open(out: &mut Vec<u8>, salt: u64, offset: u64, stamp: Stamp, stretch: &Stretch) {
+/// Appends the header of an open segment's frame, and returns the payload that must follow it.
+/// That is the batch, compressed if that is worth it.
+#[must_use]
+pub fn begin_open<'a>(
+    out: &mut Vec<u8>,
+    salt: u64,
+    offset: u64,
+    stamp: Stamp,
+    stretch: &'a Stretch,
+) -> &'a [u8] {
     let plain = Slice::of(stretch);
-    match packed_payload(stretch) {
-        Some(bytes) => {
-            encode_as(PACKED_VERSION, out, salt, offset, stamp, Slice { bytes, ..plain })
-        }
-        None => encode(out, salt, offset, stamp, plain),
-    }
+    let (version, bytes) =
+        packed_payload(stretch).map_or((FIRST_VERSION, plain.bytes), |it| (PACKED_VERSION, it));
+    encode_header(version, out, salt, offset, stamp, Slice { bytes, ..plain });
+    bytes
 }
 
-fn encode_as(
+fn encode_header(
     version: u8,
     out: &mut Vec<u8>,
     salt: u64,
@@ -123,8 +130,10 @@ fn encode_as(
         out.extend_from_slice(&tip.position.get().to_le_bytes());
         out.extend_from_slice(&tip.hash.0);
     }
-    out.extend_from_slice(entries.bytes);
-    let checksum = xxh3_64_with_seed(&out[start + UNCHECKED_BYTES..], salt ^ offset);
+    let mut hasher = Xxh3::with_seed(salt ^ offset);
+    hasher.update(&out[start + UNCHECKED_BYTES..]);
+    hasher.update(entries.bytes);
+    let checksum = hasher.digest();
     out[start + 8..start + UNCHECKED_BYTES].copy_from_slice(&checksum.to_le_bytes());
 }
 
@@ -188,8 +197,19 @@ mod tests {
         let entries = Batch::new(entries.into());
         let (stretch, mut out) =
             (Stretch { before: Tip::ORIGIN, entries, after: Tip::ORIGIN }, Vec::new());
-        encode_open(&mut out, 0, 0, Stamp::default(), &stretch);
-        out.len() - HEADER_BYTES
+        begin_open(&mut out, 0, 0, Stamp::default(), &stretch).len()
+    }
+
+    /// It is summed in two pieces and checked in one, and XXH3 has a method for each range of lengths.
+    #[test]
+    fn a_frame_of_any_length_passes_its_checksum() {
+        let all = Vec::from_iter((0..5000u32).map(|n| (n * n / 8) as u8));
+        for (length, salt) in (0..all.len()).flat_map(|it| [(it, 9), (it, !0 - it as u64)]) {
+            let entries = Slice { before: Tip::ORIGIN, bytes: &all[..length], after: Tip::ORIGIN };
+            let mut out = Vec::new();
+            encode(&mut out, salt, 9, Stamp::default(), entries);
+            assert_eq!(Frame::decode(&out, salt, 9).unwrap().entries.bytes, entries.bytes);
+        }
     }
 
     #[test]

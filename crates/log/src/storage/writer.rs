@@ -119,6 +119,9 @@ pub struct WriteJob {
     pub ballot: Option<Ballot>,
     /// One frame for each stretch.
     pub frames: Option<(Target, Vec<Stretch>)>,
+    /// A longer payload is written and synced in slices of this size. So it needs no copy, and the
+    /// witness's syncs, for which reads wait, find little ahead of them on the disk.
+    pub slice_bytes: usize,
     pub term: Term,
     pub commit: Position,
     /// The time of the last entry.
@@ -160,16 +163,31 @@ impl WriteJob {
                 (file, name, salt, 0)
             }
         };
-        let mut bytes = Vec::with_capacity(frame_bytes(&entries));
+        let write =
+            |at, bytes: &[u8]| file.write_at(at, bytes).map_err(LogError::io("write", &name));
+        let sync = || file.sync().map_err(LogError::sync(&name));
+        let mut bytes = Vec::with_capacity(frame_bytes(&entries).min(self.slice_bytes));
+        let mut written = offset;
         for stretch in &entries {
             // Never past the frame's own end: it says nothing of entries that may not follow.
             done.commit = self.commit.min(stretch.after.position);
             let stamp = Stamp { synced_bytes: offset, term: self.term, commit: done.commit };
-            let at = offset + bytes.len() as u64;
-            frame::encode_open(&mut bytes, salt, at, stamp, stretch);
+            let at = written + bytes.len() as u64;
+            let payload = frame::begin_open(&mut bytes, salt, at, stamp, stretch);
+            let mut slices = payload.chunks(self.slice_bytes);
+            let last = slices.next_back().unwrap_or_default();
+            for slice in slices {
+                for part in [&bytes[..], slice].into_iter().filter(|it| !it.is_empty()) {
+                    write(written, part)?;
+                    written += part.len() as u64;
+                }
+                bytes.clear();
+                sync()?;
+            }
+            bytes.extend_from_slice(last);
         }
-        file.write_at(offset, &bytes).map_err(LogError::io("write", &name))?;
-        file.sync().map_err(LogError::sync(&name))?;
+        write(written, &bytes)?;
+        sync()?;
         done.synced = entries;
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use daybook_fetch::Flight;
+use daybook_fetch::{Flight, Gathering};
 use daybook_format::parts::{Offer, Part, WantedPart};
 use daybook_format::probe::reached;
 use daybook_format::protocol::{Stretch, ToLog};
@@ -35,7 +35,7 @@ pub(crate) struct Backlog {
 }
 
 enum Item {
-    Long { offer: Offer, place: Range<usize>, bytes: Vec<u8> },
+    Long { offer: Offer, place: Range<usize>, bytes: Gathering },
     Whole(Stretch),
 }
 
@@ -97,7 +97,7 @@ impl Backlog {
 
     pub fn add_offer(&mut self, offer: Offer) {
         let place = self.flight.add(offer.bytes);
-        self.items.push_back(Item::Long { offer, place, bytes: vec![0; offer.bytes] });
+        self.items.push_back(Item::Long { offer, place, bytes: Gathering::new(offer.bytes) });
     }
 
     pub fn add_stretch(&mut self, stretch: Stretch) {
@@ -115,9 +115,7 @@ impl Backlog {
             Part::Bytes { bytes, .. } if bytes.is_empty() => {}
             Part::Bytes { offset, bytes } => {
                 let length = bytes.len_bytes();
-                let room = all.get_mut(offset..offset.saturating_add(length));
-                let Some(room) = room else { return false };
-                room.copy_from_slice(bytes.bytes());
+                let Some(()) = all.put(offset, bytes.bytes()) else { return false };
                 let part = place.start + offset..place.start + offset + length;
                 if is_current {
                     self.is_lender_reading = false;
@@ -145,7 +143,7 @@ impl Backlog {
     pub fn pop(&mut self) -> Option<Stretch> {
         self.is_ready().then(|| self.items.pop_front())?.map(|item| match item {
             Item::Long { offer: Offer { before, after, .. }, bytes, .. } => {
-                Stretch { before, entries: Batch::new(bytes.into()), after }
+                Stretch { before, entries: Batch::new(bytes.finish()), after }
             }
             Item::Whole(stretch) => stretch,
         })
