@@ -13,7 +13,8 @@ use rangemap::RangeSet;
 /// nothing gets that many of the least size, or up to eight times as much if it is long.
 const PARTS: usize = 4;
 const MOST_BYTES: usize = 16 << 20;
-const MAX_PART_BYTES: usize = 256 << 10;
+/// Parts of this size begin at a multiple of it, so that all who ask for the same bytes get the same ones.
+pub const MAX_PART_BYTES: usize = 256 << 10;
 /// Twice what has arrived in a round trip and this much may be in flight.
 const SLACK: Duration = Duration::from_millis(10);
 /// Beyond three round trips. It is twice this after a loss, and three times once one has proved false.
@@ -79,7 +80,8 @@ impl Flight {
 
     /// Adds some bytes to move, and returns their offsets. No part has bytes of two such calls.
     pub fn add(&mut self, length: usize) -> Range<usize> {
-        let bytes = self.end + 1..self.end + 1 + length;
+        let start = self.end.next_multiple_of(MAX_PART_BYTES) + 1;
+        let bytes = start..start + length;
         self.end = bytes.end;
         self.missing.insert(bytes.clone());
         self.unsent.insert(bytes.clone());
@@ -129,7 +131,10 @@ impl Flight {
         let window =
             (2 * path.arrived_bytes).clamp(least_parts * self.least_part_bytes, MOST_BYTES);
         let first = self.unsent.first()?;
-        let length = first.len().min(window / PARTS).min(MAX_PART_BYTES);
+        let length = first.len().min(match window / PARTS {
+            MAX_PART_BYTES.. => MAX_PART_BYTES - (first.start - 1) % MAX_PART_BYTES,
+            less => less,
+        });
         let part = (owed + length <= window).then_some(first.start..first.start + length)?;
         if owed == 0 {
             self.fed_at = now;
@@ -268,6 +273,19 @@ mod tests {
         assert!(owed[0] == 4000 && owed.is_sorted_by(|one, next| one * 2 <= *next), "{owed:?}");
         all(&mut flight, 1000);
         assert_eq!(flight.owed_bytes(), 4000);
+    }
+
+    #[test]
+    fn the_longest_parts_are_aligned_within_their_entry() {
+        let mut flight = Flight::new(1000);
+        let (_, entry, mut offsets) = (flight.add(777), flight.add(20 << 20), Vec::new());
+        for round in 0..20 {
+            for part in all(&mut flight, round) {
+                offsets.extend((part.len() == MAX_PART_BYTES).then(|| part.start - entry.start));
+                flight.arrived(Time((round + 1) * 1000), part);
+            }
+        }
+        assert!(offsets.len() > 70 && offsets.iter().all(|it| it % MAX_PART_BYTES == 0));
     }
 
     #[test]

@@ -18,6 +18,6 @@ mod stream;
 
 pub use entries::{Block, EntryFetch, Found};
 pub use fetch::{Demand, Fetch, Supply};
-pub use flight::Flight;
+pub use flight::{Flight, MAX_PART_BYTES};
 pub use gathering::Gathering;
 pub use lender::{Lender, Loan};

@@ -128,7 +128,7 @@ impl Source {
         self.current
     }
 
-    fn preferred(&self) -> LogId {
+    pub fn preferred(&self) -> LogId {
         let followers = (0..self.logs).map(LogId).filter(|&log| Some(log) != self.leader);
         let follower = followers.cycle().nth(self.offset);
         let leader = self.leader.filter(|_| self.feed_from == FeedFrom::Leader);

@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::time::Duration;
 
+use daybook_fetch::MAX_PART_BYTES;
 use daybook_format::parts::{Part, WantedPart};
 use daybook_format::probe::reached;
 use daybook_format::protocol::{FromLog, Stretch};
@@ -23,7 +24,31 @@ const MAX_WAITING: usize = 256;
 
 /// The entries that are being lent. Each stays in memory meanwhile, however the log grows.
 #[derive(Debug, Default)]
-pub struct Parts(BTreeMap<Position, (Time, Held)>);
+pub struct Parts {
+    held: BTreeMap<Position, (Time, Held)>,
+    common: CommonParts,
+}
+
+/// The longest parts of the latest entry, by offset. Every projection on a quick link asks for
+/// the same ones, and clones of a batch are compressed once.
+#[derive(Debug, Default)]
+struct CommonParts {
+    entry: Position,
+    parts: BTreeMap<usize, Batch>,
+}
+
+impl CommonParts {
+    fn slice(&mut self, entry: Position, whole: &Batch, bytes: Range<usize>) -> Batch {
+        let is_common = bytes.len() == MAX_PART_BYTES && bytes.start.is_multiple_of(MAX_PART_BYTES);
+        if !is_common || entry < self.entry {
+            return whole.slice(bytes);
+        }
+        if entry > self.entry {
+            *self = Self { entry, parts: BTreeMap::new() };
+        }
+        self.parts.entry(bytes.start).or_insert_with(|| whole.slice(bytes)).clone()
+    }
+}
 
 #[derive(Debug)]
 enum Held {
@@ -39,7 +64,8 @@ impl Parts {
         if !core.me.confirmed || entry == Position::ORIGIN || entry > core.storage.commit() {
             return;
         }
-        let part = if core.storage.is_archived(entry.previous()) && !self.0.contains_key(&entry) {
+        let part = if core.storage.is_archived(entry.previous()) && !self.held.contains_key(&entry)
+        {
             Part::Archived
         } else if bytes.is_empty() {
             Part::Bytes { offset: 0, bytes: Batch::default() }
@@ -49,7 +75,11 @@ impl Parts {
                     if whole.bytes().get(bytes.clone()).is_some() =>
                 {
                     *lent_at = core.now.time;
-                    Part::Bytes { offset: bytes.start, bytes: whole.slice(bytes) }
+                    let whole = whole.clone();
+                    Part::Bytes {
+                        offset: bytes.start,
+                        bytes: self.common.slice(entry, &whole, bytes),
+                    }
                 }
                 Some((_, Held::Reading(waiting))) => {
                     waiting.extend((waiting.len() < MAX_WAITING).then_some((client, bytes)));
@@ -65,8 +95,8 @@ impl Parts {
     /// `None` if it must wait for other reads.
     fn hold(&mut self, core: &mut Core, entry: Position) -> Option<&mut (Time, Held)> {
         let may_read = entry > core.storage.tail.base()
-            || self.0.values().filter(|it| matches!(it.1, Held::Reading(_))).count() < MAX_READS;
-        match self.0.entry(entry) {
+            || self.held.values().filter(|it| matches!(it.1, Held::Reading(_))).count() < MAX_READS;
+        match self.held.entry(entry) {
             Entry::Occupied(held) => Some(held.into_mut()),
             Entry::Vacant(place) => may_read.then(|| {
                 let reader = Reader::Parts(entry);
@@ -80,7 +110,7 @@ impl Parts {
     pub fn finish_read(&mut self, core: &mut Core, entry: Position, read: Option<Stretch>) {
         reached("log-lends-parts-from-disk");
         let held = read.map_or(Held::Unreadable, |it| Held::Whole(it.entries));
-        if let Some((_, Held::Reading(waiting))) = self.0.insert(entry, (core.now.time, held)) {
+        if let Some((_, Held::Reading(waiting))) = self.held.insert(entry, (core.now.time, held)) {
             for (client, bytes) in waiting {
                 self.lend(core, client, WantedPart { entry, bytes });
             }
@@ -88,20 +118,43 @@ impl Parts {
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.0.retain(|_, (lent_at, held)| {
+        self.held.retain(|_, (lent_at, held)| {
             matches!(held, Held::Reading(_)) || now.since(*lent_at) < EXPIRY
         });
         while self.wholes().map(|(_, _, bytes)| bytes).sum::<usize>() > MAX_HELD_BYTES
             && let Some((_, oldest, _)) = self.wholes().min()
         {
-            self.0.remove(&oldest);
+            self.held.remove(&oldest);
+        }
+        if !self.held.contains_key(&self.common.entry) {
+            self.common = CommonParts::default();
         }
     }
 
     fn wholes(&self) -> impl Iterator<Item = (Time, Position, usize)> {
-        self.0.iter().filter_map(|(&entry, (lent_at, held))| match held {
+        self.held.iter().filter_map(|(&entry, (lent_at, held))| match held {
             Held::Whole(whole) => Some((*lent_at, entry, whole.len_bytes())),
             Held::Reading(_) | Held::Unreadable => None,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_is_compressed_once_and_never_taken_for_another_entry_s() {
+        let mut common = CommonParts::default();
+        let mut lend = |entry: u8| {
+            let whole = Batch::new(vec![entry; 3 * MAX_PART_BYTES].into());
+            let bytes = MAX_PART_BYTES..2 * MAX_PART_BYTES;
+            let part = common.slice(Position::new(entry.into()), &whole, bytes.clone());
+            assert!(part == whole.slice(bytes));
+            let is_new = part.awaits_packing();
+            assert!(part.packed().is_some());
+            is_new
+        };
+        assert_eq!([1, 1, 2, 1, 2].map(&mut lend), [true, false, true, true, false]);
     }
 }

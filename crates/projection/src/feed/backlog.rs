@@ -22,6 +22,9 @@ const LONGEST_READ: Duration = Duration::from_secs(2);
 const LITTLE_BYTES: usize = 64 << 10;
 /// While less than this waits, the feed is told that it has arrived, so that no new source sends it again.
 const REPORTED_BYTES: usize = 8 << 20;
+/// An entry this long holds the followers up, and so drives many feeds to the first one that answers.
+/// That one alone would take several times as long to lend it to them all.
+const SPREAD_BYTES: usize = 8 << 20;
 
 pub(crate) struct Backlog {
     /// Invariant: they join on to each other, and the first is long, unless it is being applied.
@@ -95,7 +98,11 @@ impl Backlog {
         self
     }
 
-    pub fn add_offer(&mut self, offer: Offer) {
+    /// `preferred` is the follower that has this projection in its even share.
+    pub fn add_offer(&mut self, offer: Offer, preferred: LogId) {
+        if offer.bytes >= SPREAD_BYTES {
+            self.lenders.prefer(preferred);
+        }
         let place = self.flight.add(offer.bytes);
         self.items.push_back(Item::Long { offer, place, bytes: Gathering::new(offer.bytes) });
     }

@@ -13,6 +13,7 @@ const ROUND_TRIPS_TO_SPEED: u32 = 10;
 /// All are asked whether they could lend, once in each trial that lasts this long, and as often once a
 /// silence has lasted a trial.
 const CALL_AFTER: Duration = Duration::from_millis(80);
+const CALL_PREFERRED_EVERY: Duration = Duration::from_millis(20);
 /// A replica is tried again after this many trials of others, and a follower that was about as quick, sooner.
 const TRIALS_REMEMBERED: u32 = 24;
 const CHEAP_TRIALS_REMEMBERED: u32 = 4;
@@ -24,6 +25,8 @@ pub(super) struct Lenders {
     pub leader: Option<LogId>,
     /// For each replica, the number and the rate of its last trial.
     results: Vec<Option<(u32, u64)>>,
+    /// The one to try as soon as it answers, and when it was last called.
+    preferred: Option<(LogId, Option<Time>)>,
     answered_at: Vec<Option<Time>>,
     called_at: Time,
     trials: u32,
@@ -40,6 +43,7 @@ impl Lenders {
             current: first,
             leader: None,
             results,
+            preferred: None,
             answered_at,
             called_at,
             trials: 0,
@@ -51,6 +55,17 @@ impl Lenders {
         self.current
     }
 
+    /// Gives `log` a trial once it can lend, however quick the current one is, unless it has had one.
+    pub fn prefer(&mut self, log: LogId) {
+        self.preferred = Some((log, None));
+    }
+
+    fn untried_preferred(&mut self) -> Option<&mut (LogId, Option<Time>)> {
+        self.preferred
+            .take_if(|(log, _)| *log == self.current || self.results[log.index()].is_some());
+        self.preferred.as_mut()
+    }
+
     pub fn asked(&mut self, now: Time) {
         self.trial.get_or_insert((now, 0));
     }
@@ -59,7 +74,12 @@ impl Lenders {
     pub fn call(&mut self, now: Time, silence: Duration) -> Vec<LogId> {
         let (tried, uncalled) = (self.tried_for(now), now.since(self.called_at));
         if (silence < TRIAL || uncalled < CALL_AFTER) && !(CALL_AFTER..=uncalled).contains(&tried) {
-            return Vec::new();
+            let Some((log, called_at)) = self.untried_preferred() else { return Vec::new() };
+            if called_at.is_some_and(|at| now.since(at) < CALL_PREFERRED_EVERY) {
+                return Vec::new();
+            }
+            *called_at = Some(now);
+            return vec![*log];
         }
         self.called_at = now;
         self.logs().filter(|&log| log != self.current).collect()
@@ -96,9 +116,15 @@ impl Lenders {
     pub fn review(&mut self, now: Time, round_trip: Duration) -> Option<u64> {
         let (took, old) = (self.tried_for(now), self.current);
         let is_over = took >= TRIAL + round_trip * ROUND_TRIPS_TO_SPEED;
-        let (_, bytes) = self.trial.filter(|&(_, bytes)| is_over && bytes > 0)?;
+        let (_, bytes) = self.trial.filter(|&(_, bytes)| bytes > 0)?;
         let rate = (bytes as f64 / took.as_secs_f64()) as u64;
-        self.end_trial(now, rate, took);
+        if is_over {
+            self.end_trial(now, rate, took);
+        } else if let Some(&mut (log, _)) = self.untried_preferred()
+            && self.answered_at[log.index()].is_some_and(|at| now.since(at) <= CALL_AFTER)
+        {
+            (self.current, self.trial) = (log, None);
+        }
         (self.current != old).then_some(rate)
     }
 
@@ -170,6 +196,29 @@ mod tests {
         assert_eq!(turns([400_000, 9_000_000, 90_000_000], 4), [0, 1, 1, 1]);
         assert_eq!(turns([50_000, 40_000, 60_000], 5), [0, 1, 2, 0, 0]);
         assert_eq!(turns([50_000, 0, 900_000], 5), [0, 1, 2, 2, 2]);
+    }
+
+    #[test]
+    fn a_quick_lender_is_left_for_the_preferred_one_once_that_answers() {
+        let mut lenders = Lenders::new(5, LogId(0));
+        lenders.prefer(LogId(3));
+        lenders.asked(Time(0));
+        lenders.brought(50 << 20);
+        let calls = [0, 10, 20].map(|ms| lenders.call(Time(ms * 1000), Duration::ZERO));
+        assert_eq!(calls, [vec![LogId(3)], vec![], vec![LogId(3)]]);
+        assert_eq!(lenders.review(Time(30_000), Duration::ZERO), None);
+        lenders.heard(Time(40_000), LogId(3));
+        assert!(lenders.review(Time(40_000), Duration::ZERO).is_some());
+        assert_eq!(lenders.current(), LogId(3));
+
+        // It proves slow, and gets no second trial for being preferred.
+        for (from, to, bytes) in [(40_000, 200_000, 1000), (200_000, 210_000, 50 << 20)] {
+            lenders.asked(Time(from));
+            lenders.brought(bytes);
+            [0, 3].into_iter().for_each(|log| lenders.heard(Time(to), LogId(log)));
+            lenders.review(Time(to), Duration::ZERO);
+            assert_eq!(lenders.current(), LogId(0));
+        }
     }
 
     #[test]

@@ -261,7 +261,7 @@ impl Feed {
             if waiting.is_none() {
                 *backlog = Backlog::new(&shared.config, from);
             }
-            backlog.add_offer(offer);
+            backlog.add_offer(offer, self.source.preferred());
             backlog.note_cluster(leader, distance).advance(shared.host.now(), effects);
         }
         Fit::Applied
