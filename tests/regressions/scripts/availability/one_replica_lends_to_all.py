@@ -32,7 +32,7 @@ def check() -> list[str]:
         for name in c.projections:
             with c.connect(name) as other:
                 other.execute("SET daybook.wait_limit = '30s'")
-                assert other.execute("SELECT count(*) FROM scans").fetchone() == (2,)
+                assert other.execute("SELECT count(*) FROM scans").fetchone() == (4,)
         lent = {
             log: sum(c.links[log, it].carried_bytes for it in c.projections) for log in followers
         }
