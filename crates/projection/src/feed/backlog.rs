@@ -200,3 +200,37 @@ impl Backlog {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use daybook_format::{ProjectionId, Tip};
+
+    use super::*;
+
+    /// The bytes that each replica lends of an entry that the first offers, if all answer at once.
+    fn lent(bytes: usize, preferred: LogId) -> [usize; 3] {
+        let mut backlog = Backlog::new(&Config::new(ProjectionId(0), 3, Vec::new(), 1), LogId(0));
+        let offer = Offer { before: Tip::ORIGIN, after: Tip::ORIGIN.extend(b""), bytes };
+        backlog.add_offer(offer, preferred);
+        let (mut lent, mut effects) = ([0; 3], Vec::new());
+        for now in (0..50).map(|ms| Time(ms * 1000)) {
+            backlog.advance(now, &mut effects);
+            for effect in effects.drain(..) {
+                let Effect::ToLog(log, ToLog::AskPart(wanted)) = effect else { continue };
+                lent[log.index()] += wanted.bytes.len();
+                let bytes = Batch::new(vec![7; wanted.bytes.len()].into());
+                let part = Part::Bytes { offset: wanted.bytes.start, bytes };
+                backlog.take(now, log, wanted.entry, part);
+            }
+        }
+        assert!(*backlog.pop().unwrap().entries.bytes() == vec![7; bytes]);
+        lent
+    }
+
+    #[test]
+    fn a_very_long_entry_comes_once_and_from_the_preferred_follower_whoever_offers_it() {
+        let [source, other, preferred] = lent(SPREAD_BYTES, LogId(2));
+        assert!(source < 100_000 && other == 0 && source + preferred == SPREAD_BYTES);
+        assert_eq!(lent(1 << 20, LogId(2)), [1 << 20, 0, 0]);
+    }
+}
