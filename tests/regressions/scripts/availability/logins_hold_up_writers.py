@@ -20,14 +20,21 @@ def ticks_by_thread(pid: int) -> collections.Counter[str]:
     return ticks
 
 
+def table_size(pid: int) -> int:
+    """The thread that accepts clients stands still while the kernel grows this."""
+    return int(Path(f"/proc/{pid}/status").read_text().partition("FDSize:")[2].split()[0])
+
+
 def check() -> list[str]:
     with Cluster() as c, ThreadPoolExecutor(32) as pool:
         pid = c.processes["proj1"].pid
-        before = ticks_by_thread(pid)
+        before, size = ticks_by_thread(pid), table_size(pid)
         crowd = list(pool.map(lambda _: c.connect(), range(CROWD)))
         spent = ticks_by_thread(pid) - before
         print(dict(spent))
         assert all(db.execute("SELECT 1").fetchone() == (1,) for db in crowd)
+        if table_size(pid) > size:
+            return [f"the table of descriptors grew from {size} while they connected"]
         shared = sum(spent[name] for name in ("network", "sql", "sql-read"))
         return [f"the writers' threads did the work: {spent}"] * (shared > spent.total() / 2 + 2)
 
