@@ -40,5 +40,8 @@ Stored text gives each type's schema, so no path can change its meaning. The pri
 - `readers()` missed an `UPDATE` that moved a generated primary key, since the statement names neither the column nor its new value.
 - SQLAlchemy reflected an expression as `''`. `generate_subscripts` counted an `int2vector` from 1, which no plain index had shown.
 - We guessed that a fifth of random updates would still be rebased with formulas over seven of nine columns. It was 419 of 3,000, so that test runs twice as many.
+- Counting from 0 then moved JDBC's `KEY_SEQ`, which is built on the same function, and the rows of 0.4.0's views. It is now part of a fourth reading.
+- "Stored text names a type, so the type cannot change" missed text that outlives its use: a dropped table's policy, and a view's earlier query. Both took up a later type of that name, and showed hidden rows.
+  Refusing the drop would have kept a type for ever. So a policy stores the ids of its types, and a view's digest has them.
 
 MIMIC-IV, OMOP 5.4 and OpenLMIS's stock schema, with made-up rows, load unchanged and come back with the same definitions and rows.
