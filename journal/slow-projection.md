@@ -32,6 +32,9 @@ Debug builds on a busy machine, one run each. Four near and three far writers of
 
 I expected giving way to be enough for locks. But the near writers clear the queue in milliseconds, so the next slow lock always found the row free. Hence the trial.
 
+The outside check has not confirmed this. Three runs of seed 25571 used debug builds and six projections, at a load over 100 on 32 cores. None broke a rule about safety, and all failed on time.
+`bystander` was flagged 235 times with the fix, and then in a pair run side by side 304 times without it and 408 with it, of 12,846 and 17,763 checks. Both of that pair failed writes during `calm` too, so they say nothing of the fault.
+
 ## Left open
 
 `availability/slow_projection_keeps_granted_lock`. A granted lock is honoured for its lease, since its client may have been shown the row. That covers a lock taken before the link was seen to be slow,

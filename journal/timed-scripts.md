@@ -21,3 +21,12 @@ Those of the first three rows were each seen to fail with the fix taken out.
 
 **One script had gone blind.** `fetched_receipts_unrecorded` passed with its fix's wait taken out. The receipts did leave early, but the two replicas that lived had witnessed their records, so `readers()` still listed them.
 It now fails on any receipt that leaves with no majority. A longer pause cannot fail it, so it has left the list.
+
+## `used_spaces_stall_projections`
+
+It failed once on a crowded machine, with 22% of the time in stalls against 20% allowed. Its steps were then run three times beside a twin cluster with no used spaces, and a loop of bare syncs, at loads of 48 to 162.
+
+In six windows of 15 s after the horizon moved, no update took over 0.07 s, and the longest was within 0.01 s of the twin's. With both clusters on one crowded core, two more windows stalled for 2% and 0%, and the twin's for none.
+The used cluster took up to 1.5 s more of processor time in a window. Its busiest thread was the store's scrub, and in two runs it took more before the horizon too.
+
+So the old bug has not returned, and the one failure was not reproduced. The script compares 3 s with the next 15, and so blames the horizon for any load that starts between them. That is the likely cause. The script is unchanged.
