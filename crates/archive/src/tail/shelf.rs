@@ -97,7 +97,7 @@ impl<O: Objects> Shelf<O> {
         drop(listings);
         let [first, last] = [1, LISTED_TOGETHER].map(|it| Position::new(before + it));
         let starts = listing.get_or_init(|| self.starts(first, last).map_err(|it| it.to_string()));
-        let starts = starts.as_ref().map_err(|it| ArchiveError::failed("find", "a part")(&**it))?;
+        let starts = starts.as_ref().map_err(|it| ArchiveError::failed("find", "a part")(it))?;
         Ok(*starts.iter().rfind(|&&after| after < position).expect("one is before the span"))
     }
 
