@@ -77,7 +77,7 @@ taken out again. Printing the nodes' states showed the worst of the three bugs a
 | **Each group of parts becomes a run on the thread that read it** (`c5b6ad8`) | Checking that parts join, and appending | 2.6 | 5.7 |
 
 These are times until a query is answered, for a backup of 161 MB, on 32 shared cores at a load of 57 to 118, so they only rank the designs.
-`docs/performance/history.md` has the chosen one on a quiet machine.
+`journal/figures-0.3.0/history.md` has the chosen one on a quiet machine.
 
 A run depends only on the entries of its span: the horizon and the last change of schema are maxima, and can be combined afterwards. So the store's
 own flush makes runs in any order, and no second writer was needed. It costs memory, 1.7 GB against 0.9 with twelve readers, and the same processor time.

@@ -1,7 +1,7 @@
 # Trying to double the number
 
 **Problem.** 0.2.0 held 140,000 a second on good machines and about 70,000 on slow ones. The aim was twice that, and at least one and a half times.
-It was **missed**. This is each limit in the order met. The first eight ended with [these figures](figures-slow-hosts.md), and the rest with [the current ones](../docs/performance/separate-machines.md).
+It was **missed**. This is each limit in the order met. The first eight ended with [these figures](figures-slow-hosts.md), and the rest with [the current ones](figures-0.3.0/separate-machines.md).
 
 From the fourth to the eighth, runs are on 25 virtual machines of 4 cores, on shared hosts: five log replicas, twelve projections and eight for the load.
 A figure is one run, and most are a few seconds of it, taken as [stages.md](stages.md#method) describes. Compare only within a table.

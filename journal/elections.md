@@ -3,7 +3,7 @@
 0.2.0 waited a fixed 550 ms for a silent leader, and kept a slow one for ever. At 25,000 writes a second on separate machines, a pause cost
 661 ms. A leader 30 ms late made the median write 70 ms, and one capped at 60 Mbit/s made writes wait 3.7 s.
 The measured timeout and the vote against a slow leader were first built against the simulator (`fff403a`), and no figures were kept of
-what was tried then. Everything here was measured afterwards. The *full cluster* had 5 + 12 machines of 4 cores, and the *small* one 5 + 3. [The manual](../docs/performance/failures.md) has the release's figures.
+what was tried then. Everything here was measured afterwards. The *full cluster* had 5 + 12 machines of 4 cores, and the *small* one 5 + 3. [The manual](figures-0.3.0/failures.md) has the release's figures.
 
 ## The timeout
 

@@ -1,6 +1,6 @@
 # The figures of 0.2.0
 
-Superseded by [performance.md](../docs/performance.md). *Current* here is `abe95f0`, and the floors and targets are those of that release.
+Superseded by [performance.md](figures-0.3.0/README.md). *Current* here is `abe95f0`, and the floors and targets are those of that release.
 
 ## Floors and targets
 

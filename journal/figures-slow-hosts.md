@@ -1,7 +1,7 @@
 # Figures from slow hosts
 
 An earlier build, `de0badc`, in turn with 0.2.0, each with 10 million prescriptions. These runs led to [tails.md](tails.md), and
-[the current figures](../docs/performance/separate-machines.md) replace them. *Current* below means that build, and † one from half an hour before it.
+[the current figures](figures-0.3.0/separate-machines.md) replace them. *Current* below means that build, and † one from half an hour before it.
 Waits are in ms, and "1%" is the slowest 1%.
 
 ## The machines

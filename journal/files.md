@@ -96,7 +96,7 @@ its load stage, but a part could then break a foreign key that the one before it
 
 ### Why some runs were slow
 
-[The figures](../docs/performance/auditing.md#copy) from a quiet machine were twice PostgreSQL in the median, with
+[The figures](figures-0.3.0/auditing.md#copy) from a quiet machine were twice PostgreSQL in the median, with
 outliers. I expected a timer or Nagle's algorithm. It was neither:
 
 | Found | Done |

@@ -61,7 +61,7 @@ On 8 cores at `cfc2c4b` and then `e4dbed9`, with a million rows and 64 clients, 
 
 ## Ten billion versions
 
-The fill ended with cleanup at position 94 million and the horizon near 227 million, and with checks at 150 a second. `docs/performance/history.md` has the causes.
+The fill ended with cleanup at position 94 million and the horizon near 227 million, and with checks at 150 a second. `journal/figures-0.3.0/history.md` has the causes.
 I blamed the 149 runs, and had written that down. A second fill, to 3 billion, gave 3,400 checks a second at 49 runs early on, 550 at 76 runs at its end, and 800 and 1,200 once those had merged to 13 and 8.
 The rate follows the versions of each key far more than the count of runs. Moving an older run's cursor only when the newer ones lack a key should help, and was not tried.
 

@@ -62,7 +62,7 @@ looking for.
 - That migrations only widen types. Django's reverse migrations narrow them. A shorter `VARCHAR` now works, since its bytes are the
   same. A narrower number is still refused: an earlier version might not fit it.
 - That five machines which were idle when pgbench began stayed so. Another benchmark started on them 15 s later. These runs of 12 s gave
-  4.6 to 6.8 times PostgreSQL, best against best, and were replaced by [runs on idle machines](../docs/performance/pgbench.md), which gave less.
+  4.6 to 6.8 times PostgreSQL, best against best, and were replaced by [runs on idle machines](figures-0.3.0/pgbench.md), which gave less.
 
 | Clients | PostgreSQL | Daybook |
 |--:|--:|--:|

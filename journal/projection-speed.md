@@ -93,7 +93,7 @@ A draft of `221f698`, with higher thresholds and stretches of 128 KiB applied in
 | 130,000 | 20.4, 28.6, 27.4 | 5.7, 5.1, 5.1 | 130, 128, 130 | 130 |
 | 260,000 | 30, 43, 603 | 18, 15, 16 | 142, 137, 115 | 125, 183, 174 |
 
-**Wrong guess:** that these runs foretold a minute's. I chose 0.2.0's rates from them, and all were too high, so its number is [unknown](../docs/performance.md#one-machine).
+**Wrong guess:** that these runs foretold a minute's. I chose 0.2.0's rates from them, and all were too high, so its number is [unknown](figures-0.3.0/README.md#one-machine).
 
 ## `cfc2c4b` beside `baseline`
 

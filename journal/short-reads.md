@@ -105,7 +105,7 @@ The later runs were on a quiet machine, so the change from 1.9 times PostgreSQL 
 
 ## The final runs on 4 and 32 cores
 
-Thousands a second from 64 clients, Daybook and then PostgreSQL. `docs/performance/history.md` has the ratios.
+Thousands a second from 64 clients, Daybook and then PostgreSQL. `journal/figures-0.3.0/history.md` has the ratios.
 
 | Statement | 4 cores | 32 cores |
 |---|---|---|

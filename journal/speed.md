@@ -3,7 +3,7 @@
 All one-machine runs here are on a quiet 32-core AMD EPYC virtual machine, 1 million prescriptions,
 5 or 6 seconds, **one run each**. Runs differ by more than many of the effects, and the machine
 differed between tables, so compare only within a table. The final figures are in
-`docs/performance.md`. Threads are in `client-threads.md`, the store in `store-cost.md`, the disk's queue in
+`journal/figures-0.3.0/README.md`. Threads are in `client-threads.md`, the store in `store-cost.md`, the disk's queue in
 `shared-disk.md`, and the network in `separate-machines.md`.
 
 ## Where it started

@@ -137,7 +137,7 @@ of two runs, which repeat only to within a third:
 
 The later column's projection had been rebuilt from the log, which left it fewer files (24 large ones against
 35), so it flatters a little. A fresh load gave 2.89 at worst in three runs, and
-[a later one](../docs/performance/auditing.md) 2.13 to 2.89.
+[a later one](figures-0.3.0/auditing.md) 2.13 to 2.89.
 
 Tried and dropped: thirty cursors each read 32 KiB ahead, which is a whole core's cache, so I expected smaller reads to
 help the hash tables. With 8 and 4 KiB, no query moved by more than two runs of the same setting differed.

@@ -20,5 +20,5 @@ and half of the main clients, so both paths meet every fault. Limits, timing, st
 each wait too, so it stays open for longer. In the usual fault run the log had 34,496 entries for 55,766 operations, where it had 21,975
 for 60,702 (one run each, on a busy machine). The speed of the new path has not been measured: the manual's figures are of the old one.
 
-**Measured afterwards,** in turn with 0.3.0 (`docs/performance.md`). At 25,000 writes a second no request failed, and the median lookup went from 1.1 to 5.1 ms.
+**Measured afterwards,** in turn with 0.3.0 (`journal/figures-0.3.0/README.md`). At 25,000 writes a second no request failed, and the median lookup went from 1.1 to 5.1 ms.
 At saturation it went from 9 ms to 6 s.

@@ -14,7 +14,7 @@ Release 0.3.0 on AMD EPYC virtual machines: five log replicas and twelve project
 | PostgreSQL 15, with one synchronous standby | 1,694; 1,710 | 16; 16 | 127; 123 |
 
 Daybook holds a row for five round trips, and PostgreSQL for three. A transaction that is sent in one piece needs no lock, and
-[is much faster](../../journal/conflict-queue.md#figures): 300 clients ran `x = x * 2 % p` on one row 9,920 times a second, on three projections.
+[is much faster](../conflict-queue.md#figures): 300 clients ran `x = x * 2 % p` on one row 9,920 times a second, on three projections.
 
 With 3,000 connections [on one row](separate-machines.md#one-row), `SET x = x + 1` runs at 113% of 0.2.0's rate alone, 110% in a pipelined `BEGIN`, and
 89% in four round trips. The floor is 90%, so the last **misses** it narrowly.
@@ -51,7 +51,7 @@ The target, that the minute meets the number's limits, is **missed**: at 90,000 
 With nothing beside the load, lookups were at 9.9 to 13.3.
 
 One insert of 290,000 rows, near the limit of 64 MiB, took 4.5 s beside 90,000 a second. **The longest write behind it waited 3.7 s,** and the
-backlog took 5 s to clear. The log has one order, so load large data in [smaller transactions](../files.md).
+backlog took 5 s to clear. The log has one order, so load large data in [smaller transactions](../../docs/files.md).
 
 ## A login for each pharmacy
 

@@ -11,7 +11,7 @@ The script has pgbench fill PostgreSQL, and loads a dump of that with `daybook i
 It then runs the two in turn. After every run, each table's balances added up to the history's, and the history had one row for each
 transaction. None failed, and fewer than one in 2,000 was retried.
 
-Daybook has three log replicas, one projection and its defaults: TLS, serializable transactions and a synced [record of each read](../read-log.md).
+Daybook has three log replicas, one projection and its defaults: TLS, serializable transactions and a synced [record of each read](../../docs/read-log.md).
 PostgreSQL has no TLS, `READ COMMITTED`, `shared_buffers=4GB` and `max_wal_size=8GB`.
 
 ## Separate machines
@@ -26,7 +26,7 @@ with the standby beside the first and pgbench beside the third. The load took 9 
 | 256 | 1,152, 1,129 | 4,729, 3,901 |
 
 Every transaction updates one of ten branches. PostgreSQL holds that row until the standby answers, so more clients only queue.
-Daybook's leader [adds to the row](../transactions.md#busy-rows) without a lock.
+Daybook's leader [adds to the row](../../docs/transactions.md#busy-rows) without a lock.
 
 ## One machine
 

@@ -1,7 +1,7 @@
 # Short experiments on one machine
 
 All nodes and the load ran on a 32-core AMD EPYC virtual machine with one disk. No request failed and no answer was wrong.
-`scripts/benchmark --help` lists more experiments, whose last figures are [0.2.0's](../../journal/figures-0.2.0.md).
+`scripts/benchmark --help` lists more experiments, whose last figures are [0.2.0's](../figures-0.2.0.md).
 
 ## Lookups for each core
 

@@ -61,4 +61,4 @@ In the third failure, an emptied projection is paused while it copies, until a b
 It must then copy the files and apply those entries at once.
 
 With 17 nodes and 15,000 writes a second on 8 cores, the last projection served 0.41 to 0.56 s after every node was killed and started again.
-The [fault runner](../guarantees.md#how-it-is-tested) checks promise 5's bound, and [the journal](../../journal/catching-up.md) has the designs that were tried.
+The [fault runner](../../docs/guarantees.md#how-it-is-tested) checks promise 5's bound, and [the journal](../catching-up.md) has the designs that were tried.

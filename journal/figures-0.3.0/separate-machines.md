@@ -48,7 +48,7 @@ It is therefore credited with its best turn, and not its median. † marks runs 
 
 The projections set the limit. Their machines are 70 to 80% busy, a fifth of that with the network, and the slowest requests belong to those on the busiest hosts.
 No thread of the log is half busy. Offered 300,000 for 10 s, this build acknowledged 198,825 a second, and 0.2.0 † 181,130.
-[The journal](../../journal/tails.md) has the profile, and the designs tried.
+[The journal](../tails.md) has the profile, and the designs tried.
 
 ## Other loads
 
@@ -68,7 +68,7 @@ One run each. Shares are of 135,000.
 The careful runs came last, when lookups were slow even at 25,000 a second (a median of 3.8). The hosts may have been busier, but no bare run was taken beside them.
 
 The quiet medians' cause is not known. A build from 26 minutes earlier, with the same path for writes, gave 5.5 and 5.8 on another cluster on these machines, against 0.2.0's 5.3 and 5.9.
-The [rest for a whole millisecond](../../journal/entry-times.md), which depends on the machines' clocks, may be part of it. The target is about 5 ms here.
+The [rest for a whole millisecond](../entry-times.md), which depends on the machines' clocks, may be part of it. The target is about 5 ms here.
 
 Twelve projections' lookups were probably held by the five load machines, whose tunnels were 90% busy at that rate in other runs. The earlier build, with cold stores, gave 13,690 and 219,618.
 
@@ -88,7 +88,7 @@ The first row has the floor, 90% of 0.2.0, and the target, the number. Both are 
 
 PostgreSQL 18.6 **met the limits at no rate tried**, and acknowledged 7,461 a second when offered 30,000. Its primary had 8 cores, and its four standbys were the log's followers.
 It had 3 million prescriptions, one load machine, a pool of 128, and `scripts/postgres-peer`'s settings with `max_wal_size=8GB`. These runs were in the same late period as the careful ones.
-On other machines it [held 4,000](../../journal/figures-slow-hosts.md#postgresql) and [10,000](../../journal/figures-0.2.0.md#postgresql).
+On other machines it [held 4,000](../figures-slow-hosts.md#postgresql) and [10,000](../figures-0.2.0.md#postgresql).
 
 | A second | Write median | Write 1% | Lookup 1% | Limits |
 |--:|--:|--:|--:|---|
@@ -114,9 +114,9 @@ Followers and projections are each the middle of three or four machines.
 | Projection | 10.0; 8.1 | |
 
 The leader's busiest thread takes 57 to 65% of 0.2.0's time, so the floor of half is **missed**. What is left on it is the sockets, TLS and
-decoding. A second such thread [made commits slower](../../journal/stages.md).
+decoding. A second such thread [made commits slower](../stages.md).
 
-A projection takes over a third more CPU than 0.2.0's, and a lookup is 0.6 to 0.9 ms slower at the median. Each lookup's [record](../read-log.md#modes) is now synced
+A projection takes over a third more CPU than 0.2.0's, and a lookup is 0.6 to 0.9 ms slower at the median. Each lookup's [record](../../docs/read-log.md#modes) is now synced
 before the answer leaves, the comparison of rows takes 12% of a core and not 3%, and more threads are woken.
 
 | Peak resident memory, MiB, of eight machines | This build | 0.2.0 | Target |

@@ -1,6 +1,6 @@
 # Audit questions, files and the read log
 
-Release builds of commit `f7abd75`, and PostgreSQL 18, on the [one machine](../performance.md#one-machine) with its
+Release builds of commit `f7abd75`, and PostgreSQL 18, on the [one machine](README.md#one-machine) with its
 other jobs paused. Ranges cover every run.
 
 ## The auditor's questions
@@ -90,8 +90,8 @@ scripts/read-log-cost target/release/daybook BASE_PORT 16 2 2
 ```
 
 16 clients send `AS OF` lookups without a pause to one projection with 2 threads, in a cluster of 5 log replicas and 12
-projections. Two rounds of 2 s in each [mode](../read-log.md), of commit `cfc2c4b` on a machine whose host was busy. There is no target.
-That was before 0.4.0 rebuilt `strict`, whose [cost in the main job](../performance.md#what-the-fixes-of-040-cost) has been measured since.
+projections. Two rounds of 2 s in each [mode](../../docs/read-log.md), of commit `cfc2c4b` on a machine whose host was busy. There is no target.
+That was before 0.4.0 rebuilt `strict`, whose [cost in the main job](README.md#what-the-fixes-of-040-cost) has been measured since.
 
 | Mode | Lookups a second | Mean wait, ms | CPU a lookup on that projection, µs | On the other 16 nodes, µs | Log bytes a lookup |
 |---|--:|--:|--:|--:|--:|

@@ -1,6 +1,6 @@
 # Performance
 
-[Benchmarking](benchmark.md) describes the load, and defines *the number*: the most transactions a
+[Benchmarking](../../docs/benchmark.md) describes the load, and defines *the number*: the most transactions a
 second held for a minute with the slowest 1% of writes within 25 ms and of lookups within 10 ms, every
 projection within a second, and nothing failed or wrong. No answer was wrong in any run on these pages.
 
@@ -10,15 +10,15 @@ log, Merkle tree or comparison of rows. Later versions are measured against it.
 | Page | Has |
 |---|---|
 | This one | Each floor and target, and the number on one machine |
-| [Separate machines](performance/separate-machines.md) | The number beside 0.2.0's, other loads, and what a transaction costs |
-| [One failing machine](performance/failures.md) | Waits while a machine is dead, silent, slow or coming back |
-| [Recovery](performance/recovery.md) | How long an emptied or lagging node takes to be current |
-| [Short experiments](performance/experiments.md) | Lookups for each core, `baseline`, and the careful transaction, on one machine |
-| [A large history](performance/history.md) | Short reads, restore, a rolling upgrade, and ten billion versions |
-| [Seven years](performance/seven-years.md) | A cluster past position 1,204,557,310, with archives, snapshots and trimming |
-| [Standard pgbench](performance/pgbench.md) | Its rate beside PostgreSQL with a synchronous standby |
-| [Busy rows and long work](performance/contention.md) | Locks beside PostgreSQL, and reports and new constraints beside the main job |
-| [Auditing](performance/auditing.md) | The auditor's 13 questions, `COPY`, files and the read log |
+| [Separate machines](separate-machines.md) | The number beside 0.2.0's, other loads, and what a transaction costs |
+| [One failing machine](failures.md) | Waits while a machine is dead, silent, slow or coming back |
+| [Recovery](recovery.md) | How long an emptied or lagging node takes to be current |
+| [Short experiments](experiments.md) | Lookups for each core, `baseline`, and the careful transaction, on one machine |
+| [A large history](history.md) | Short reads, restore, a rolling upgrade, and ten billion versions |
+| [Seven years](../../docs/performance/seven-years.md) | A cluster past position 1,204,557,310, with archives, snapshots and trimming |
+| [Standard pgbench](pgbench.md) | Its rate beside PostgreSQL with a synchronous standby |
+| [Busy rows and long work](contention.md) | Locks beside PostgreSQL, and reports and new constraints beside the main job |
+| [Auditing](auditing.md) | The auditor's 13 questions, `COPY`, files and the read log |
 
 ## What the fixes of 0.4.0 cost
 
@@ -37,13 +37,13 @@ Waits are in ms. The two builds ran in turn. No request failed, and no answer wa
 | | Lookup, median | 9.21 (9.13 to 9.89) | **3,903** (3,600 to 4,283) |
 | | Answers checked | 170,861 (170,861 to 170,865) | 126,138 (118,818 to 130,450) |
 
-A lookup now waits for [its record](read-log.md#modes) to commit. So the slowest 1% are close to their limit of 10 ms at the brief's load, and when writes
+A lookup now waits for [its record](../../docs/read-log.md#modes) to commit. So the slowest 1% are close to their limit of 10 ms at the brief's load, and when writes
 saturate the cluster, lookups queue behind them. On a much busier host, an earlier build of 0.4.0 missed that limit in all three runs, and 0.3.0 in one.
 
 ## Floors and targets
 
-These are for speed, on [separate machines](performance/separate-machines.md) unless said. Those for [a failing machine](performance/failures.md),
-[recovery](performance/recovery.md) and [a large history](performance/history.md) are on their own pages.
+These are for speed, on [separate machines](separate-machines.md) unless said. Those for [a failing machine](failures.md),
+[recovery](recovery.md) and [a large history](history.md) are on their own pages.
 
 | What | Floor | Target | Measured |
 |---|---|---|---|
@@ -52,11 +52,11 @@ These are for speed, on [separate machines](performance/separate-machines.md) un
 | The number on one machine | 0.2.0's | 1.5 times that | 80,000 in two turns of three. 0.2.0 missed at 100,000, and was not run lower: [**not shown**](#one-machine) |
 | A request id, a reason and a foreign key | 70% of the number | 85% | At 70%, write 1% 29.5 and lookup 1% 12.6: **missed** |
 | Exponent 1.01 | 80% | 95% | 86%: floor met, target not shown |
-| One row | No errors, and 90% of 0.2.0 | The number | [264,632 with no errors](performance/separate-machines.md#one-row), 113% of 0.2.0: met |
+| One row | No errors, and 90% of 0.2.0 | The number | [264,632 with no errors](separate-machines.md#one-row), 113% of 0.2.0: met |
 | A log replica's busiest thread | Half of 0.2.0 | 1.5 µs | 2.2 µs against 3.9: **missed** |
 | Median write at 27 and at 25,000 | 0.2.0's | Three round trips, a sync and 0.5 ms | 6.0 and 7.1 ms, against 4.8 and 5.3: **missed** |
 | Idle, then 25,000 | 25 ms | 10 ms | 14.7 ms: floor met, target **missed** |
-| Lookups for each core, on one machine | Twice PostgreSQL | Four times | [2.8, 2.6 and 2.6 times](performance/experiments.md): floor met, target **missed** |
+| Lookups for each core, on one machine | Twice PostgreSQL | Four times | [2.8, 2.6 and 2.6 times](experiments.md): floor met, target **missed** |
 | Lookups on 12 projections | Eight times one | Eleven times | 7.2, with five load machines: **missed** |
 | Memory | 4 GiB a node | 1 GiB a log replica, 2 GiB a projection | 673 and 1,480 MiB: met |
 
@@ -97,7 +97,7 @@ and was not tried lower. The target is **missed**. Every minute is listed, in or
 Most minutes of both builds had stalls of 0.2 to 4 s, though the host took under 0.4% of the cores' time. The shared disk is the likely cause, since 0.2.0's
 lookups, which sync nothing, did not stall. It was not traced.
 
-Between stalls, lookups limit this build. Each waits for its [record](read-log.md) to be synced, and here twelve projections and five logs share the disk.
-In runs of a few seconds, 0.2.0 met the limits at 130,000, and this build's lookups did so only [without that sync](../journal/fresh-reads.md#on-one-machine-the-sync-is-the-limit).
+Between stalls, lookups limit this build. Each waits for its [record](../../docs/read-log.md) to be synced, and here twelve projections and five logs share the disk.
+In runs of a few seconds, 0.2.0 met the limits at 130,000, and this build's lookups did so only [without that sync](../fresh-reads.md#on-one-machine-the-sync-is-the-limit).
 
 Peak memory was 493 MiB for a log replica and 1,042 MiB for a projection, against 0.2.0's 317 and 832.

@@ -1,7 +1,7 @@
 # A large history
 
 Unless said, these ran on one AMD EPYC virtual machine of 8 cores and 32 GiB, which held the nodes and the load. Builds are from `c5b6ad8`
-to `561f94b`, with default settings. No answer was wrong. [Seven years](seven-years.md) has the largest clusters.
+to `561f94b`, with default settings. No answer was wrong. [Seven years](../../docs/performance/seven-years.md) has the largest clusters.
 
 | What | Floor | Target | Result |
 |---|---|---|---|
@@ -81,7 +81,7 @@ With two nodes, the restore takes 18 s of processor time, a third of it in the k
 
 ## A rolling upgrade
 
-Five log replicas and three projections went from one build to a copy of it with the next [cluster version](../formats.md#the-cluster-version), one node every five seconds.
+Five log replicas and three projections went from one build to a copy of it with the next [cluster version](../../docs/formats.md#the-cluster-version), one node every five seconds.
 The main job ran throughout at 25,000 writes a second from 1,000 connections, for a minute, once.
 
 | | |
@@ -121,7 +121,7 @@ cargo run --release -p daybook-bench --example store_scale -- DIR --millions 100
 ## The main job's rows, to 500 million versions
 
 One store alone, with the main job's rows and every lookup checked. One run at commit `53ceb88`, on the
-[one machine](../performance.md#one-machine) while it did other work. The process had a 4 GiB cap, but the system's page
+[one machine](README.md#one-machine) while it did other work. The process had a 4 GiB cap, but the system's page
 cache had none, so "cold" means that the files were evicted first.
 
 ```sh

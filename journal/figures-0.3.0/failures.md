@@ -1,6 +1,6 @@
 # One failing machine
 
-What clients wait while one machine is dead, silent, slow or coming back. [Failover](../failover.md) has the mechanisms.
+What clients wait while one machine is dead, silent, slow or coming back. [Failover](../../docs/failover.md) has the mechanisms.
 Waits are in ms. *Longest* is the longest write due within 2 s of the fault, and "1%" is the slowest 1%. *The limits* are 25 ms
 for writes' 1% and 10 ms for lookups'. No answer was wrong in any run, and no fault gave a client of a healthy machine an error.
 
@@ -26,7 +26,7 @@ sudo experiments/sick-machine/run --projections 4 --keep results \
 
 ## The leader
 
-![The longest write in each tenth of a second, through three faults of the leader](../plots/failing-leader.svg)
+![The longest write in each tenth of a second, through three faults of the leader](../../docs/plots/failing-leader.svg)
 
 The plot is one run of each release at 17,500 a second. 0.2.0 had 3 million prescriptions and eleven projections, and its hosts were quieter. Its figures below are from that run.
 
@@ -46,7 +46,7 @@ In the plotted run, 0.3.0's longest writes were 118 and 137 for the kill and the
 writes waited up to 363 with no election; the cause is not known. The power cut lost the replica's marker, but not its unsynced writes.
 
 A silent leader costs its election timeout, which is 110 ms on a steady network and more after any recent stall, and then 60 to
-110 ms to elect and to commit the writes that have piled up. [Three timeouts](../../journal/elections.md#the-timeout) were tried, and the one that meets the target
+110 ms to elect and to commit the writes that have piled up. [Three timeouts](../elections.md#the-timeout) were tried, and the one that meets the target
 would depose healthy leaders. No minute held just one fault of the leader, so whether such a minute meets the limits was not measured.
 
 ## A follower or a projection
@@ -70,7 +70,7 @@ and the next, with a follower down and a projection rebuilding throughout, 49.2 
 A projection's disk was held to 20 operations a second, at 25,000 writes a second. For about 20 s it kept its clients, with waits of up to 973 now and then. Then it sent them elsewhere.
 Its longest write took 1,078 and its longest lookup 1,820, and none failed. In an earlier run they were 1,082 and 978.
 
-The floor, an answer or a refusal within the wait limit, is met. The target of one second is **missed**: it must be [late for a while](../failover.md) before it sheds.
+The floor, an answer or a refusal within the wait limit, is met. The target of one second is **missed**: it must be [late for a while](../../docs/failover.md) before it sheds.
 
 ## Three sites
 
