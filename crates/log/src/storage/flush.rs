@@ -17,6 +17,8 @@ use crate::storage::{Requests, Work};
 
 /// After this long without a write, an empty frame records the commit point.
 const IDLE: Duration = Duration::from_millis(500);
+/// The most that a sync may add to each of the shortest slices.
+const SYNC_ALLOWANCE: Duration = Duration::from_millis(25);
 
 impl Storage {
     /// Ends a step: starts whatever jobs are due, and frees memory.
@@ -73,11 +75,17 @@ impl Storage {
             disk,
             ballot: unsaved,
             frames,
-            slice_bytes: 4 * self.config.sizes.message_bytes,
+            slice_bytes: self.slice_bytes(),
             term: vote.term,
             commit: self.commit,
             time,
         }));
+    }
+
+    /// Every commit waits for all the slices' syncs, so a slower disk gets fewer.
+    fn slice_bytes(&self) -> usize {
+        let slowness = self.last_write.div_duration_f32(SYNC_ALLOWANCE) as usize;
+        4 * self.config.sizes.message_bytes * (1 + slowness)
     }
 
     /// What the next write takes, in stretches of about a block.
@@ -111,6 +119,7 @@ impl Storage {
 
     pub fn finish_write(&mut self, now: Time, mut done: WriteDone) -> Result<(), LogError> {
         self.hung_until = self.is_hung(now).then_some(now).or(self.hung_until);
+        self.last_write = now.since(self.writing_since.unwrap_or(now));
         (self.writing_since, self.written_at) = (None, now);
         self.placement.record(&mut self.catalog, &mut done, &self.config.sizes);
         self.ballot_on_disk = done.ballot.or(self.ballot_on_disk);

@@ -85,6 +85,8 @@ pub struct Storage {
     is_all_marked: bool,
     /// When the write that is under way began.
     writing_since: Option<Time>,
+    /// How long the one before it took.
+    last_write: Duration,
     /// When a write that lasted long enough to count as hung last ended.
     hung_until: Option<Time>,
     is_full: bool,
@@ -129,6 +131,7 @@ impl Storage {
             is_founder: scan.is_founder,
             is_all_marked,
             writing_since: None,
+            last_write: Duration::ZERO,
             hung_until: None,
             is_full: false,
             written_at: now,
