@@ -9,7 +9,7 @@ use daybook_session::{CancelKey, Engine, Session};
 use daybook_value::{SqlError, SqlState};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_rustls::server::TlsStream;
 
 use self::turnstile::Turnstile;
@@ -76,10 +76,10 @@ impl Door {
         socket.set_nodelay(true)?;
         let (peer, tls) = (socket.peer_addr()?, self.tls.read().clone());
         let Some(start) = self.await_tls(&mut socket).await? else { return Ok(None) };
-        let _turn = self.turnstile.pass().await;
+        let turn = self.turnstile.pass().await;
         let Some(mut stream) = secure(socket, start, &tls).await? else { return Ok(None) };
         let mut input = Input::new();
-        match self.log_in(&mut stream, &mut input, peer, &tls, dismissal).await {
+        match self.log_in(&mut stream, &mut input, peer, &tls, dismissal, turn).await {
             Ok(session) => Ok(session.map(|session| (stream, input, session))),
             Err(Fault::Statement(error) | Fault::Fatal(error)) => {
                 Messages::default().error(Severity::Fatal, &error).send(&mut stream).await?;
@@ -126,6 +126,7 @@ impl Door {
         peer: SocketAddr,
         tls: &Tls,
         dismissal: Option<&'static str>,
+        turn: Option<SemaphorePermit<'_>>,
     ) -> Result<Option<Session>, Fault> {
         let Startup { role, settings, unknown_options, is_newer } =
             match read_opening(stream).await? {
@@ -158,6 +159,8 @@ impl Door {
         out.send(stream).await?;
 
         let client_final = String::from_utf8_lossy(read_answer(stream, input).await?.rest());
+        // The rest is mostly waiting, which after wrong passwords takes seconds.
+        drop(turn);
         let (login, server_final) = login.judge(|| exchange.finish(&client_final)).await?;
         let mut session = login.admit(&settings).await?;
         out.authentication(Authentication::Final(&server_final));

@@ -15,8 +15,8 @@ use tokio::time::timeout;
 const PLACES: usize = 16;
 /// One more begins this often, since those in the places may be distant, or may have stalled.
 const LONGEST_GAP: Duration = Duration::from_millis(20);
-/// The line alone makes no login fail.
-const LONGEST_WAIT: Duration = Duration::from_secs(super::LOGIN_TIME_LIMIT.as_secs() / 2);
+/// The line alone must fail no login, and JDBC waits only 5 s for the answer to its request for TLS.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// With more threads than this ready to run, for each core, the machine is short of cores.
 const READY_PER_CORE: i64 = 2;
 
@@ -41,7 +41,7 @@ impl Turnstile {
         Self { line, places, is_short_of_cores: Box::new(is_short_of_cores) }
     }
 
-    /// Returns when a login may begin, in the order of the calls. Keep the result until it ends.
+    /// Returns when a login may begin, in the order of the calls. Keep the result while it needs cores.
     pub async fn pass(&self) -> Option<SemaphorePermit<'_>> {
         let turn = async {
             let _first = self.line.lock().await;
