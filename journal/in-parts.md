@@ -42,6 +42,9 @@ Of 600 seeds, 246 are then refused at once, 126 after the change, and 228 never.
 
 Refusing after any change of schema would be simpler. But dropping the constraint or adding the index that stopped the work is how it goes on. Comparing plans fails for the same reason.
 
+Listing what counts missed three more cases: an enum in a cast was replaced, and a view was replaced by the same text in another zone, or over swapped columns. So the list is turned round.
+Every record that a name is bound to counts, of any kind, and `essence` says what is left out and why. A new kind of record does not compile until that is decided.
+
 ## Figures
 
 At `e033a9a1`, an ordinary release build on 32 cores of an AMD EPYC, with under 1% steal, five log replicas and ext4. The sync time was not taken. One run of `scripts/benchmark --projections 3 --seconds 140 in-parts`, with a million prescriptions and a fixed horizon.

@@ -48,6 +48,8 @@ pub struct Bound {
     pub(super) enum_parameters: BTreeMap<usize, Cast>,
     /// The tables whose names its own text gives to system functions, which check their own privileges.
     pub named_tables: BTreeSet<Space>,
+    /// The catalog's types that it or a view beneath it names, in order.
+    pub named_types: Box<[Space]>,
     /// Each view that names a table so without having it as a source, and that table.
     pub unrecorded_sources: BTreeSet<(Space, Space)>,
     pub(crate) mentions: Mentions,
@@ -176,6 +178,7 @@ impl Binder<'_> {
             uses_type_names: self.uses_type_names,
             enum_parameters: self.enum_parameters,
             named_tables: self.named_tables,
+            named_types: self.named_types.into(),
             unrecorded_sources: self.unrecorded_sources,
             mentions: self.mentions,
             earliest_position: self.earlier.first().map(|it| it.snapshot.position()),

@@ -110,7 +110,7 @@ impl Binder<'_> {
                 expr,
                 data_type,
                 format: None,
-            } => self.cast(expr, self.type_named(data_type)?),
+            } => self.type_named(data_type).and_then(|ty| self.cast(expr, ty)),
             E::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
                 let ty = match data_type {
                     // Only here does no length mean any length.

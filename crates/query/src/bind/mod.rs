@@ -105,6 +105,7 @@ pub struct Binder<'a> {
     live_tables: BTreeSet<Space>,
     stamped_tables: BTreeSet<Space>,
     zoned_views: BTreeSet<Space>,
+    named_types: Vec<Space>,
     /// Whether a collation has been named under which only ASCII letters have case.
     has_ascii_collation: bool,
     purpose: Purpose,
@@ -208,6 +209,7 @@ impl<'a> Binder<'a> {
             live_tables: BTreeSet::new(),
             stamped_tables: BTreeSet::new(),
             zoned_views: BTreeSet::new(),
+            named_types: Vec::new(),
             has_ascii_collation: false,
             purpose: Purpose::Statement,
             reading: Reading::LATEST,

@@ -40,7 +40,7 @@ impl<'a> NamedType<'a> {
 }
 
 impl Binder<'_> {
-    pub(super) fn type_named(&self, written: &ast::DataType) -> Result<Type> {
+    pub(super) fn type_named(&mut self, written: &ast::DataType) -> Result<Type> {
         if let Some(policy) = self.open_policies.last().filter(|_| self.stored_view().is_none()) {
             return policy
                 .types
@@ -49,6 +49,9 @@ impl Binder<'_> {
                 .map_or_else(|| type_from(written), Ok);
         }
         let named = NamedType::find(self.catalog, self.path(), written);
+        if self.open_policies.is_empty() {
+            self.named_types.extend(named.as_ref().map(|it| it.definition.id));
+        }
         named.map_or_else(|| type_from(written), |named| named.ty())
     }
 

@@ -1,6 +1,6 @@
 //! What is stored under the name of work in parts. A name stands for one statement for ever.
 
-use daybook_catalog::{Catalog, spaces};
+use daybook_catalog::{Catalog, Relation, View, spaces};
 use daybook_format::{KeyRange, Space};
 use daybook_projection::Transaction;
 use daybook_store::Reader;
@@ -32,12 +32,10 @@ pub struct Progress {
 /// What each name in a statement stood for, with its type, and the settings that it used.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Meaning {
-    /// The target's id, and those of the tables and views read.
-    relations: Vec<u32>,
+    /// The id and [`essence`] of each record of the catalog that a name was bound to.
+    records: Vec<(u32, Fingerprint)>,
     /// The table, cell, name and [`kind`] of each column that it reads or gives a value.
     columns: Vec<(u32, u16, String, Type)>,
-    /// The text of each view read.
-    views: Vec<Fingerprint>,
     zone: String,
     circumstances: Circumstances,
 }
@@ -84,9 +82,9 @@ impl Progress {
     pub fn check_meaning(&self, job: &Job, plan: &Plan, read: &Catalog) -> Result<()> {
         let Some(was) = &self.meaning else { return Ok(()) };
         let is = Meaning::of(job, plan, read)?;
-        if (&was.relations, &was.columns, &was.views) != (&is.relations, &is.columns, &is.views) {
+        if (&was.records, &was.columns) != (&is.records, &is.columns) {
             let message =
-                "the statement's tables, views or columns have been renamed, retyped or replaced";
+                "the statement's tables, views, columns or types have been renamed or changed";
             return Err(SqlError::invalid_parameter(message).with_hint(
                 "Undo that change, or do the rest under a new name, with a WHERE that leaves out \
                  the rows that are done.",
@@ -122,23 +120,43 @@ impl Meaning {
     /// `catalog` is that of the position which it reads.
     pub fn of(job: &Job, plan: &Plan, catalog: &Catalog) -> Result<Self> {
         let (bound, target) = (plan.bound(), plan.target().expect("a part writes one table"));
-        let (table, read) = (target.table, bound.relations.iter().map(|used| used.id.0));
+        let (table, read) = (target.table, bound.relations.iter().map(|used| used.id));
         let written = target.given.iter().chain(target.assigned);
         let written = written.map(|&place| (table.id, &table.columns[place]));
         let columns = written.chain(bound.columns.iter().filter_map(|used| {
             let table = catalog.table_by_id(used.table)?;
             Some((table.id, &table.columns[table.place_of_cell(used.cell)?]))
         }));
-        let text = |sql: &str| Fingerprint::text(job.shared(), &Outline::of(sql));
+        let named = [table.id].into_iter().chain(read).chain(bound.named_types.iter().copied());
+        let records = named.map(|id| {
+            let essence = catalog.relation_by_id(id).map(essence).unwrap_or_default();
+            (id.0, Fingerprint::bytes(job.shared(), &essence))
+        });
         Ok(Self {
-            relations: [table.id.0].into_iter().chain(read).collect(),
+            records: records.collect(),
             columns: columns
                 .map(|(table, it)| (table.0, it.cell, it.name.clone(), kind(it.ty)))
                 .collect(),
-            views: bound.views.iter().map(|view| text(&view.sql)).collect(),
             zone: job.settings.get("timezone")?.1.to_owned(),
             circumstances: Circumstances::of(job),
         })
+    }
+}
+
+/// A whole record, less only what is known to leave a statement's meaning alone.
+fn essence(record: &Relation) -> Vec<u8> {
+    match record {
+        // Its columns in use are compared one by one. Changing the rest is the way on from an error.
+        Relation::Table(_) => Vec::new(),
+        // Labels keep their order for good, no cast names a domain, and a sequence's values are drawn.
+        Relation::Type(_) | Relation::Sequence(_) => Vec::new(),
+        Relation::View(view) => {
+            // Its lineage has all that it uses of its sources.
+            let mut view = View { sources: Vec::new(), comment: None, ..View::clone(view) };
+            (view.was_replaced, view.earlier_lineage, view.earlier_sources) = Default::default();
+            view.columns.iter_mut().for_each(|column| column.comment = None);
+            postcard::to_extend(&view, Vec::new()).expect("a vector has room")
+        }
     }
 }
 

@@ -94,6 +94,12 @@ impl Fingerprint {
         hash.finish()
     }
 
+    pub fn bytes(shared: &Shared, bytes: &[u8]) -> Self {
+        let mut hash = Hasher::new(shared);
+        hash.part(bytes);
+        hash.finish()
+    }
+
     /// Of the job's role, person and path, and of the values of these settings.
     pub(super) fn of_circumstances(job: &Job, settings: &[String]) -> Self {
         let mut hash = Hasher::new(job.shared());

@@ -1,4 +1,5 @@
-"""Work in parts stops. Two columns that it reads then swap names, or its view comes to start from another table.
+"""Work in parts stops. Two columns or enums that it names then swap names, or its view comes to start from another table,
+or is replaced by the same text with another meaning.
 
 It must be refused until that is undone, and then give each row once. CONTROL=1 changes nothing.
 """
@@ -11,13 +12,22 @@ from rig import Cluster, run
 
 SWAP = "ALTER TABLE rx RENAME a TO c; ALTER TABLE rx RENAME b TO a; ALTER TABLE rx RENAME c TO b"
 VIEW = "CREATE OR REPLACE VIEW v AS SELECT rx.id FROM rx {} JOIN fill ON fill.rx = rx.id"
-SETUP = f"""CREATE TABLE rx (id int PRIMARY KEY, a int, b int);
+SWAP_ENUMS = "ALTER TYPE up RENAME TO x; ALTER TYPE down RENAME TO up; ALTER TYPE x RENAME TO down"
+GAP = "CREATE OR REPLACE VIEW gap AS SELECT id, a - b AS n FROM rx"
+HOUR = """SET TIME ZONE '{}'; CREATE OR REPLACE VIEW hour AS
+    SELECT id, extract(hour FROM to_timestamp(7200 + a))::int AS n FROM rx; RESET TIME ZONE"""
+SETUP = f"""CREATE TYPE up AS ENUM ('3', '5'); CREATE TYPE down AS ENUM ('5', '3');
+    CREATE TABLE rx (id int PRIMARY KEY, a int, b int);
     INSERT INTO rx SELECT generate_series(1, 3000), 5, 3;
     CREATE TABLE fill (id int PRIMARY KEY, rx int);
-    INSERT INTO fill SELECT g, 3001 - g FROM generate_series(1, 3000) g; {VIEW.format("")}"""
+    INSERT INTO fill SELECT g, 3001 - g FROM generate_series(1, 3000) g; {VIEW.format("")};
+    {GAP}; {HOUR.format("UTC")}"""
 CASES = [
     ("swapped", "SELECT id, a - b FROM rx", SWAP, SWAP),
     ("replaced", "SELECT id, 2 FROM v", VIEW.format("RIGHT"), VIEW.format("")),
+    ("rebound", "SELECT id, n FROM gap", f"{SWAP}; {GAP}; {SWAP}", GAP),
+    ("rezoned", "SELECT id, n FROM hour", HOUR.format("Asia/Tokyo"), HOUR.format("UTC")),
+    ("reordered", "SELECT id, 1 + (b::text::up < '5')::int FROM rx", SWAP_ENUMS, SWAP_ENUMS),
 ]
 
 
