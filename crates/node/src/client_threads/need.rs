@@ -9,7 +9,9 @@ struct Limits {
 
 /// Every request waits for the links' thread, so that one is kept emptier.
 const WITH_LINKS: Limits = Limits { busy: 0.5, easy: 0.35 };
-const IN_POOL: Limits = Limits { busy: 0.75, easy: 0.55 };
+const WRITERS: Limits = Limits { busy: 0.75, easy: 0.55 };
+/// Readers wait for one sync together, and then queue for their thread, which has stood idle meanwhile.
+const READERS: Limits = Limits { busy: 0.5, easy: 0.35 };
 const EASY_REVIEWS: u32 = 10;
 
 /// The share of the time for which each thread has worked since the last review.
@@ -29,8 +31,8 @@ pub struct Need {
 impl Need {
     /// Takes the most that each may have.
     pub fn new(writers: usize, readers: usize) -> Self {
-        let count = |most| Count { threads: 0, most, easy_reviews: 0 };
-        Self { writers: count(writers), readers: count(readers) }
+        let count = |most, limits| Count { threads: 0, most, limits, easy_reviews: 0 };
+        Self { writers: count(writers, WRITERS), readers: count(readers, READERS) }
     }
 
     /// Returns the writers' threads and the readers'. Those with none share the links' thread.
@@ -48,16 +50,18 @@ impl Need {
 struct Count {
     threads: usize,
     most: usize,
+    limits: Limits,
     easy_reviews: u32,
 }
 
 impl Count {
     fn review(&mut self, links: f64, own: &[f64], least: usize) {
-        let (work, is_full) = (own.iter().sum::<f64>(), own.iter().any(|&it| it > IN_POOL.busy));
+        let Limits { busy, easy } = self.limits;
+        let (work, is_full) = (own.iter().sum::<f64>(), own.iter().any(|&it| it > busy));
         let (is_busy, is_easy) = match self.threads {
             0 => (links > WITH_LINKS.busy, false),
             1 => (is_full, least == 0 && links + work < WITH_LINKS.easy),
-            threads => (is_full, work < IN_POOL.easy * (threads - 1) as f64),
+            threads => (is_full, work < easy * (threads - 1) as f64),
         };
         self.easy_reviews = if is_easy && !is_busy { self.easy_reviews + 1 } else { 0 };
         if is_busy {
@@ -120,6 +124,11 @@ mod tests {
         let mut falling = follow(&mut need, (0.1, 0.1), 40);
         falling.dedup();
         assert_eq!(falling, [(1, 2), (1, 1), (1, 0), (0, 0)]);
+    }
+
+    #[test]
+    fn readers_get_a_second_thread_sooner_than_writers() {
+        assert_eq!(follow(&mut Need::new(4, 4), (0.6, 0.6), 30)[29], (1, 2));
     }
 
     #[test]
