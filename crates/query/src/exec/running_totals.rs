@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use daybook_value::{Accumulator, Result, Type, Value, key};
 use hashbrown::HashMap;
 use parking_lot::{Condvar, Mutex};
+use smallvec::SmallVec;
 
 use super::group::{accumulate_all, start};
 use super::records::{Records, head_of, values_in};
@@ -52,7 +53,7 @@ impl Total {
     }
 }
 
-type Numbers = HashMap<Vec<u8>, u32>;
+type Numbers = HashMap<SmallVec<[u8; 16]>, u32>;
 
 #[derive(Default)]
 pub(super) struct Totals {
@@ -138,8 +139,8 @@ impl Register {
         if open.len() >= self.most {
             return self.full.get_or_init(|| open.clone()).get(key).map(|&number| (number, false));
         }
-        let number = *open.entry(key.to_vec()).or_insert(next);
-        known.insert(key.to_vec(), number);
+        let number = *open.entry(key.into()).or_insert(next);
+        known.insert(key.into(), number);
         Some((number, number == next))
     }
 }

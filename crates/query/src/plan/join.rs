@@ -143,6 +143,8 @@ impl Planner<'_> {
                     alone.as_scan().and_then(|scan| scan.sampled_rows(env)).unwrap_or(alone.rows);
             }
         }
+        let wanted = Wanted { ordered, ..Wanted::in_order(slots.clone()) };
+        self.narrow_by_later_members(&mut relations, &edges, &wanted)?;
         Ok(Graph { relations, edges })
     }
 

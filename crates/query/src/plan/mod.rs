@@ -9,6 +9,7 @@ mod first_page;
 mod implied;
 mod join;
 mod join_order;
+mod listed;
 mod loose;
 mod path;
 mod scan;

@@ -9,7 +9,7 @@ use crate::{Comparison, Expr, Slot, Subquery};
 
 /// An IN over a subquery that seems no larger than this is worked out first, so that its values
 /// can be looked up by key.
-const LISTED_ROWS: f64 = 20_000.0;
+pub(super) const LISTED_ROWS: f64 = 20_000.0;
 
 impl Planner<'_> {
     /// Afterwards no inner member has conditions of its own, or is a join that can be taken apart.

@@ -30,6 +30,14 @@ const CASES: &[(&str, &str)] = &[
     ("few JOIN fill ON {k = qty OR qty IS NULL AND k IS NULL}", "Key: "),
     ("few JOIN fill ON {k = qty OR qty IS NULL}", "Join"),
     ("few WHERE NOT EXISTS (SELECT FROM fill WHERE {qty * 2 IS NOT DISTINCT FROM k})", "Key: "),
+    (
+        "(SELECT id, qty FROM fill UNION ALL SELECT id, patient FROM rx) u JOIN few ON {u.id = k}",
+        "Key Range on rx",
+    ),
+    (
+        "(SELECT patient, count(*) FROM rx GROUP BY 1) g, few WHERE {k = patient} AND few.id > 2",
+        "using rx_patient",
+    ),
     ("few JOIN rx ON {rx.id = k OR patient = k}", "Union Scan"),
     (
         "rx WHERE {day >= DATE '2001-01-01' AND day < DATE '2001-01-01' + INTERVAL '1 day'}",

@@ -1,5 +1,7 @@
 //! Templates for dates and times, and writing by one: `to_char`.
 
+use std::sync::LazyLock;
+
 use super::resolve::params::*;
 use super::{ScalarFn, Scalars};
 use crate::Dependence::Settings;
@@ -38,19 +40,23 @@ pub(super) struct Field<'a> {
 }
 
 fn take_either<'a>(rest: &mut &'a str, upper: &str) -> Option<&'a str> {
-    let (start, after) = rest.split_at_checked(upper.len())?;
+    let (start, after) = rest
+        .split_at_checked(upper.len())
+        .filter(|(start, _)| start.eq_ignore_ascii_case(upper))?;
     let is_name = ["DAY", "DY", "MONTH", "MON"].contains(&upper)
         && start.ends_with(&upper[1..].to_lowercase());
-    let matches = start.eq_ignore_ascii_case(upper)
-        && (start == upper || is_name || start == upper.to_lowercase());
+    let matches = start == upper || is_name || start == upper.to_lowercase();
     matches.then(|| *rest = after).map(|()| start)
 }
 
 pub(super) fn split(mut rest: &str) -> Vec<Part<'_>> {
+    static EACH: LazyLock<Vec<&str>> = LazyLock::new(|| PATTERNS.split(' ').collect());
     let (mut parts, mut in_quotes) = (Vec::new(), false);
     while !rest.is_empty() {
         let is_bare = !in_quotes && take_either(&mut rest, "FM").is_some();
-        let mut patterns = PATTERNS.split(' ').filter(|_| !in_quotes);
+        let letter = rest.bytes().next().map(|it| it.to_ascii_uppercase());
+        let mut patterns =
+            EACH.iter().copied().filter(|it| !in_quotes && it.bytes().next() == letter);
         if let Some((pattern, spelling)) =
             patterns.find_map(|p| Some((p, take_either(&mut rest, p)?)))
         {
