@@ -88,6 +88,15 @@ pub trait File: Debug + Send + Sync {
     /// [`io::ErrorKind::StorageFull`], and may have written a part.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// The same, for bytes that may never need to reach the disk. They stay in the system's cache
+    /// until [`File::write_back`], or until the system writes them all in a burst.
+    fn write_to_cache(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(offset, bytes)
+    }
+
+    /// Sends such bytes to the disk, a piece at a time. They do not become durable.
+    fn write_back(&self, _range: std::ops::Range<u64>) {}
+
     fn size(&self) -> io::Result<u64>;
 
     /// Cuts the file, or extends it with zeros.

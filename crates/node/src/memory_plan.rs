@@ -25,6 +25,14 @@ pub fn container_memory_mib() -> Option<usize> {
     *LIMIT
 }
 
+/// What spill files may keep in the system's cache. By default, Linux starts to write in bursts
+/// when a tenth of the available memory is waiting for a disk.
+fn spill_cache_bytes() -> Option<u64> {
+    let mut system = System::new().ok()?;
+    system.refresh_memory();
+    Some(container_memory_mib().map_or(system.total_memory(), |mib| (mib as u64) << 20) / 32)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemoryPlan {
     pub store_mib: usize,
@@ -69,6 +77,7 @@ impl MemoryPlan {
         let (mut usual, part) = (Options::default(), |bytes| bytes * self.sessions_mib / whole);
         usual.limits.process_memory_bytes = self.query_mib << 20;
         usual.limits.memory_bytes = usual.limits.process_memory_bytes / 4 * 3;
+        usual.scratch.cached_bytes = spill_cache_bytes().unwrap_or(0);
         Options {
             transaction_memory_bytes: part(usual.transaction_memory_bytes),
             cursor_memory_bytes: part(usual.cursor_memory_bytes),

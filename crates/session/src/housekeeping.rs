@@ -21,6 +21,8 @@ use crate::{Engine, request};
 const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
 /// The store cannot use up the disk's reserve in this time.
 const DISK_INTERVAL: Duration = Duration::from_millis(250);
+/// Between two steps of work on spill files, so that a log's syncs on that disk seldom meet one.
+const DISK_REST: Duration = Duration::from_millis(8);
 /// An expired id is ignored whether or not it has been deleted, so sweeps can be rare.
 const MEAN_SWEEP_INTERVAL: Duration = Duration::from_secs(86_400);
 const IDS_PER_SWEEP_STEP: usize = 2000;
@@ -66,7 +68,14 @@ impl Engine {
                 tokio::join!(blocks, retention, leftovers, sweeps);
             }
         };
-        tokio::join!(read_log, for_cluster, lockouts, pins, self.guard_disk());
+        tokio::join!(
+            read_log,
+            for_cluster,
+            lockouts,
+            pins,
+            self.guard_disk(),
+            self.tend_spill_files()
+        );
     }
 
     /// Takes back the room that statements have spilled to, if the disk comes to need it.
@@ -84,6 +93,16 @@ impl Engine {
             } else {
                 self.0.queue.set_disk_bytes(self.0.options.scratch.bytes);
             }
+        }
+    }
+
+    async fn tend_spill_files(&self) {
+        let Some(scratch) = &self.0.scratch else { return };
+        loop {
+            let own = scratch.clone();
+            let had_work =
+                scratch.used_bytes() > 0 && spawn_blocking(move || own.tend()).await == Ok(true);
+            sleep(if had_work { DISK_REST } else { DISK_INTERVAL }).await;
         }
     }
 

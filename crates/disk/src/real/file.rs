@@ -37,7 +37,7 @@ impl RealFile {
     }
 
     /// Waits for the piece before the one that ends at `end`, and then starts writing that one.
-    fn write_back(&self, end: u64) {
+    fn write_back_piece(&self, end: u64) {
         let start = end - PIECE_BYTES;
         let earlier = start.saturating_sub(PIECE_BYTES)..start;
         if let Err(error) = linux::write_back(&self.file, earlier, start..end) {
@@ -68,10 +68,20 @@ impl File for RealFile {
             self.file.write_all_at(piece, offset)?;
             (offset, bytes) = (offset + piece.len() as u64, rest);
             if offset.is_multiple_of(PIECE_BYTES) {
-                self.write_back(offset);
+                self.write_back_piece(offset);
             }
         }
         Ok(())
+    }
+
+    fn write_to_cache(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn write_back(&self, range: Range<u64>) {
+        for piece in range.start / PIECE_BYTES..range.end.div_ceil(PIECE_BYTES) {
+            self.write_back_piece((piece + 1) * PIECE_BYTES);
+        }
     }
 
     fn forget(&self, range: Range<u64>) {

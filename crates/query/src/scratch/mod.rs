@@ -4,22 +4,23 @@
 //! process ends. Each has a key of its own, which is never stored. A block is sealed with its
 //! place as the nonce, so one that is changed, lost or misplaced does not open.
 
+mod space;
+
 use std::io;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use daybook_disk::{Disk, File};
 use daybook_queue::{Resource, Stop, Ticket};
 use daybook_value::{Result, SqlError, SqlState, interrupt};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+
+use self::space::{Space, Totals};
 
 /// What each file is called until it is open. A crash just then leaves it there, empty.
 const NAME: &str = "spill";
-
-/// Freeing more than this in one call would hold up the syncs of a log on the same disk.
-const FREEING_STEP_BYTES: u64 = 2 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ScratchLimits {
@@ -29,11 +30,13 @@ pub struct ScratchLimits {
     pub reserve_bytes: u64,
     /// Each takes a descriptor.
     pub files: usize,
+    /// What may stay in the system's cache, without going to the disk.
+    pub cached_bytes: u64,
 }
 
 impl Default for ScratchLimits {
     fn default() -> Self {
-        Self { bytes: 64 << 30, reserve_bytes: 2 << 30, files: 1024 }
+        Self { bytes: 64 << 30, reserve_bytes: 2 << 30, files: 1024, cached_bytes: 256 << 20 }
     }
 }
 
@@ -42,32 +45,23 @@ impl Default for ScratchLimits {
 pub struct Scratch {
     disk: Arc<dyn Disk>,
     limits: ScratchLimits,
-    /// Invariant: the sum of the files' `end`.
-    used_bytes: Arc<AtomicU64>,
+    totals: Arc<Totals>,
     written_bytes: Arc<AtomicU64>,
     files: Arc<Mutex<Vec<Weak<Space>>>>,
-}
-
-/// One file's claim on the disk.
-#[derive(Debug)]
-struct Space {
-    /// `None` once it has been freed.
-    file: RwLock<Option<Arc<dyn File>>>,
-    is_wanted_back: AtomicBool,
-    end: AtomicU64,
-    used_bytes: Arc<AtomicU64>,
+    /// Those of them that no statement needs. They are freed slowly, until their room is wanted.
+    spent: Arc<Mutex<Vec<Arc<Space>>>>,
 }
 
 impl Scratch {
     pub fn new(disk: Arc<dyn Disk>, limits: ScratchLimits) -> Self {
         // It is seldom there, and if it stays the first spill replaces it.
         _ = disk.remove(NAME);
-        let (used_bytes, written_bytes, files) = Default::default();
-        Self { disk, limits, used_bytes, written_bytes, files }
+        let (totals, written_bytes, files, spent) = Default::default();
+        Self { disk, limits, totals, written_bytes, files, spent }
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.used_bytes.load(Relaxed)
+        self.totals.bytes.load(Relaxed)
     }
 
     /// Since the start, freed or not.
@@ -78,11 +72,26 @@ impl Scratch {
     /// Frees files, the largest first, until the reserve is free again. Their statements fail when
     /// they next use them. Call it often: a statement that waits for its client does not look.
     pub fn give_way(&self) {
+        while !self.has_room_for(0) && self.free_a_spent_step() {}
         let mut spaces: Vec<_> = self.files.lock().iter().filter_map(Weak::upgrade).collect();
-        spaces.sort_by_cached_key(|space| space.end.load(Relaxed));
+        spaces.sort_by_cached_key(|space| space.bytes());
         while let Some(space) = spaces.pop().filter(|_| !self.has_room_for(0)) {
             space.free();
         }
+    }
+
+    /// Does a little of the writing and freeing that no statement waits for, and says whether there
+    /// was any. Leave the disk to others for a while before the next call.
+    pub fn tend(&self) -> bool {
+        let due = self.files.lock().iter().filter_map(Weak::upgrade).find(|it| it.is_due_on_disk());
+        due.inspect(|space| space.write_back_a_step()).is_some() | self.free_a_spent_step()
+    }
+
+    fn free_a_spent_step(&self) -> bool {
+        let mut spent = self.spent.lock();
+        let had_any = !spent.is_empty();
+        spent.pop_if(|space| !space.free_a_step());
+        had_any
     }
 
     fn has_room_for(&self, bytes: u64) -> bool {
@@ -101,13 +110,18 @@ impl Scratch {
     pub(crate) fn could_take(&self, bytes: u64) -> bool {
         let open = self.files.lock().iter().filter(|space| space.strong_count() > 0).count();
         let to_come = interrupt::ticket().map_or(0, |ticket| ticket.disk_bytes_to_come());
-        open < self.limits.files
+        let spent = self.spent.lock();
+        let to_come = to_come + spent.iter().map(|space| space.bytes()).sum::<u64>();
+        open < self.limits.files + spent.len()
             && self.used_bytes().saturating_sub(to_come) + bytes <= self.room_bytes()
     }
 
     pub(crate) fn create(&self) -> Result<SpillFile> {
         let mut files = self.files.lock();
         files.retain(|space| space.strong_count() > 0);
+        while files.len() >= self.limits.files && self.free_a_spent_step() {
+            files.retain(|space| space.strong_count() > 0);
+        }
         if files.len() >= self.limits.files {
             let most = self.limits.files;
             return Err(SqlError::limit(format!("at most {most} steps may spill to disk at once"))
@@ -115,12 +129,7 @@ impl Scratch {
         }
         let file = self.disk.create(NAME).map_err(failed)?;
         self.disk.remove(NAME).map_err(failed)?;
-        let space = Arc::new(Space {
-            file: RwLock::new(Some(file)),
-            is_wanted_back: AtomicBool::new(false),
-            end: AtomicU64::new(0),
-            used_bytes: self.used_bytes.clone(),
-        });
+        let space = Arc::new(Space::new(file, Arc::clone(&self.totals)));
         files.push(Arc::downgrade(&space));
         let key = UnboundKey::new(&AES_256_GCM, &daybook_runtime::random::<[u8; 32]>());
         let key = LessSafeKey::new(key.expect("the key has the cipher's length"));
@@ -134,36 +143,27 @@ impl Scratch {
     }
 
     fn claim(&self, bytes: u64) -> Result<()> {
+        while self.claim_if_free(bytes).is_err() {
+            if !self.free_a_spent_step() {
+                // Another thread may just have freed the last.
+                return self.claim_if_free(bytes);
+            }
+        }
+        Ok(())
+    }
+
+    fn claim_if_free(&self, bytes: u64) -> Result<()> {
         if !self.has_room_for(bytes) {
             return Err(no_room());
         }
         let most = self.limits.bytes;
         let add = |used: u64| Some(used + bytes).filter(|&sum| sum <= most);
-        self.used_bytes
+        self.totals
+            .bytes
             .fetch_update(Relaxed, Relaxed, add)
             .map_err(|_| Stop::Refused(Resource::Disk, most))?;
         self.written_bytes.fetch_add(bytes, Relaxed);
         Ok(())
-    }
-}
-
-impl Space {
-    fn with_file<T>(&self, work: impl FnOnce(&dyn File) -> Result<T>) -> Result<T> {
-        if self.is_wanted_back.load(Relaxed) {
-            return Err(no_room());
-        }
-        work(self.file.read().as_deref().ok_or_else(no_room)?)
-    }
-
-    fn free(&self) {
-        self.is_wanted_back.store(true, Relaxed);
-        let Some(file) = self.file.write().take() else { return };
-        let end = self.end.swap(0, Relaxed);
-        // Closing it frees whatever this does not.
-        let mut steps = (0..end.div_ceil(FREEING_STEP_BYTES)).rev();
-        _ = steps.try_for_each(|step| file.resize(step * FREEING_STEP_BYTES));
-        drop(file);
-        self.used_bytes.fetch_sub(end, Relaxed);
     }
 }
 
@@ -197,7 +197,7 @@ impl Block {
 
 impl SpillFile {
     fn with_file<T>(&self, work: impl FnOnce(&dyn File) -> Result<T>) -> Result<T> {
-        self.space.with_file(work).inspect_err(|error| {
+        self.space.with_file(work).unwrap_or_else(|| Err(no_room())).inspect_err(|error| {
             if let Some(ticket) = &self.ticket
                 && is_for_want_of_room(error)
             {
@@ -217,11 +217,13 @@ impl SpillFile {
         }
         self.with_file(|file| {
             self.scratch.claim(bytes as u64)?;
-            let offset = self.space.end.fetch_add(bytes as u64, Relaxed);
+            let offset = self.space.grow(bytes as u64);
             self.key
                 .seal_in_place_append_tag(nonce(offset), Aad::empty(), buffer)
                 .expect("a block is far shorter than the cipher allows");
-            file.write_at(offset, buffer).map_err(failed)?;
+            self.space
+                .write(file, offset, buffer, self.scratch.limits.cached_bytes)
+                .map_err(failed)?;
             buffer.clear();
             Ok(Block { offset, bytes })
         })
@@ -241,7 +243,10 @@ impl SpillFile {
 
 impl Drop for SpillFile {
     fn drop(&mut self) {
-        self.space.free();
+        match self.space.is_slow_to_free() {
+            true => self.scratch.spent.lock().push(Arc::clone(&self.space)),
+            false => self.space.free(),
+        }
         self.ticket.iter().for_each(|ticket| ticket.free_disk_bytes(self.bytes.load(Relaxed)));
     }
 }
@@ -284,9 +289,11 @@ mod tests {
         let scratch = Scratch::new(Arc::new(daybook_disk::SimDisk::new(1)), Default::default());
         let (file, mut buffer) = (scratch.create().unwrap(), Vec::new());
         let [first, second] = [b"10 mg", b"99 mg"].map(|it| file.append(&mut it.to_vec()).unwrap());
-        let (raw, mut sealed) = (file.space.file.read().clone().unwrap(), vec![0; second.bytes]);
-        raw.read_at(second.offset, &mut sealed).unwrap();
-        raw.write_at(first.offset, &sealed).unwrap();
+        let mut sealed = vec![0; second.bytes];
+        file.space.with_file(|raw| {
+            raw.read_at(second.offset, &mut sealed).unwrap();
+            raw.write_at(first.offset, &sealed).unwrap();
+        });
         assert_eq!(file.read(first, &mut buffer), Err(damaged()));
         file.read(second, &mut buffer).unwrap();
         assert_eq!(buffer, b"99 mg");
