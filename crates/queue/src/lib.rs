@@ -11,6 +11,11 @@
 //! that it holds, and later runs again from its start. It loses its room only to an older report or
 //! to a role that has less, so each ends. One that cannot run again waits where it is, but only
 //! for those that can.
+//!
+//! Nothing leaks, because a query holds these only while it has a [`Run`].
+//!
+//! A report's thread may lose its core for long while it has the line's lock. So a thread that serves
+//! clients waits for that lock only to show figures. Otherwise it leaves a note, or asks again later.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
@@ -18,20 +23,24 @@ mod helpers;
 mod line;
 mod progress;
 mod room;
+mod run;
 mod seats;
 mod ticket;
 mod turns;
 
 use std::sync::atomic::AtomicU64;
+use std::sync::mpsc::{Sender, channel};
 
 use daybook_lock::Mutex;
+use daybook_runtime::Instant;
 
 pub use helpers::Helpers;
 use helpers::Lent;
-use line::Line;
 pub use line::Wait;
+use line::{Line, Note};
 pub use progress::{Pass, Progress};
 pub use room::Resource;
+pub use run::Run;
 pub use ticket::{Stop, Ticket};
 
 /// What a projection has for its statements.
@@ -47,6 +56,7 @@ pub struct Capacity {
 pub struct Queue {
     capacity: Capacity,
     line: Mutex<Line>,
+    notes: Sender<Note>,
     lent: Mutex<Lent>,
     tickets_issued: AtomicU64,
 }
@@ -57,6 +67,8 @@ pub struct Stats {
     pub seated: u64,
     /// For a seat or for room.
     pub waiting: u64,
+    /// The memory and the disk that reports have been granted.
+    pub granted_bytes: [u64; 2],
     /// Times that a report let go of what it held, to run again later.
     pub restarts: u64,
 }
@@ -64,15 +76,36 @@ pub struct Stats {
 impl Queue {
     pub fn new(capacity: Capacity) -> Self {
         let (lent, tickets_issued) = Default::default();
-        Self { capacity, line: Mutex::new(Line::new(capacity)), lent, tickets_issued }
+        let (notes, unread) = channel();
+        Self {
+            capacity,
+            line: Mutex::new(Line::new(capacity, unread)),
+            notes,
+            lent,
+            tickets_issued,
+        }
     }
 
     /// What spill files could grow to as things stand. The store uses the same disk.
     pub fn set_disk_bytes(&self, bytes: u64) {
-        self.line.lock().capacity.disk_bytes = bytes;
+        self.leave(Note::DiskBytes(bytes));
     }
 
     pub fn stats(&self) -> Stats {
-        self.line.lock().stats()
+        self.with_line(|line, _| line.stats())
+    }
+
+    fn with_line<T>(&self, work: impl FnOnce(&mut Line, Instant) -> T) -> T {
+        self.line.lock().amid_notes(work)
+    }
+
+    fn try_with_line<T>(&self, work: impl FnOnce(&mut Line, Instant) -> T) -> Option<T> {
+        Some(self.line.try_lock()?.amid_notes(work))
+    }
+
+    /// It takes effect before anything else is asked of the line. Those who wait keep asking.
+    fn leave(&self, note: Note) {
+        self.notes.send(note).expect("the line has the other end");
+        self.try_with_line(|_, _| ());
     }
 }

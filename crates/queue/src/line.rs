@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use daybook_lock::Mutex;
@@ -33,9 +34,12 @@ pub(crate) struct Role(pub u32);
 pub(crate) struct Bell {
     /// Since when it has waited for its client.
     pub absent_since: Mutex<Option<Instant>>,
+    pub held_up: Mutex<HeldUp>,
     pub changed: Notify,
     /// Its run must end, and none of its later rows count. Only the end of the run clears it.
     is_recalled: AtomicBool,
+    /// It no longer waits for anything. Nothing clears it.
+    pub is_excused: AtomicBool,
 }
 
 impl Bell {
@@ -47,6 +51,27 @@ impl Bell {
         self.is_recalled.store(true, SeqCst);
         self.changed.notify_waiters();
     }
+}
+
+/// How long the line has held a report up.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct HeldUp {
+    since: Option<Instant>,
+    before: Duration,
+}
+
+impl HeldUp {
+    pub fn until(self, now: Instant) -> Duration {
+        self.before + self.since.map_or(Duration::ZERO, |since| now - since)
+    }
+}
+
+/// A change that needs no answer.
+pub(crate) enum Note {
+    DiskBytes(u64),
+    Excused(Number),
+    RunEnded(Number),
+    QueryEnded(Number),
 }
 
 /// What stays the same for a query.
@@ -69,9 +94,6 @@ pub(crate) struct Report {
     pub turn: Turn,
     /// When it was given its seat, until it has a thread there.
     pub called_at: Option<Instant>,
-    /// Since when the line has held it up, and how long it had before.
-    held_since: Option<Instant>,
-    held_before: Duration,
 }
 
 /// What a report is waiting for.
@@ -100,8 +122,9 @@ impl Report {
         }
     }
 
-    pub fn time_held_up(&self, now: Instant) -> Duration {
-        self.held_before + self.held_since.map_or(Duration::ZERO, |since| now - since)
+    fn stand_up(&mut self, now: Instant) {
+        (self.seat, self.is_in_line, self.called_at) = (None, false, None);
+        self.turn.end(now);
     }
 }
 
@@ -109,14 +132,35 @@ pub(crate) struct Line {
     pub capacity: Capacity,
     pub reports: BTreeMap<Number, Report>,
     pub service: Service,
+    notes: Receiver<Note>,
     settled: Option<Instant>,
     restarts: u64,
 }
 
 impl Line {
-    pub fn new(capacity: Capacity) -> Self {
+    pub fn new(capacity: Capacity, notes: Receiver<Note>) -> Self {
         let (reports, service) = Default::default();
-        Self { capacity, reports, service, settled: None, restarts: 0 }
+        Self { capacity, reports, service, notes, settled: None, restarts: 0 }
+    }
+
+    pub fn amid_notes<T>(&mut self, work: impl FnOnce(&mut Self, Instant) -> T) -> T {
+        let now = Instant::now();
+        self.read_notes(now);
+        let result = work(self, now);
+        self.read_notes(now);
+        result
+    }
+
+    fn read_notes(&mut self, now: Instant) {
+        while let Ok(note) = self.notes.try_recv() {
+            match note {
+                Note::DiskBytes(bytes) => self.capacity.disk_bytes = bytes,
+                Note::Excused(number) => self.excuse(number, now),
+                Note::RunEnded(number) => self.end_run(number, now),
+                Note::QueryEnded(number) => drop(self.reports.remove(&number)),
+            }
+            self.settle(now);
+        }
     }
 
     /// Makes the query a report, if it is not one yet.
@@ -129,8 +173,6 @@ impl Line {
             room: Room::default(),
             turn: Turn::default(),
             called_at: None,
-            held_since: None,
-            held_before: Duration::ZERO,
         })
     }
 
@@ -138,16 +180,32 @@ impl Line {
         self.reports.get_mut(&number).expect("it was found under the same lock")
     }
 
-    /// Takes back all that a report holds, and says whether it had been recalled.
-    pub fn end_run(&mut self, id: &Identity, now: Instant) -> bool {
+    /// Says whether it has one.
+    pub fn ask_for_seat(&mut self, id: &Identity, now: Instant) -> bool {
         let report = self.report(id);
-        (report.seat, report.is_in_line, report.called_at) = (None, false, None);
+        if id.bell.is_excused.load(SeqCst) {
+            return true;
+        }
+        if report.seat.is_none() && !std::mem::replace(&mut report.is_in_line, true) {
+            self.settle(now);
+        }
+        self.review(now);
+        self.report(id).seat.is_some()
+    }
+
+    /// Its room counts until its run ends.
+    fn excuse(&mut self, number: Number, now: Instant) {
+        let Some(report) = self.reports.get_mut(&number) else { return };
+        report.stand_up(now);
+        report.room.lacks = None;
+    }
+
+    fn end_run(&mut self, number: Number, now: Instant) {
+        let report = self.known(number);
+        report.stand_up(now);
         report.room.release();
-        report.turn.end(now);
-        let was_recalled = id.bell.is_recalled.swap(false, SeqCst);
+        let was_recalled = report.id.bell.is_recalled.swap(false, SeqCst);
         self.restarts += u64::from(was_recalled);
-        self.settle(now);
-        was_recalled
     }
 
     /// Hands out what is free. Call after each change.
@@ -155,9 +213,10 @@ impl Line {
         self.settled = Some(now);
         self.fill_seats(now);
         self.give_turns(now);
-        for report in self.reports.values_mut() {
-            report.held_before = report.time_held_up(now);
-            report.held_since = report.wait().filter(|wait| *wait != Wait::Client).map(|_| now);
+        for report in self.reports.values() {
+            let since = report.wait().filter(|wait| *wait != Wait::Client).map(|_| now);
+            let mut held_up = report.id.bell.held_up.lock();
+            *held_up = HeldUp { since, before: held_up.until(now) };
         }
     }
 
@@ -171,6 +230,8 @@ impl Line {
     pub fn stats(&self) -> Stats {
         let count = |test: fn(&&Report) -> bool| self.reports.values().filter(test).count() as u64;
         let (seated, waiting) = (count(|it| it.seat.is_some()), count(|it| it.is_in_line));
-        Stats { seated, waiting, restarts: self.restarts }
+        let granted_bytes =
+            [0, 1].map(|kind| self.reports.values().map(|it| it.room.granted[kind]).sum());
+        Stats { seated, waiting, granted_bytes, restarts: self.restarts }
     }
 }

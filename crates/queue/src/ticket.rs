@@ -2,14 +2,14 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use daybook_memory::{Account, with_account};
-use daybook_runtime::{Instant, block_at_most, give_way, timeout};
+use daybook_runtime::{Instant, block_at_most, give_way};
 
-use crate::line::{AWAY_AFTER, Identity, Line, Number, Role};
+use crate::line::{Identity, Line, Note, Number, Role};
 use crate::progress::Meter;
 use crate::room::Grant;
 use crate::seats::Length;
@@ -31,7 +31,7 @@ const LONG_SHARE: u64 = 64;
 /// Why a query's run must end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
-    /// It is to run again, after [`Ticket::end_run`] and [`Ticket::seated`].
+    /// It is to run again, after [`crate::Run::next`].
     Recalled,
     /// Reports that cannot give way hold too much of this many bytes.
     Refused(Resource, u64),
@@ -43,6 +43,8 @@ pub struct Ticket {
     pub(crate) meter: Meter,
     pub(crate) helpers: AtomicUsize,
     issued: Instant,
+    /// Whether it has a [`crate::Run`]. Without one, it can get nothing from the line.
+    has_run: AtomicBool,
     /// Whether the query is doing work that the line may hold up.
     is_queued: AtomicBool,
     is_report: AtomicBool,
@@ -68,6 +70,7 @@ impl Ticket {
             meter: Meter::default(),
             helpers: 0.into(),
             issued: Instant::now(),
+            has_run: false.into(),
             is_queued: false.into(),
             is_report: false.into(),
             turn_end: 0.into(),
@@ -92,7 +95,7 @@ impl Ticket {
         now: Instant,
         check: impl Fn() -> Result<(), E>,
     ) -> Result<(), E> {
-        if !self.is_queued.load(Relaxed) {
+        if !self.may_wait() {
             return Ok(());
         }
         let total = self.meter.rows.fetch_add(rows, Relaxed) + rows;
@@ -129,6 +132,9 @@ impl Ticket {
         has_asked: &mut bool,
         now: Instant,
     ) -> Result<bool, Stop> {
+        if !self.answers_to_line() {
+            return Ok(true);
+        }
         line.review(now);
         let is_ready = !self.is_recalled() && self.has_seat_and_room(line, now)?;
         if self.is_recalled() {
@@ -191,33 +197,38 @@ impl Ticket {
         report.seat.is_some()
     }
 
-    /// Gives back all that the run held, and says whether the query is to run again.
-    pub fn end_run(&self) -> bool {
-        self.meter.reset();
-        self.granted.iter().chain([&self.turn_end]).for_each(|it| it.store(0, Relaxed));
-        self.is_report() && self.with_line(|line, now| line.end_run(&self.id, now))
+    pub(crate) fn begin_run(&self) {
+        assert!(!self.has_run.swap(true, Relaxed), "a query has one run at a time");
     }
 
-    /// Waits until the query may run again, or `check` fails. Unless it runs, call
-    /// [`Ticket::end_run`].
-    pub async fn seated<E>(&self, check: impl Fn() -> Result<(), E>) -> Result<(), E> {
-        while self.is_report() {
-            let changed = self.id.bell.changed.notified();
-            check()?;
-            let is_seated = self.with_line(|line, now| {
-                let report = line.report(&self.id);
-                if report.seat.is_none() && !std::mem::replace(&mut report.is_in_line, true) {
-                    line.settle(now);
-                }
-                line.review(now);
-                line.report(&self.id).seat.is_some()
-            });
-            if is_seated {
-                break;
-            }
-            _ = timeout(AWAY_AFTER, changed).await;
+    pub(crate) fn end_run(&self) {
+        self.has_run.store(false, Relaxed);
+        self.meter.reset();
+        self.granted.iter().chain([&self.turn_end]).for_each(|it| it.store(0, Relaxed));
+        if self.is_report() {
+            self.queue.leave(Note::RunEnded(self.id.number));
         }
-        Ok(())
+    }
+
+    /// From now on the query waits for no report, since writers may be waiting for it.
+    pub fn excuse(&self) {
+        if !self.id.bell.is_excused.swap(true, SeqCst) && self.is_report() {
+            self.queue.leave(Note::Excused(self.id.number));
+            self.wake();
+        }
+    }
+
+    pub fn is_excused(&self) -> bool {
+        self.id.bell.is_excused.load(SeqCst)
+    }
+
+    fn answers_to_line(&self) -> bool {
+        self.has_run.load(Relaxed) && !self.is_excused()
+    }
+
+    /// Whether what it is doing may wait for reports.
+    pub fn may_wait(&self) -> bool {
+        self.is_queued.load(Relaxed) && self.answers_to_line()
     }
 
     /// Makes each of its waits call its `check` now.
@@ -253,20 +264,22 @@ impl Ticket {
     /// For a run that has failed because all statements together have too little of this. It is
     /// recalled if another run might pass.
     pub fn was_crowded_out(&self, resource: Resource) {
-        if self.id.can_restart && !self.is_recalled() {
+        if self.id.can_restart && self.answers_to_line() && !self.is_recalled() {
             self.with_line(|line, _| line.retry_with_more(self.id.number, resource));
         }
     }
 
     /// Whether a step should spill rather than bring its query to `bytes` of memory.
     pub fn should_spill_at(&self, bytes: usize) -> bool {
-        bytes as u64 > self.comfortable_bytes.load(Relaxed)
+        bytes as u64 > self.comfortable_bytes.load(Relaxed) && !self.is_excused()
     }
 
     /// What other reports have on disk. This one can have it, now or by running again.
     pub fn disk_bytes_to_come(&self) -> u64 {
-        match self.id.can_restart && self.is_queued.load(Relaxed) {
-            true => self.queue.line.lock().held_by_others(self.id.number, Resource::Disk),
+        match self.id.can_restart && self.may_wait() {
+            true => {
+                self.queue.with_line(|line, _| line.held_by_others(self.id.number, Resource::Disk))
+            }
             false => 0,
         }
     }
@@ -281,15 +294,13 @@ impl Ticket {
     }
 
     pub fn wait(&self) -> Option<Wait> {
-        self.is_report().then(|| self.with_line(|line, _| line.report(&self.id).wait()))?
+        (self.is_report() && !self.is_excused())
+            .then(|| self.with_line(|line, _| line.report(&self.id).wait()))?
     }
 
     /// How long it has waited for other reports.
     pub fn time_held_up(&self) -> Duration {
-        match self.is_report() {
-            true => self.with_line(|line, now| line.report(&self.id).time_held_up(now)),
-            false => Duration::ZERO,
-        }
+        self.id.bell.held_up.lock().until(Instant::now())
     }
 
     pub fn progress(&self) -> Progress {
@@ -300,26 +311,24 @@ impl Ticket {
         self.meter.bytes[resource as usize].load(Relaxed)
     }
 
-    fn is_report(&self) -> bool {
-        self.is_report.load(Relaxed)
+    pub(crate) fn is_report(&self) -> bool {
+        self.is_report.load(SeqCst)
     }
 
     /// Makes the query a report.
     fn with_line<T>(&self, work: impl FnOnce(&mut Line, Instant) -> T) -> T {
-        let mut line = self.queue.line.lock();
-        self.is_report.store(true, Relaxed);
-        line.report(&self.id);
-        work(&mut line, Instant::now())
+        self.queue.with_line(|line, now| {
+            line.report(&self.id);
+            self.is_report.store(true, SeqCst);
+            work(line, now)
+        })
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
         if self.is_report() {
-            self.with_line(|line, now| {
-                line.reports.remove(&self.id.number);
-                line.settle(now);
-            });
+            self.queue.leave(Note::QueryEnded(self.id.number));
         }
     }
 }

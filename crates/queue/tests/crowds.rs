@@ -6,9 +6,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use daybook_memory::{Account, Allowance, book};
-use daybook_queue::{Capacity, Helpers, Queue, Stop, Ticket};
+use daybook_queue::{Capacity, Helpers, Queue, Run, Stats, Stop, Ticket};
 use daybook_runtime::{
-    Instant, Job, Random, Simulated, block_for, block_on, sleep, spawn_blocking, timeout,
+    Instant, Job, Random, Simulated, block_at_most, block_for, sleep, spawn, spawn_blocking,
+    timeout,
 };
 use rand::Rng;
 
@@ -31,6 +32,30 @@ struct Report {
     has_effects: bool,
     /// How long its client is away at the end.
     pause: Duration,
+    /// It comes this long after the report was sent.
+    mishap: Option<(Mishap, Duration)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Mishap {
+    Cancel,
+    /// Its wait for a seat is dropped.
+    LostClient,
+    /// Its transaction takes a lock.
+    Lock,
+}
+
+#[derive(Debug, PartialEq)]
+enum End {
+    Stopped(Stop),
+    Canceled,
+    Lost,
+}
+
+impl From<Stop> for End {
+    fn from(stop: Stop) -> Self {
+        Self::Stopped(stop)
+    }
 }
 
 struct Projection {
@@ -45,33 +70,59 @@ impl Projection {
     }
 
     /// Gives how long it took.
-    fn send(self: &Arc<Self>, report: Report) -> Job<Result<Duration, Stop>> {
-        let ticket = Ticket::new(&self.queue, report.role, !report.has_effects);
+    fn send(self: &Arc<Self>, report: Report) -> Job<Result<Duration, End>> {
+        self.send_with(report, self.ticket(report))
+    }
+
+    fn ticket(&self, report: Report) -> Arc<Ticket> {
+        Ticket::new(&self.queue, report.role, !report.has_effects)
+    }
+
+    fn send_with(
+        self: &Arc<Self>,
+        report: Report,
+        ticket: Arc<Ticket>,
+    ) -> Job<Result<Duration, End>> {
         let (this, sent) = (Arc::clone(self), Instant::now());
+        let check = move || match report.mishap {
+            Some((Mishap::Cancel, after)) if sent.elapsed() >= after => Err(End::Canceled),
+            _ => Ok(()),
+        };
+        let patience = move || match report.mishap {
+            Some((Mishap::LostClient, after)) => after.saturating_sub(sent.elapsed()),
+            _ => 2 * HOUR,
+        };
         spawn_blocking(move || {
+            let mut run = Run::first(&ticket);
             loop {
                 let [bytes, process_bytes, turnover_bytes] = [usize::MAX; 3];
                 let account = Account::new(Allowance { bytes, process_bytes, turnover_bytes });
                 let mut held = [0; 2];
-                let run = || ticket.queued(|| this.run(report, &ticket, &mut held));
-                let result = account.charge(run);
+                let work = || ticket.queued(|| this.run(report, &ticket, check, &mut held));
+                let result = account.charge(work);
                 this.hold(&mut held, [0; 2]);
-                if !ticket.end_run() {
+                if !run.end() {
                     return result.map(|()| sent.elapsed());
                 }
                 assert!(!report.has_effects, "a report with effects was to run again");
-                block_on(ticket.seated(|| Ok(())))?;
+                run = block_at_most(patience(), Run::next(&ticket, check)).ok_or(End::Lost)??;
             }
         })
     }
 
-    fn run(&self, report: Report, ticket: &Ticket, held: &mut [u64; 2]) -> Result<(), Stop> {
+    fn run(
+        &self,
+        report: Report,
+        ticket: &Ticket,
+        check: impl Fn() -> Result<(), End>,
+        held: &mut [u64; 2],
+    ) -> Result<(), End> {
         for step in 1..=report.steps {
             let mib = report.mib.map(|mib| mib * step / report.steps);
             let _memory = book((mib[0] * MIB) as usize).unwrap();
-            ticket.add_disk_bytes((mib[1] - held[1]) * MIB);
-            ticket.advance(100_000, Instant::now(), || Ok(()))?;
-            self.hold(held, mib);
+            ticket.add_disk_bytes(mib[1] * MIB - ticket.progress().disk_bytes);
+            ticket.advance(100_000, Instant::now(), &check)?;
+            self.hold(held, if ticket.is_excused() { [0; 2] } else { mib });
             block_for(STEP);
         }
         ticket.absent(|| block_for(report.pause));
@@ -122,6 +173,78 @@ fn any_crowd_ends_within_the_limits_and_only_effects_cause_a_refusal() {
 }
 
 #[test]
+fn any_order_of_cancels_lost_clients_locks_and_idle_cursors_gives_everything_back() {
+    let mut ends = Vec::new();
+    for seed in 0..60 {
+        ends.extend(Simulated::run(seed, async {
+            let (projection, mut jobs, mut tickets) = (Projection::new(), Vec::new(), Vec::new());
+            for _ in 0..30 {
+                let mishaps = [Mishap::Cancel, Mishap::LostClient, Mishap::Lock];
+                let after = STEP * Random.random_range(0..400) / 10;
+                let report = Report {
+                    role: Random.random_range(0..3),
+                    steps: Random.random_range(1..12),
+                    mib: [(); 2]
+                        .map(|()| Random.random_range(0..=760) >> Random.random_range(0..4)),
+                    has_effects: Random.random_bool(0.2),
+                    pause: STEP * Random.random_range(0..30),
+                    mishap: mishaps.get(Random.random_range(0..4)).map(|&it| (it, after)),
+                };
+                let ticket = projection.ticket(report);
+                jobs.push(projection.send_with(report, Arc::clone(&ticket)));
+                // An idle cursor keeps its ticket for as long as it likes.
+                tickets.push(Arc::clone(&ticket));
+                if report.mishap == Some((Mishap::Lock, after)) {
+                    spawn(async move {
+                        sleep(after).await;
+                        ticket.excuse();
+                    });
+                }
+                sleep(STEP * Random.random_range(0..2)).await;
+            }
+            let mut ends = Vec::new();
+            for job in jobs {
+                let ended = timeout(Duration::from_secs(60), job).await;
+                ends.extend(
+                    ended.unwrap_or_else(|_| panic!("seed {seed} is stuck")).unwrap().err(),
+                );
+            }
+            for ticket in &tickets {
+                let stray = || ticket.advance::<End>(100_000, Instant::now(), || Ok(()));
+                ticket.queued(stray).unwrap();
+            }
+            let left = Stats { restarts: 0, ..projection.queue.stats() };
+            assert_eq!(left, Stats::default(), "seed {seed}");
+            ends
+        }));
+    }
+    assert!(ends.contains(&End::Canceled) && ends.contains(&End::Lost));
+}
+
+#[test]
+fn a_waiting_report_goes_on_once_it_is_excused() {
+    for has_effects in [false, true] {
+        Simulated::run(1, async {
+            let projection = Projection::new();
+            let long = Report { steps: 400, mib: [0, 25], has_effects: true, ..Report::default() };
+            let crowd: Vec<_> = (0..4).map(|_| projection.send(long)).collect();
+            sleep(STEP * 100).await;
+            let report = Report { steps: 5, mib: [0, 900], has_effects, ..Report::default() };
+            let ticket = projection.ticket(report);
+            let job = projection.send_with(report, Arc::clone(&ticket));
+            sleep(STEP * 50).await;
+            assert_eq!(projection.queue.stats().waiting, 1);
+            ticket.excuse();
+            assert_eq!(projection.queue.stats().waiting, 0);
+            assert!(job.await.unwrap().unwrap() < STEP * 60);
+            for job in crowd {
+                job.await.unwrap().unwrap();
+            }
+        });
+    }
+}
+
+#[test]
 fn a_role_with_one_report_gets_as_much_of_the_cores_as_one_with_twenty() {
     Simulated::run(1, async {
         let (projection, long) = (Projection::new(), Report { steps: 300, ..Report::default() });
@@ -162,7 +285,7 @@ fn idle_cursors_keep_no_seat_and_nobody_waits_for_memory_that_they_cannot_give_u
         let sort = |mib| projection.send(Report { steps: 5, mib: [mib, 0], ..Report::default() });
         assert!(sort(300).await.unwrap().unwrap() < HOUR / 100);
         let refusal = timeout(HOUR / 100, sort(700)).await.unwrap().unwrap();
-        assert!(matches!(refusal, Err(Stop::Refused(..))));
+        assert!(matches!(refusal, Err(End::Stopped(Stop::Refused(..)))));
         for job in cursors {
             assert!(job.await.unwrap().unwrap() < HOUR + HOUR / 100);
         }

@@ -19,7 +19,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use priority::{give_way, lower_priority};
+pub use priority::{give_way, lower_priority, take_only_spare_time, takes_only_spare_time};
 pub use random::{Random, random};
 pub use simulated::{Driven, Simulated};
 pub use task::{

@@ -20,6 +20,7 @@ const LONGEST_REST: Duration = Duration::from_secs(10);
 
 thread_local! {
     static MAY_GIVE_WAY: Cell<bool> = const { Cell::new(false) };
+    static TAKES_SPARE_TIME: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Whoever takes one from here sends it work.
@@ -34,11 +35,29 @@ pub fn lower_priority() {
     }
 }
 
-/// The same, once, if the thread came from [`crate::spawn_yielding`].
+/// Lowers it further, so that a core which runs this thread counts as free, and any other thread
+/// takes it at once. A low priority alone leaves each waking thread to wait out a slice of some
+/// milliseconds: see `journal/report-queue.md`.
+pub fn take_only_spare_time() {
+    TAKES_SPARE_TIME.set(true);
+    lower_priority();
+    // SAFETY: the thread is this one, and all zeros are the only parameters that the policy takes.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_IDLE, &std::mem::zeroed())
+    };
+}
+
+/// If so, every thread that this one starts does too.
+pub fn takes_only_spare_time() -> bool {
+    TAKES_SPARE_TIME.get()
+}
+
+/// [`take_only_spare_time`], once, if the thread came from [`crate::spawn_yielding`].
 #[inline]
 pub fn give_way() {
     if MAY_GIVE_WAY.replace(false) {
-        lower_priority();
+        take_only_spare_time();
     }
 }
 
@@ -80,14 +99,19 @@ mod tests {
 
     #[test]
     fn only_the_work_that_gave_way_has_a_lower_priority() {
-        let niceness = || rustix::process::nice(0).unwrap();
+        // SAFETY: it only reads a number.
+        let policy = || unsafe { libc::sched_getscheduler(0) };
+        let niceness = move || (rustix::process::nice(0).unwrap(), policy());
         let usual = niceness();
         give_way();
         assert_eq!(niceness(), usual);
         for _ in 0..20 {
             let report = move || (niceness(), [give_way(), give_way()], niceness());
             let (before, _, after) = block_on(spawn_yielding(report)).unwrap();
-            assert_eq!((before, after), (usual, (usual + super::NICENESS).min(19)));
+            assert_eq!(
+                (before, after),
+                (usual, ((usual.0 + super::NICENESS).min(19), libc::SCHED_IDLE))
+            );
             assert_eq!(block_on(spawn_yielding(niceness)), Ok(usual));
         }
     }

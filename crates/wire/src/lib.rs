@@ -4,7 +4,6 @@
 //! A request that ends in Sync costs one read and one write. Left out: replication, the function
 //! call message, GSSAPI, and every login method but SCRAM-SHA-256.
 
-mod aside;
 mod attendance;
 mod backend;
 mod connection;

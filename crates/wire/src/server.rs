@@ -116,13 +116,6 @@ impl Client {
     /// Serves it to its end, or until `may_stay` is false between two requests. It then comes back,
     /// and must be served again at once, by any task of any runtime.
     pub async fn serve_while(
-        self: Box<Self>,
-        may_stay: impl Fn(Habit) -> bool + Send + Sync + 'static,
-    ) -> Option<Box<Self>> {
-        crate::aside::run(Box::pin(self.serve_requests(may_stay))).await
-    }
-
-    async fn serve_requests(
         mut self: Box<Self>,
         may_stay: impl Fn(Habit) -> bool,
     ) -> Option<Box<Self>> {

@@ -113,10 +113,9 @@ impl ClientThreads {
     /// Serves a client here for as long as it would be given the same seat, and then passes it on.
     async fn attend(self: Arc<Self>, client: Box<Client>, seat: Seat, slot: Slot) {
         let place = self.line.place().await;
-        let (this, noted) = (Arc::clone(&self), Arc::clone(&place));
-        let served = pin!(client.serve_while(move |habit| {
-            noted.note(habit);
-            this.seat(habit) == seat
+        let served = pin!(client.serve_while(|habit| {
+            place.note(habit);
+            self.seat(habit) == seat
         }));
         let leaving = match seat {
             Seat::WithLinks => place.hold(served).await,

@@ -284,6 +284,9 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
     }))
 }
 
+/// Only work that keeps every core busy for tens of milliseconds has more.
+const PARTS_PER_CORE: usize = 4;
+
 /// Enough parts to keep the threads evenly busy, and each short enough to hold its rows.
 fn parts_for(work: f64, env: &Env) -> usize {
     const LONGEST_PART: f64 = 10e6;
@@ -291,7 +294,7 @@ fn parts_for(work: f64, env: &Env) -> usize {
     match env.cores() {
         1 => 1,
         cores => (work / cost::PART)
-            .min(4.0 * cores as f64)
+            .min((PARTS_PER_CORE * cores) as f64)
             .max(work / LONGEST_PART)
             .clamp(1.0, MOST_PARTS) as usize,
     }

@@ -9,7 +9,7 @@ use daybook_value::{Result, Value, interrupt};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use super::pool::{Permits, is_helper};
+use super::pool::{Permits, foresee, is_helper};
 use super::spill::share_bytes;
 use super::{Flow, Halt, Out, Row, Stream};
 use crate::limits::RowBytes;
@@ -62,6 +62,7 @@ pub(super) fn share<S: Send>(
         let outcome = worker(after_job);
         outcomes.lock().push(outcome);
     };
+    foresee(jobs, env);
     Permits::take_anywhere(helpers).run_with_more(
         || report(&mut || {}),
         |recruit| report(&mut || recruit(helpers.min(jobs - next.load(Relaxed)))),
@@ -217,6 +218,7 @@ impl Stream<'_> {
         };
         let mut take = |batch: Batch<u8>| Ok(sink(&batch.items)?);
         let is_shared = self.parts > 1 && env.cores() > 1;
+        foresee(self.parts, env);
         let permits = Permits::take(if is_shared { env.cores().min(self.parts) } else { 0 });
         if permits.count() == 0 {
             let end_part = self.count_parts();
@@ -236,6 +238,7 @@ impl Stream<'_> {
         env: &Env,
         consume: &mut Consume,
     ) -> Flow {
+        foresee(self.parts - first, env);
         let permits = Permits::take(env.cores().min(self.parts - first));
         if permits.count() == 0 {
             let (mut row, mut out) = (row.clone(), evaluating(outputs, env, consume));

@@ -9,28 +9,47 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_queue::Helpers;
-use daybook_runtime::{is_parallel, lower_priority};
+use daybook_runtime::{
+    give_way, is_parallel, lower_priority, take_only_spare_time, takes_only_spare_time,
+};
 use daybook_value::interrupt;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
+use super::PARTS_PER_CORE;
+use crate::Env;
 use crate::limits::MACHINE_CORES;
 
 const NAME: &str = "query";
 const STACK_BYTES: usize = 4 << 20;
 
-/// `None` if the system would not start its threads. They let every other thread go first, so that
-/// a query on all the cores delays no lookup or write.
-#[expect(clippy::disallowed_methods, reason = "only a parallel runtime gets permits for it")]
-static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let pool = ThreadPoolBuilder::new().num_threads((4 * *MACHINE_CORES).max(16));
-    pool.start_handler(|_| lower_priority())
-        .thread_name(|_| NAME.to_owned())
-        .stack_size(STACK_BYTES)
-        .build()
-        .ok()
-});
+/// They get the time that no other thread wants.
+static FOR_REPORTS: LazyLock<Option<Pool>> = LazyLock::new(|| Pool::start(take_only_spare_time));
+/// For short queries, writes, and queries that hold locks. These must go on while every core is busy.
+static FOR_OTHERS: LazyLock<Option<Pool>> = LazyLock::new(|| Pool::start(lower_priority));
 
-static THREADS_IN_USE: AtomicUsize = AtomicUsize::new(0);
+struct Pool {
+    threads: ThreadPool,
+    in_use: AtomicUsize,
+}
+
+impl Pool {
+    /// `None` if the system would not start its threads.
+    #[expect(clippy::disallowed_methods, reason = "only a parallel runtime starts one")]
+    fn start(set_priority: fn()) -> Option<Self> {
+        let threads = ThreadPoolBuilder::new()
+            .num_threads((4 * *MACHINE_CORES).max(16))
+            .start_handler(move |_| set_priority())
+            .thread_name(|_| NAME.to_owned())
+            .stack_size(STACK_BYTES);
+        Some(Self { threads: threads.build().ok()?, in_use: 0.into() })
+    }
+
+    /// That for this thread's work.
+    fn current() -> Option<&'static Self> {
+        let pool = if takes_only_spare_time() { &FOR_REPORTS } else { &FOR_OTHERS };
+        is_parallel().then_some(pool)?.as_ref()
+    }
+}
 
 thread_local! {
     static IS_HELPER: Cell<bool> = const { Cell::new(false) };
@@ -40,7 +59,15 @@ pub(super) fn is_helper() -> bool {
     IS_HELPER.get()
 }
 
+/// Call before taking permits. A stage keeps its pool, so one that is sure to be long begins as a report.
+pub(super) fn foresee(parts: usize, env: &Env) {
+    if parts > PARTS_PER_CORE * env.cores() && interrupt::ticket().is_some_and(|it| it.may_wait()) {
+        give_way();
+    }
+}
+
 pub(super) struct Permits {
+    pool: Option<&'static Pool>,
     count: usize,
     _of_role: Option<Helpers>,
 }
@@ -52,17 +79,20 @@ impl Permits {
 
     /// Even on a thread that is itself helping. That one must start new threads, so the work should be long.
     pub fn take_anywhere(wanted: usize) -> Self {
-        // Starting the pool takes far longer than a small query.
-        let Some(pool) = (wanted > 0 && is_parallel()).then(|| POOL.as_ref()).flatten() else {
-            return Self { count: 0, _of_role: None };
+        // Starting a pool takes far longer than a small query.
+        Self::take_from((wanted > 0).then(Pool::current).flatten(), wanted)
+    }
+
+    fn take_from(pool: Option<&'static Pool>, wanted: usize) -> Self {
+        let Some(Pool { threads, in_use }) = pool.filter(|_| wanted > 0) else {
+            return Self { pool: None, count: 0, _of_role: None };
         };
-        let most = pool.current_num_threads();
+        let most = threads.current_num_threads();
         let of_role = interrupt::ticket().map(|ticket| Helpers::take(ticket, wanted, most));
         let wanted = of_role.as_ref().map_or(wanted, Helpers::count);
         let granted = |in_use: usize| wanted.min(most.saturating_sub(in_use));
-        let before =
-            THREADS_IN_USE.fetch_update(Relaxed, Relaxed, |in_use| Some(in_use + granted(in_use)));
-        Self { count: before.map_or(0, granted), _of_role: of_role }
+        let before = in_use.fetch_update(Relaxed, Relaxed, |in_use| Some(in_use + granted(in_use)));
+        Self { pool, count: before.map_or(0, granted), _of_role: of_role }
     }
 
     pub fn count(&self) -> usize {
@@ -81,7 +111,7 @@ impl Permits {
         theirs: impl Fn() + Sync,
         ours: impl FnOnce(&mut dyn FnMut(usize)) -> T,
     ) -> T {
-        let Some(pool) = is_parallel().then(|| POOL.as_ref()).flatten() else {
+        let Some(pool) = self.pool.or_else(Pool::current) else {
             return ours(&mut |_| {});
         };
         let (theirs, mut held) = (interrupt::inherited(theirs), Vec::new());
@@ -93,7 +123,9 @@ impl Permits {
                 count
             };
             let mut count = start(self);
-            ours(&mut |wanted| count += start(Self::take_anywhere(wanted.saturating_sub(count))))
+            ours(&mut |wanted| {
+                count += start(Self::take_from(Some(pool), wanted.saturating_sub(count)))
+            })
         };
         daybook_memory::with_account(|account| {
             let theirs = || {
@@ -101,7 +133,7 @@ impl Permits {
                 account.map_or_else(&theirs, |account| account.charge(&theirs))
             };
             if !IS_HELPER.get() {
-                return pool.in_place_scope(|scope| lead(&|| scope.spawn(|_| theirs())));
+                return pool.threads.in_place_scope(|scope| lead(&|| scope.spawn(|_| theirs())));
             }
             // A thread of the pool that waited for the pool would pick up unrelated work meanwhile.
             std::thread::scope(|scope| {
@@ -115,8 +147,8 @@ impl Permits {
 
 impl Drop for Permits {
     fn drop(&mut self) {
-        if self.count > 0 {
-            THREADS_IN_USE.fetch_sub(self.count, Relaxed);
+        if let Some(pool) = self.pool {
+            pool.in_use.fetch_sub(self.count, Relaxed);
         }
     }
 }

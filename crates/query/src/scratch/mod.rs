@@ -282,7 +282,56 @@ fn failed(error: io::Error) -> SqlError {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use daybook_runtime::{Simulated, sleep};
+
     use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn small_scratch() -> Scratch {
+        let limits =
+            ScratchLimits { bytes: 16 * MIB, files: 2, cached_bytes: 8 * MIB, reserve_bytes: 0 };
+        Scratch::new(Arc::new(daybook_disk::SimDisk::new(1)), limits)
+    }
+
+    fn file_of(scratch: &Scratch, mib: u64) -> SpillFile {
+        let file = scratch.create().unwrap();
+        for _ in 0..mib {
+            file.append(&mut vec![0; MIB as usize - AES_256_GCM.tag_len()]).unwrap();
+        }
+        file
+    }
+
+    #[test]
+    fn only_a_file_that_has_reached_the_disk_is_freed_in_steps() {
+        Simulated::run(1, async {
+            let scratch = small_scratch();
+            let steps = || std::iter::repeat_with(|| scratch.tend()).take_while(|&it| it).count();
+            for (mib, age, expected) in [(7, 0, 0), (12, 0, 6), (7, 0, 0), (7, 25, 4), (7, 15, 0)] {
+                let file = file_of(&scratch, mib);
+                sleep(Duration::from_secs(age)).await;
+                steps();
+                drop(file);
+                assert_eq!((steps(), scratch.used_bytes()), (expected, 0), "{mib} MiB, {age} s");
+            }
+        });
+    }
+
+    #[test]
+    fn spent_files_give_up_their_room_and_their_descriptors_when_those_are_wanted() {
+        let scratch = small_scratch();
+        let open = file_of(&scratch, 0);
+        for _ in 0..3 {
+            assert!(scratch.could_take(16 * MIB));
+            drop(file_of(&scratch, 16));
+            assert_eq!(scratch.used_bytes(), 16 * MIB);
+        }
+        drop(open);
+        let whole = file_of(&scratch, 16);
+        assert!(whole.append(&mut vec![0]).is_err_and(|error| is_for_want_of_room(&error)));
+    }
 
     #[test]
     fn a_whole_block_in_the_place_of_another_does_not_open() {

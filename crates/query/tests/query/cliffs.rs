@@ -59,6 +59,7 @@ const CASES: &[(&str, &str)] = &[
         "fill JOIN rx ON rx = rx.id WHERE patient = qty ORDER BY {fill.id} DESC LIMIT 3",
         "Try First Rows",
     ),
+    ("(SELECT day, qty FROM rx JOIN fill ON {rx} = rx.id LIMIT 5) page", "Try First Rows"),
     ("rx JOIN fill USING (id) ORDER BY {day} DESC, qty LIMIT 14", "Try First Rows"),
     ("fill LEFT JOIN rx ON rx = rx.id ORDER BY {rx.id} DESC LIMIT 5", "Join"),
     ("(SELECT {patient}, count(*), max(day) FROM rx GROUP BY 1 LIMIT 9) g", "Try First Rows"),

@@ -114,6 +114,13 @@ impl Session {
         rows.set_aside(self.caller(), self.role())
     }
 
+    /// Call when the client comes back for such rows.
+    pub fn take_up(&self, rows: &RowStream) {
+        if self.work.as_ref().is_some_and(Work::has_locks) {
+            rows.leave_queue();
+        }
+    }
+
     /// The number from which portals have ended since the last call, if any have.
     pub fn take_closed_portals(&mut self) -> Option<u64> {
         self.closed_from.take()
@@ -208,6 +215,7 @@ impl Session {
     /// `MOVE`, for a portal's rows.
     pub async fn skip_rows(&mut self, rows: &mut RowStream, count: u64) -> Result<Outcome> {
         self.release().await?;
+        self.take_up(rows);
         rows.pause();
         let skipped = skip(rows, count).await;
         self.confirm_rows(skipped).await
@@ -236,6 +244,7 @@ impl Session {
 
     async fn take_rows(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {
         self.cursors.values_mut().for_each(|cursor| cursor.rows.return_collected());
+        self.cursors.get(name).inspect(|cursor| self.take_up(&cursor.rows));
         let cursor = self.cursors.get_mut(name).filter(|cursor| !cursor.has_failed);
         let rows = &mut cursor.ok_or_else(|| no_cursor(name))?.rows;
         rows.pause();

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use daybook_format::Position;
 use daybook_format::probe::planted;
-use daybook_queue::Ticket;
+use daybook_queue::{Run, Ticket};
 use daybook_runtime::Instant;
 use daybook_value::interrupt::Interrupt;
 use daybook_value::{Result, SqlError, Value};
@@ -108,7 +108,8 @@ pub(crate) async fn start(
         is_idle: false,
         _arguments: None,
     };
-    Producer::new(Arc::clone(caller), channel, interrupt, ticket).start(source, permit);
+    let run = Run::first(&ticket);
+    Producer::new(Arc::clone(caller), channel, interrupt, ticket).start(source, run, permit);
     let mut first = rest.receive().await;
     let needs = Some(Arc::clone(&plan.needs));
     let permit = Permit::new((&job.caller, job.role()), needs.clone());
@@ -304,6 +305,11 @@ impl RowStream {
     /// Call when the transaction that it was opened in has committed.
     pub(crate) fn note_commit(&mut self, position: Position) {
         self.permit.iter_mut().for_each(|permit| permit.note_commit(position));
+    }
+
+    /// Call when its session has locks, so that writers do not wait for other reports through it.
+    pub(crate) fn leave_queue(&self) {
+        self.rest.iter().filter_map(|rest| rest.ticket.upgrade()).for_each(|it| it.excuse());
     }
 
     /// Call when its client has stopped reading, or comes back for more.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_query::Sink;
-use daybook_queue::Ticket;
+use daybook_queue::{Run, Ticket};
 use daybook_runtime::{Instant, block_on, first, spawn, spawn_yielding, timeout};
 use daybook_value::interrupt::Interrupt;
 use daybook_value::{Result, SqlError, Value};
@@ -83,8 +83,8 @@ impl Producer {
         Self { caller, channel, interrupt, ticket, batched, batched_bytes: 0, rows, has_run: false }
     }
 
-    pub fn start(self, source: Source, permit: Permit) {
-        spawn_yielding(move || self.run(source, permit));
+    pub fn start(self, source: Source, run: Run, permit: Permit) {
+        spawn_yielding(move || self.run(source, run, permit));
     }
 
     /// The clock of an idle client does not limit the query's work, so this does.
@@ -92,7 +92,7 @@ impl Producer {
         self.interrupt.begin_stretch(self.caller.engine.0.options.limits.time);
     }
 
-    fn run(mut self, mut source: Source, permit: Permit) {
+    fn run(mut self, mut source: Source, run: Run, permit: Permit) {
         self.begin_stretch();
         self.batched.restart();
         let is_resumed = mem::replace(&mut self.has_run, true);
@@ -112,7 +112,7 @@ impl Producer {
         interrupt.end_stretch();
         let Pass { mut ahead, has_stopped, .. } = pass;
         drop(permit);
-        if self.ticket.end_run() || has_stopped {
+        if run.end() || has_stopped {
             spawn(self.deliver(ahead, Some(source)));
             return;
         }
@@ -131,14 +131,14 @@ impl Producer {
         }
     }
 
-    async fn seated(&self) -> Result<()> {
+    async fn next_run(&self) -> Result<Run> {
         let too_old = |_| {
             SqlError::limit("the reports that wait keep too much old data on this projection")
                 .with_hint("Try later, or on another projection.")
         };
         let check =
             || self.interrupt.check().and_then(|()| self.caller.pins.check().map_err(too_old));
-        self.ticket.seated(check).await
+        Run::next(&self.ticket, check).await
     }
 
     /// Hands over what was read ahead, and starts again once the client has taken it all.
@@ -150,16 +150,15 @@ impl Producer {
             let source = source?;
             self.channel.reserve().await.ok()?;
             let resumed = async {
-                if let Err(error) = self.seated().await {
-                    drop(source);
-                    _ = self.channel.try_send(Batch {
-                        parcel: Err(error),
-                        seen: None,
-                        is_last: true,
-                    });
-                    return None;
+                match self.next_run().await {
+                    Ok(run) => Some((source, run, self.caller.thread(Lane::Queries).await)),
+                    Err(error) => {
+                        drop(source);
+                        let last = Batch { parcel: Err(error), seen: None, is_last: true };
+                        _ = self.channel.try_send(last);
+                        None
+                    }
                 }
-                Some((source, self.caller.thread(Lane::Queries).await))
             };
             let closed = async {
                 self.channel.closed().await;
@@ -167,15 +166,9 @@ impl Producer {
             };
             first(closed, resumed).await
         };
-        if let Ok(Some((source, permit))) = until_stopped(&self.interrupt, taken).await {
-            self.start(source, permit);
+        if let Ok(Some((source, run, permit))) = until_stopped(&self.interrupt, taken).await {
+            self.start(source, run, permit);
         }
-    }
-}
-
-impl Drop for Producer {
-    fn drop(&mut self) {
-        self.ticket.end_run();
     }
 }
 

@@ -63,7 +63,7 @@ impl Work {
             }),
             is_repeatable: plan.is_repeatable(),
             is_packed: false,
-            holds_up_writers: run.txn.has_locks(),
+            holds_up_writers: self.has_locks() || run.txn.has_locks(),
             digest: Some(Digest::new(Arc::clone(&layout.columns))),
         };
         let whole = match stream::start(job, source, &layout, plan).await {
@@ -83,6 +83,10 @@ impl Work {
         self.run = Current::taken_back(run);
         let outcome = Outcome { notices, ..plan.outcome(layout, whole?) };
         Ok((Effect { is_drivers, shows_records, ..outcome.into() }, None))
+    }
+
+    pub fn has_locks(&self) -> bool {
+        self.attempts.is_locking() || self.run.any().is_some_and(|run| run.txn.has_locks())
     }
 
     /// Takes the run back from the last query, if that has it.

@@ -101,9 +101,8 @@ impl Connection {
                 });
                 sent += 1;
             }
-            self.send_if_full(sent, copy.overdue()).await?;
+            self.send_if_full(copy.overdue()).await?;
         }
-        crate::aside::come_back().await;
         preamble.extend_from_slice(copy.encoder.trailer());
         if !preamble.is_empty() {
             self.out.copy_data(|out| out.append(&mut preamble));

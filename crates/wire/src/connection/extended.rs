@@ -305,6 +305,7 @@ impl Connection {
         formats: &Formats,
         limit: Option<u64>,
     ) -> Result<(), Fault> {
+        self.session.take_up(&rows);
         let has_ended = self.stream_rows(&mut rows, formats, limit).await?;
         // A statement that stands alone has committed by now, which has ended its portal.
         self.close_ended_portals();

@@ -6,10 +6,10 @@ use daybook_session::{Column, Outcome, Reply, RowStream, Statement};
 use daybook_value::SqlError;
 
 use super::{Connection, Flow, SEND_BYTES, hangup};
+use crate::Fault;
 use crate::backend::{Messages, Signal};
 use crate::frontend::Formats;
 use crate::input::Input;
-use crate::{Fault, aside};
 
 /// How the client asked to see one result.
 #[derive(Clone)]
@@ -45,9 +45,6 @@ impl Presentation {
         }
     }
 }
-
-/// Beyond this, a result is sent from a thread of its own.
-const LONG_RESULT_ROWS: u64 = 5_000;
 
 impl Connection {
     /// Delivers a whole result, or leaves a gap for it.
@@ -100,30 +97,24 @@ impl Connection {
             }
             let Some(row) = rows.next().await? else {
                 self.out.command_complete(&rows.tag(sent));
-                aside::come_back().await;
                 return Ok(true);
             };
             self.out.data_row(&layout, formats, row);
             sent += 1;
-            self.send_if_full(sent, rows.overdue()).await?;
+            self.send_if_full(rows.overdue()).await?;
         }
         self.out.signal(Signal::PortalSuspended);
-        aside::come_back().await;
         Ok(false)
     }
 
     pub(super) async fn send_if_full(
         &mut self,
-        sent_rows: u64,
         overdue: impl Future<Output = SqlError>,
     ) -> Result<(), Fault> {
         if self.out.len_bytes() > SEND_BYTES {
             self.send_until(overdue).await?;
             // A fast reader of a long result must not keep the thread from other connections.
-            match sent_rows < LONG_RESULT_ROWS {
-                true => tokio::task::yield_now().await,
-                false => aside::step_aside().await,
-            }
+            tokio::task::yield_now().await;
         }
         Ok(())
     }

@@ -118,7 +118,7 @@ async fn a_client_is_a_reader_after_many_reads_and_until_its_next_write() {
         while let Some(open) = client {
             let habit = open.habit();
             tell.send(habit).unwrap();
-            client = open.serve_while(move |now| now == habit).await;
+            client = open.serve_while(|now| now == habit).await;
         }
     });
     let mut client = cluster.client().await;

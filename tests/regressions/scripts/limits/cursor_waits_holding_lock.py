@@ -1,7 +1,7 @@
 """A transaction that holds a lock never waits for reports, nor does a cursor that it opened before.
 
 Steps: declare a cursor for a long report, fill its role's seats, lock a row, and fetch the rest.
-Expected: the rows. The fetch waits for a seat, and so every writer of that row waits for the reports too.
+Expected: the rows. The fetch waited for a seat, and so every writer of that row waited for the reports too.
 
 CONTROL=1 takes the lock first.
 """
