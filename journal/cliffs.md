@@ -28,5 +28,7 @@ Giving the scan more plain runs before its table is built made things worse: 4.2
 **Sums of floats** must be added in the rows' order, and every row was sorted for that. Now threads note each row's group, and one at a time adds the notes. Groups beyond the first 16,384 are still sorted,
 in the same pass, so nothing has to be guessed or run again.
 
-**The first page of a join or a grouping** is tried with a limit on its leading column, found by a walk. A wrong guess costs at most an eighth of the whole plan's estimate. Not taken: scaling costs by the `LIMIT`, as
+**The first page of a join or a grouping** is tried with a limit on its leading column, found by a walk. A wrong guess costs at most half of the whole plan's estimate. With an eighth, a join whose inner side has no index was never tried, though scanning that side is far cheaper than keeping it. Not taken: scaling costs by the `LIMIT`, as
 PostgreSQL does, which makes a lookup for every row of the table when few rows match.
+
+**A large subquery in `FROM`, joined to a small table after it,** gets that table's keys as a list. It cannot be run once for each key, since its own rows come first in the order.

@@ -30,7 +30,13 @@ got a quarter of the cores beside a role with twenty. With 5 ms of grace it gets
 
 **A container's limit** lowers the budgets at the start. Refusing to start would stop clusters that run well today, far below their settings.
 
-## Figures
+**One guard owns what a report holds.** Its seat, room and turn were given back by a call that three paths had to remember. They now go when its `Run` is dropped, and a ticket without one can get nothing.
+The wait for a seat makes the `Run` first, so a wait that is dropped leaves no place behind. A seeded test mixes cancels, lost clients, locks and idle cursors, keeps every ticket, and finds the line empty.
+
+**Whether a query may wait is judged at each fetch.** It was judged once, at the start, so a cursor from before a lock waited with the lock held. Its ticket is now excused, for good.
+Its room still counts until that run ends, and a thread that has given way keeps its low priority.
+
+## First figures
 
 At `e033a9a1`, an ordinary release build on 32 cores of an AMD EPYC, with under 1% steal, five log replicas and ext4. The sync time was not taken. One projection of 8 cores, 10 million fills, and a million prescriptions. Each line is 20 s at 25,000 a second. Waits are median/p99/longest, in ms.
 
@@ -47,7 +53,31 @@ scripts/reports --dir DIR --fills 10000000 --logs 5 crowd
 
 **Both miss the floor of twice the calm p99.** No request failed, no answer was wrong, and all 82 reports equalled PostgreSQL's.
 
-The cause is not traced. Extracts are still encoded at full priority, on the threads that serve writes and lookups.
-The next thing to time is sending long results from a thread of low priority.
-
 **200 reports sent at once were all answered,** and equalled PostgreSQL's, in 232 s. There were 383 restarts, and the projection's peak was 2,806 MiB. Nothing here was run on 100 million fills.
+
+## Why writes waited
+
+There were two guesses: that extracts are sent by the threads that serve writes, and that spills share the log's disk. Neither was the main cause.
+One build had a switch for each change. The machine and the load were as above, with no steal, and one run each. The disk's figure is what it was told to discard.
+
+| Spills cached | Sending thread | Reports' threads | Writes | Lookups | Disk, MiB |
+|---|---|---|---|---|--:|
+| | | None: calm | 2.84/7.90/32 | 1.81/5.45/26 | |
+| Yes | No | Nice 10 | 6.51/50.78/186 | 3.67/11.58/24 | |
+| Yes | Yes | Nice 10 | 6.38/48.82/201 | 3.85/23.04/54 | 2,752 |
+| Yes | Yes | Nice 10, `SCHED_BATCH`, slices of 30 ms | 5.97/96.84/233 | 3.45/69.30/175 | 2,200 |
+| Yes | Yes | `SCHED_IDLE` | 3.25/14.29/51 | 2.00/12.03/31 | 2,125 |
+| Yes | No | `SCHED_IDLE` | 3.44/23.90/62 | 2.12/20.05/60 | 2,276 |
+| No | Yes | `SCHED_IDLE` | 3.75/22.73/75 | 2.34/17.00/76 | 9,834 |
+
+**Niceness sets a share, and not who goes first.** A write wakes many threads in a row, and each could wait out a report's slice. Under `SCHED_IDLE` the medians are nearly the calm ones.
+Such a thread gets 0.3% of a busy core, so short queries, writes and holders of locks keep a pool of their own at nice 10.
+
+**Longer slices made the tail longer,** which pointed at a lock whose holder had lost its core. A trace of the serving threads' sleeps, on a busy machine, had the links' thread wait 506 ms in 3 s for one mutex, and 76 at once.
+Its callers were inlined, but fit the wait for a seat. A report wakes others while it has the line's lock, and so gives its core away just then. Serving threads now only try that lock, or leave a note.
+
+**Every spilled byte was forced to the disk,** by the rule that [paces the store's merges](shared-disk.md), and then discarded with no rest. A file that ends young now never gets there.
+Leaving it all to the system was not taken: after 30 s, or at a tenth of the memory, that writes in one burst.
+
+**The sending thread** gained nothing at nice 10. It seems to under `SCHED_IDLE`, but it also took those connections' uses of the line's lock off the serving threads, and that was not told apart.
+It boxes every connection's work, and may run any of it at the lowest priority, so it is in `experiments/sending-thread`.

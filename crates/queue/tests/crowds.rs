@@ -155,6 +155,7 @@ fn any_crowd_ends_within_the_limits_and_only_effects_cause_a_refusal() {
                     mib: [(); 2].map(size),
                     has_effects,
                     pause: STEP * Random.random_range(0..30) * u32::from(!has_effects),
+                    mishap: None,
                 };
                 sent.push((report, projection.send(report)));
                 sleep(STEP * Random.random_range(0..2)).await;
@@ -280,7 +281,14 @@ fn a_short_report_does_not_wait_for_its_roles_long_ones() {
 fn idle_cursors_keep_no_seat_and_nobody_waits_for_memory_that_they_cannot_give_up() {
     Simulated::run(1, async {
         let projection = Projection::new();
-        let idle = Report { role: 0, steps: 1, mib: [20, 0], has_effects: true, pause: HOUR };
+        let idle = Report {
+            role: 0,
+            steps: 1,
+            mib: [20, 0],
+            has_effects: true,
+            pause: HOUR,
+            mishap: None,
+        };
         let cursors: Vec<_> = (0..20).map(|_| projection.send(idle)).collect();
         let sort = |mib| projection.send(Report { steps: 5, mib: [mib, 0], ..Report::default() });
         assert!(sort(300).await.unwrap().unwrap() < HOUR / 100);

@@ -14,9 +14,9 @@ use crate::tree::{
 };
 use crate::{Comparison, Env, Expr, Slot, Slots};
 
-/// A try must seem this many times cheaper than the whole. One that reads a join's inner side, but
-/// keeps little of it, is.
-const LEAST_GAIN: f64 = 3.0;
+/// A try must seem this many times cheaper than the whole. That lets it scan a join's inner side,
+/// if it keeps little.
+const LEAST_GAIN: f64 = 2.0;
 const LEAST_WHOLE_COST: f64 = 10e6;
 
 /// How many of the table's rows are let through for each row wanted.

@@ -269,7 +269,10 @@ fn what_nearly_fills_its_memory_is_answered_although_the_disk_has_no_room() {
     {
         let folder = tempfile::tempdir().unwrap();
         let disk = Arc::new(daybook_disk::RealDisk::new(folder.path()).unwrap());
-        let scratch = Scratch::new(disk, ScratchLimits { bytes, reserve_bytes, files: 9 });
+        let scratch = Scratch::new(
+            disk,
+            ScratchLimits { bytes, reserve_bytes, files: 9, cached_bytes: bytes },
+        );
         let (plan, _, snapshot) = Database::new(TABLES).prepare(sql).unwrap();
         let found =
             limits.account().charge(|| answer_with(&plan, &snapshot, &[], limits, Some(&scratch)));
