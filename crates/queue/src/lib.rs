@@ -29,10 +29,10 @@ mod ticket;
 mod turns;
 
 use std::sync::atomic::AtomicU64;
-use std::sync::mpsc::{Sender, channel};
 
 use daybook_lock::Mutex;
 use daybook_runtime::Instant;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 pub use helpers::Helpers;
 use helpers::Lent;
@@ -56,7 +56,7 @@ pub struct Capacity {
 pub struct Queue {
     capacity: Capacity,
     line: Mutex<Line>,
-    notes: Sender<Note>,
+    notes: UnboundedSender<Note>,
     lent: Mutex<Lent>,
     tickets_issued: AtomicU64,
 }
@@ -76,7 +76,7 @@ pub struct Stats {
 impl Queue {
     pub fn new(capacity: Capacity) -> Self {
         let (lent, tickets_issued) = Default::default();
-        let (notes, unread) = channel();
+        let (notes, unread) = unbounded_channel();
         Self {
             capacity,
             line: Mutex::new(Line::new(capacity, unread)),

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use daybook_lock::Mutex;
 use daybook_runtime::Instant;
 use tokio::sync::Notify;
+use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::room::{Resource, Room};
 use crate::seats::Length;
@@ -132,13 +132,13 @@ pub(crate) struct Line {
     pub capacity: Capacity,
     pub reports: BTreeMap<Number, Report>,
     pub service: Service,
-    notes: Receiver<Note>,
+    notes: UnboundedReceiver<Note>,
     settled: Option<Instant>,
     restarts: u64,
 }
 
 impl Line {
-    pub fn new(capacity: Capacity, notes: Receiver<Note>) -> Self {
+    pub fn new(capacity: Capacity, notes: UnboundedReceiver<Note>) -> Self {
         let (reports, service) = Default::default();
         Self { capacity, reports, service, notes, settled: None, restarts: 0 }
     }

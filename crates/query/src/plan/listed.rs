@@ -57,9 +57,11 @@ impl Planner<'_> {
     /// `None` if the values depend on an outer row, or are many, or give an error.
     fn list_of(self, member: &Relation, key: &Expr) -> Result<Option<Arc<[Value]>>> {
         let read = [member.local.as_slice(), std::slice::from_ref(key)].concat();
-        let is_fit = member.alone.rows <= LISTED_ROWS
- // One that became a join would need a wider row.
- && !member.node.nodes().flat_map(Node::exprs).chain(&read).any(Expr::has_subquery) && member.node.free(&read).is_empty();
+        // One that became a join would need a wider row.
+        let has_subquery =
+            member.node.nodes().flat_map(Node::exprs).chain(&read).any(Expr::has_subquery);
+        let is_fit =
+            member.alone.rows <= LISTED_ROWS && !has_subquery && member.node.free(&read).is_empty();
         let Some((env, last)) = self.env.zip(member.filled.last()).filter(|_| is_fit) else {
             return Ok(None);
         };
