@@ -47,6 +47,8 @@ pub struct Attempts {
     /// A position at or after a commit point that was asked for during this transaction.
     fresh: Option<Position>,
     conflicts: u32,
+    /// Whether another transaction has been in the way of one of this statement's proposals.
+    has_lost: bool,
     first_conflict: Option<Time>,
     pub(super) begun: Time,
     /// How long this statement has spent bringing large reads up to date.
@@ -68,6 +70,7 @@ impl Projection {
             floor: Position::ORIGIN,
             fresh: None,
             conflicts: 0,
+            has_lost: false,
             first_conflict: None,
             begun: Time::default(),
             revalidated_for: Duration::ZERO,
@@ -118,15 +121,10 @@ impl Attempts {
         self.queueing.first_space = first_space;
     }
 
-    /// Gives later waits their whole limit again: for the next statement of an open transaction.
-    pub fn set_wait_limit(&mut self, wait_limit: Duration) {
-        (self.waits.limit, self.waits.left, self.first_conflict) = (wait_limit, wait_limit, None);
-        self.revalidated_for = Duration::ZERO;
-    }
-
-    /// What is left of the wait limit. A caller that has waits of its own takes them off here.
-    pub fn wait_left(&mut self) -> &mut Duration {
-        &mut self.waits.left
+    /// Call when its client has started on another statement, which has this limit.
+    pub fn note_statement(&mut self, wait_limit: Duration) {
+        self.waits.note_statement(wait_limit);
+        (self.first_conflict, self.has_lost, self.revalidated_for) = (None, false, Duration::ZERO);
     }
 
     /// The default is [`Ack::OnApply`].
@@ -191,7 +189,7 @@ impl Attempts {
         let run_time = self.waits.now().since(self.begun);
         let mut proposal = run.proposal(label)?;
         let extra = Duration::from_secs((proposal.body.len() / BYTES_PER_EXTRA_SECOND) as u64);
-        self.waits.left = self.waits.left.saturating_add(extra);
+        self.waits.allow_extra(extra);
         let mut sending = SENDING_PER_MIB * (proposal.body.len() >> 20) as u32;
         let is_bulk = proposal.body.len() >= BULK_BYTES;
         // Whoever changes the schema or the horizon expects to find it changed here. And the wait
@@ -223,7 +221,15 @@ impl Attempts {
                 snapshot = self.settle_ops(run, label, snapshot, &mut proposal)?;
             }
             proposal.snapshot = snapshot;
-            let holds_at = match self.send(run, proposal, ack).await {
+            if self.has_lost && self.waits.is_too_late_for_verdict() {
+                return Err(Box::pin(self.give_up()).await.into());
+            }
+            let verdict = self.send(run, proposal, ack).await;
+            self.has_lost |= matches!(
+                verdict,
+                Verdict::Refused(Refusal::Conflict { .. } | Refusal::Held { .. })
+            );
+            let holds_at = match verdict {
                 Verdict::Committed(position, time) => {
                     if run.has_speculated() {
                         reached("speculative-run-committed");
@@ -294,6 +300,14 @@ impl Attempts {
         Box::pin(self.conflicted(run, run_time + sending)).await
     }
 
+    /// Ends at its limit a loser that is known to be unwritten, and that another proposal would
+    /// leave in doubt.
+    async fn give_up(&mut self) -> ReadError {
+        self.leave_unless_locked();
+        self.waits.try_applied(Position::UNCOMMITTED, self.waits.left()).await;
+        self.waits.refusal(Awaited::Queue)
+    }
+
     /// Gives the keys that the run puts back the ops that they have at the newest position at which its
     /// reads hold, and returns that position.
     fn settle_ops(
@@ -362,10 +376,10 @@ impl Attempts {
         let is_long = run_time > LONGEST_HELD_RUN;
         let is_outrun = is_long && self.conflicts >= QUEUE_AFTER;
         let is_late = trying_for >= self.waits.limit;
-        if is_outrun && (is_late || self.waits.left.is_zero()) {
+        if is_outrun && (is_late || self.waits.left().is_zero()) {
             return Err(CommitError::Outrun { run_time });
         }
-        if (is_late && self.conflicts >= LEAST_RUNS) || self.waits.left.is_zero() {
+        if (is_late && self.conflicts >= LEAST_RUNS) || self.waits.left().is_zero() {
             return Err(CommitError::Conflict { conflicts: self.conflicts });
         }
         match is_long {

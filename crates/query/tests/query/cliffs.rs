@@ -30,6 +30,14 @@ const CASES: &[(&str, &str)] = &[
     ("few JOIN fill ON {k = qty OR qty IS NULL AND k IS NULL}", "Key: "),
     ("few JOIN fill ON {k = qty OR qty IS NULL}", "Join"),
     ("few WHERE NOT EXISTS (SELECT FROM fill WHERE {qty * 2 IS NOT DISTINCT FROM k})", "Key: "),
+    (
+        "(SELECT id, qty FROM fill UNION ALL SELECT id, patient FROM rx) u JOIN few ON {u.id = k}",
+        "Key Range on rx",
+    ),
+    (
+        "(SELECT patient, count(*) FROM rx GROUP BY 1) g, few WHERE {k = patient} AND few.id > 2",
+        "using rx_patient",
+    ),
     ("few JOIN rx ON {rx.id = k OR patient = k}", "Union Scan"),
     (
         "rx WHERE {day >= DATE '2001-01-01' AND day < DATE '2001-01-01' + INTERVAL '1 day'}",
@@ -51,6 +59,7 @@ const CASES: &[(&str, &str)] = &[
         "fill JOIN rx ON rx = rx.id WHERE patient = qty ORDER BY {fill.id} DESC LIMIT 3",
         "Try First Rows",
     ),
+    ("(SELECT day, qty FROM rx JOIN fill ON {rx} = rx.id LIMIT 5) page", "Try First Rows"),
     ("rx JOIN fill USING (id) ORDER BY {day} DESC, qty LIMIT 14", "Try First Rows"),
     ("fill LEFT JOIN rx ON rx = rx.id ORDER BY {rx.id} DESC LIMIT 5", "Join"),
     ("(SELECT {patient}, count(*), max(day) FROM rx GROUP BY 1 LIMIT 9) g", "Try First Rows"),

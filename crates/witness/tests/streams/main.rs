@@ -1,4 +1,4 @@
-//! Checks every state of one stream on three witnesses. `docs/witnesses.md` gives the bounds.
+//! Checks every state of one stream on three witnesses. The README gives the bounds.
 
 mod protocol;
 
