@@ -122,3 +122,4 @@ At `e8c6eeb2`, an ordinary release build on a million prescriptions, **all three
 | 1.2 | 7.0 / 85 | 3.9 / 30 |
 
 The medians follow the stolen time, and the tails do not. No older build ran in turn, so a regression is possible and not shown. The longer flush steps, the timelines and the line are the changes to try apart.
+[On a calm host](number-and-host.md), a later build met the limits.
