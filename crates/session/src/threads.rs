@@ -85,7 +85,14 @@ impl Caller {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        let permit = self.thread_in_time(Lane::Writes).await?;
+        self.on_thread_with(self.thread_in_time(Lane::Writes).await?, work).await
+    }
+
+    pub async fn on_thread_with<T: Send + 'static>(
+        &self,
+        permit: Permit,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
         let interrupt = self.interrupt(None, self.statement_timeout());
         let done = spawn_blocking(move || {
             let _permit = permit;

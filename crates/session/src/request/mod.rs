@@ -125,12 +125,19 @@ pub fn closed(id: &str) -> SqlError {
     )
 }
 
-/// For a try that has met another's reservation, and has yet to close the id. It is true whether
-/// or not that succeeds.
+/// For a try that has met another's reservation, and has yet to close the id. It stands only if
+/// the id is left without an outcome.
 pub fn contested() -> SqlError {
     let message = "another try under this request id was under way";
     SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
         .with_hint("This try added nothing. Send it again under the same request id.")
+}
+
+/// For a try that has met another's reservation, and then its outcome.
+pub fn overtaken() -> SqlError {
+    let message = "another try under this request id has just committed or failed";
+    SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+        .with_hint("This try added nothing. Send it again under the same id, to be told which.")
 }
 
 /// For an id that fails [`is_due`].

@@ -83,6 +83,9 @@ impl Work {
         self.schema_errors.forget_after(self.steps.seen());
         if is_at_fault {
             self.steps.see(1);
+        } else if replaced.is_some() && self.holds_only_readers_queries() {
+            // Another run would be on a later snapshot, and a reader sees only one.
+            self.run.reclaim();
         } else if replaced.is_some() {
             self.run.spoil();
         }
@@ -121,6 +124,15 @@ impl Work {
             self.attempts.rely_on_locks();
             self.steps.see(1);
         }
+    }
+
+    /// If so, the run is as it would be without the held statements.
+    fn holds_only_readers_queries(&self) -> bool {
+        let is_query = |order: &Order| !order.changes_savepoints() && !order.job.call.takes_locks();
+        !self.intent.writes()
+            && self.has_answered()
+            && self.run.any().is_some_and(|run| run.repeat().is_none())
+            && self.steps.held().iter().all(|step| is_query(&step.order))
     }
 
     /// A transient error is not kept waiting for results that nothing can come to depend on.

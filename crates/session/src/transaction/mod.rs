@@ -52,6 +52,7 @@ use crate::fate::Fate;
 use crate::job::Pace;
 use crate::pins::Pin;
 use crate::settings::{Scopes, Settings};
+use crate::threads::Lane;
 
 /// Encoding or freeing more than this would hold up the other sessions of a thread.
 const LARGE_BYTES: usize = 1 << 20;
@@ -198,8 +199,11 @@ impl Work {
         order: Order,
         work: impl FnOnce(&mut Attempt, &Order) -> Result<Effect> + Send + 'static,
     ) -> Result<Effect> {
+        // A wait that fails must leave the run here, or a reader would lose its snapshot.
+        let permit = self.caller.thread_in_time(Lane::Writes).await?;
         let mut run = self.run.take();
-        let (result, run) = self.caller.on_thread(move || (work(&mut run, &order), run)).await?;
+        let (result, run) =
+            self.caller.on_thread_with(permit, move || (work(&mut run, &order), run)).await?;
         self.run = Current::Own(run);
         result
     }

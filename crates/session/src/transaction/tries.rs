@@ -147,20 +147,25 @@ impl Work {
     }
 
     /// Call when it has met another try's reservation. Gives `YD004` once the id is closed, and
-    /// `None` if that try has ended first or the log has not answered. A retry will then find out.
+    /// `40003` if it may be, or if that try has given it an outcome first. `None` if it has none.
     pub(super) async fn close_id(&mut self) -> Option<SqlError> {
         let (key, closed) = (self.request_key(), request::closed(&self.request.id));
         let first = self.request.first.unwrap_or(Fingerprint::NONE);
         let record = Record::refusing(first, closed.clone()).encode();
         let lifetime = self.caller.engine.0.options.request_id_lifetime;
         let close = |txn: &mut Transaction| match request::look_up((txn, txn), &key, lifetime)? {
-            Found::Ended(repeat) => Ok(repeat.record.is_closed()),
-            Found::Open(Marks { is_reserved: false, .. }) => Ok(false),
+            Found::Ended(repeat) if repeat.record.is_closed() => Ok(Some(closed.clone())),
+            Found::Ended(_) => Ok(Some(request::overtaken())),
+            Found::Open(Marks { is_reserved: false, .. }) => Ok(None),
             Found::Open(_) => {
-                txn.put(key.clone(), record.clone()).map(|()| true).map_err(write_error)
+                txn.put(key.clone(), record.clone()).map_err(write_error)?;
+                Ok(Some(closed.clone()))
             }
         };
-        matches!(self.transact(true, close).await, Ok((true, _))).then_some(closed)
+        match self.transact(true, close).await {
+            Ok((answer, _)) => answer,
+            Err(error) => (error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN).then_some(error),
+        }
     }
 
     /// Makes the run lose to any mark that it does not know of.
@@ -200,11 +205,11 @@ impl Work {
     }
 
     /// Runs a transaction beside its own. The id names the entry of the outcome, and no other.
-    async fn transact(
+    async fn transact<T>(
         &self,
         is_outcome: bool,
-        mut work: impl FnMut(&mut Transaction) -> Result<bool>,
-    ) -> Result<(bool, Position)> {
+        mut work: impl FnMut(&mut Transaction) -> Result<T>,
+    ) -> Result<(T, Position)> {
         let (caller, actor) = (&self.caller, &self.caller.actor(&self.settings.person));
         let label = match is_outcome {
             true => Label { actor, request_id: &self.request.id, reason: &self.settings.reason },
@@ -223,7 +228,12 @@ impl Work {
             Ok((result, at)) => Ok((result?, at)),
             Err(CommitError::Unknown) => {
                 let message = "the statement failed, and its error could not be recorded in time";
-                Err(SqlError::new(SqlState::WAIT_LIMIT, message)
+                // `YD003` would say that the id has no outcome.
+                let code = match is_outcome {
+                    true => SqlState::STATEMENT_COMPLETION_UNKNOWN,
+                    false => SqlState::WAIT_LIMIT,
+                };
+                Err(SqlError::new(code, message)
                     .with_hint("Nothing was written. Send it again under the same request id."))
             }
             Err(error) => Err(commit_error(error)),

@@ -69,7 +69,7 @@ impl Expired<'_> {
         {
             return Ok(needs.check((today, today), self.role).err());
         }
-        let message = "permission denied: the schema that the first try read has expired";
+        let message = "permission denied: this role may have lost a privilege since the first try";
         Ok(Some(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)))
     }
 

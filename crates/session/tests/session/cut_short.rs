@@ -1,10 +1,11 @@
 //! A try that is stopped half way is never told a false outcome, or shown what it has lost.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_disk::SimDisk;
-use daybook_runtime::{Simulated, spawn};
+use daybook_runtime::{Simulated, sleep, spawn};
 use daybook_session::Options;
 
 use crate::{Cluster, say};
@@ -136,4 +137,82 @@ fn an_error_with_no_position_loses_its_text_once_a_privilege_has_gone() {
             assert_eq!(say(&mut ann, rest).await[2], "COMMIT");
         });
     }
+}
+
+#[test]
+fn a_wait_that_runs_out_never_calls_a_failed_request_free() {
+    let endings = (10..200).step_by(10).map(|limit| {
+        Simulated::run(0, async move {
+            let cluster = Cluster::with_delay(Options::default(), Duration::from_millis(20));
+            let mut admin = cluster.session(1, "admin").await;
+            say(&mut admin, SCHEMA).await;
+            let mut late = cluster.session(0, "admin").await;
+            say(&mut late, &format!("{BEGIN}; SELECT * FROM t")).await;
+            say(&mut late, &format!("SET LOCAL daybook.wait_limit = '{limit}ms'")).await;
+            let told = say(&mut late, "SELECT id / 0 FROM t").await;
+            sleep(Duration::from_secs(1)).await;
+            [told, say(&mut admin, "SELECT daybook.request_succeeded('r')").await]
+                .concat()
+                .join(" ")
+        })
+    });
+    let mut endings = BTreeSet::from_iter(endings);
+    endings.retain(|it| !["error YD003 | NULL", "error 40003 | NULL"].contains(&&**it));
+    assert_eq!(Vec::from_iter(endings), ["error 22012 | f", "error 40003 | f"]);
+}
+
+#[test]
+fn a_try_that_is_too_late_to_close_an_id_is_not_told_of_a_conflict() {
+    let endings = (0..120).step_by(5).map(|pause| {
+        Simulated::run(0, async move {
+            let cluster = Cluster::with_delay(Options::default(), Duration::from_millis(20));
+            let mut first = cluster.session(1, "admin").await;
+            say(&mut first, SCHEMA).await;
+            let mut second = cluster.session(0, "admin").await;
+            let start = format!("{BEGIN}; SAVEPOINT s; INSERT INTO t VALUES (1)");
+            assert_eq!(say(&mut first, &start).await, ["error 23505"]);
+            say(&mut first, "ROLLBACK TO s; INSERT INTO t VALUES (2)").await;
+            let retry = async {
+                sleep(Duration::from_millis(40)).await;
+                say(&mut second, &start).await
+            };
+            let commit = async {
+                sleep(Duration::from_millis(pause)).await;
+                say(&mut first, "COMMIT").await;
+                say(&mut first, "SELECT daybook.request_succeeded('r')").await
+            };
+            <[_; 2]>::from(tokio::join!(retry, commit)).concat().join(" ")
+        })
+    });
+    let mut endings = BTreeSet::from_iter(endings);
+    // It came late enough to be a repeat.
+    endings.remove("error 23505 | t");
+    assert_eq!(Vec::from_iter(endings), ["error 40003 | t", "error YD004 | f"]);
+}
+
+#[test]
+fn a_reader_keeps_its_snapshot_when_a_wait_runs_out() {
+    const ROW: &str = "SELECT id FROM t WHERE id = 1";
+    const LONG: &str = "SELECT repeat('x', 1000) FROM generate_series(1, 100000)";
+    // The first two wait for their record, and the last for a thread.
+    let told = [("BEGIN", ROW, 4), ("BEGIN", LONG, 4), (BEGIN, LONG, 0)].map(|case| {
+        Simulated::run(0, async move {
+            let (begin, query, max_long_statements) = case;
+            let disk = Arc::new(SimDisk::new(0));
+            let options = Options { disk: Some(disk), max_long_statements, ..Options::default() };
+            let cluster = Cluster::with_each([options, Options::default()], Duration::ZERO);
+            spawn(cluster.engines[0].clone().housekeep());
+            let mut admin = cluster.session(1, "admin").await;
+            say(&mut admin, SCHEMA).await;
+            let mut ann = cluster.session(0, "ann").await;
+            let start = format!("SET daybook.wait_limit = '1s'; {begin}; SAVEPOINT s; {ROW}");
+            assert_eq!(say(&mut ann, &start).await.last().unwrap(), "| 1");
+            say(&mut admin, "DELETE FROM t").await;
+            cluster.running.deafen(true);
+            assert_eq!(say(&mut ann, query).await, ["error YD003"]);
+            cluster.running.deafen(false);
+            say(&mut ann, &format!("ROLLBACK TO s; {ROW}; COMMIT")).await.join(" ")
+        })
+    });
+    assert_eq!(told, ["ROLLBACK | 1 COMMIT"; 3]);
 }
