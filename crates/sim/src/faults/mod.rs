@@ -142,6 +142,7 @@ impl World {
             }
             FaultKind::CrashAtIo => {
                 disk.crash_after(self.rng.random_range(0..24));
+                self.machine(node).may_fail_io = true;
                 self.machine(node).crash_cuts_power = self.rng.random();
             }
             FaultKind::HandOver => return self.hand_over(node),
@@ -192,7 +193,10 @@ impl World {
                 self.fill_disk(node, spare_bytes);
                 self.later(Undo::MendDisk(node));
             }
-            FaultKind::FailedSync => disk.fail_next_sync(),
+            FaultKind::FailedSync => {
+                disk.fail_next_sync();
+                self.machine(node).may_fail_io = true;
+            }
             FaultKind::FailedReads => {
                 self.machine(node).flaky = true;
                 self.later(Undo::MendDisk(node));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use daybook_format::Position;
+use daybook_format::{Position, Time};
 use daybook_runtime::first;
 use daybook_session::TransactionStatus;
 use rand::Rng;
@@ -18,7 +18,7 @@ use super::connection::{Message, Opening, Response};
 use super::draw::Draw;
 use super::step::{Role, SCHEMA, Step};
 use crate::check::Checker;
-use crate::check::sql::{Exchange, Ledger, Seen, TryId, is_transient};
+use crate::check::sql::{Exchange, Ledger, Seen, TryId, Wait, is_transient};
 use crate::profile::{millis, pick, up_to};
 use crate::world::Surroundings;
 
@@ -136,11 +136,14 @@ impl Client {
                 let is_failed = response.status == Some(TransactionStatus::Failed);
                 let end = rest.iter().position(ends_savepoint).filter(|&end| end > 0);
                 let Some(end) = end.filter(|_| is_guarded && may_go_on && is_failed) else {
-                    self.ledger().give_up(attempt, is_guarded);
+                    self.ledger().give_up(attempt);
                     if is_failed {
                         self.try_to_go_on(attempt, &code, steps.get(response.answers.len())).await;
                     }
-                    self.command("ROLLBACK").await;
+                    let began = self.around.now();
+                    if self.command("ROLLBACK").await {
+                        self.ledger().hear_rollback(attempt, self.wait_since(began));
+                    }
                     return match &*code {
                         "YD004" => Ending::Closed(error.detail.as_deref().expect("an id").into()),
                         code if is_transient(code) => Ending::TryAgain,
@@ -176,12 +179,20 @@ impl Client {
         let cancel_after =
             self.rng.random_bool(self.habits.cancels).then(|| up_to(&mut self.rng, soon));
         self.ledger().send(attempt, steps, cancel_after.is_some());
+        let began = self.around.now();
         let response = self.send(steps.iter().map(Step::text).collect(), cancel_after).await?;
+        let wait = self.wait_since(began);
         let mut line = self.line.take().expect("it has just answered");
-        let exchange = Exchange { attempt, response: &response, cancel_after };
+        let exchange = Exchange { attempt, response: &response, cancel_after, wait };
         self.ledger().hear(&exchange, &mut line.seen);
         self.line = Some(line);
         Some(response)
+    }
+
+    fn wait_since(&self, began: Time) -> Wait {
+        let projection = self.line.as_ref().expect("it has just answered").seen.projection;
+        let (lasted, limit) = (self.around.now().since(began), self.habits.wait_limit);
+        Wait { projection, began, lasted, limit }
     }
 
     /// Sends what the model need not know of. If that fails, it hangs up.

@@ -9,7 +9,7 @@ use daybook_catalog::ClusterKey;
 use daybook_format::protocol::ToLog;
 use daybook_format::witness::{FromWitness, ToWitness};
 use daybook_format::{LogId, Position, Time, probe};
-use daybook_projection::{Effect, ReadAt};
+use daybook_projection::{Effect, ReadAt, State};
 use daybook_read_log::Witnesses;
 use daybook_runtime::{Driven, Simulated, spawn};
 use daybook_session::{Engine, Options};
@@ -158,8 +158,22 @@ impl World {
         server.runtime.give_turns(self.rng.random_range(1..=8));
         effects.extend(server.to_witnesses.try_iter());
         self.check_is_not_outdated(index);
+        self.note_trouble(index);
         self.set_alarm(index);
         self.poll_clients();
+    }
+
+    fn note_trouble(&self, index: usize) {
+        let (node, mut checker) = (&self.projections[index], self.checker.borrow_mut());
+        let Some((ledger, projection)) = checker.sql.as_mut().zip(node.projection()) else {
+            return;
+        };
+        let (trouble, status) = (ledger.troubles.of(index), projection.status());
+        if status.state != State::Serving || status.rebuild.is_some() || status.is_cut_off {
+            trouble.last_unfit = Some(self.now);
+        }
+        trouble.is_damaged = node.machine.damaged;
+        trouble.has_failing_disk |= node.machine.may_fail_io || node.machine.full;
     }
 
     /// A projection that lacks a `REVOKE` or a horizon that has returned must refuse even a read

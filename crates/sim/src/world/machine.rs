@@ -33,6 +33,8 @@ pub struct Machine {
     pub full: bool,
     /// Whether reads in the background fail now and then.
     pub flaky: bool,
+    /// A sync, or all from some I/O on, has been set to fail at some time.
+    pub may_fail_io: bool,
     /// The disk has been given wrong bytes at some time.
     pub damaged: bool,
     /// One of its writes has been lost or misdirected, which may leave no sign.
@@ -66,6 +68,7 @@ impl Machine {
             backups: Vec::new(),
             full: false,
             flaky: false,
+            may_fail_io: false,
             damaged: false,
             has_lost_write: false,
             foreign_files: Vec::new(),

@@ -52,6 +52,10 @@ impl Surroundings {
         std::future::poll_fn(|_| if has_ended() { Poll::Ready(()) } else { Poll::Pending }).await;
     }
 
+    pub fn now(&self) -> Time {
+        self.readings.get().now
+    }
+
     pub fn note_rebuild(&self) {
         self.readings.update(|it| Readings { rebuilding_steps: it.rebuilding_steps + 1, ..it });
     }

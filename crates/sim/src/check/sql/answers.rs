@@ -7,7 +7,7 @@ use daybook_format::Position;
 
 use super::refusals::{is_transient, oldest_named};
 use super::transcript::{Sent, Transcript};
-use super::{Ledger, TryId};
+use super::{Ledger, TryId, Wait};
 use crate::sql::step::{Change, Step, When, Write};
 use crate::sql::{Lines, Response};
 
@@ -15,6 +15,7 @@ pub struct Exchange<'a> {
     pub attempt: TryId,
     pub response: &'a Response,
     pub cancel_after: Option<Duration>,
+    pub wait: Wait,
 }
 
 /// What one connection has been told.
@@ -100,7 +101,7 @@ impl Ledger {
             sent.push(Sent { step: Step::End, known, told: None });
         }
         let sent = &self.transcript(attempt).sent;
-        if !self.has_cause(code, &sent[place].step, attempt) {
+        if !self.has_cause(code, &sent[place].step, attempt, exchange.wait) {
             return Err(format!("`{}` got {code} without a cause", sent[place].step.text()));
         }
         if !is_transient(code) && code != "YD002" {

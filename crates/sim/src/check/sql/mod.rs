@@ -2,12 +2,14 @@
 //! runs them alone in that order gives every answer.
 
 mod answers;
+mod outcomes;
 mod reads;
 mod refusals;
 mod replay;
 mod tables;
 mod timeline;
 mod transcript;
+mod troubles;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -17,10 +19,10 @@ use daybook_format::{Actor, Entry, Position, key};
 use daybook_store::View;
 
 pub use answers::{Exchange, Seen};
-use refusals::is_modelled;
 pub use refusals::is_transient;
 use timeline::Timeline;
 use transcript::{Known, Sent, Transcript};
+pub use troubles::Wait;
 
 use crate::sql::step::{Role, Step};
 
@@ -45,8 +47,10 @@ struct Request {
     written: Option<(Position, usize)>,
     /// Its client has been told of an error that every later try must get too.
     has_failed: bool,
-    /// Its first try has given the id an outcome, and written nothing else.
-    is_settled_by_first: bool,
+    /// Where each of its ids got its outcome.
+    outcomes: BTreeMap<String, Position>,
+    /// Where one of them was last reserved or freed.
+    last_mark: Position,
 }
 
 pub struct Ledger {
@@ -59,6 +63,7 @@ pub struct Ledger {
     /// As it has committed.
     horizon: Position,
     pub reads: reads::Reads,
+    pub troubles: troubles::Troubles,
     pub counts: BTreeMap<&'static str, u64>,
     /// What has been sent and heard, until the trace takes it.
     dialogue: Vec<String>,
@@ -74,6 +79,7 @@ impl Ledger {
             first: Position::ORIGIN,
             horizon: Position::ORIGIN,
             reads: reads::Reads::new(is_clerk_synced),
+            troubles: troubles::Troubles::default(),
             counts: BTreeMap::new(),
             dialogue: Vec::new(),
         }
@@ -141,7 +147,8 @@ impl Ledger {
             tries,
             written: None,
             has_failed: false,
-            is_settled_by_first: false,
+            outcomes: BTreeMap::new(),
+            last_mark: Position::ORIGIN,
         });
         self.requests.len() - 1
     }
@@ -157,6 +164,8 @@ impl Ledger {
             messages: 0,
             is_canceled: false,
             is_refused: false,
+            has_failed: false,
+            has_settled_id: false,
         });
         TryId { request, number: tries.len() - 1 }
     }
@@ -171,36 +180,6 @@ impl Ledger {
         transcript.is_canceled |= is_canceled;
     }
 
-    /// The client will not go on from the error that it has just heard.
-    pub fn give_up(&mut self, attempt: TryId, is_in_savepoint: bool) {
-        let Request { tries, written, has_failed, .. } = &mut self.requests[attempt.request];
-        let transcript = &mut tries[attempt.number];
-        let has_committed =
-            matches!(transcript.ending(), Some(Sent { told: Some((Ok(_), _)), .. }));
-        let told = transcript.sent.last().and_then(|last| last.told.clone());
-        let Some((Err(code), _)) = told.filter(|_| !has_committed) else { return };
-        transcript.is_refused = true;
-        *has_failed |= is_modelled(&code) && !is_in_savepoint;
-        if let Some((position, by)) = *written {
-            // `YD002` is no outcome, so it does not stop a stalled try that was still under way.
-            let was_overtaken =
-                code == "YD002" && transcript.sent.iter().all(|it| it.known.commit < position);
-            let is_true =
-                by != attempt.number && (is_transient(&code) && code != "YD004" || was_overtaken);
-            assert!(is_true, "{attempt} got {code}, but try {by} had committed at {position}");
-        }
-        self.check_id_is_free(attempt.request);
-    }
-
-    /// An error that calls for a retry says that its try has left the id without an outcome.
-    fn check_id_is_free(&self, request: usize) {
-        let Request { tries, is_settled_by_first, .. } = &self.requests[request];
-        if let Some(Sent { told: Some((Err(code), _)), .. }) = tries[0].sent.last() {
-            let is_false = *is_settled_by_first && tries[0].is_refused && is_transient(code);
-            assert!(!is_false, "request {request} got {code}, but that try gave its id an outcome");
-        }
-    }
-
     pub(super) fn committed(&mut self, entry: &Entry<'_>) {
         let (position, label) = (entry.header.position, entry.body.label);
         self.known.commit = position;
@@ -209,11 +188,12 @@ impl Ledger {
         }
         let Ok(request) = Actor::decode(label.actor).person.parse() else { return };
         let attempt = TryId { request, number: label.reason.parse().unwrap_or(0) };
-        // It proves that locks held, or says what became of an id.
+        let is_outcome = !label.request_id.is_empty();
+        if is_outcome {
+            self.requests[request].outcomes.insert(label.request_id.into(), position);
+        }
         if entry.body.writes().all(|write| spaces::REQUESTS.range().contains(write.key)) {
-            self.requests[request].is_settled_by_first |=
-                attempt.number == 0 && !label.request_id.is_empty();
-            return self.check_id_is_free(request);
+            return self.settle(attempt, is_outcome, position);
         }
         self.apply(attempt, position)
             .unwrap_or_else(|wrong| panic!("{attempt} committed at {position}, but {wrong}"));
@@ -222,10 +202,12 @@ impl Ledger {
     fn apply(&mut self, attempt: TryId, position: Position) -> Result<(), String> {
         self.dialogue.push(format!("{attempt} has committed at {position}"));
         let (request, transcript) = (&self.requests[attempt.request], self.transcript(attempt));
+        let is_given_up =
+            request.tries.iter().any(|it| it.has_failed && it.id() == transcript.id());
         match request.written {
             Some(_) if transcript.builds_index() => return Ok(()),
             Some((first, _)) => return Err(format!("the request had done so at {first}")),
-            None if request.has_failed || transcript.is_refused => {
+            None if request.has_failed || is_given_up || transcript.is_refused => {
                 return Err("its client had been told that it failed".into());
             }
             None if transcript.ending().is_none() => return Err("it had not asked to".into()),

@@ -3,7 +3,7 @@
 use daybook_format::Position;
 
 use super::transcript::Transcript;
-use super::{Ledger, TryId};
+use super::{Ledger, TryId, Wait};
 use crate::sql::step::{Name, Query, Step, When, Write};
 
 /// Whether the tables alone decide that a statement gets it.
@@ -28,14 +28,20 @@ pub fn oldest_named(step: &Step) -> Option<Position> {
 
 impl Ledger {
     /// `step` is the statement that got the error.
-    pub(super) fn has_cause(&self, code: &str, step: &Step, attempt: TryId) -> bool {
+    pub(super) fn has_cause(&self, code: &str, step: &Step, attempt: TryId, wait: Wait) -> bool {
         let transcript = self.transcript(attempt);
-        let may_be_withheld =
-            !transcript.is_first && self.has_revoked_since(transcript.began.access);
+        let may_be_withheld = !transcript.is_first
+            && self.timeline.has_revoked(transcript.began.access, self.known.commit);
         let has_expired = transcript.began.commit < self.horizon;
-        let was_cut_short = self.has_faults || transcript.is_canceled;
+        let was_cut_short =
+            self.has_faults && self.troubles.may_have_stopped(wait) || transcript.is_canceled;
         let has_savepoint = transcript.has(|step| *step == Step::Savepoint);
-        let has_id = transcript.has(|step| matches!(step, Step::SetLocal(..)));
+        let has_id = transcript.id().is_some();
+        // Another try may have held the id when this one began, and have let go of it since.
+        let (request, start) = (&self.requests[attempt.request], transcript.sent[0].known.commit);
+        let may_reserve = |other: &Transcript| other.has(|step| *step == Step::Savepoint);
+        let has_rival = request.tries[..attempt.number].iter().any(may_reserve);
+        let outcome = transcript.id().and_then(|id| request.outcomes.get(id));
         match code {
             _ if *step == Step::End && transcript.has(|it| *it == Step::Commit) => code == "40003",
             // The replay judges these.
@@ -46,12 +52,17 @@ impl Ledger {
             "40001" => {
                 may_conflict(transcript)
                     || has_savepoint && (was_cut_short || has_expired)
-                    || !transcript.is_first && was_cut_short
+                    || has_rival && (was_cut_short || request.last_mark > start)
             }
             "40003" if transcript.is_first => {
                 was_cut_short && (has_id || transcript.has(|step| step.writes() || step.locks()))
             }
-            "40003" => was_cut_short || may_be_withheld || has_expired,
+            "40003" => {
+                was_cut_short
+                    || may_be_withheld
+                    || has_expired
+                    || has_rival && outcome > Some(&start)
+            }
             // It has gone on from a denial that took the place of a failed request's rows.
             "22023" => may_be_withheld && self.requests[attempt.request].written.is_none(),
             "YD002" => {
@@ -64,14 +75,8 @@ impl Ledger {
             "55000" => {
                 matches!(*step, Step::Select(name, Query::Diff(from, _), _) if self.is_redefined_since(name, from))
             }
-            "YD003" | "57P03" | "58030" | "XX001" => self.has_faults,
-            _ => false,
+            _ => self.has_faults && self.troubles.explain(code, wait),
         }
-    }
-
-    fn has_revoked_since(&self, position: Position) -> bool {
-        let mut states = self.timeline.span(position, self.known.commit).iter();
-        states.any(|(_, tables)| (0..2).any(|id| !tables.with_id(id).clerk_may_read))
     }
 
     /// Whether a name has stood for another table, or other columns, since then.

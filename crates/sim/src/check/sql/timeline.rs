@@ -124,6 +124,12 @@ impl Timeline {
         }
         lines
     }
+
+    /// Whether the clerk could not read some table, at any time between these.
+    pub fn has_revoked(&self, from: Position, to: Position) -> bool {
+        let mut states = self.span(from, to).iter();
+        states.any(|(_, tables)| (0..2).any(|id| !tables.with_id(id).clerk_may_read))
+    }
 }
 
 /// Each key that either has, with its row in both. None if they are one table.

@@ -6,7 +6,7 @@ use super::refusals::is_modelled;
 use super::replay::Replay;
 use super::tables::{Answer, TableId, Tables};
 use super::timeline::Timeline;
-use crate::sql::step::{Change, Role, Step, When, Write};
+use crate::sql::step::{Change, Query, Role, Step, When, Write};
 
 /// What all clients together know at one moment.
 #[derive(Clone, Copy, Default)]
@@ -37,11 +37,28 @@ pub struct Transcript {
     pub is_canceled: bool,
     /// Its client has been told that it wrote nothing.
     pub is_refused: bool,
+    /// That was by an error which the tables decide, and the client has given up at it.
+    pub has_failed: bool,
+    /// It has given its id an outcome, and written nothing else.
+    pub has_settled_id: bool,
 }
 
 impl Transcript {
     pub fn has(&self, test: impl Fn(&Step) -> bool) -> bool {
         self.sent.iter().any(|sent| test(&sent.step))
+    }
+
+    pub fn id(&self) -> Option<&str> {
+        self.sent.iter().find_map(|sent| match &sent.step {
+            Step::SetLocal("daybook.request_id", id) => Some(id.as_str()),
+            _ => None,
+        })
+    }
+
+    /// Whether its last statement ran inside a savepoint. One outlasts `ROLLBACK TO`.
+    pub fn is_in_savepoint(&self) -> bool {
+        let count = |step| self.sent.iter().filter(|sent| sent.step == step).count();
+        count(Step::Savepoint) > count(Step::Release) && count(Step::Commit) == 0
     }
 
     /// Such a statement may commit several entries.
@@ -103,6 +120,12 @@ impl Transcript {
         let verdicts = |from, to| timeline.span(from, to).iter().map(|(_, tables)| allows(tables));
         let is_local = matches!(step, Step::Select(_, _, When::AsOf(_) | When::AtLeast(_)));
         let oldest = if is_local { known.access } else { known.access.max(self.began.commit) };
+        // A repeat's rows of the feed are withheld for the loss of any table.
+        let is_withheld = |now| {
+            !self.is_first
+                && matches!(step, Step::Select(_, Query::Feed(..), _))
+                && timeline.has_revoked(self.began.access, now)
+        };
         match told {
             None if !matches!(step, Step::Select(_, _, When::AsOf(_)))
                 && !allows(timeline.at(at)) =>
@@ -117,7 +140,9 @@ impl Transcript {
                 Err("was answered after REVOKE had returned")
             }
             Some((Err(code), now))
-                if code == "42501" && verdicts(self.began.access, *now).all(|it| it) =>
+                if code == "42501"
+                    && verdicts(self.began.access, *now).all(|it| it)
+                    && !is_withheld(*now) =>
             {
                 Err("was denied to a role that had the privilege")
             }
