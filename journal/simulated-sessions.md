@@ -72,3 +72,26 @@ The three planted bugs that were missed each needed a client to ask at one momen
 | `truncate-passes-lock` | Each commit is checked against the tables that idle clients have locked | 691 |
 
 The earlier hunts were short, so they may have needed only more seeds. That was not measured.
+
+## The campaign for 0.5.0
+
+From 1000000040000000, at `2f7cbe00`:
+
+| Seed's last digits | Cause |
+|---|---|
+| 01073, 03795, 16571 | [An id with an outcome was called free](bugs/ended-request-called-free.md), now fixed |
+| 06655 | The check was wrong. It forgot that a savepoint outlasts `ROLLBACK TO`, so it took a reservation for a failure. The `ROLLBACK` was not recorded in time, and the client took the next id |
+| 10300 | The check was wrong by 0.4.0's manual: a repeat's feed is withheld for the loss of any table. Our shorter manual had lost that rule, and has it again |
+
+An error in a savepoint now bars its own id, and the `ROLLBACK` after it must give that id an outcome, unless its wait ran out. Before, neither was checked.
+
+`YD003` and a fault's `40003` now need a whole wait limit, or a projection that was unfit to serve meanwhile. `XX001` and `58030` need a fault of that projection's disk, though at any earlier time.
+The 210th seed under those rules found [a reader that lost its snapshot](bugs/reader-loses-snapshot-after-wait.md).
+
+At `63625f6c`, before those changes, every bug of three groups was caught from seed 700000:
+
+| Group | Bugs | Most seeds |
+|---|---|---|
+| `reads-` | 3 | 23 |
+| `trim-` | 9 | 26 |
+| `sql-` | 21 | 802 for `cancel-breaks-other-cursor`, and then 102 |
