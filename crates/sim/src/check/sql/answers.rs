@@ -119,6 +119,7 @@ impl Ledger {
         });
         let transcript = self.transcript_mut(attempt);
         let unrun = transcript.sent.split_off(place + 1);
+        transcript.unanswered = unrun.iter().map(|sent| sent.step.clone()).collect();
         transcript.sent[place].told = Some((Err(code.into()), now));
         self.explain(attempt)?;
         // All that was sent may yet commit.

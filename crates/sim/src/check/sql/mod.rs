@@ -166,6 +166,7 @@ impl Ledger {
             is_refused: false,
             has_failed: false,
             has_settled_id: false,
+            unanswered: Vec::new(),
         });
         TryId { request, number: tries.len() - 1 }
     }

@@ -39,7 +39,10 @@ impl Ledger {
         let has_id = transcript.id().is_some();
         // Another try may have held the id when this one began, and have let go of it since.
         let (request, start) = (&self.requests[attempt.request], transcript.sent[0].known.commit);
-        let may_reserve = |other: &Transcript| other.has(|step| *step == Step::Savepoint);
+        let may_reserve = |other: &Transcript| {
+            other.has(|step| *step == Step::Savepoint)
+                || other.unanswered.contains(&Step::Savepoint)
+        };
         let has_rival = request.tries[..attempt.number].iter().any(may_reserve);
         let outcome = transcript.id().and_then(|id| request.outcomes.get(id));
         match code {
@@ -52,6 +55,7 @@ impl Ledger {
             "40001" => {
                 may_conflict(transcript)
                     || has_savepoint && (was_cut_short || has_expired)
+                    || self.has_faults && has_lost_command(transcript)
                     || has_rival && (was_cut_short || request.last_mark > start)
             }
             "40003" if transcript.is_first => {
@@ -86,6 +90,15 @@ impl Ledger {
             .map(|[old, new]| (old.1.named(name), new.1.named(name)))
             .any(|(old, new)| (old.id, old.columns) != (new.id, new.columns))
     }
+}
+
+/// Whether its last answer was a transient error that took a savepoint's command, or `COMMIT`, with it.
+fn has_lost_command(transcript: &Transcript) -> bool {
+    let Some(last) = transcript.sent.iter().rfind(|sent| sent.told.is_some()) else { return false };
+    let is_command =
+        |it: &Step| matches!(it, Step::Savepoint | Step::Release | Step::RollbackTo | Step::Commit);
+    matches!(&last.told, Some((Err(code), _)) if is_transient(code))
+        && transcript.unanswered.iter().chain([&last.step]).any(is_command)
 }
 
 /// A reader never conflicts, and nor does a writer that has been shown nothing.

@@ -41,6 +41,8 @@ pub struct Transcript {
     pub has_failed: bool,
     /// It has given its id an outcome, and written nothing else.
     pub has_settled_id: bool,
+    /// What was sent after the statement that got its last error. That may have run too.
+    pub unanswered: Vec<Step>,
 }
 
 impl Transcript {
