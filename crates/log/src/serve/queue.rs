@@ -7,6 +7,7 @@
 //! The exception is a slow link, each of whose turns would cost everyone its round trip. Its places
 //! give way to any other link's, and keep only the locks that they have been granted. So its first
 //! lock has a *trial*, as a brief claim that it is not told of, which no busy row lets it finish.
+//! A claim on no table keeps its turn: without its identity counter, say, that link could insert nothing.
 //!
 //! The leader has one thread, so an idle claim costs it nothing, and a large place goes in pieces.
 
@@ -20,7 +21,7 @@ use daybook_format::queue::{
     Claim, Denial, LONGEST_SILENCE, MAX_LOCKED_WEIGHT, MAX_SPANS, MAX_TAKEN, MAX_TAKEN_BYTES, News,
     Note, Span,
 };
-use daybook_format::{KeyRange, Position, Proposed, Refusal, Time};
+use daybook_format::{KeyRange, Position, Proposed, Refusal, Space, Time};
 use serde::{Deserialize, Serialize};
 
 use super::certifier::Certifier;
@@ -233,7 +234,7 @@ impl Queue {
     fn hold(&mut self, now: Time, ticket: u64, mut claim: Claim) {
         let place = self.places.get_mut(&ticket).expect("a ticket has a place");
         let step = place.step;
-        let is_first_lock = claim.is_lock && claim.may_wait && place.held.is_empty();
+        let is_first_lock = claim.is_lock && place.held.is_empty();
         if is_first_lock && self.slow_links.contains(place.name.0) {
             (claim.is_lock, place.trial_ends) = (false, Some(now + TRIAL));
         }
@@ -329,12 +330,17 @@ impl Queue {
     }
 
     fn evict(&mut self, core: &mut Core, ticket: u64) {
-        let Place { client, name, step, trial_ends, .. } = self.places[&ticket];
+        let Place { client, name, step, trial_ends, ref held, .. } = self.places[&ticket];
+        let mut news = ENDED;
         if trial_ends.is_some() {
             self.slow_links.note_answer(name, step, core.now.time);
+            // A place that has only ended is taken again, which would be a wait.
+            if held.iter().any(|it| !it.claim.may_wait) {
+                news = News { step, answer: Err(Denial::Taken(Vec::new())) };
+            }
         }
         self.remove(ticket);
-        tell(core, client, name, ENDED);
+        tell(core, client, name, news);
     }
 
     pub fn allow_silence(&mut self, link: Position, now: Time, silence: Duration) {
@@ -514,7 +520,8 @@ impl Queue {
         let is_slow = |place: &Place| self.slow_links.contains(place.name.0);
         let holds_up = |claim: &Claim, from: Mark| {
             let mut behind = self.lines.opposed(&claim.spans).flat_map(|marks| marks.range(from..));
-            behind.any(|mark| self.places.get(&mark.ticket()).is_some_and(|it| !is_slow(it)))
+            is_on_a_table(claim)
+                && behind.any(|mark| self.places.get(&mark.ticket()).is_some_and(|it| !is_slow(it)))
         };
         let is_in_the_way = |ticket: u64, place: &Place| match &place.wanted {
             Some(first) if place.held.is_empty() => holds_up(first, Mark::Waits(ticket)),
@@ -561,6 +568,10 @@ impl Queue {
             self.release(&claim, Mark::Holds(ticket, step));
         }
     }
+}
+
+fn is_on_a_table(claim: &Claim) -> bool {
+    claim.spans.iter().any(|span| Space::of(&span.range.start) >= Some(Space::FIRST_USER))
 }
 
 fn passes_locks(claim: &Claim, span: &Span) -> bool {

@@ -398,3 +398,12 @@ fn a_link_that_only_paused_or_has_healed_keeps_its_turn() {
         assert_eq!(ask_quickly(cluster), "");
     }
 }
+
+#[test]
+fn a_lock_that_may_not_wait_is_taken_from_a_slow_link_during_its_trial() {
+    let claim = Claim { is_lock: true, may_wait: false, ..claim(Access::Both, &["row"]) };
+    let (cluster, slow) = &mut start(Sizes::default());
+    hear_late(cluster, slow, 3);
+    assert_eq!(say(cluster, slow, [Note::Join { place: 2, step: 0, claim }]), "");
+    assert_eq!(ask_quickly(cluster), "2:taken 9");
+}

@@ -124,6 +124,7 @@ impl Attempts {
     /// Call when its client has started on another statement, which has this limit.
     pub fn note_statement(&mut self, wait_limit: Duration) {
         self.waits.note_statement(wait_limit);
+        self.queueing.left_when_locked_out = None;
         (self.first_conflict, self.has_lost, self.revalidated_for) = (None, false, Duration::ZERO);
     }
 
