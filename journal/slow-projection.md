@@ -12,9 +12,9 @@ A turn holds its row from the grant until the proposal arrives, which is a round
 | A shorter lease | Each slow place would still cost its lease, and then lapse. A cluster that is slow everywhere would commit nothing on a busy row |
 | Shedding its clients | Exists. It needs four waiting requests, and leaves open transactions alone |
 | The projection reports its round trip | That includes the quorum's, takes half a second or more to rise, and needs a new message |
-| **The leader times each link, and a slow one gives way** | Chosen. The reminders that a projection already sends show how late an answer arrives, so no message changed |
+| The leader times each link, and a slow one gives way | Built, and then [taken out](#why-it-lost). The reminders that a projection already sends show how late an answer arrives, so no message changed |
 
-Slow links queue fairly among themselves. The price is that their writers of a row that others keep busy are refused, and that each of their transactions' first lock takes 300 ms more.
+With it, slow links queue fairly among themselves. The price is that their writers of a row that others keep busy are refused, and that each of their transactions' first lock takes 300 ms more.
 
 Such a writer has a proposal in flight for much of its time, so it would often end in `40003`. A loser now sends none in the last one and a half round trips of its limit, and gets `YD003`.
 
@@ -35,7 +35,26 @@ I expected giving way to be enough for locks. But the near writers clear the que
 The outside check has not confirmed this. Three runs of seed 25571 used debug builds and six projections, at a load over 100 on 32 cores. None broke a rule about safety, and all failed on time.
 `bystander` was flagged 235 times with the fix, and then in a pair run side by side 304 times without it and 408 with it, of 12,846 and 17,763 checks. Both of that pair failed writes during `calm` too, so they say nothing of the fault.
 
+It also left `availability/slow_projection_keeps_granted_lock`. A granted lock is honoured for its lease, since its client may have been shown the row. That covers a lock taken before the link was seen to be slow,
+one on a row that was quiet for the trial, and a transaction's further locks, whose trial would lengthen its first.
+
+## Why it lost
+
+A tester crossed it with other features, in the same scene. One run each, on a busy machine.
+
+| On the far projection | Without it | With it |
+|---|---|---|
+| Inserts into a table with a serial key, beside near inserts | 16 of 18 committed | 0 of 9. The counter is a busy row |
+| Lockers with `lock_timeout` at 1 s | 12 got `55P03` | 2 did, and 6 got `YD003` at 5 s. Each lost turn started the timeout again |
+| Lockers with `lock_timeout` at 4 s | Near writers waited for 99% of their time | Still 31%. The timeout's first claim may not wait, so it had no trial |
+| `CREATE INDEX`, `ADD CHECK`, `SET NOT NULL`, `CREATE TABLE AS`, `LOCK TABLE` and `TRUNCATE`, beside near writers | Each ended within 2.1 s | All six got `YD003` |
+| Six lockers of one row, with both projections 0.3 s away | 19 commits, 3 `YD003` | 13 and 9. The trial was paid for nobody |
+
+Updates that only add to a locked row, an update of 300 rows and `daybook.in_parts` failed there too. Giving way has no bound, so whatever needs one turn never ends, where 0.4.0 ended it.
+The first three were mended, but the last two come from the rule itself. Another try should give a slow link a share of the turns, instead of none.
+
+`experiments/slow-projection/give-way.patch` has the mechanism, those three fixes and their scripts.
+
 ## Left open
 
-`availability/slow_projection_keeps_granted_lock`. A granted lock is honoured for its lease, since its client may have been shown the row. That covers a lock taken before the link was seen to be slow,
-one on a row that was quiet for the trial, `NOWAIT`, and a transaction's further locks, whose trial would lengthen its first.
+P56 is missed: `availability/slow_projection_holds_busy_row`, `slow_lockers_fill_the_queue` and `slow_projection_keeps_granted_lock`.

@@ -37,7 +37,8 @@ pub const FEED: Space = Space(20);
 /// Holds no keys. Names the database in grants, from cluster version 6.
 pub const DATABASE: Space = Space(32);
 
-pub const FIRST_USER: Space = Space::FIRST_USER;
+/// The first table, view or index. Each later one takes the next number; none is used twice.
+pub const FIRST_USER: Space = Space(256);
 
 /// The tables in the schema `daybook` that only the administrator reads until they are granted.
 pub const GRANTABLE: [(&str, Space); 4] =

@@ -20,9 +20,6 @@ impl Space {
     /// The retention period, and a key for each restore.
     pub const RETENTION: Self = Self(6);
 
-    /// The first table, view or index. Each later one takes the next number; none is used twice.
-    pub const FIRST_USER: Self = Self(256);
-
     /// No entry may write here, so that every range has an end. The store uses it for itself.
     pub const RESERVED: Self = Self(u32::MAX);
 

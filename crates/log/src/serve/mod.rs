@@ -10,7 +10,6 @@ mod parts;
 mod queue;
 mod ranges;
 mod sequencer;
-mod slow_links;
 
 pub use certifier::KeyTable;
 pub use feeds::{Feeds, Following};

@@ -4,11 +4,6 @@
 //! is served in order of arrival and first claims never deadlock. A further claim waits only for
 //! holders, since those who wait may be waiting for its own place.
 //!
-//! The exception is a slow link, each of whose turns would cost everyone its round trip. Its places
-//! give way to any other link's, and keep only the locks that they have been granted. So its first
-//! lock has a *trial*, as a brief claim that it is not told of, which no busy row lets it finish.
-//! A claim on no table keeps its turn: without its identity counter, say, that link could insert nothing.
-//!
 //! The leader has one thread, so an idle claim costs it nothing, and a large place goes in pieces.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,12 +16,11 @@ use daybook_format::queue::{
     Claim, Denial, LONGEST_SILENCE, MAX_LOCKED_WEIGHT, MAX_SPANS, MAX_TAKEN, MAX_TAKEN_BYTES, News,
     Note, Span,
 };
-use daybook_format::{KeyRange, Position, Proposed, Refusal, Space, Time};
+use daybook_format::{KeyRange, Position, Proposed, Refusal, Time};
 use serde::{Deserialize, Serialize};
 
 use super::certifier::Certifier;
 use super::lines::{Lines, Mark};
-use super::slow_links::SlowLinks;
 use crate::ClientId;
 use crate::core::Core;
 
@@ -36,7 +30,6 @@ const MAX_QUEUED_WEIGHT: usize = 2 * MAX_LOCKED_WEIGHT;
 const SMALL_WEIGHT: usize = 64;
 /// The most that an heir is sent. It takes them in while every writer waits.
 const MAX_BEQUEATHED_WEIGHT: usize = 2 * MAX_SPANS;
-const TRIAL: Duration = Duration::from_millis(300);
 const ENDED: News = News { step: 0, answer: Err(Denial::Ended) };
 
 /// A link, and a place's number on it.
@@ -72,8 +65,6 @@ struct Place {
     /// The last step that was asked for, and its denial if it had one.
     step: u32,
     denial: Option<Denial>,
-    /// When its only claim is to become a lock, and be answered.
-    trial_ends: Option<Time>,
 }
 
 impl Place {
@@ -107,7 +98,6 @@ pub struct Queue {
     hopeful: BTreeSet<u64>,
     /// Places whose last step has an answer to send.
     answered: BTreeSet<u64>,
-    slow_links: SlowLinks,
     swept: Time,
 }
 
@@ -115,7 +105,6 @@ impl Queue {
     pub fn hear(&mut self, core: &mut Core, client: ClientId, link: Position, note: Note) {
         let (Note::Join { place, .. } | Note::Keep { place, .. } | Note::Leave { place }) = note;
         let (name, now) = ((link, place), core.now.time);
-        self.slow_links.hear(link, &note, now);
         let highest = self.joined.entry(link).or_default();
         let is_new = std::mem::replace(highest, place.max(*highest)) < place;
         let ticket = match (self.tickets.get(&name), &note) {
@@ -156,9 +145,8 @@ impl Queue {
 
     fn admit(&mut self, name: PlaceName) -> u64 {
         self.last_ticket += 1;
-        let (client, heard, held, wanted, denial, trial_ends) = Default::default();
-        let place =
-            Place { name, client, heard, held, wanted, weight: 0, step: 0, denial, trial_ends };
+        let (client, heard, held, wanted, denial) = Default::default();
+        let place = Place { name, client, heard, held, wanted, weight: 0, step: 0, denial };
         let ticket =
             if planted("queue-served-backward") { !self.last_ticket } else { self.last_ticket };
         self.places.insert(ticket, place);
@@ -231,15 +219,10 @@ impl Queue {
         }
     }
 
-    fn hold(&mut self, now: Time, ticket: u64, mut claim: Claim) {
+    fn hold(&mut self, now: Time, ticket: u64, claim: Claim) {
         let place = self.places.get_mut(&ticket).expect("a ticket has a place");
         let step = place.step;
-        let is_first_lock = claim.is_lock && place.held.is_empty();
-        if is_first_lock && self.slow_links.contains(place.name.0) {
-            (claim.is_lock, place.trial_ends) = (false, Some(now + TRIAL));
-        }
-        let granted = place.trial_ends.unwrap_or(now);
-        let lease_ends = granted + claim.lease.min(Duration::from_secs(u32::MAX.into()));
+        let lease_ends = now + claim.lease.min(Duration::from_secs(u32::MAX.into()));
         self.lines.add(&claim.spans, Mark::Holds(ticket, step));
         self.answered.insert(ticket);
         self.due.insert((lease_ends, ticket, step));
@@ -330,17 +313,9 @@ impl Queue {
     }
 
     fn evict(&mut self, core: &mut Core, ticket: u64) {
-        let Place { client, name, step, trial_ends, ref held, .. } = self.places[&ticket];
-        let mut news = ENDED;
-        if trial_ends.is_some() {
-            self.slow_links.note_answer(name, step, core.now.time);
-            // A place that has only ended is taken again, which would be a wait.
-            if held.iter().any(|it| !it.claim.may_wait) {
-                news = News { step, answer: Err(Denial::Taken(Vec::new())) };
-            }
-        }
+        let Place { client, name, .. } = self.places[&ticket];
         self.remove(ticket);
-        tell(core, client, name, news);
+        tell(core, client, name, ENDED);
     }
 
     pub fn allow_silence(&mut self, link: Position, now: Time, silence: Duration) {
@@ -356,7 +331,6 @@ impl Queue {
             place.name.0 = link;
             self.tickets.insert(place.name, ticket);
         }
-        self.slow_links.relink(earlier, link);
         let highest = self.joined.remove(&earlier);
         self.joined.extend(highest.map(|highest| (link, highest)));
     }
@@ -428,8 +402,6 @@ impl Queue {
                 self.places.values_mut().for_each(|place| place.heard = place.heard.max(now));
             }
             self.sweep(core);
-            self.pass_slow_links(core);
-            self.end_trials(now);
         }
         self.clear_away(MAX_SPANS);
         while let Some(ticket) = self.hopeful.pop_first() {
@@ -446,13 +418,11 @@ impl Queue {
             }
         }
         while let Some(ticket) = self.answered.pop_first() {
-            let place = self.places.get(&ticket).filter(|it| it.trial_ends.is_none());
-            let Some(place) = place else { continue };
+            let Some(place) = self.places.get(&ticket) else { continue };
             let answer = match (place.denial.clone(), place.held.last()) {
                 (None, Some(held)) => Ok(certifier.grant(&core.storage, &held.claim)),
                 (denial, _) => Err(denial.unwrap_or(Denial::Taken(Vec::new()))),
             };
-            self.slow_links.note_answer(place.name, place.step, now);
             tell(core, place.client, place.name, News { step: place.step, answer });
         }
     }
@@ -514,49 +484,6 @@ impl Queue {
         }
     }
 
-    /// Takes slow links' waits and brief claims out of the way of other links' waiters.
-    fn pass_slow_links(&mut self, core: &mut Core) {
-        self.slow_links.expire(core.now.time);
-        let is_slow = |place: &Place| self.slow_links.contains(place.name.0);
-        let holds_up = |claim: &Claim, from: Mark| {
-            let mut behind = self.lines.opposed(&claim.spans).flat_map(|marks| marks.range(from..));
-            is_on_a_table(claim)
-                && behind.any(|mark| self.places.get(&mark.ticket()).is_some_and(|it| !is_slow(it)))
-        };
-        let is_in_the_way = |ticket: u64, place: &Place| match &place.wanted {
-            Some(first) if place.held.is_empty() => holds_up(first, Mark::Waits(ticket)),
-            _ => (place.held.iter())
-                .any(|it| !it.claim.is_lock && holds_up(&it.claim, Mark::FIRST_WAITER)),
-        };
-        let passed =
-            self.places.iter().filter(|&(&it, place)| is_slow(place) && is_in_the_way(it, place));
-        for ticket in passed.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
-            let place = &self.places[&ticket];
-            if place.held.is_empty() {
-                self.withdraw(ticket);
-                self.answered.insert(ticket);
-            } else if place.has_lock() {
-                self.keep_only_locks(ticket);
-            } else {
-                self.evict(core, ticket);
-            }
-        }
-    }
-
-    fn end_trials(&mut self, now: Time) {
-        let mut locked = Vec::new();
-        for (&ticket, place) in &mut self.places {
-            if place.trial_ends.take_if(|ends| *ends <= now).is_some()
-                && let Some(Held { claim, .. }) = place.held.first_mut()
-            {
-                claim.is_lock = true;
-                locked.extend_from_slice(&claim.spans);
-                self.answered.insert(ticket);
-            }
-        }
-        self.note_fronts(&locked);
-    }
-
     fn keep_only_locks(&mut self, ticket: u64) {
         let place = self.places.get_mut(&ticket).expect("a ticket has a place");
         let brief: Vec<_> = place.held.extract_if(.., |held| !held.claim.is_lock).collect();
@@ -568,10 +495,6 @@ impl Queue {
             self.release(&claim, Mark::Holds(ticket, step));
         }
     }
-}
-
-fn is_on_a_table(claim: &Claim) -> bool {
-    claim.spans.iter().any(|span| Space::of(&span.range.start) >= Some(Space::FIRST_USER))
 }
 
 fn passes_locks(claim: &Claim, span: &Span) -> bool {

@@ -19,7 +19,7 @@ pub struct Script {
 }
 
 pub fn full_key(key: &[u8]) -> Vec<u8> {
-    [&daybook_format::Space::FIRST_USER.prefix(), key].concat()
+    [b"\0\0\0\x02", key].concat()
 }
 
 pub fn writing(op: Op, key: &[u8], value: &[u8], snapshot: Position) -> Proposal {

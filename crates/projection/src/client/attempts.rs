@@ -47,8 +47,6 @@ pub struct Attempts {
     /// A position at or after a commit point that was asked for during this transaction.
     fresh: Option<Position>,
     conflicts: u32,
-    /// Whether another transaction has been in the way of one of this statement's proposals.
-    has_lost: bool,
     first_conflict: Option<Time>,
     pub(super) begun: Time,
     /// How long this statement has spent bringing large reads up to date.
@@ -70,7 +68,6 @@ impl Projection {
             floor: Position::ORIGIN,
             fresh: None,
             conflicts: 0,
-            has_lost: false,
             first_conflict: None,
             begun: Time::default(),
             revalidated_for: Duration::ZERO,
@@ -124,8 +121,7 @@ impl Attempts {
     /// Call when its client has started on another statement, which has this limit.
     pub fn note_statement(&mut self, wait_limit: Duration) {
         self.waits.note_statement(wait_limit);
-        self.queueing.left_when_locked_out = None;
-        (self.first_conflict, self.has_lost, self.revalidated_for) = (None, false, Duration::ZERO);
+        (self.first_conflict, self.revalidated_for) = (None, Duration::ZERO);
     }
 
     /// The default is [`Ack::OnApply`].
@@ -222,15 +218,7 @@ impl Attempts {
                 snapshot = self.settle_ops(run, label, snapshot, &mut proposal)?;
             }
             proposal.snapshot = snapshot;
-            if self.has_lost && self.waits.is_too_late_for_verdict() {
-                return Err(Box::pin(self.give_up()).await.into());
-            }
-            let verdict = self.send(run, proposal, ack).await;
-            self.has_lost |= matches!(
-                verdict,
-                Verdict::Refused(Refusal::Conflict { .. } | Refusal::Held { .. })
-            );
-            let holds_at = match verdict {
+            let holds_at = match self.send(run, proposal, ack).await {
                 Verdict::Committed(position, time) => {
                     if run.has_speculated() {
                         reached("speculative-run-committed");
@@ -299,14 +287,6 @@ impl Attempts {
             return Ok(Finish::RunAgain);
         }
         Box::pin(self.conflicted(run, run_time + sending)).await
-    }
-
-    /// Ends at its limit a loser that is known to be unwritten, and that another proposal would
-    /// leave in doubt.
-    async fn give_up(&mut self) -> ReadError {
-        self.leave_unless_locked();
-        self.waits.try_applied(Position::UNCOMMITTED, self.waits.left()).await;
-        self.waits.refusal(Awaited::Queue)
     }
 
     /// Gives the keys that the run puts back the ops that they have at the newest position at which its

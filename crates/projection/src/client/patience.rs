@@ -50,32 +50,14 @@ impl Attempts {
         longest: Duration,
     ) -> Result<Grant, Denial> {
         let timeout = self.waits.client.as_ref().and_then(|client| client.lock_timeout());
-        let left = self.waits.left();
-        let waited = self.queueing.left_when_locked_out.unwrap_or(left).saturating_sub(left);
-        let answer = match timeout.map(|timeout| timeout.saturating_sub(waited)) {
-            Some(rest) if claim.may_wait && rest < longest => {
-                self.claim_under_timeout(claim, longest, rest).await
-            }
-            _ => self.claim(claim, longest).await,
+        let Some(timeout) = timeout.filter(|&timeout| claim.may_wait && timeout < longest) else {
+            return self.claim(claim, longest).await;
         };
-        if !matches!(answer, Err(Denial::Unheard | Denial::Ended)) {
-            self.queueing.left_when_locked_out = None;
-        }
-        answer
-    }
-
-    async fn claim_under_timeout(
-        &mut self,
-        claim: Claim,
-        longest: Duration,
-        timeout: Duration,
-    ) -> Result<Grant, Denial> {
         // The way to the leader is no wait for a lock, so first ask whether anyone holds it.
         let taken = match self.claim(Claim { may_wait: false, ..claim.clone() }, longest).await {
-            Err(taken @ Denial::Taken(_)) if !timeout.is_zero() => taken,
+            Err(taken @ Denial::Taken(_)) => taken,
             answer => return answer,
         };
-        self.queueing.left_when_locked_out.get_or_insert(self.waits.left());
         let started = self.waits.now();
         match self.claim_within(claim, timeout).await {
             Err(Denial::Ended) if self.waits.now().since(started) >= timeout => Err(taken),

@@ -27,9 +27,6 @@ pub(super) struct Queueing {
     pub locked_weight: usize,
     /// Whether the client has been shown a result under those locks. Until then they can be retaken.
     pub is_relied_on: bool,
-    /// What was left of the wait limit when the lock timeout began to run. It runs on over a claim
-    /// that must be made again.
-    pub left_when_locked_out: Option<Duration>,
     pub losses_to_schema: u32,
     /// Whether `place` holds the schema for a long run, which may be proposed more than once.
     pub holds_schema: bool,

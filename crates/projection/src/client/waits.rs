@@ -192,12 +192,6 @@ impl Waits {
         Ok(())
     }
 
-    /// Whether a proposal that was sent now would most likely be unanswered at the limit.
-    pub fn is_too_late_for_verdict(&self) -> bool {
-        let round_trip = self.projection.0.desk.lock().usual_round_trip();
-        self.left() < round_trip + round_trip / 2
-    }
-
     /// A commit point that holds every write acknowledged, anywhere, before this call.
     pub async fn commit_point(
         &mut self,

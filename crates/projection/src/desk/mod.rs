@@ -137,10 +137,6 @@ impl Desk {
         self.round_trip.patience()
     }
 
-    pub fn usual_round_trip(&self) -> Duration {
-        self.round_trip.usual()
-    }
-
     pub fn distance(&self) -> Option<Duration> {
         self.round_trip.distance()
     }
