@@ -1,7 +1,7 @@
 //! A batch's records in columns, which compress to half of what the rows do.
 //!
 //! It only rearranges bytes, and [`join`] gives back the very ones that [`split`] took. So an offset
-//! in a batch means the same in a file, at a witness and in the log. `docs/read-log.md` has the layout.
+//! in a batch means the same in a file, at a witness and in the log. `docs/formats.md` has the layout.
 
 use std::fmt::Write;
 
