@@ -13,13 +13,12 @@ use bytes::Bytes;
 use daybook_disk::{Disk, File};
 use daybook_format::{Position, Timestamp, probe};
 use daybook_lock::Mutex;
-use foldhash::fast::FixedState;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
+use quick_cache::UnitWeighter;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::caching::{Base, Borrowed};
+use crate::prompt_cache::PromptCache;
 use crate::table::PageCache;
 use crate::{Chunk, Options, Result, StoreError};
 
@@ -87,28 +86,16 @@ pub struct Folder {
     /// Locked while a file is removed, so that nobody starts to hold it meanwhile.
     held: Mutex<BTreeMap<FileId, Weak<StoredFile>>>,
     litter: Mutex<Vec<Litter>>,
-    handles: Cache<FileId, Arc<dyn File>, UnitWeighter, FixedState>,
+    handles: PromptCache<FileId, Arc<dyn File>>,
     pub cache: PageCache,
     /// The times of some entries, for finding a position by its time.
-    pub times: Cache<Position, Timestamp, UnitWeighter, FixedState>,
+    pub times: PromptCache<Position, Timestamp>,
     damage: Mutex<BTreeMap<FileId, StoreError>>,
     fatal: OnceLock<StoreError>,
     next_draft: AtomicU64,
     pub reads: AtomicU64,
     /// Set as a caching store opens.
     pub borrowed: OnceLock<Borrowed>,
-}
-
-/// A cache that behaves alike on every machine.
-pub fn cache<K: Eq + std::hash::Hash, V: Clone, W: Weighter<K, V> + Clone>(
-    items: usize,
-    weight: usize,
-    weighter: W,
-) -> Cache<K, V, W, FixedState> {
-    let mut options = OptionsBuilder::new();
-    options.shards(16).estimated_items_capacity(items).weight_capacity(weight as u64);
-    let options = options.build().expect("both capacities are set");
-    Cache::with_options(options, weighter, FixedState::default(), DefaultLifecycle::default())
 }
 
 pub fn io_error(file: impl fmt::Display, cause: io::Error) -> StoreError {
@@ -147,9 +134,9 @@ impl Folder {
             disk,
             held: Mutex::default(),
             litter: Mutex::new(litter),
-            handles: cache(options.max_open_files, options.max_open_files, UnitWeighter),
+            handles: PromptCache::new(options.max_open_files, options.max_open_files, UnitWeighter),
             cache: PageCache::new(options.cache_bytes - options.kept_index_bytes()),
-            times: cache(
+            times: PromptCache::new(
                 options.cache_bytes / 4096 + 1,
                 options.cache_bytes / 4096 + 1,
                 UnitWeighter,

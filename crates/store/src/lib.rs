@@ -29,6 +29,7 @@ mod old_reads;
 mod options;
 mod outdated;
 mod policy;
+mod prompt_cache;
 mod reader;
 mod run;
 mod run_cursor;

@@ -5,14 +5,13 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_memory::uncharged;
-use foldhash::fast::FixedState;
 use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 
 use super::block::Block;
 use super::filter::Line;
 use super::{Index, Root};
-use crate::folder::{self, Extent, FileId};
+use crate::folder::{Extent, FileId};
+use crate::prompt_cache::PromptCache;
 
 /// What the cache spends on an item, beside its bytes.
 const OVERHEAD_BYTES: usize = 240;
@@ -47,7 +46,7 @@ impl Weighter<Place, Page> for PageWeight {
 }
 
 pub struct PageCache {
-    pages: Cache<Place, Page, PageWeight, FixedState>,
+    pages: PromptCache<Place, Page, PageWeight>,
     /// Parts of the checksums of the blocks last missed. Caching a block costs as much as reading
     /// it, so one is admitted only when it is sought again while it is still here.
     missed: Box<[AtomicU32]>,
@@ -57,7 +56,7 @@ impl PageCache {
     pub fn new(bytes: usize) -> Self {
         let items = bytes / USUAL_BYTES + 1;
         let missed = std::iter::repeat_with(AtomicU32::default).take(items / 4 + 1).collect();
-        Self { pages: folder::cache(items, bytes, PageWeight), missed }
+        Self { pages: PromptCache::new(items, bytes, PageWeight), missed }
     }
 
     #[inline]
