@@ -3,7 +3,7 @@
 //! The catalog is ordinary keys in [`spaces::CATALOG`], so the past is read with the schema of
 //! its day. Every transaction that changes it also writes [`daybook_format::key::SCHEMA`], whose
 //! version therefore names one [`Catalog`]. Expressions and views are kept as SQL text, and are
-//! bound by the crates above. `docs/schema.md` specifies the bytes.
+//! bound by the crates above. `docs/formats.md` specifies the bytes.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 

@@ -2,7 +2,7 @@
 //!
 //! Position `p` is leaf `p - 1`, so the tree of size `n` covers entries `1..=n`, and sizes are
 //! positions too. The tree is derived: it follows the committed log from outside, through
-//! [`Entries`], and whatever it loses it computes again. `docs/evidence.md` gives the formats.
+//! [`Entries`], and whatever it loses it computes again. `docs/formats.md` gives the formats.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 

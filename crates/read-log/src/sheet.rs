@@ -1,4 +1,4 @@
-//! The file that holds one uncommitted batch. `docs/read-log.md` specifies the bytes.
+//! The file that holds one uncommitted batch. `docs/formats.md` specifies the bytes.
 //!
 //! It is only ever appended to, so a power cut cannot harm what an earlier sync covered. Zeros follow
 //! its last chunk, so anything else there is damage. It never starts with zeros, even while it is free.

@@ -13,6 +13,8 @@ use tokio::process::Command;
 use crate::harness::{Cluster, until};
 
 const RECORDS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
+/// From 0.5.0, a record also has an archive with a snapshot, and a cluster that has been trimmed.
+const ARCHIVED: &str = "archive.tar.gz";
 
 fn records() -> Vec<PathBuf> {
     let records: Vec<_> = fs::read_dir(RECORDS).unwrap().map(|it| it.unwrap().path()).collect();
@@ -21,9 +23,13 @@ fn records() -> Vec<PathBuf> {
 }
 
 pub async fn untar(folder: &Path) -> Cluster {
+    extract(&folder.join("cluster.tar.gz")).await
+}
+
+async fn extract(file: &Path) -> Cluster {
     let cluster = Cluster::empty();
     let mut tar = Command::new("tar");
-    tar.arg("--no-same-owner").arg("-xzf").arg(folder.join("cluster.tar.gz"));
+    tar.arg("--no-same-owner").arg("-xzf").arg(file);
     assert!(tar.current_dir(cluster.scratch()).status().await.unwrap().success());
     cluster
 }
@@ -178,7 +184,8 @@ async fn a_stored_backup_goes_on_encrypted_and_its_lost_parts_are_written_again(
                 path.ends_with("log1.log") && text.contains("has risen version=6")
             })
         };
-        until("the version to rise", async || has_risen().then_some(())).await;
+        let is_encrypted = record.join(ARCHIVED).exists();
+        until("the version to rise", async || (is_encrypted || has_risen()).then_some(())).await;
         cluster.sql("proj1", "CREATE TABLE since (id INT); INSERT INTO since VALUES (7)").await;
         if loses_a_part {
             fs::remove_file(cluster.scratch().join("backup/part-00000000000000000001")).unwrap();
@@ -186,12 +193,33 @@ async fn a_stored_backup_goes_on_encrypted_and_its_lost_parts_are_written_again(
         let output = cluster.command("backup --to backup").output().await.unwrap();
         let warning = if loses_a_part { "has been mended" } else { "with no encryption" };
         let said = String::from_utf8(output.stderr).unwrap();
-        assert!(output.status.success() && said.contains(warning), "{said}");
+        assert!(output.status.success(), "{said}");
+        assert_eq!(said.contains(warning), loses_a_part || !is_encrypted, "{said}");
         cluster.run("verify --data backup --keys daybook-data").await;
         let layout = format!("--logs 1 --projections 1 --base-port {}", cluster.base_port + 10);
         cluster.run(&format!("restore --from backup --keys daybook-data --dir new {layout}")).await;
         cluster.start_up("--dir new").await;
         assert!(cluster.run("sql --config new SELECT/**/id/**/FROM/**/since").await.contains('7'));
+    }
+}
+
+#[tokio::test]
+async fn a_stored_archive_restores_from_its_snapshot_and_completes_a_trimmed_log() {
+    let archived: Vec<_> = records().into_iter().filter(|it| it.join(ARCHIVED).exists()).collect();
+    assert!(!archived.is_empty());
+    for record in archived {
+        let mut cluster = extract(&record.join(ARCHIVED)).await;
+        cluster.run("verify --data archive --keys daybook-data").await;
+        cluster.run("verify --data daybook-data/log1 --log archive --keys daybook-data").await;
+        cluster.run("verify --data daybook-data/proj1 --log archive --keys daybook-data").await;
+
+        fs::rename(cluster.dir(), cluster.scratch().join("old")).unwrap();
+        let layout = format!("--logs 1 --projections 1 --base-port {}", cluster.base_port);
+        let restore = format!("restore --from archive --keys old --dir daybook-data {layout}");
+        let said = cluster.run(&restore).await;
+        assert!(said.contains("started from the snapshot"), "{said}");
+        cluster.start_up("").await;
+        check_answers(&cluster, &record).await;
     }
 }
 

@@ -1,4 +1,4 @@
-//! Many records in one key's value. `docs/read-log.md` specifies the bytes.
+//! Many records in one key's value. `docs/formats.md` specifies the bytes.
 //!
 //! A batch's key starts with its first record's time, and its value with the range of positions
 //! that its records read, so a query can pass over most batches without unpacking them.

@@ -1,7 +1,7 @@
 //! Receipts: an answer, with the signed word of the projections that each computed it.
 //!
 //! What they sign is a C2SP note with one line for each field, so a verifier can say which field
-//! was changed. `docs/evidence.md` gives the format.
+//! was changed. `docs/formats.md` gives the format.
 
 mod host;
 mod policies;

@@ -1,4 +1,4 @@
-//! What `daybook import` asks before it writes. `docs/files.md` has the rules and the ids.
+//! What `daybook import` asks before it writes. `docs/files.md` has the rules.
 //!
 //! A load's only state is the records of its requests, whose ids never expire. Each function makes
 //! its transaction depend on all that could overturn an answer which lets the load begin, so that it

@@ -2,7 +2,7 @@
 //!
 //! The record is written by the transaction's own entry, under the key (role, id), and holds a
 //! fingerprint and the result of each statement. Every attempt reads that key, so at most one
-//! commits, and the others answer from the record. `docs/transactions.md` specifies the bytes.
+//! commits, and the others answer from the record. `docs/formats.md` specifies the bytes.
 
 mod circumstances;
 mod earlier;
