@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use daybook_fetch::Flight;
+use daybook_fetch::{Flight, Gathering};
 use daybook_format::parts::{Offer, Part, WantedPart};
 use daybook_format::probe::reached;
 use daybook_format::protocol::{Stretch, ToLog};
@@ -22,6 +22,9 @@ const LONGEST_READ: Duration = Duration::from_secs(2);
 const LITTLE_BYTES: usize = 64 << 10;
 /// While less than this waits, the feed is told that it has arrived, so that no new source sends it again.
 const REPORTED_BYTES: usize = 8 << 20;
+/// An entry this long holds the followers up, and so drives many feeds to the first one that answers.
+/// That one alone would take several times as long to lend it to them all.
+const SPREAD_BYTES: usize = 8 << 20;
 
 pub(crate) struct Backlog {
     /// Invariant: they join on to each other, and the first is long, unless it is being applied.
@@ -35,7 +38,7 @@ pub(crate) struct Backlog {
 }
 
 enum Item {
-    Long { offer: Offer, place: Range<usize>, bytes: Vec<u8> },
+    Long { offer: Offer, place: Range<usize>, bytes: Gathering },
     Whole(Stretch),
 }
 
@@ -95,9 +98,13 @@ impl Backlog {
         self
     }
 
-    pub fn add_offer(&mut self, offer: Offer) {
+    /// `preferred` is the follower that has this projection in its even share.
+    pub fn add_offer(&mut self, offer: Offer, preferred: LogId) {
+        if offer.bytes >= SPREAD_BYTES {
+            self.lenders.prefer(preferred);
+        }
         let place = self.flight.add(offer.bytes);
-        self.items.push_back(Item::Long { offer, place, bytes: vec![0; offer.bytes] });
+        self.items.push_back(Item::Long { offer, place, bytes: Gathering::new(offer.bytes) });
     }
 
     pub fn add_stretch(&mut self, stretch: Stretch) {
@@ -115,9 +122,7 @@ impl Backlog {
             Part::Bytes { bytes, .. } if bytes.is_empty() => {}
             Part::Bytes { offset, bytes } => {
                 let length = bytes.len_bytes();
-                let room = all.get_mut(offset..offset.saturating_add(length));
-                let Some(room) = room else { return false };
-                room.copy_from_slice(bytes.bytes());
+                let Some(()) = all.put(offset, bytes.bytes()) else { return false };
                 let part = place.start + offset..place.start + offset + length;
                 if is_current {
                     self.is_lender_reading = false;
@@ -145,7 +150,7 @@ impl Backlog {
     pub fn pop(&mut self) -> Option<Stretch> {
         self.is_ready().then(|| self.items.pop_front())?.map(|item| match item {
             Item::Long { offer: Offer { before, after, .. }, bytes, .. } => {
-                Stretch { before, entries: Batch::new(bytes.into()), after }
+                Stretch { before, entries: Batch::new(bytes.finish()), after }
             }
             Item::Whole(stretch) => stretch,
         })
@@ -193,5 +198,39 @@ impl Backlog {
                 self.flight.rewind(now);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use daybook_format::{ProjectionId, Tip};
+
+    use super::*;
+
+    /// The bytes that each replica lends of an entry that the first offers, if all answer at once.
+    fn lent(bytes: usize, preferred: LogId) -> [usize; 3] {
+        let mut backlog = Backlog::new(&Config::new(ProjectionId(0), 3, Vec::new(), 1), LogId(0));
+        let offer = Offer { before: Tip::ORIGIN, after: Tip::ORIGIN.extend(b""), bytes };
+        backlog.add_offer(offer, preferred);
+        let (mut lent, mut effects) = ([0; 3], Vec::new());
+        for now in (0..50).map(|ms| Time(ms * 1000)) {
+            backlog.advance(now, &mut effects);
+            for effect in effects.drain(..) {
+                let Effect::ToLog(log, ToLog::AskPart(wanted)) = effect else { continue };
+                lent[log.index()] += wanted.bytes.len();
+                let bytes = Batch::new(vec![7; wanted.bytes.len()].into());
+                let part = Part::Bytes { offset: wanted.bytes.start, bytes };
+                backlog.take(now, log, wanted.entry, part);
+            }
+        }
+        assert!(*backlog.pop().unwrap().entries.bytes() == vec![7; bytes]);
+        lent
+    }
+
+    #[test]
+    fn a_very_long_entry_comes_once_and_from_the_preferred_follower_whoever_offers_it() {
+        let [source, other, preferred] = lent(SPREAD_BYTES, LogId(2));
+        assert!(source < 100_000 && other == 0 && source + preferred == SPREAD_BYTES);
+        assert_eq!(lent(1 << 20, LogId(2)), [1 << 20, 0, 0]);
     }
 }
