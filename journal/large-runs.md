@@ -97,3 +97,5 @@ Of eight machines, log replicas peaked at 659 MiB and projections at 1,968. On o
 **The question for eleven small machines:** with archives, snapshots and trimming, does the main job meet its limits at 25,000 after 60 million entries? A machine of 32 cores has 32 GB of disk, and that needs about 70.
 
 **The question for one more, of 8 cores:** what holds a projection up during the cleanup of 1.2 billion versions? A sampler will note each thread's state whenever one is stale.
+
+**The question for one machine of 32 cores:** are the limits met at 60 million where there are no round trips? The small machines missed them even when new. It may fit with fewer prescriptions, and the archives in memory.

@@ -15,7 +15,8 @@
 //! Nothing leaks, because a query holds these only while it has a [`Run`].
 //!
 //! A report's thread may lose its core for long while it has the line's lock. So a thread that serves
-//! clients waits for that lock only to show figures. Otherwise it leaves a note, or asks again later.
+//! clients waits for that lock only to show what a report waits for. Otherwise it leaves a note, or
+//! asks again later.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
@@ -58,6 +59,8 @@ pub struct Queue {
     line: Mutex<Line>,
     notes: UnboundedSender<Note>,
     lent: Mutex<Lent>,
+    /// No report's thread takes this.
+    last_stats: Mutex<Stats>,
     tickets_issued: AtomicU64,
 }
 
@@ -75,13 +78,14 @@ pub struct Stats {
 
 impl Queue {
     pub fn new(capacity: Capacity) -> Self {
-        let (lent, tickets_issued) = Default::default();
+        let (lent, last_stats, tickets_issued) = Default::default();
         let (notes, unread) = unbounded_channel();
         Self {
             capacity,
             line: Mutex::new(Line::new(capacity, unread)),
             notes,
             lent,
+            last_stats,
             tickets_issued,
         }
     }
@@ -91,8 +95,12 @@ impl Queue {
         self.leave(Note::DiskBytes(bytes));
     }
 
+    /// While the line is locked it repeats its last answer, since the thread that serves metrics also
+    /// has the links to the log.
     pub fn stats(&self) -> Stats {
-        self.with_line(|line, _| line.stats())
+        let mut last = self.last_stats.lock();
+        *last = self.try_with_line(|line, _| line.stats()).unwrap_or(*last);
+        *last
     }
 
     fn with_line<T>(&self, work: impl FnOnce(&mut Line, Instant) -> T) -> T {
@@ -107,5 +115,25 @@ impl Queue {
     fn leave(&self, note: Note) {
         self.notes.send(note).expect("the line has the other end");
         self.try_with_line(|_, _| ());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn figures_come_while_a_report_stands_still_with_the_lock() {
+        let capacity = Capacity { cores: 1, memory_bytes: 1, role_memory_bytes: 1, disk_bytes: 1 };
+        let (queue, (done, figures)) = (&Queue::new(capacity), channel());
+        let meanwhile = std::thread::scope(|scope| {
+            let _held = queue.line.lock();
+            scope.spawn(move || done.send(queue.stats()));
+            figures.recv_timeout(Duration::from_secs(20))
+        });
+        assert_eq!(meanwhile, Ok(Stats::default()));
     }
 }
