@@ -81,3 +81,18 @@ Leaving it all to the system was not taken: after 30 s, or at a tenth of the mem
 
 **The sending thread** gained nothing at nice 10. It seems to under `SCHED_IDLE`, but it also took those connections' uses of the line's lock off the serving threads, and that was not told apart.
 It boxes every connection's work, and may run any of it at the lowest priority, so it is in `experiments/sending-thread`.
+
+## Figures after those changes
+
+At `d80135ae`, with the first command above and 0.2% steal. It also has the store's cache that lookups do not wait for. Neither that nor the line's notes was timed by itself.
+
+| Writes, calm | Beside 20 reports | p99's ratio | Lookups, calm | Beside 20 reports | p99's ratio |
+|---|---|---|---|---|---|
+| 3.81/9.76/26 | 5.55/91.81/223 | 9.4 | 2.40/6.89/26 | 3.38/22.80/117 | 3.3 |
+| 3.95/9.16/30 | 5.38/24.86/166 | 2.7 | 2.49/6.74/20 | 3.25/15.35/44 | 2.3 |
+| 4.17/9.91/30 | 5.32/21.20/57 | 2.1 | 2.62/7.31/79 | 3.27/14.74/42 | 2.02 |
+
+**Both still miss the floor.** The median ratio fell from 10.9 to 2.7 for writes, and hardly moved for lookups, from 2.5 to 2.3. No request failed, and all 70 reports equalled PostgreSQL's.
+
+What is left is not traced. The first round is the one in which the process first touches its reports' memory and starts their pool.
+A contended `parking_lot` lock yields its core, perhaps to a report. And the sending thread is still to be timed on top of all this.
