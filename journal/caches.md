@@ -101,7 +101,9 @@ scripts/benchmark --delay 60 --projections 3 --rates '25000 150000' --behind 150
 Each cache kept 208 MB, and the last owned 182 MB more, of a store of 1,237. They fetched 905,472 times from peers and 78 times from the archive, and no fetch failed.
 
 The cause is probably the cold start. The four longest seconds for writes were the first four (2,022, 1,099, 976 and 300 ms; two are warm-up). In seven later seconds, evenly spaced, the lookups' p99 was 8 to 17 ms.
-One doubt remains. The load reported `hosts down`, so its probe of lag got an error from some projection, or timed out or lost its connection. The tool drops that error, and counts no failure for it.
+One doubt remains. The load reported `hosts down`, so its probe of lag got an error from some projection, or timed out or lost its connection. The tool dropped that error, and now prints it.
+In two later runs on an overloaded machine, with a load average of 60 to 200, nine such errors of ten were `57P01` from a projection that sent its clients away, and one was a login that timed out. Requests failed there too, and no answer was wrong.
+So cold caches probably shed in this run as well. It has not been repeated on a quiet machine.
 
 **A new cache's first answer meets the target of 3 s.** It took 762 ms when idle, from a store of 103 MB. Beside 25,000 writes a second it took 961 ms, on an advance, from 1,407 MB with 15,935,176 entries after the snapshot.
 The main job met its limits meanwhile. No larger store was tried here.

@@ -99,3 +99,34 @@ Of eight machines, log replicas peaked at 659 MiB and projections at 1,968. On o
 **The question for one more, of 8 cores:** what holds a projection up during the cleanup of 1.2 billion versions? A sampler will note each thread's state whenever one is stale.
 
 **The question for one machine of 32 cores:** are the limits met at 60 million where there are no round trips? The small machines missed them even when new. It may fit with fewer prescriptions, and the archives in memory.
+
+### Why a projection sent its clients away
+
+On 8 cores the run stalled from its first minutes, for up to a second, mostly on the projection that worked for the archives. It was stale but not behind, its disk was quick, and its network thread was asleep, not waiting for a core.
+So I read the stacks whenever `/metrics` was 150 ms late.
+
+| Build | The network thread waited for | Sent clients away | Change |
+|---|---|---|---|
+| `63625f6c`, 11 minutes | A shard of the page cache, in four dumps of six. A client thread did in five. Scans of low priority held it or queued for it | Never, but it was 1.0 s stale | What is locked counts as a miss |
+| `56c597ce`, 13 minutes | The queue of reports, to render `/metrics`, in all 15 dumps, and never the cache. Reports had just moved to `SCHED_IDLE` | Nine times | It repeats its last figures |
+
+Both are one fault: a thread that must be prompt shared a lock with threads that may get no core. The first fits the original failure, in which I had confined that projection's scans to six cores. No stack was taken then, so this is inference.
+The sampler's own 20 scrapes a second made the second far more frequent. **The run was not repeated after the second change.** Each has a test that holds the lock.
+Other such locks remain, though no dump showed them: the store's current view, the removal of a file's handle, and `pg_stat_activity`'s look at the queue.
+
+**Wrong guesses:** too many runs piling up behind the cleanup, and an unfair probe of the disk.
+
+### 60 million entries
+
+Five log replicas of 4 cores, and three projections, a bucket and two load machines of 8, at `63625f6c`. Ten million prescriptions, two archives at 60 ms, snapshots, and trimming to 256 MiB.
+An idle round trip's median and slowest 1% were 1.1 and 5.7 ms, and hosts took 3 to 9% of the time, so only ratios count. No request failed, and no answer was wrong.
+
+| Entries | At 25,000: writes' median, 1% | Lookups' |
+|---|---|---|
+| New | 17.4, 50 | 5.5, 25.4 |
+| 61 million | 10.1, 41.1 | 5.9, 27.6 |
+
+A third minute does not count, since I restarted the nodes in it. A log replica ended with under 400 MB and a projection with 6.9 GB. They peaked at 952 and 2,956 MiB.
+
+**An archive took only 60,000 to 90,000 entries a second** over those links. While 130,000 were written it fell behind, by six minutes at most, and the replicas kept what it lacked.
+It fetches, packs, sends and reads back one part at a time. That is not fixed.

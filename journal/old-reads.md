@@ -99,3 +99,38 @@ The run used 14 of the 32 cores on average. Whether the load or the cluster set 
 The experiment takes 153 s, and an earlier try was stopped after 150.
 
 **The question for a quiet machine of 32 cores:** how long does `readers()` take among 100 million reads? The machine at hand has a load of 25, and too little disk for twelve stores.
+
+## From 46 bytes to 38.6
+
+A lookup's record has about nine random bytes: five of key, and its time, position and session. It took 26.8 in an archive, of which the filter is 2.3.
+zstd met digits, sessions and repeated fields in one stream, and the position twice, since `AS OF POSITION $2` has it as a parameter too.
+
+| Option | Gain | Verdict |
+|---|--:|---|
+| Four bits fewer in the filter | 3.5, calculated | Not enough, and sixteen times the vain fetches |
+| Filters on some projections only | Up to 12, calculated | A new kind of projection, and a new way for `readers()` to fail |
+| Longer batches | About 3, estimated | Records would wait longer for their commit |
+| Digits packed twelve to five bytes | Under 1 | Loses zstd's matches when a long array is sent again and again |
+| **Four columns, each compressed alone** | 7.8, measured | Taken. It unpacks to the same bytes, so files, witnesses and pieces are untouched |
+
+The same command, with `--delay 60`, on 32 cores with 4% steal: 3.3 bytes in a store and 19.0 in an archive, so **38.6, which meets the floor**. The window is still about 3 of that.
+100 million reads, in larger batches, took 2.4 and 14.2: that is 17.8 on three projections, and would be 28.6 on twelve. Positions in the billions would add about 3.
+**The target of 20 is missed** on twelve, where the filter alone costs 15.8.
+
+## `readers()` among 100 million
+
+The 51,000 lookups a second were the load's own limit. It takes a thread for each 32 pharmacies, and the experiment had eight. With eight threads, three projections answered 250,000.
+
+| Run | Times, ms |
+|---|---|
+| 32 cores, 10 million prescriptions, three projections, 100,009,155 reads | 11,128; 6,111; 7,220; 5,922; 7,702 |
+| With shared listings (`56c597ce`), on [the eleven machines](large-runs.md#the-second-set), after 64 million entries and 101 million reads | 759; 349; 335; 350; 338; 309; 146; 351 |
+
+One of the first queries made about 400 requests. Each entry listed the whole archive, at 79 kB, and each slow answer was asked of the other four replicas too. Our bucket lists slowly, which fed that.
+A replica now keeps one listing for each million entries, until its floor moves. The asking of all five remains, and so does the header's read, which is why the target of 0.2 s is missed. The first run was not repeated.
+
+**The floor is met for records older than the horizon,** and no lookup of another patient was listed. The second run asked only about the last 99.8 million reads, by time, since the horizon had passed the earlier ones' positions.
+
+**Two of five other records gave no answer within 25 s,** and nor did one of them without the bound on time. The horizon had moved by 400,000 after most of the reads. The eight above were then chosen from those that existed at the horizon.
+By the code, a younger record may have had an earlier life that has just expired, so no search by patient below the new horizon can be cleared. Each block has some, so all are unpacked, and those searches are listed as possible.
+I did not confirm that those two were younger. The cure needs the store to remember that no deleted row of a table has expired.

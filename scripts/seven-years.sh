@@ -206,7 +206,8 @@ experiment_billion() {
 
 experiment_grow() {
   while (($(metric proj1 projection_applied_position) < position)); do
-    run_load grow --rate "${rates[-1]}" --seconds 60 --warmup 0 --auditors 1 --fixed-horizon
+    # Each of the load's threads needs an auditor.
+    run_load grow --rate "${rates[-1]}" --seconds 60 --warmup 0 --auditors 8 --fixed-horizon
   done
   print_sizes
 }
