@@ -149,3 +149,13 @@ after `daybook lead`, where 0.4.0 committed it. It shows only if something else 
 
 The doubt tripled the time that a link may be full to 6 s, and a row takes 5.9 s. That guards against changing for ever when every link is slow. But a fallen pace needs a quick batch in the
 same term, which such a cluster's next leader never has. So that rule now always takes 2 s.
+
+## One follower lent to most
+
+In the [third promise check](promise-check-0.5.0-third.md), 11 requests failed when `daybook lead` met 60 MiB. Its record shows that the entry was appended 0.45 s after the last handover, and that all 11 had a wait limit of 2 s.
+The entry took 0.8 s to commit, and up to 1.3 s more to be applied. While it held the followers up, seven projections moved to one of them. A lender compressed every part for each projection in turn, on one thread.
+
+So from 8 MiB each projection asks its own follower, and the longest parts are aligned, and compressed once. With two of four followers just paused, on a busy machine, each follower lent one copy in none of four runs before,
+and in two of four after. In the other two, one follower lent under 2 MB, probably because it failed its trial. Unit tests hold both rules, since no such script would be steady.
+
+That this is enough is not shown: the check was not repeated, and `handover_beside_large_entry`, at the default limit, passed before too. There a handover took the longest small request from 0.9 s to 1.0 and 1.1.

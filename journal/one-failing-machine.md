@@ -42,3 +42,36 @@ The first run's stalls beside a paused and an emptied follower, the latter with 
 - **Lookups still wait beside 60 MiB.** The guess is that those ask for a position after the entry, which must be applied first. It was not checked.
 - **The crowd** is 9,000 threads of `pgbench` on the nodes' own cores. Held to 8 of them, it took 15 s in place of 8, and the longest write was 127. That is a gentler load, so it does not meet the floor.
   It suggests that the clients' own work starves the nodes. A crowd from another machine would tell.
+
+## The three misses, traced
+
+`72702ca6`'s changes, in a build with a switch for each, on the same kind of machine. The host took at most 0.2%. Every run is listed, and none had a failed request or a wrong answer.
+
+**A killed leader is met, with no change.** The longest writes were 33, 25 and 20 ms, in turn with 0.4.0's 47, 15 and 33. Both this margin and the earlier miss are within the noise.
+
+**The crowd is still missed.** A login costs libpq 5.5 ms for TLS and 5.8 ms for the password, and 250 threads of one `pgbench` spent three times as much again in the C library, probably on locks.
+Even at the lowest priority, 9,000 of them outweigh the nodes. The server decides when each may begin, so it now has a line. Every socket is accepted at once either way, so the kernel's queue is not the cause.
+
+| Logins at a time, on each projection, for up to 15 s | Longest write | Elections | The crowd took |
+|---|---|---|---|
+| No limit, and the table of descriptors grows as before | 3,703 | 1 | 8.2 s |
+| No limit | 3,847 | 1 | 9.0 s |
+| 16, and the table grows as before | 1,885 | 1 | 8.6 s |
+| 16 | 2,154, 1,208 | 1, 1 | 8.7, 8.3 s |
+| 4 | 235 | 0 | 9.8 s |
+
+Four met the floor, once. But a tester showed that JDBC waits only 5 s for the answer to its request for TLS, so that line failed logins, which is worse than slow writes.
+It now ends after 3 s. That should shield writers from about 3,000 such clients, and leaves the rest of 9,000 to come at once. **That build was not timed.**
+A second line after TLS was not built, since half of the work comes before it. Growing the table at the start gained nothing that these runs can show.
+
+**Lookups beside 60 MiB are still missed.** The guess was right: the long waits are for positions after the entry. Writes there are acknowledged before any projection has applied it.
+
+| | Longest write | Longest `AS OF`, from when it was due | From when it was sent: before the entry | After it |
+|---|---|---|---|---|
+| As before | 744, 907 | 1,002, 906 | Both under 50 | 1,001, 905 |
+| Memory is touched as parts come | 1,426 | 1,622 | 287 | 1,036 |
+| And the log writes it with no copy | 658, 1,042 | 561, 1,205 | Under 50; 80 | 560, 1,183 |
+| And syncs each 4 MiB | 715, 708 | 945, 641 | 55; under 50 | 945, 640 |
+
+The gains are within the noise. After the commit, each follower must send 180 MiB, and each projection hash and copy 60, so no tuning reaches 100 ms. Two designs would, and neither was built:
+sending projections the bytes before they commit, or answering past an entry that is known not to touch the table. Holding acknowledgements back would only move the wait to writers.
