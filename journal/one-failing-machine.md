@@ -60,7 +60,7 @@ Even at the lowest priority, 9,000 of them outweigh the nodes. The server decide
 | 16 | 2,154, 1,208 | 1, 1 | 8.7, 8.3 s |
 | 4 | 235 | 0 | 9.8 s |
 
-Four met the floor, once. But a tester showed that JDBC waits only 5 s for the answer to its request for TLS, so that line failed logins, which is worse than slow writes.
+Four met the floor, once. But a tester [showed](limits-of-pacing.md) that JDBC waits only 5 s for the answer to its request for TLS, so that line failed logins, which is worse than slow writes.
 It now ends after 3 s. That should shield writers from about 3,000 such clients, and leaves the rest of 9,000 to come at once. **That build was not timed.**
 A second line after TLS was not built, since half of the work comes before it. Growing the table at the start gained nothing that these runs can show.
 

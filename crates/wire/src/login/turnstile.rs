@@ -12,7 +12,7 @@ use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 /// So many logins may be under way, however busy the machine is.
-const PLACES: usize = 16;
+const PLACES: usize = 4;
 /// One more begins this often, since those in the places may be distant, or may have stalled.
 const LONGEST_GAP: Duration = Duration::from_millis(20);
 /// The line alone must fail no login, and JDBC waits only 5 s for the answer to its request for TLS.
