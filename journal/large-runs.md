@@ -130,3 +130,12 @@ A third minute does not count, since I restarted the nodes in it. A log replica 
 
 **An archive took only 60,000 to 90,000 entries a second** over those links. While 130,000 were written it fell behind, by six minutes at most, and the replicas kept what it lacked.
 It fetches, packs, sends and reads back one part at a time. That is not fixed.
+
+On one machine of 32 cores, at `56c597ce`, with two million prescriptions and archives in memory. A sync took 0.1 to 0.5 ms. `grow` made only 53,000 a second at first: its one auditor held the load to one thread. With eight it made the 135,000 offered, and the archives kept up.
+
+| At 63 million entries, 25,000 a second | Writes: median, 1%, longest | Lookups | |
+|---|---|---|---|
+| First minute, after a restart | 2.5, 5.0, 19 | 1.6, 3.5, 20 | Met |
+| Second | 7.1, 35.8, 192 | 4.6, 28.2, 199 | **Missed** |
+
+No request failed, and no answer was wrong. The host took 9% of the time over both minutes, against 2% before, and the disk was 94% full. I did not find whether those, or a cleanup or a snapshot, slowed the second.
