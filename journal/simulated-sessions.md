@@ -95,3 +95,14 @@ At `63625f6c`, before those changes, every bug of three groups was caught from s
 | `reads-` | 3 | 23 |
 | `trim-` | 9 | 26 |
 | `sql-` | 21 | 802 for `cancel-breaks-other-cursor`, and then 102 |
+
+### Still open
+
+About 7,700 seeds from 1000000050000000 and 20,000 from 1000000060000000 ran under the narrower rules. These failures are the system's, so the checks stay as they are.
+Each refuses or doubts, and none loses or shows anything. No fix has confirmed a cause.
+
+| What happens | Likely cause | Seeds' last digits |
+|---|---|---|
+| A message ends with a query `AS OF`, behind other statements. The next statement gets `YD003` or `40003` before its wait limit is up | The limit is not renewed there | 50003989, 50004082, 50004463, 50006671, 50007178, 60000773, 60003300, 60005526, 60008182, 60012164, 60012501, 60015879, 60017160, 60018440, 60018936 |
+| A repeat's held cursor gets `42501` at `FETCH`, though the role may read its table | Stored rows have `Needs::unknown`, so the loss of any table counts | 50002945, 50003950, 60006450, 60016987 |
+| A query of the feed gets `42501` as it runs, though the role may read its table | The loss of any table counts for a feed too | 60017171 |
