@@ -106,3 +106,6 @@ Each refuses or doubts, and none loses or shows anything. No fix has confirmed a
 | A message ends with a query `AS OF`, behind other statements. The next statement gets `YD003` or `40003` before its wait limit is up | The limit is not renewed there | 50003989, 50004082, 50004463, 50006671, 50007178, 60000773, 60003300, 60005526, 60008182, 60012164, 60012501, 60015879, 60017160, 60018440, 60018936 |
 | A repeat's held cursor gets `42501` at `FETCH`, though the role may read its table | Stored rows have `Needs::unknown`, so the loss of any table counts | 50002945, 50003950, 60006450, 60016987 |
 | A query of the feed gets `42501` as it runs, though the role may read its table | The loss of any table counts for a feed too | 60017171 |
+
+Two more failed after tables had swapped names. In 60009011 a repeat got `42501` for a query `AS OF` of a table that its role may read, whose name had since gone to one that it may not.
+In 60000210 the check seems wrong: each answer came from a table that the role could then read, but the check judges the first one's privilege by the name's later table. It is unchanged.
