@@ -2,7 +2,7 @@
 //!
 //! The receiver's [`Fetch`] pulls a stream from one source's [`Lender`], and a budget of bytes in
 //! flight keeps it behind live traffic. [`EntryFetch`] is a fetch of the log. A [`Flight`] paces the
-//! parts of one long entry. Nothing here has a clock, a thread or a socket. `docs/catching-up.md` gives the rules.
+//! parts of one long entry. Nothing here has a clock, a thread or a socket. `README.md` gives the rules.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
