@@ -166,9 +166,11 @@ def test_bulk_work_and_a_build_beside_increments(tmp_path: Path) -> None:
         work.result()
         assert ask(url, "SELECT count(*), sum(fills) FROM rx") == [(6001, 12004 + added)]
         assert ask(url, "SELECT * FROM history('rx') WHERE twice <> fills * 2") == []
+        # The ranges go in slices, since the planner sometimes prefers a scan to a whole one.
+        refilled = "shop = 0 AND fills > 0 AND fills + id BETWEEN {} AND {}"
         for index, where in [
-            ("refilled", "shop = 0 AND fills > 0 AND fills + id BETWEEN 300 AND 450"),
-            ("odd", "fills % 2 = 1 AND -id BETWEEN -320 AND -290"),
+            *(("refilled", refilled.format(n, n + 4)) for n in range(300, 451, 5)),
+            *(("odd", f"fills % 2 = 1 AND -id = {n}") for n in range(-320, -289)),
         ]:
             query = f"SELECT id, fills FROM rx WHERE {where}"
             assert index in str(ask(url, f"EXPLAIN {query}"))
