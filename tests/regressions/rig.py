@@ -23,27 +23,44 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 DAYBOOK = str(Path(os.environ.get("DAYBOOK", "target/release/daybook")).absolute())
 PORTS = 200
+BASE_PORTS = range(10_000, 32_000, PORTS)
+_claims: dict[int, socket.socket] = {}
 #: A strict role's reads wait for commits and take other paths, which hides some bugs. Such scripts run in both modes.
 MODES = ("default", "synced")
 
 
+def claim_ports(base: int) -> socket.socket | None:
+    """A named socket, which keeps other tests off 200 free ports while it is open."""
+    claim = socket.socket(socket.AF_UNIX)
+    try:
+        claim.bind(f"\0daybook-repro-{base}")
+        for port in range(base, base + PORTS):
+            with socket.socket() as probe:
+                # As a node does, so that a port that was lately used counts as free.
+                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                probe.bind(("127.0.0.1", port))
+    except OSError:
+        claim.close()
+        return None
+    return claim
+
+
 def free_base_port() -> int:
-    """The first of 200 free ports. A named socket keeps other scripts off them until this one ends."""
-    while True:
-        base = random.SystemRandom().randrange(10_000, 32_000, PORTS)
-        claim = socket.socket(socket.AF_UNIX)
-        try:
-            claim.bind(f"\0daybook-repro-{base}")
-            for port in range(base, base + PORTS):
-                with socket.socket() as probe:
-                    # As a node does, so that a port that was lately used counts as free.
-                    probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                    probe.bind(("127.0.0.1", port))
-        except OSError:
-            claim.close()
-            continue
-        claim.detach()
-        return base
+    """The first of 200 free ports, which are this script's until it ends or releases them."""
+
+    def claim_any() -> int | None:
+        for base in random.SystemRandom().sample(BASE_PORTS, len(BASE_PORTS)):
+            if claim := claim_ports(base):
+                _claims[base] = claim
+                return base
+        return None
+
+    return int(wait_for(f"{PORTS} free ports in {BASE_PORTS}", claim_any))
+
+
+def release_ports(base: int) -> None:
+    if claim := _claims.pop(base, None):
+        claim.close()
 
 
 def wait_for(what: str, done: Callable[[], Any], seconds: float = 60) -> Any:
@@ -82,7 +99,7 @@ class Cluster:
         self.dir = self.scratch / "cluster"
         self.config = self.dir / "cluster.toml"
         self.markers = Path(tempfile.mkdtemp(prefix="daybook-repro-", dir="/dev/shm"))
-        base = free_base_port()
+        self.base_port = base = free_base_port()
         self.logs = [f"log{n + 1}" for n in range(logs)]
         self.projections = [f"proj{n + 1}" for n in range(projections)]
         self.ports = {name: base + n for n, name in enumerate(self.projections)}
@@ -111,6 +128,7 @@ class Cluster:
         self.kill(*self.processes)
         shutil.rmtree(self.scratch, ignore_errors=True)
         shutil.rmtree(self.markers, ignore_errors=True)
+        release_ports(self.base_port)
 
     def start(self, *names: str, **env: str) -> None:
         for name in names:

@@ -122,7 +122,7 @@ def main() -> int:
         scripts = [it for it in scripts if it.is_open or not it.is_timed]
     if options.controls:
         scripts = [it for it in scripts if "CONTROL" in it.text]
-    env = os.environ | {"PYTHONPATH": str(HERE), "CONTROL": "1"}
+    env = os.environ | {"PYTHONPATH": f"{HERE}:{HERE.parent / 'common'}", "CONTROL": "1"}
     if not options.controls:
         del env["CONTROL"]
     if not releases.are_available():
