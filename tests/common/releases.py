@@ -17,6 +17,7 @@ class Release(NamedTuple):
 ROOT = Path(__file__).absolute().parents[2]
 FOLDER = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "releases"
 RELEASES = {
+    "0.5.0": Release("7dd75af", "DAYBOOK_FIFTH"),
     "0.4.0": Release("4021efe", "DAYBOOK_FOURTH"),
     "0.3.0": Release("28f26ee", "DAYBOOK_THIRD"),
     "0.2.0": Release("ce69305", "DAYBOOK_OLD"),

@@ -80,14 +80,13 @@ fn newest_summary(
     catalog: &Catalog,
     cluster: Option<ClusterId>,
 ) -> Result<Result<(Summary, bool), Segment>, LogError> {
-    let at_floor = || catalog.floor.as_ref().map(|floor| floor.summary()).unwrap_or_default();
     let Some(number) = catalog.sealed_count().checked_sub(1) else {
-        return Ok(Ok((at_floor(), false)));
+        return Ok(Ok((at_floor(catalog), false)));
     };
     let (disk, newest) = (&*catalog.disk, catalog.sealed(number));
     let previous = || match number.checked_sub(1) {
         Some(number) => read_summary(catalog, &catalog.sealed(number)),
-        None => Ok(Some(at_floor())),
+        None => Ok(Some(at_floor(catalog))),
     };
     let is_founded =
         |it: &Summary| cluster.is_some_and(|id| it.incarnations.founded_at(id).is_some());
@@ -106,22 +105,34 @@ fn newest_summary(
     Ok(found.ok_or(newest))
 }
 
-/// A footer from before 0.4.0 does not list the geneses, so the entries are asked.
+/// A footer from before 0.4.0 does not list the geneses. The floor tells of those up to it, and
+/// the entries of the rest, so nothing is needed from the archives.
 fn read_summary(catalog: &Catalog, segment: &Segment) -> Result<Option<Summary>, LogError> {
     let mut summary = sealed::read_summary(&*catalog.disk, segment)?;
     let Some(Summary { incarnations, .. }) = summary.as_mut() else { return Ok(None) };
-    if incarnations.geneses.is_empty() {
-        for at in incarnations.possible_geneses(segment.last) {
-            let stretch = match catalog.read(at.previous(), at, 1) {
-                Err(LogError::Damaged { .. }) => continue,
-                stretch => stretch?,
-            };
-            let header = stretch.entries.entries().flatten().flat_map(Header::decode).next();
-            let is_genesis = header.is_some_and(|(it, _)| matches!(it.kind, Kind::Genesis { .. }));
-            incarnations.geneses.extend(is_genesis.then_some(at));
-        }
+    if !incarnations.geneses.is_empty() {
+        return Ok(summary);
+    }
+    let Summary { tip: floor, incarnations: below, .. } = at_floor(catalog);
+    if incarnations.lineage(floor.position) != below.lineage(floor.position) {
+        return Ok(None);
+    }
+    incarnations.geneses = below.geneses;
+    let possible = incarnations.possible_geneses(segment.last);
+    for at in possible.into_iter().filter(|&at| at > floor.position) {
+        let stretch = match catalog.read(at.previous(), at, 1) {
+            Err(LogError::Damaged { .. }) => continue,
+            stretch => stretch?,
+        };
+        let header = stretch.entries.entries().flatten().flat_map(Header::decode).next();
+        let is_genesis = header.is_some_and(|(it, _)| matches!(it.kind, Kind::Genesis { .. }));
+        incarnations.geneses.extend(is_genesis.then_some(at));
     }
     Ok(summary)
+}
+
+fn at_floor(catalog: &Catalog) -> Summary {
+    catalog.floor.as_ref().map(|floor| floor.summary()).unwrap_or_default()
 }
 
 /// A sealed file that has taken another's place by its name alone, and whose footer is not sound.

@@ -37,7 +37,12 @@ impl Floor {
 
     pub(crate) fn summary(&self) -> Summary {
         let mut summary = self.summary.clone();
-        summary.incarnations.geneses.clone_from(&self.geneses);
+        let named = &mut summary.incarnations;
+        // A footer from before 0.4.0 gave it none. Only the last counts, which is its cluster's own.
+        named.geneses = match self.geneses.is_empty() {
+            true => Vec::from_iter(named.founded_at(self.cluster)),
+            false => self.geneses.clone(),
+        };
         summary
     }
 
