@@ -16,6 +16,9 @@ mod sim;
 pub use real::{RealDisk, Waiting};
 pub use sim::{SimDisk, WriteFault};
 
+/// Ends the name of a file that has been [set aside](Disk::set_aside).
+pub const ASIDE: &str = ".aside";
+
 /// Whether a failure to open or read says that the file itself is spoiled: a bad sector, or an
 /// inode that the file system finds corrupt. A lack of descriptors, memory or rights does not.
 pub fn is_damage(error: &io::Error) -> bool {
@@ -38,6 +41,15 @@ pub trait Disk: Debug + Send + Sync {
     /// Frees a name without touching its file, which is too damaged to be renamed.
     fn abandon(&self, _name: &str) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Frees a name, and keeps its file, if any, under one that nothing reads or removes.
+    fn set_aside(&self, name: &str) -> io::Result<()> {
+        match self.rename(name, &format!("{name}{ASIDE}")) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) if is_damage(&error) => self.abandon(name).map_err(|_| error),
+            moved => moved,
+        }
     }
 
     /// The files that are still there although their names were freed, replaced or removed.

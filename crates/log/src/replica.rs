@@ -216,9 +216,11 @@ impl Phase {
         }
         // A segment is sealed only once a later one has been written to.
         let sealed = scan.catalog.sealed_end();
-        if config.replicas == 1 && sealed > Position::ORIGIN && scan.catalog.open.is_empty() {
-            let (position, file) = (sealed.next(), "an open segment that is missing".into());
-            return Err(LogError::Damaged { position, file });
+        let open = &scan.catalog.open;
+        let has_frames = open.iter().any(|segment| segment.used_bytes() > 0);
+        if config.replicas == 1 && sealed > Position::ORIGIN && !has_frames {
+            let file = open.back().map_or("an open segment that is missing".into(), |it| it.name());
+            return Err(LogError::Damaged { position: sealed.next(), file });
         }
         let marker = Marker::open(&*marker, config)?;
         let mending = Mending::new(config.clone(), scan, ChaCha8Rng::seed_from_u64(config.seed));

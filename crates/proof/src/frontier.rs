@@ -45,7 +45,7 @@ impl Frontier {
         self.levels.push(vec![carried]);
     }
 
-    fn tiles(&self) -> impl Iterator<Item = (TileId, &[Hash])> {
+    fn tiles(&self) -> impl DoubleEndedIterator<Item = (TileId, &[Hash])> {
         let size = self.size();
         let levels = self.levels.iter().enumerate();
         levels.map(move |(level, hashes)| (TileId::open_at(level as u8, size), &hashes[..]))
@@ -54,6 +54,25 @@ impl Frontier {
     /// The tile, if it is one of the unfinished.
     pub fn tile(&self, id: TileId) -> Option<Tile> {
         self.tiles().find(|(open, _)| *open == id).map(|(_, hashes)| hashes.into())
+    }
+
+    /// Its hashes from left to right, each with the last position under it.
+    fn hashes(&self) -> impl Iterator<Item = (Position, Hash)> {
+        self.tiles().rev().flat_map(|(id, hashes)| {
+            hashes.iter().zip(1..).map(move |(&hash, next)| (id.before(next), hash))
+        })
+    }
+
+    /// The last position under that hash of the edge which covers `position`.
+    pub fn end_of_hash_over(&self, position: Position) -> Position {
+        self.hashes().map(|(end, _)| end).find(|&end| end >= position).unwrap_or(self.size())
+    }
+
+    /// Whether the edges show that both trees have the same leaves up to `end`. They can only if a
+    /// hash of each ends there.
+    pub fn agrees_up_to(&self, other: &Self, end: Position) -> bool {
+        let mut shared = self.hashes().zip(other.hashes()).take_while(|(own, its)| own == its);
+        shared.any(|((last, _), _)| last == end)
     }
 
     pub fn root(&self) -> Hash {

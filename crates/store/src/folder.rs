@@ -38,7 +38,7 @@ impl FileId {
         xxh3_64_with_seed(&self.0, seed)
     }
 
-    fn parse(name: &str) -> Option<Self> {
+    pub(crate) fn parse(name: &str) -> Option<Self> {
         let id = Self::new(u128::from_str_radix(name.strip_suffix(FINISHED)?, 16).ok()?);
         (id.to_string() == name).then_some(id)
     }

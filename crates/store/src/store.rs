@@ -10,7 +10,7 @@ use daybook_lock::Mutex;
 
 use crate::caching::{Adopter, Borrowed};
 use crate::flush::Flusher;
-use crate::folder::{self, Folder};
+use crate::folder::Folder;
 use crate::layout::{Layout, MANIFEST};
 use crate::merge::Merger;
 use crate::scrub::Scrubber;
@@ -21,7 +21,7 @@ use crate::view::Parts;
 use crate::{Caching, Options, Result, StoreError, View};
 
 /// An empty file that is there from before damage takes the durable position away until it is back.
-const REPAIR: &str = "repair";
+pub(crate) const REPAIR: &str = "repair";
 
 /// What a step did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -210,7 +210,7 @@ impl fmt::Debug for Store {
 }
 
 impl Store {
-    /// Opens the store at its last manifest, or empty if there is none.
+    /// Opens the store at its last manifest, or empty if it never had one.
     ///
     /// It reads only the manifest and the folder's list. A missing file does not stop it, and is
     /// reported by [`Store::damage`]. It uses only the names `manifest`, `import`, `repair`,
@@ -231,6 +231,10 @@ impl Store {
             _ = folder.borrowed.set(Borrowed::new(&*disk, caching)?);
         }
         let manifest = folder.read_small(MANIFEST)?;
+        if manifest.is_none() && Self::has_lost_manifest(&*disk)? {
+            let (file, problem) = (MANIFEST.into(), "it is missing".into());
+            return Err(StoreError::Damaged { file, problem });
+        }
         let layout = manifest.as_ref().map(|bytes| Layout::decode(bytes, &folder)).transpose()?;
         let layout = layout.unwrap_or_default();
         let present = folder.present()?;
@@ -254,12 +258,6 @@ impl Store {
     ) -> Result<Progress> {
         let importer = self.0.importer.lock().upgrade().filter(|_| own == Progress::Idle);
         importer.map_or(Ok(own), |importer| step(&importer))
-    }
-
-    /// Empties a store that [`Store::open`] refused as damaged. Its files go once it is opened.
-    pub fn erase(disk: &dyn Disk) -> Result<()> {
-        disk.replace(REPAIR, &[]).map_err(|cause| folder::io_error(REPAIR, cause))?;
-        folder::remove(disk, MANIFEST)
     }
 
     /// Applies committed entries, whose chain the caller has found to end at `after`.

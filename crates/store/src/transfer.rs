@@ -19,7 +19,7 @@ use crate::store::Shared;
 use crate::{Progress, Result, Store, StoreError};
 
 /// Holds the manifest being imported, so that a restart keeps the files received for it.
-const IMPORT: &str = "import";
+pub(crate) const IMPORT: &str = "import";
 
 /// A piece of a file to transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -4,11 +4,13 @@
 //! - `trimmer` reads the oldest segments back from every archive, and then orders them unlinked.
 //! - `shelves` gives the replica's clients what it has unlinked, from any archive that answers.
 //! - `shelf` finds and checks the parts of one archive.
+//! - `descent` proves that a part is of this log's history.
 //! - `excerpt` reads one block of a part.
 //! - `succession` lets an archive be left only for two others.
 //!
 //! Nothing here writes to an archive, or draws a conclusion about what one lacks.
 
+mod descent;
 mod excerpt;
 mod shelf;
 mod shelves;

@@ -12,7 +12,8 @@ use super::excerpt::{Excerpt, read_block};
 use crate::file::{File, Kind, part_name};
 use crate::head::Head;
 use crate::objects::{self, list_parts};
-use crate::stored::Stored;
+use crate::part::within;
+use crate::stored::{Header, Stored};
 use crate::{ArchiveError, Damage, End, Keyring, Objects, Part, blocking, overlap};
 
 /// A listing starts this many entries back, and then this many times as far, until it finds parts.
@@ -38,11 +39,20 @@ pub struct Shelf<O> {
     pub signers: Option<PublicKeys>,
     /// By the position that each span follows. They are only hints: a block's header says what it holds.
     listings: Mutex<BTreeMap<u64, Listing>>,
+    /// Held while a whole part is in memory for the sake of one tip.
+    whole: Mutex<()>,
 }
 
 impl<O: Objects> Shelf<O> {
     pub fn new(objects: O, cluster: ClusterId, keys: Keyring, signers: Option<PublicKeys>) -> Self {
-        Self { objects, cluster, keys, signers, listings: Mutex::default() }
+        Self {
+            objects,
+            cluster,
+            keys,
+            signers,
+            listings: Mutex::default(),
+            whole: Mutex::default(),
+        }
     }
 
     /// How far its head says that it goes.
@@ -101,17 +111,34 @@ impl<O: Objects> Shelf<O> {
         Ok(*starts.iter().rfind(|&&after| after < position).expect("one is before the span"))
     }
 
-    /// The block that has the entry at `position`, if it can be read by itself. A part that reaches
-    /// `floor` cannot, since it must be [joined](join) there.
-    pub fn block(&self, floor: Tip, position: Position) -> Result<Option<Excerpt>, ArchiveError> {
+    /// The block that has the entry at `position`, if it can be read by itself.
+    pub fn block(&self, position: Position) -> Result<Option<Excerpt>, ArchiveError> {
         let name = part_name(self.likely_start(position)?);
         let found = blocking(read_block((&self.objects, &self.keys), &name, position))?;
         Ok(found.filter(|Excerpt { header, .. }| {
             header.cluster == self.cluster
-                && header.after.position < floor.position
                 && header.is_vouched_for()
                 && self.signers.iter().all(|keys| header.check_signature(keys).is_ok())
         }))
+    }
+
+    /// The header of a part that has the entry at `position`, and that part's tip there.
+    pub(super) fn tip_at(&self, position: Position) -> Result<(Header, Tip), ArchiveError> {
+        if let Some(Excerpt { header, block }) = self.block(position)? {
+            return Ok((header, within(&block, position, position).after));
+        }
+        let _whole = self.whole.lock();
+        let part = self.holding(position, false)?;
+        let tip = part.read(position, position).after;
+        Ok((part.header, tip))
+    }
+
+    /// The tip at `position`, or the nearest after it, of a part that has `known`.
+    pub(super) fn tip_before(&self, known: Tip, position: Position) -> Result<Tip, ArchiveError> {
+        let _whole = self.whole.lock();
+        let part = self.holding(known.position, false)?;
+        let position = position.max(part.header.before.position);
+        join(&part, known).map(|()| part.read(position, position).after)
     }
 
     /// The part that has the entry at `position`. `is_first` hints that one begins with it.

@@ -1,4 +1,6 @@
 //! The entries below a replica's floor, from any archive that gives them.
+//!
+//! An entry is given only from a part that is [proved](super::descent) to lead to the floor.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -6,13 +8,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use daybook_format::probe::reached;
+use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::Stretch;
 use daybook_format::{ClusterId, Position, Tip};
 use daybook_log::ArchivedLog;
 use daybook_proof::{Frontier, Name, PublicKeys};
 use parking_lot::Mutex;
 
+use super::descent::{Proved, header_at, step_down};
 use super::excerpt::Excerpt;
 use super::shelf::{Shelf, join};
 use super::{Access, TrimError, Watch};
@@ -35,18 +38,18 @@ pub struct Shelves<A: Access> {
     parts: Mutex<VecDeque<(Arc<Part>, Position)>>,
     /// The part of each entry that was lately read by itself, the latest first.
     picked: Mutex<VecDeque<RangeInclusive<Position>>>,
+    proved: Proved,
 }
-
-type Joined<O> = Option<(Arc<Shelf<O>>, Tip)>;
 
 struct Source<O> {
     url: String,
     /// This one, or the one that it was restored from.
     cluster: ClusterId,
     keys: Option<Keyring>,
-    /// `Some` once its part at that floor has joined this replica's chain, and until it next fails.
-    /// It is locked while a part is loaded, so that many readers of one part load it once.
-    shelf: Mutex<Joined<O>>,
+    /// With the floor under which it was opened, since its listings end about there.
+    shelf: Mutex<Option<(Arc<Shelf<O>>, Tip)>>,
+    /// Locked while a part is loaded, so that many readers of one part load it once.
+    loading: Mutex<()>,
     has_failed: AtomicBool,
 }
 
@@ -66,6 +69,7 @@ impl<A: Access> Shelves<A> {
             sources: Mutex::default(),
             parts: Mutex::default(),
             picked: Mutex::default(),
+            proved: Proved::default(),
         }
     }
 
@@ -75,8 +79,9 @@ impl<A: Access> Shelves<A> {
         for settings in watch.parent.iter().chain(&watch.settings) {
             let (cluster, keys) = (settings.cluster, self.access.keys(settings));
             sources.extend(settings.places.iter().map(|url| {
-                let (url, keys, shelf) = (url.clone(), keys.clone(), Mutex::new(None));
-                Arc::new(Source { url, cluster, keys, shelf, has_failed: AtomicBool::new(false) })
+                let (url, keys) = (url.clone(), keys.clone());
+                let (shelf, loading, has_failed) = Default::default();
+                Arc::new(Source { url, cluster, keys, shelf, loading, has_failed })
             }));
         }
         // Its own archives may still be filling from the parent's, so that stays first.
@@ -131,23 +136,21 @@ impl<A: Access> Shelves<A> {
         if let Some(part) = self.kept(floor, position) {
             return Ok(part);
         }
-        let (mut sources, mut causes) = (self.sources.lock().clone(), Vec::new());
-        sources.sort_by_cached_key(|source| source.has_failed.load(Relaxed));
-        for source in sources {
+        let mut causes = Vec::new();
+        for source in self.sound_first() {
             // Only one reader at a time waits for an archive that has failed.
             let had_failed = source.has_failed.load(Relaxed);
-            let shelf =
-                if had_failed { source.shelf.try_lock() } else { Some(source.shelf.lock()) };
+            let loading =
+                if had_failed { source.loading.try_lock() } else { Some(source.loading.lock()) };
             if let Some(part) = self.kept(floor, position) {
                 return Ok(part);
             }
-            let Some(mut shelf) = shelf.filter(|_| had_failed || !source.has_failed.load(Relaxed))
-            else {
+            if loading.is_none() || (!had_failed && source.has_failed.load(Relaxed)) {
                 causes.push(format!("the archive {} has just failed", source.url));
                 continue;
-            };
-            shelf.take_if(|_| had_failed);
-            let loaded = self.load(&source, &mut shelf, floor, position);
+            }
+            source.shelf.lock().take_if(|_| had_failed);
+            let loaded = self.load(&source, floor, position);
             source.has_failed.store(loaded.is_err(), Relaxed);
             match loaded {
                 Ok(part) => return Ok(part),
@@ -158,6 +161,12 @@ impl<A: Access> Shelves<A> {
         Err(if causes.is_empty() { "it knows of none yet".into() } else { causes.join("; ") })
     }
 
+    fn sound_first(&self) -> Vec<Arc<Source<A::Objects>>> {
+        let mut sources = self.sources.lock().clone();
+        sources.sort_by_cached_key(|source| source.has_failed.load(Relaxed));
+        sources
+    }
+
     /// One entry, without the rest of its part. `None` leaves it to [`Self::holding`].
     fn pick(&self, floor: Tip, position: Position) -> Option<Stretch> {
         let picks = self.picked.lock().iter().filter(|part| part.contains(&position)).count();
@@ -165,12 +174,15 @@ impl<A: Access> Shelves<A> {
         let source = self.sources.lock().iter().find(|it| !it.has_failed.load(Relaxed))?.clone();
         let fail = |_: &TrimError| source.has_failed.store(true, Relaxed);
         let shelf = {
-            let mut joined =
-                Some(source.shelf.lock()).filter(|_| !source.has_failed.load(Relaxed))?;
-            self.joined(&source, &mut joined, floor).inspect_err(fail).ok()?
+            let _loading =
+                Some(source.loading.lock()).filter(|_| !source.has_failed.load(Relaxed))?;
+            self.shelf(&source, floor).inspect_err(fail).ok()?
         };
-        let found = shelf.block(floor, position).map_err(TrimError::at(&source.url));
-        let Excerpt { header, block } = found.inspect_err(fail).ok()??;
+        let found = shelf.block(position).map_err(TrimError::at(&source.url));
+        let found = found.inspect_err(fail).ok()?;
+        let Excerpt { header, block } =
+            found.filter(|it| it.header.after.position <= floor.position)?;
+        self.prove(&source, floor, header.after).inspect_err(fail).ok()?;
         reached("trim-block-read-alone");
         let mut picked = self.picked.lock();
         picked.push_front(header.before.position.next()..=header.after.position);
@@ -178,36 +190,66 @@ impl<A: Access> Shelves<A> {
         Some(within(&block, position.previous(), position))
     }
 
-    fn joined(
+    fn shelf(
         &self,
         source: &Source<A::Objects>,
-        joined: &mut Joined<A::Objects>,
         floor: Tip,
     ) -> Result<Arc<Shelf<A::Objects>>, TrimError> {
-        let shelf = match joined.take() {
+        let mut kept = source.shelf.lock();
+        let shelf = match kept.take() {
             Some((shelf, at)) if at == floor => shelf,
-            _ => {
-                let shelf = self.open(source)?;
-                let last = shelf.holding(floor.position, false);
-                last.and_then(|part| join(&part, floor)).map_err(TrimError::at(&source.url))?;
-                Arc::new(shelf)
-            }
+            _ => Arc::new(self.open(source)?),
         };
-        Ok(joined.insert((shelf, floor)).0.clone())
+        Ok(kept.insert((shelf, floor)).0.clone())
+    }
+
+    /// Shows that the log which leads to `floor` has `tip`, which came from `source`.
+    fn prove(&self, source: &Source<A::Objects>, floor: Tip, tip: Tip) -> Result<(), TrimError> {
+        if planted("trim-joins-nothing") {
+            return Ok(());
+        }
+        let mut known = self.proved.nearest(floor, tip.position);
+        while known.position > tip.position {
+            let header = self.ask_any(source, floor, |shelf| header_at(shelf, known))?;
+            let step = |shelf: &_| step_down(shelf, (known, &header), tip.position);
+            known = self.ask_any(source, floor, step)?;
+            reached("trim-tip-proved");
+            self.proved.add(known);
+        }
+        let is_other = || TrimError::at(&source.url)(ArchiveError::OtherHistory(tip.position));
+        (known == tip).then_some(()).ok_or_else(is_other)
+    }
+
+    /// Asks `first`, and then any other archive that is not busy, since each may lack some parts.
+    fn ask_any<T>(
+        &self,
+        first: &Source<A::Objects>,
+        floor: Tip,
+        question: impl Fn(&Shelf<A::Objects>) -> Result<T, ArchiveError>,
+    ) -> Result<T, TrimError> {
+        let ask = |source: &Source<A::Objects>| {
+            question(&*self.shelf(source, floor)?).map_err(TrimError::at(&source.url))
+        };
+        ask(first).or_else(|error| {
+            let mut others = self.sound_first().into_iter().filter(|it| it.url != first.url);
+            others.find_map(|it| it.loading.try_lock().and_then(|_held| ask(&it).ok())).ok_or(error)
+        })
     }
 
     fn load(
         &self,
         source: &Source<A::Objects>,
-        joined: &mut Joined<A::Objects>,
         floor: Tip,
         position: Position,
     ) -> Result<Arc<Part>, TrimError> {
-        let shelf = self.joined(source, joined, floor)?;
+        let shelf = self.shelf(source, floor)?;
         let is_first =
             self.parts.lock().iter().any(|it| it.0.header.after.position.next() == position);
         let part = Arc::new(shelf.holding(position, is_first).map_err(TrimError::at(&source.url))?);
-        join(&part, floor).map_err(TrimError::at(&source.url))?;
+        match part.spans(floor.position) {
+            true => join(&part, floor).map_err(TrimError::at(&source.url))?,
+            false => self.prove(source, floor, part.header.after)?,
+        }
         let mut parts = self.parts.lock();
         parts.push_front((part.clone(), floor.position));
         parts.truncate(KEPT_PARTS);

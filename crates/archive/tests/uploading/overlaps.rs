@@ -1,5 +1,7 @@
 //! A replica that trims and a restore agree on what an archive holds, however its parts overlap.
 
+mod forks;
+
 use daybook_archive::bucket::Bucket;
 use daybook_archive::tail::Shelf;
 use daybook_archive::{Archive, End, Keyring, Writer, claim};
@@ -69,7 +71,7 @@ fn single_blocks_share_one_listing_and_a_lost_part_gives_none() {
     bucket.contents.lock().listed_names = 0;
     let shelf = Shelf::new(bucket.link(false, false), CLUSTER, keys(), None);
     let end_of_block = |at| {
-        let found = shelf.block(log.tip(LENGTH), Position::new(at)).unwrap();
+        let found = shelf.block(Position::new(at)).unwrap();
         found.map(|it| it.block.after)
     };
     for at in 1..=100 {

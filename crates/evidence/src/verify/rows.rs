@@ -38,13 +38,10 @@ impl Earliest {
 impl StoredRows {
     /// Checks every file against its name, and every hint that lets a read skip data.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, Fault> {
-        let names = disk.list().unwrap_or_default();
-        let store = Store::open(disk, Options::default())?;
-        if names.iter().any(|name| name.ends_with(".run"))
-            && !names.iter().any(|name| matches!(&**name, "manifest" | "import" | "repair"))
-        {
+        if Store::has_lost_manifest(&*disk)? {
             return Err(Fault::NoManifest);
         }
+        let store = Store::open(disk, Options::default())?;
         store.damage().map_or(Ok(()), Err)?;
         while store.scrub_step()? == Progress::Worked {}
         let view = store.view();

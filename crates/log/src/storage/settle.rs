@@ -1,7 +1,5 @@
 //! What a start does to the folder, once the end of the log is known.
 
-use std::io;
-
 use daybook_disk::Disk;
 use daybook_format::probe::reached;
 
@@ -11,9 +9,6 @@ use super::segment::{Segment, open_if_present, read_span, remove_if_present, syn
 use super::writer::Active;
 use super::{Scan, chore, sealed};
 use crate::{LogError, Sizes};
-
-/// Ends the name of a segment that is no part of the log. Nothing reads or removes it.
-const ASIDE: &str = ".aside";
 
 /// Makes durable what a scan could read, and clears away all else. Returns the file that appends
 /// may go on in, if there is one.
@@ -71,16 +66,7 @@ fn is_retired(scan: &Scan, segment: &Segment) -> Result<bool, LogError> {
 
 /// Syncs each time, so that a crash leaves a shorter log, never one with a gap.
 pub fn set_aside(disk: &dyn Disk, name: &str) -> Result<(), LogError> {
-    let moved = match disk.rename(name, &format!("{name}{ASIDE}")) {
-        Err(error) if daybook_disk::is_damage(&error) => disk.abandon(name).map_err(|_| error),
-        moved => moved,
-    };
-    match moved {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        Err(error) => Err(LogError::io("rename", name)(error)),
-        Ok(()) => {
-            reached("log-segment-set-aside");
-            sync_folder(disk)
-        }
-    }
+    disk.set_aside(name).map_err(LogError::io("rename", name))?;
+    reached("log-segment-set-aside");
+    sync_folder(disk)
 }

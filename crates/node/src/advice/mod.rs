@@ -53,6 +53,7 @@ pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
     }
     found.extend(archives(survey));
     found.extend(survey.nodes.iter().filter_map(stuck_files));
+    found.extend(survey.nodes.iter().filter_map(store_aside));
     found.extend(unfinished_upgrade(survey));
     found.extend(upkeep(survey, generation));
     found
@@ -388,6 +389,16 @@ fn links(name: Peer, process: &Process, survey: &Survey) -> Vec<Advice> {
         ));
     }
     found
+}
+
+fn store_aside(node: &Report) -> Option<Advice> {
+    node.projection()?.has_store_aside.then(|| {
+        advice(
+            format!("{} lost its store's manifest, and has set that store aside.", node.name),
+            "Check its disk. Unless the log has lost writes that only that store may hold, delete \
+             the files in its folder whose names end in .aside. It need not be stopped.",
+        )
+    })
 }
 
 fn stuck_files(node: &Report) -> Option<Advice> {

@@ -66,6 +66,8 @@ pub(crate) struct ProjectionHandle {
     pub archiver: Archiver,
     pub cache: Option<Cache>,
     threads: Arc<ClientThreads>,
+    /// Its folder, if that had a store set aside at the start.
+    aside: Option<Arc<dyn Disk>>,
 }
 
 struct Waker(Notify, Arc<Membership>);
@@ -106,6 +108,8 @@ impl ProjectionHandle {
         let caching = cache.as_ref().map(Cache::for_store);
         let store =
             open_store(disk.clone(), settings, caching, &health).map_err(NodeError::Store)?;
+        let has_aside = Store::has_files_aside(&*disk).map_err(NodeError::Store)?;
+        let aside = has_aside.then(|| disk.clone());
         let logs = roster.logs().count() as u8;
         let config = Config {
             own_freshness: Duration::from_millis(settings.stale_after_ms),
@@ -175,6 +179,7 @@ impl ProjectionHandle {
                 archiver,
                 cache,
                 threads,
+                aside,
             },
             tokio::spawn(driver.run(events, waker)),
         ))
@@ -212,6 +217,10 @@ impl ProjectionHandle {
             archives_unread: !self.archiver.has_read_settings(),
             archives: self.archiver.reports(),
             sheds_clients: self.shedding.strain().is_shedding,
+            has_store_aside: self
+                .aside
+                .as_deref()
+                .is_some_and(|disk| Store::has_files_aside(disk).unwrap_or(true)),
             rebuild: status.rebuild.map(|copy| Rebuild {
                 donor: Peer::Projection(copy.donor),
                 copied_bytes: copy.copied_bytes,
@@ -293,7 +302,7 @@ async fn account_for_removed(engine: Engine, projection: Projection, membership:
     }
 }
 
-/// The log is the truth, so a store that cannot be read is thrown away and filled again.
+/// The log is the truth, so a store that cannot be read is set aside and filled again.
 fn open_store(
     disk: Arc<dyn Disk>,
     settings: &Settings,
@@ -318,7 +327,7 @@ fn open_store(
         Err(damage @ StoreError::Damaged { .. }) => {
             health.note("open", Some(&damage));
             health.note("open", None);
-            Store::erase(&*disk)?;
+            Store::set_aside(&*disk)?;
             Store::open_as(disk, options, caching)
         }
         opened => opened,

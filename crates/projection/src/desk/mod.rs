@@ -4,6 +4,7 @@ mod backpressure;
 mod commit_points;
 mod contacts;
 mod groups;
+mod kinship;
 mod link;
 mod roll_call;
 mod round_trip;
@@ -27,6 +28,7 @@ use commit_points::{Ask, CommitPoints};
 use contacts::{Contacts, OUT_OF_REACH};
 use groups::Groups;
 pub(crate) use groups::{Call, Loser, MAX_RUNNING, Permit, Proposed, Seat, Uncommitted};
+use kinship::Uncompared;
 use link::Link;
 pub(crate) use link::{Places, Verdict};
 use roll_call::RollCall;
@@ -63,6 +65,7 @@ pub(crate) struct Desk {
     repairing: bool,
     /// Whether a fresh commit point has shown that the log is no shorter than the store.
     has_met_log: bool,
+    uncompared: Option<Uncompared>,
     /// Each waits to be serving at a position. The second part only makes keys differ.
     positions: BTreeMap<(Position, u64), Waiter<View>>,
     queries: BTreeMap<u64, Waiter<Answer>>,
@@ -77,10 +80,12 @@ impl Desk {
     pub fn new(config: &Config, view: View) -> Self {
         let mut roll_call = RollCall::default();
         roll_call.set_members(config.id, &config.peers);
+        let first_number = config.process >> 1;
         Self {
             roll_call,
             repairing: false,
             has_met_log: false,
+            uncompared: Uncompared::new(view.tip(), first_number),
             logs: config.logs,
             freshness: config.freshness.min(config.own_freshness),
             state: State::Recovering,
@@ -97,7 +102,7 @@ impl Desk {
             groups: Groups::default(),
             positions: BTreeMap::new(),
             queries: BTreeMap::new(),
-            next_number: config.process >> 1,
+            next_number: first_number,
             outbox: Vec::new(),
             woken: false,
             conflicts: 0,
@@ -240,6 +245,7 @@ impl Desk {
             return;
         }
         effects.append(&mut self.outbox);
+        effects.extend(self.uncompared.as_mut().and_then(|it| it.question(now, self.logs)));
         self.roll_call.flush(now, effects);
         if let (Some(leader), State::Serving) = (self.leader(), &self.state) {
             self.link.flush(now, |message| {
@@ -393,7 +399,22 @@ impl Desk {
     pub fn answered(&mut self, ask: u64, answer: Answer) {
         if let Some(waiter) = self.queries.remove(&ask) {
             waiter.answer(answer);
+        } else if let Some(ours) = self.uncompared.as_ref().filter(|it| it.ask == ask)
+            && let Answer::Entries(stretch) = answer
+        {
+            self.compare(ours.tip, stretch.after).unwrap_or_else(|failure| self.fail(failure));
         }
+    }
+
+    /// Compares a tip of the store with a committed one, if they are at one position.
+    fn compare(&mut self, ours: Tip, theirs: Tip) -> Result<(), Failure> {
+        let position = ours.position;
+        if ours == theirs {
+            self.uncompared = None;
+        } else if position == theirs.position {
+            return Err(Failure::Diverged { position, ours: ours.hash, theirs: theirs.hash });
+        }
+        Ok(())
     }
 
     pub fn commit_point(&mut self, now: Time, ask: u64, commit: Tip, clock: Option<Timestamp>) {
@@ -424,12 +445,8 @@ impl Desk {
         if position < ask.applied {
             return self.fail(Failure::LogRolledBack { applied: ask.applied, commit: position });
         }
-        if position == applied.position && commit != applied {
-            return self.fail(Failure::Diverged {
-                position,
-                ours: applied.hash,
-                theirs: commit.hash,
-            });
+        if let Err(failure) = self.compare(applied, commit) {
+            return self.fail(failure);
         }
         self.has_met_log = true;
         self.vigil.answered(ask.number);
@@ -452,6 +469,8 @@ impl Desk {
         self.view = view;
         if old < new {
             self.backpressure.applied = Some(now);
+            // The feed applies only entries that join on.
+            self.uncompared = None;
         }
         self.heard_commit(new);
         let mut settled = Vec::new();
@@ -483,6 +502,11 @@ impl Desk {
 
     pub fn has_met_log(&self) -> bool {
         self.has_met_log
+    }
+
+    /// Whether the log has shown, by its hash, that it has all that the store holds.
+    pub fn is_of_log(&self) -> bool {
+        self.uncompared.is_none() && !matches!(self.state, State::Failed(_))
     }
 
     pub fn is_repairing(&self) -> bool {

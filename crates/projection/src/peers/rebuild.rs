@@ -127,7 +127,8 @@ impl Rebuild {
         }
         // A source with nothing more is about to be replaced, which is the quicker cure.
         let is_source_spent = shared.gauges.lock().source_commit.is_some_and(|it| it <= applied);
-        if now < self.replay_until || is_source_spent || !self.survey(shared, effects) {
+        let must_wait = now < self.replay_until || !shared.desk.lock().is_of_log();
+        if must_wait || is_source_spent || !self.survey(shared, effects) {
             return Ok(());
         }
         let helps = |peer: &PeerStatus| {
@@ -153,8 +154,8 @@ impl Rebuild {
             desk.begin_repair();
             self.lost = Some(shared.store.durable().position);
         }
-        // A store that is ahead of the log could never be filled again, and must be kept.
-        if !desk.has_met_log() {
+        // A store that is ahead of the log or of another history could never be filled again.
+        if !desk.has_met_log() || !desk.is_of_log() {
             return Ok(false);
         }
         drop(desk);
@@ -171,6 +172,9 @@ impl Rebuild {
         published: Published,
         effects: &mut Vec<Effect>,
     ) -> Result<(), StoreError> {
+        if !shared.desk.lock().is_of_log() {
+            return Ok(());
+        }
         let (store, position) = (&shared.store, published.tip().position);
         let has_passed = || store.label().is_some() && store.view().tip().position >= position;
         if has_passed() {

@@ -122,7 +122,7 @@ impl World {
         let store = match open() {
             Err(error @ StoreError::Damaged { .. }) => {
                 assert!(node.machine.damaged, "{} found a healthy disk damaged: {error}", node.id);
-                Store::erase(&node.machine.disk).and_then(|()| open())
+                Store::set_aside(&node.machine.disk).and_then(|()| open())
             }
             opened => opened,
         };

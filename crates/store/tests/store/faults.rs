@@ -62,18 +62,43 @@ fn a_missing_file_is_reported_at_once_and_a_reset_recovers() {
 }
 
 #[test]
-fn a_damaged_manifest_is_refused_until_erased() {
+fn a_damaged_manifest_is_refused_until_set_aside() {
     let (mut node, mut model) = filled(1, 200);
     node.disk.flip_bit("manifest", 30, 0);
     let error = Store::open(Arc::new(node.disk.clone()), Options::tiny()).unwrap_err();
     assert!(names(&error, "manifest"));
-    Store::erase(&node.disk).unwrap();
+    Store::set_aside(&node.disk).unwrap();
     node.reopen();
     assert!(node.store.is_under_repair());
     node.store.end_repair().unwrap();
     node.settle(&mut model);
     check_all(&node.store.view(), &model).unwrap();
+    let aside = node.disk.list().unwrap().into_iter().filter(|name| name.ends_with(".aside"));
+    aside.for_each(|name| node.disk.remove(&name).unwrap());
     node.assert_tidy();
+}
+
+#[test]
+fn the_tables_of_a_store_that_lost_its_manifest_outlast_its_refill() {
+    for is_missing in [false, true] {
+        let (mut node, mut model) = filled(1, 200);
+        let mut tables = node.disk.list().unwrap();
+        tables.retain(|name| name.ends_with(".run"));
+        let contents = Vec::from_iter(tables.iter().map(|name| node.disk.read(name).unwrap()));
+        match is_missing {
+            true => node.disk.remove("manifest").unwrap(),
+            false => node.disk.replace("manifest", &[]).unwrap(),
+        }
+        let error = Store::open(Arc::new(node.disk.clone()), Options::tiny()).unwrap_err();
+        assert!(names(&error, "manifest"));
+        Store::set_aside(&node.disk).unwrap();
+        node.reopen();
+        node.settle(&mut model);
+        check_all(&node.store.view(), &model).unwrap();
+        assert!(Store::has_files_aside(&node.disk).unwrap());
+        let kept = tables.iter().map(|name| node.disk.read(&format!("{name}.aside")).unwrap());
+        assert!(kept.eq(contents));
+    }
 }
 
 #[test]
@@ -87,7 +112,7 @@ fn an_unreadable_manifest_is_damage_and_an_unreadable_import_is_ignored() {
     node.disk.spoil_inode("manifest").unwrap();
     let error = Store::open(Arc::new(node.disk.clone()), Options::tiny()).unwrap_err();
     assert!(names(&error, "manifest"));
-    Store::erase(&node.disk).unwrap();
+    Store::set_aside(&node.disk).unwrap();
     node.reopen();
     assert!(node.store.is_under_repair());
 }
