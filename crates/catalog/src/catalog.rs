@@ -140,6 +140,8 @@ pub struct Catalog {
     pub(crate) access: RedBlackTreeMapSync<Space, Arc<Access>>,
     pub(crate) roles: RedBlackTreeMapSync<RoleId, Arc<Role>>,
     pub(crate) security: RedBlackTreeMapSync<Space, Arc<RowSecurity>>,
+    /// The last definition of each dropped table in `security`, unless its past has expired.
+    pub(crate) dropped: RedBlackTreeMapSync<Space, Option<Arc<Table>>>,
     /// In a catalog from [`Catalog::seen_by`], the relations as they really are.
     undisguised: BTreeMap<Space, Relation>,
     /// Invariant: exactly the names in `relations`, or in a view's catalog, of its sources.
@@ -342,6 +344,9 @@ impl Catalog {
         if let Some(Relation::Type(_)) = old {
             self.access.remove_mut(&id);
         } else if let Some(old) = old {
+            if self.security.contains_key(&id) {
+                self.dropped.insert_mut(id, old.as_table().cloned());
+            }
             let access = self.access_mut(id);
             access.dropped_as = Some(old.name().to_owned());
             access.was_replaced = old.as_view().is_some_and(|view| view.was_replaced);

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use daybook_format::Space;
+use daybook_format::{Position, Space};
+use daybook_store::Reader;
 use daybook_value::{Reading, Result, SqlError, SqlState, Type};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Privileges, RoleId, SearchPath, Source};
+use crate::{Catalog, Lineage, Privileges, RoleId, SearchPath, Source, Table};
 
 /// One table's. It outlives the table, because the table's past does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +75,21 @@ impl Catalog {
     #[inline]
     pub fn has_row_security(&self) -> bool {
         !self.security.is_empty()
+    }
+
+    /// The definition that a table's policies were written for. It outlives the table, as they do.
+    pub fn governed_table(&self, id: Space) -> Option<&Arc<Table>> {
+        self.table_by_id(id).or_else(|| self.dropped.get(&id)?.as_ref())
+    }
+
+    pub(crate) fn recall_dropped(&mut self, reader: &dyn Reader) -> Result<()> {
+        for &id in self.security.keys() {
+            if !self.relations.contains_key(&id) && !self.dropped.contains_key(&id) {
+                let last = Lineage::read(reader, id)?.at(Position::UNCOMMITTED).cloned();
+                self.dropped.insert_mut(id, last);
+            }
+        }
+        Ok(())
     }
 
     pub fn security(&self, table: Space) -> Option<&RowSecurity> {

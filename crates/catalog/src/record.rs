@@ -102,7 +102,7 @@ impl Catalog {
         while let Some(record) = records.next()? {
             catalog.absorb(record.key, record.value)?;
         }
-        Ok(catalog)
+        catalog.recall_dropped(reader).map(|()| catalog)
     }
 
     /// The catalog of `to`, which has this version, given that this is the one at `from`.
@@ -126,7 +126,7 @@ impl Catalog {
                 catalog.absorb(&key, &record.value)?;
             }
         }
-        Ok(catalog)
+        catalog.recall_dropped(to).map(|()| catalog)
     }
 
     /// Removes a key's record. Returns the relation that it is about, if any.

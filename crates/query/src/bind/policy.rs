@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Command, Condition, Guard, Policy, Table};
-use daybook_value::{Result, SqlError, SqlState, TimeZone};
+use daybook_catalog::{Catalog, Column as Stored, Command, Condition, Guard, Policy, Table};
+use daybook_value::{Cast, Coercion, Result, SqlError, SqlState, TimeZone, Type};
 
 use super::scope::{Clause, Column, Level, Scope};
 use super::{Binder, Bound, OpenView, RelationUse, check_depth};
@@ -14,7 +14,7 @@ use crate::limits::MAX_NESTING;
 use crate::parse::too_deep;
 use crate::policy::{Guarded, PolicyNames, Term};
 use crate::tree::Node;
-use crate::{Expr, RowTest, TableSlots, Viewer, parse_expr};
+use crate::{Expr, RowTest, TableSlots, Typed, Viewer, parse_expr};
 
 /// What a row is tested for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -119,7 +119,8 @@ impl<'a> Binder<'a> {
         (own.outer_view, own.terms) = (self.open_view(), self.terms);
         own.governed = Some(self.catalog);
         own.open_policies.clone_from(&self.open_policies);
-        let test = crate::with_stack(|| own.bind_condition(condition, table));
+        let latest = today.governed_table(table.id).map_or(table, Arc::as_ref);
+        let test = crate::with_stack(|| own.bind_condition(condition, table, latest));
         let test = test.map_err(|error| match error.code {
             // Nothing keeps what the policy of a dropped table reads.
             SqlState::UNDEFINED_TABLE | SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_OBJECT => {
@@ -136,23 +137,27 @@ impl<'a> Binder<'a> {
         guards.tests.extend(inner.tests);
         guards.columns.extend(columns.into_iter().chain(inner.columns));
         guards.views.extend(views.into_iter().chain(inner.views));
-        let has_enums =
-            !condition.types.is_empty() || table.columns.iter().any(|it| it.ty.enum_id().is_some());
-        if has_enums || !relations.is_empty() {
-            guards.definitions_id = Some(today.definitions_id());
-        }
+        guards.definitions_id = Some(today.definitions_id());
         for used in relations.into_iter().chain(inner.lookups) {
             guards.lookups.extend((!guards.lookups.contains(&used)).then_some(used));
         }
         Ok(test)
     }
 
-    fn bind_condition(&mut self, condition: &Condition, table: &Table) -> Result<Expr> {
+    /// The row has the columns of `table`, and the condition sees them in the types of `latest`.
+    fn bind_condition(
+        &mut self,
+        condition: &Condition,
+        table: &Table,
+        latest: &Table,
+    ) -> Result<Expr> {
         let Condition { sql, zone, reading, table: own, sources, path, types: _ } = condition;
         table.columns.iter().try_for_each(|column| self.new_slot(&*column.name).map(drop))?;
         let columns = own.columns.iter().map(|(cell, name)| {
             let place = table.place_of_cell(*cell).ok_or_else(|| lacks_column(table, name))?;
-            Ok(Column::in_slot(name, crate::Slot(place), table.columns[place].ty))
+            let then = &table.columns[place];
+            let now = latest.place_of_cell(*cell).map_or(then, |place| &latest.columns[place]);
+            Ok(Column::new(name, converted(Expr::Slot(crate::Slot(place)), then, now)?))
         });
         let scope = Scope::of(&own.name, columns.collect::<Result<_>>()?, None)?;
         self.levels = vec![Level::new(scope.in_schema(Some(&own.schema)), Clause::plain("POLICY"))];
@@ -169,6 +174,19 @@ impl<'a> Binder<'a> {
     }
 }
 
+/// Takes a value of a column through each type that it has had since, as a stored row is taken.
+fn converted(mut expr: Expr, then: &Stored, now: &Stored) -> Result<Typed> {
+    let since = now.earlier.iter().skip(then.earlier.len());
+    let types = Vec::from_iter(since.map(|earlier| earlier.ty).chain([now.ty]));
+    for pair in types.windows(2) {
+        // Shortening a `VARCHAR` cuts no earlier version.
+        let to = if let Type::Varchar(_) = pair[1] { Type::VARCHAR } else { pair[1] };
+        let cast = Cast::resolve(pair[0], to, Coercion::Explicit)?;
+        expr = Expr::Cast { cast, input: Box::new(expr) };
+    }
+    Ok(Typed { expr, ty: now.ty })
+}
+
 /// Binds a stored condition by itself. Gives what its subqueries read, and the cells of the row that it tests.
 pub fn bind_policy(
     catalog: &Catalog,
@@ -176,7 +194,7 @@ pub fn bind_policy(
     condition: &Condition,
 ) -> Result<(Bound, BTreeSet<u16>)> {
     let mut binder = Binder::new(catalog, &PolicyNames, Vec::new());
-    binder.bind_condition(condition, table)?;
+    binder.bind_condition(condition, table, table)?;
     let named = std::mem::take(&mut binder.named_slots);
     let cells = named.iter().filter_map(|slot| Some(table.columns.get(slot.0)?.cell)).collect();
     Ok((binder.finish()?, cells))

@@ -50,7 +50,7 @@ pub struct Guards {
     pub(crate) columns: BTreeSet<ColumnUse>,
     /// The views among those.
     pub(crate) views: Vec<Arc<View>>,
-    /// That of the catalog which they, or the labels of enums, were taken from.
+    /// That of the catalog which they, and the types of the row's columns, were taken from.
     pub(crate) definitions_id: Option<u64>,
     /// Whether a policy may ask what time it is.
     pub uses_clock: bool,

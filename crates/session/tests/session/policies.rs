@@ -54,3 +54,45 @@ async fn each_cell_that_a_policy_reads_is_raced_against_increments() {
     }
     assert!(kept > 30 && lost > 30, "{kept} kept, {lost} lost");
 }
+
+#[tokio::test]
+async fn a_policy_judges_every_past_in_todays_types() {
+    // A column's types in turn, a value that passes, one that does not, and the policy.
+    const CASES: [(&[&str], &str, &str, &str); 8] = [
+        (&["date", "timestamp"], "2027-01-02", "2027-01-01", "v >= '2027-01-01 12:00'"),
+        (&["date", "timestamp", "text"], "2027-01-02", "2027-01-01", "v LIKE '%02 00:00:00'"),
+        (&["int", "text"], "7", "10", "v >= '5'"),
+        (&["int", "numeric"], "30", "45", "v / 30 <= 1"),
+        (&["int", "numeric(12,2)", "text", "varchar(5)"], "7", "10", "v = '7.00'"),
+        (&["int", "bigint"], "2000000000", "1", "v + v > 2"),
+        (&["real", "float8"], "0.5", "0.1", "v = '0.5' OR v = '0.1'"),
+        (&["int[]", "text"], "{7}", "{10}", "v >= '{5}'"),
+    ];
+    for (types, shown, hidden, policy) in CASES {
+        let cluster = Cluster::start();
+        let mut admin = cluster.session(0, "admin").await;
+        admin.query("CREATE ROLE ana LOGIN").await.unwrap();
+        let mut ana = cluster.session(1, "ana").await;
+        let create = format!(
+            "CREATE TABLE t (id INT PRIMARY KEY, v {}); GRANT SELECT ON t TO ana;
+             INSERT INTO t VALUES (1, '{shown}'), (2, '{hidden}'); ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+            types[0]
+        );
+        let changes = types[1..].iter().map(|ty| format!("ALTER TABLE t ALTER v TYPE {ty}"));
+        let mut positions = Vec::new();
+        for change in [create].into_iter().chain(changes) {
+            admin.query(&change).await.unwrap();
+            positions.push(admin.position().unwrap());
+        }
+        for change in [&*format!("CREATE POLICY p ON t USING ({policy})"), "DROP TABLE t"] {
+            admin.query(change).await.unwrap();
+            say(&mut ana, "SELECT 1").await;
+            for at in &positions {
+                for source in ["t".into(), "history('t')".into(), format!("diff('t', 0, {at})")] {
+                    let query = format!("SELECT id FROM {source} AS OF POSITION {at}");
+                    assert_eq!(say(&mut ana, &query).await, ["| 1"], "{policy}: {change}: {query}");
+                }
+            }
+        }
+    }
+}
