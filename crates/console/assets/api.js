@@ -8,19 +8,26 @@
 /** @typedef {{name: string, kind: "text" | "number" | "date" | "time" | "boolean"}} Field */
 /**
  * @typedef {object} Shape
- * @property {string} name
+ * @property {string} name For people to read. No statement may have it.
  * @property {string} sql Its name for a statement, with its schema.
  * @property {Field[]} columns
  * @property {string[]} key The columns of today's primary key.
  * @property {boolean} [isKeyed] They were its primary key then too.
  * @property {boolean} [hasStoredRows]
  */
-/** @typedef {{id: string, is: Shape, was: Shape | null}} Table As of today, and of a position. */
+/**
+ * @typedef {object} Table
+ * @property {string} id
+ * @property {Shape} is As of today.
+ * @property {Shape | null} was As of a position.
+ * @property {string} readableSince Where it got the last column that the role's policies use, or "0".
+ */
 /**
  * @typedef {object} Moment
  * @property {string} position
  * @property {string} time
  * @property {string | null} asked How a typed time was read.
+ * @property {string} path The role's `search_path` there, as a link carries it.
  * @property {string} horizon
  * @property {string} latest
  */

@@ -30,7 +30,7 @@ const NOWHERE = {
   askedBy: "",
   /** That role's time zone, if it was recorded. */
   zone: "",
-  /** Likewise its `search_path`. */
+  /** The `search_path` of whoever asked the query first. */
   path: "",
   /** @type {string[]} The types that it gave its parameters. */
   type: [],

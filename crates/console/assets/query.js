@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { box, el, form, grouped, later, value } from "./dom.js";
 import { forgetDrafts, keepDraft, watchForm } from "./drafts.js";
-import { go } from "./place.js";
+import { amend, go } from "./place.js";
 import { counted, grid, heading } from "./results.js";
 
 const EXAMPLES = new Map([
@@ -23,7 +23,7 @@ const EXAMPLES = new Map([
  */
 export function questionOf({ sql, parameter, zone, path, type }, position) {
   const parameters = parameter.map((json) => JSON.parse(json));
-  return { sql, parameters, position, ...(zone && { zone, path: path || "public", types: type }) };
+  return { sql, parameters, position, ...(path && { path }), ...(zone && { zone, types: type }) };
 }
 
 /**
@@ -32,9 +32,14 @@ export function questionOf({ sql, parameter, zone, path, type }, position) {
  * @param {api.Moment} moment
  * @param {AbortSignal} signal
  */
-export async function queryPage(place, { position }, signal) {
+export async function queryPage(place, moment, signal) {
   const { sql, parameter, askedBy, zone } = place;
-  const question = questionOf(place, position);
+  const own = moment.path || '""';
+  const path = place.path || own;
+  if (sql) {
+    amend({ path });
+  }
+  const question = questionOf({ ...place, path }, moment.position);
   const { parameters } = question;
   /** @param {string} text */
   const asking = (text) => ({

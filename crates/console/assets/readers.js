@@ -40,7 +40,7 @@ export function readersCard(view, key) {
   if (!place.since) {
     return box("readers", question);
   }
-  const parameters = [place.since, view.table.is.name, ...key];
+  const parameters = [place.since, view.table.is.sql, ...key];
   const call = parameters.slice(1).map((_, place) => `$${place + 2}`);
   const from = `FROM daybook.readers(${call.join(", ")}) WHERE time >= $1`;
   const source = api

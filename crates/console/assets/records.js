@@ -115,7 +115,7 @@ async function search(view) {
   if (shape.key.length === 1 && shape.key[0] === column.name && column.kind !== "time") {
     // A record that was deleted, or made later, has a timeline too.
     const key = wanted.parameters;
-    const sql = `SELECT 1 FROM ${historyOf(table.is, { hasStart: true })} LIMIT 1`;
+    const sql = `SELECT 1 FROM ${historyOf(table.is, { ...table, hasStart: true })} LIMIT 1`;
     const asked = api.query({ sql, parameters: key, position: moment.latest }, signal);
     const isKey = await asked.then(
       ({ rows }) => rows.length > 0,

@@ -20,10 +20,12 @@ export function matching(columns) {
 /**
  * All the versions of one key that are retained when it is asked. The horizon may have moved by then.
  * @param {api.Shape} shape
- * @param {{hasStart: boolean}} form Without a start, only a listing is answered past a horizon.
+ * @param {{hasStart: boolean, readableSince: string}} form Without a start, only a listing is answered past a horizon.
  */
-export function historyOf({ sql, key }, { hasStart }) {
-  const start = hasStart ? ", daybook.horizon()" : "";
+export function historyOf({ sql, key }, { hasStart, readableSince }) {
+  const retained = hasStart ? ", daybook.horizon()" : "";
+  const start =
+    readableSince === "0" ? retained : `, greatest(daybook.horizon(), ${readableSince})`;
   return `history('${sql.replaceAll("'", "''")}'${start}) WHERE ${matching(key)}`;
 }
 

@@ -10,20 +10,23 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use daybook_files::export::is_name_of_oid;
 use daybook_format::Position;
-use daybook_session::{Engine, Layout, Pass, RowStream};
-use daybook_value::{Result, text};
+use daybook_session::{Engine, Layout, Pass, RowStream, Session};
+use daybook_value::{Result, SqlError, SqlState, text};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Document, json};
 
 use crate::csv_file::CsvFile;
 use crate::error::Answer;
 use crate::logins::Visitor;
+use crate::moments::parse_position;
 use crate::refusals::record;
 use crate::{Console, Surroundings};
 
 /// A page shows the first rows, up to either of these.
 const MAX_SHOWN_ROWS: usize = 1000;
 const MAX_SHOWN_BYTES: usize = 4 << 20;
+const MAX_WHOLE_ROWS: usize = 10_000;
+const MAX_WHOLE_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,11 +40,27 @@ pub struct Question {
     #[serde(default)]
     pub types: Vec<String>,
     pub zone: Option<String>,
+    /// The `search_path` of the link or of that read. `None` for the role's own.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub path: Option<String>,
 }
 
 impl Question {
+    pub fn path_setting(&self) -> Option<(String, String)> {
+        self.path.clone().map(|path| ("search_path".to_owned(), path))
+    }
+
+    /// With one of its schemas skipped, another's path could lead a name to a different table.
+    async fn check_path(&self, session: &Session) -> Result<()> {
+        let (Some(_), Some(position)) = (&self.path, &self.position) else { return Ok(()) };
+        let (_, skipped) = session.path_at(parse_position(position)?).await?;
+        let Some(schema) = skipped.first() else { return Ok(()) };
+        let message =
+            format!("permission denied for schema {schema}, in which this query looks for names");
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+            .with_hint("Edit the query to run it under your own search_path."))
+    }
+
     /// Runs it under the pass's role, and gives what `read` makes of the rows and their position.
     pub async fn ask<T, Reading: Future<Output = Result<T>>>(
         &self,
@@ -52,9 +71,11 @@ impl Question {
         let as_of = self.position.clone().map(|at| ("daybook.as_of_position".to_owned(), at));
         // A receipt is worked out in UTC, and a link must give every role the same answer.
         let zone = self.zone.clone().unwrap_or_else(|| "UTC".into());
-        let path = self.path.clone().map(|path| ("search_path".to_owned(), path));
-        let settings: Vec<_> =
-            as_of.into_iter().chain(path).chain([("TimeZone".into(), zone)]).collect();
+        let settings: Vec<_> = as_of
+            .into_iter()
+            .chain(self.path_setting())
+            .chain([("TimeZone".into(), zone)])
+            .collect();
         let mut session = match engine.resume(pass, &settings).await {
             Ok(session) => session,
             Err(error) => {
@@ -68,7 +89,11 @@ impl Question {
             }
         };
         let arguments: Vec<_> = self.parameters.iter().map(Option::as_deref).collect();
-        let result = match session.start_query(&self.sql, &self.types, &arguments).await {
+        let started = async {
+            self.check_path(&session).await?;
+            session.start_query(&self.sql, &self.types, &arguments).await
+        };
+        let result = match started.await {
             Ok(rows) => read(rows, session.position().unwrap_or_default()).await,
             Err(error) => Err(error),
         };
@@ -101,12 +126,33 @@ pub struct Page {
 }
 
 impl Page {
-    pub async fn read(mut stream: RowStream, position: Position) -> Result<Self> {
+    pub async fn read(stream: RowStream, position: Position) -> Result<Self> {
+        Self::read_up_to((MAX_SHOWN_ROWS, MAX_SHOWN_BYTES), stream, position).await
+    }
+
+    /// Every row, for the versions of one key that cannot be divided among pages.
+    pub async fn read_whole(stream: RowStream, position: Position) -> Result<Self> {
+        let page = Self::read_up_to((MAX_WHOLE_ROWS, MAX_WHOLE_BYTES), stream, position).await?;
+        if page.has_more {
+            let message = format!(
+                "a timeline can follow {MAX_WHOLE_ROWS} rows that shared its key, of {} MiB in all",
+                MAX_WHOLE_BYTES >> 20
+            );
+            return Err(SqlError::limit(message).with_hint("Ask history() on the Query page."));
+        }
+        Ok(page)
+    }
+
+    async fn read_up_to(
+        (most_rows, most_bytes): (usize, usize),
+        mut stream: RowStream,
+        position: Position,
+    ) -> Result<Self> {
         let Layout { columns, context } = stream.layout().clone();
         let (mut rows, mut bytes) = (Vec::new(), 0);
         // Two rows at least, so that a timeline can compare them.
-        while rows.len() < MAX_SHOWN_ROWS
-            && (bytes < MAX_SHOWN_BYTES || rows.len() < 2)
+        while rows.len() < most_rows
+            && (bytes < most_bytes || rows.len() < 2)
             && let Some(row) = stream.next().await?
         {
             let texts = row.iter().zip(columns.iter()).map(|(value, column)| {

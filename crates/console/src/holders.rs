@@ -8,9 +8,6 @@ use daybook_value::Result;
 use crate::answers::Row;
 use crate::moments::parse_position;
 
-/// Of more rows than this, those that gave the key up first are not followed to their other keys.
-const MOST_SPANS: usize = 200;
-
 /// A time in which one stored row had the key without a break.
 struct Span {
     row: String,
@@ -37,7 +34,7 @@ impl Holders {
                      lag(_until) OVER (PARTITION BY _stored_row ORDER BY _position) AS is_start
                  FROM {versions} AND _op <> 'delete' AND _position <= {since}
                ) versions
-             ) numbered GROUP BY stored, span ORDER BY 3 DESC, 1 LIMIT {MOST_SPANS}",
+             ) numbered GROUP BY stored, span ORDER BY 3 DESC, 1",
             since.next()
         )
     }

@@ -31,7 +31,8 @@ pub async fn moment<S: Surroundings>(
     Visitor(pass): Visitor,
     Json(when): Json<When>,
 ) -> Answer<Json<Document>> {
-    let mut session = console.engine.resume(&pass, &[]).await?;
+    let path = if let When::For(question) = &when { question.path_setting() } else { None };
+    let mut session = console.engine.resume(&pass, path.as_slice()).await?;
     let (point, asked) = match when {
         When::Now => (None, None),
         When::For(Question { sql, types, parameters, .. }) => {
@@ -50,6 +51,7 @@ pub async fn moment<S: Surroundings>(
         "position": moment.position.to_string(),
         "time": times::show(moment.time),
         "asked": asked,
+        "path": session.path_at(moment.position).await?.0.to_string(),
         "horizon": moment.horizon.to_string(),
         "latest": moment.latest.to_string(),
     })))

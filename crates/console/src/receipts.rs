@@ -31,7 +31,7 @@ pub async fn receipt<S: Surroundings>(
     Visitor(pass): Visitor,
     Json(question): Json<Question>,
 ) -> Answer<String> {
-    if question.zone.is_some() || question.path.is_some() || !question.types.is_empty() {
+    if question.zone.is_some() || !question.types.is_empty() {
         Err(SqlError::unsupported("a receipt in a reader's time zone, or with a reader's types"))?;
     }
     let mut request = Request { pass, question };
@@ -82,6 +82,7 @@ async fn testify(engine: &Engine, Request { pass, question }: &Request) -> Resul
     let call = Question {
         sql: "SELECT daybook.receipt($1, $2, $3)".into(),
         parameters: vec![Some(question.sql.clone()), Some(array), question.position.clone()],
+        path: question.path.clone(),
         ..Question::default()
     };
     let only_value = async |mut rows: RowStream| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use daybook_catalog::{Column, PUBLIC, Table};
-use daybook_value::Type;
+use daybook_value::{Result, Type};
 use serde_json::{Value as Document, json};
 
 use crate::error::Answer;
@@ -25,9 +25,11 @@ pub async fn tables<S: Surroundings>(
     tables.sort_by_cached_key(|(it, _)| (it.schema != PUBLIC, it.qualified_name()));
     let described = tables.iter().map(|(today, lineage)| {
         let was = lineage.at(position).map(|then| describe(then, today));
-        json!({ "id": today.id.0.to_string(), "is": describe(today, today), "was": was })
+        let (id, since) =
+            (today.id.0.to_string(), session.readable_since(today, lineage)?.to_string());
+        Ok(json!({ "id": id, "is": describe(today, today), "was": was, "readableSince": since }))
     });
-    Ok(Json(described.collect()))
+    Ok(Json(described.collect::<Result<_>>()?))
 }
 
 fn describe(table: &Table, today: &Table) -> Document {
@@ -35,12 +37,17 @@ fn describe(table: &Table, today: &Table) -> Document {
     let key: Vec<_> = key_columns(table, today).iter().map(|column| &column.name).collect();
     json!({
         "name": table.qualified_name().to_string(),
-        "sql": table.qualified_name().quoted(),
+        "sql": spelt(table),
         "columns": columns.collect::<Vec<_>>(),
         "key": key,
         "isKeyed": table.primary_key().is_some(),
         "hasStoredRows": shows_stored_rows(table),
     })
+}
+
+/// A table's name in a statement. It always has the schema, so no `search_path` changes its meaning.
+pub fn spelt(table: &Table) -> String {
+    table.qualified_name().quoted()
 }
 
 /// What the columns of today's primary key were in `table`. None, if it lacked any of them.

@@ -21,11 +21,11 @@ use crate::error::Answer;
 use crate::holders::Holders;
 use crate::logins::Visitor;
 use crate::moments::parse_position;
-use crate::tables::key_columns;
+use crate::tables::{key_columns, spelt};
 use crate::{Console, Surroundings};
 
 const PAGE_VERSIONS: usize = 200;
-/// A version's row starts with these, and then the person and the stored row.
+/// A version's row starts with these, and then the person, the stored row and `_until`.
 const STAMP: [&str; 5] = ["_position", "_time", "_actor", "_reason", "_op"];
 
 #[derive(Deserialize)]
@@ -47,21 +47,24 @@ pub struct Timeline {
     newer: u64,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Event {
     pub position: String,
-    pub time: String,
+    pub time: Option<String>,
     pub actor: Option<String>,
     pub person: Option<String>,
     pub reason: Option<String>,
-    /// Of `history()`, or of `daybook.schema_changes()`.
+    /// Of `history()`, or of `daybook.schema_changes()`, or `left sight` where a policy hides the
+    /// next version.
     pub op: String,
     pub fields: Vec<Field>,
     /// It is a version of another row than the record, from before the table had its key.
     pub is_of_another_row: bool,
     /// It is a change to the table while the record was deleted.
     pub is_between_lives: bool,
+    /// A policy hides the version before this one, so what it changed is not known.
+    pub came_into_sight: bool,
 }
 
 #[derive(Serialize)]
@@ -75,6 +78,7 @@ pub struct Field {
 
 struct Version {
     position: Position,
+    until: Option<Position>,
     stamp: Row,
     state: RowState,
 }
@@ -112,6 +116,8 @@ pub struct Record<'a> {
     /// The entry that made the key valid.
     key_since: Position,
     holders: Holders,
+    /// Policies may hide some of its versions from the visitor.
+    is_guarded: bool,
     /// Its horizon is later, if the visitor's policies cannot judge all that is retained.
     now: Moment,
 }
@@ -132,10 +138,12 @@ impl<'a> Record<'a> {
         let (today, lineage) =
             found.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_TABLE, "that table is gone"))?;
         now.horizon = now.horizon.max(session.readable_since(&today, &lineage)?);
+        let is_guarded = session.is_guarded(&today)?;
         drop(session);
         let key = request.key.into_iter().map(Some).collect();
         let (key_since, holders) = (lineage.key_since(&today), Holders::default());
-        let mut record = Self { engine, pass, today, lineage, key, key_since, holders, now };
+        let mut record =
+            Self { engine, pass, today, lineage, key, key_since, holders, is_guarded, now };
         record.holders = record.holders_before_the_key().await?;
         let before = request.before.as_deref().map(parse_position).transpose()?;
         Ok((record, before.unwrap_or(now.position.next())))
@@ -146,7 +154,7 @@ impl<'a> Record<'a> {
             return Ok(Holders::default());
         }
         let sql = Holders::query(&self.history(&self.today), self.key_since);
-        Holders::read(&self.ask(sql, self.key.clone(), self.now.position).await?.rows)
+        Holders::read(&self.ask_whole(sql, self.key.clone(), self.now.position).await?.rows)
     }
 
     /// One page, newest first, and whether there may be more.
@@ -162,6 +170,10 @@ impl<'a> Record<'a> {
         for (place, version) in versions.iter().enumerate().take(shown) {
             let earlier = self.state_before(version, versions.get(place + 1)).await?;
             let is_of_another_row = self.is_of_another_row(version);
+            if let Some(at) = self.hidden_from(version, &versions).filter(|at| *at < before) {
+                let (position, op) = (at.to_string(), "left sight".into());
+                events.push((at, Event { position, op, is_of_another_row, ..Event::default() }));
+            }
             let event = Event { is_of_another_row, ..version.event(earlier.as_ref()) };
             events.push((version.position, event));
         }
@@ -170,6 +182,18 @@ impl<'a> Record<'a> {
         }
         events.sort_by_key(|(position, _)| std::cmp::Reverse(*position));
         Ok((events.into_iter().map(|(_, event)| event).collect(), is_cut))
+    }
+
+    /// Where a version ends, if none of `versions` follows it there.
+    fn hidden_from(&self, version: &Version, versions: &[Version]) -> Option<Position> {
+        let until = version.until.filter(|_| self.is_guarded && version.op() != "delete")?;
+        versions.iter().all(|next| !self.follows(next, version)).then_some(until)
+    }
+
+    /// Whether `next` took the place of `version`, with none between them.
+    fn follows(&self, next: &Version, version: &Version) -> bool {
+        version.until == Some(next.position)
+            && (next.position > self.key_since || next.stored_row() == version.stored_row())
     }
 
     fn is_of_another_row(&self, version: &Version) -> bool {
@@ -191,6 +215,8 @@ impl<'a> Record<'a> {
             let mut earlier = versions.iter().filter(|it| it.position <= *at);
             let has_begun = earlier.clone().any(|it| it.position < *at || it.op() != "insert");
             let then = earlier.find(|it| !self.is_of_another_row(it));
+            let then =
+                then.filter(|it| self.hidden_from(it, versions).is_none_or(|from| from > *at));
             let is_live = then.is_some_and(|it| match it.op() {
                 "insert" => it.position < *at,
                 op => op != "delete",
@@ -205,9 +231,11 @@ impl<'a> Record<'a> {
     }
 
     async fn ask(&self, sql: String, parameters: Row, at: Position) -> Result<Page> {
-        let question =
-            Question { sql, parameters, position: Some(at.to_string()), ..<_>::default() };
-        question.ask(self.engine, &self.pass, Page::read).await
+        question(sql, parameters, at).ask(self.engine, &self.pass, Page::read).await
+    }
+
+    async fn ask_whole(&self, sql: String, parameters: Row, at: Position) -> Result<Page> {
+        question(sql, parameters, at).ask(self.engine, &self.pass, Page::read_whole).await
     }
 
     /// The definition in force at a position, or at the horizon if that has expired.
@@ -224,18 +252,14 @@ impl<'a> Record<'a> {
 
     /// All that is retained. If the horizon moves meanwhile, the queries are refused.
     fn history_of(&self, table: &Table) -> String {
-        format!(
-            "history({}, {})",
-            quote_literal(&table.qualified_name().quoted()),
-            self.now.horizon
-        )
+        format!("history({}, {})", quote_literal(&spelt(table)), self.now.horizon)
     }
 
     fn history(&self, table: &Table) -> String {
         let mut tests = if self.can_name(table) { self.has_key(table) } else { "false".into() };
-        let since = self.key_since;
-        for row in self.holders.changed() {
-            tests += &format!(" OR _stored_row = {} AND _position <= {since}", quote_literal(row));
+        let rows = Vec::from_iter(self.holders.changed().map(quote_literal)).join(", ");
+        if !rows.is_empty() {
+            tests += &format!(" OR _stored_row IN ({rows}) AND _position <= {}", self.key_since);
         }
         format!("{} WHERE ({tests})", self.history_of(table))
     }
@@ -248,20 +272,21 @@ impl<'a> Record<'a> {
         let row = if shows_stored_rows(table) { "_stored_row" } else { "NULL" };
         // Before the key was added, one entry could take it from one row and give it to another.
         let has_key = if self.can_name(table) { self.has_key(table) } else { "1 = 1".into() };
-        let sql = format!(
-            "SELECT {}, {person}, {row}, {} FROM {} AND _position <= {last} \
-             ORDER BY _position DESC, _op = 'delete', ({has_key}) IS NOT TRUE LIMIT {}",
-            STAMP.join(", "),
-            column_list(table),
-            self.history(table),
-            PAGE_VERSIONS + 1
-        );
+        let (stamp, columns, history) = (STAMP.join(", "), column_list(table), self.history(table));
+        let select = format!("SELECT {stamp}, {person}, {row}, _until, {columns} FROM {history}");
+        let order = format!("ORDER BY _position DESC, _op = 'delete', ({has_key}) IS NOT TRUE");
+        let sql = format!("{select} AND _position <= {last} {order} LIMIT {}", PAGE_VERSIONS + 1);
         let key = if self.can_name(table) { self.key.clone() } else { Vec::new() };
-        let page = self.ask(sql, key, at).await?;
+        let mut page = self.ask(sql, key.clone(), at).await?;
         let is_cut = page.has_more || page.rows.len() > PAGE_VERSIONS;
+        if is_cut && page.rows.iter().all(|row| row[0] == page.rows[0][0]) {
+            let sql = format!("{select} AND _position = {} {order}", position_in(&page.rows[0])?);
+            page = self.ask_whole(sql, key, at).await?;
+        }
         let version = |mut stamp: Row| {
-            let state = RowState { table: table.clone(), values: stamp.split_off(STAMP.len() + 2) };
-            Ok(Version { position: position_in(&stamp)?, stamp, state })
+            let state = RowState { table: table.clone(), values: stamp.split_off(STAMP.len() + 3) };
+            let until = stamp.pop().flatten().as_deref().map(parse_position).transpose()?;
+            Ok(Version { position: position_in(&stamp)?, until, stamp, state })
         };
         Ok((page.rows.into_iter().map(version).collect::<Result<_>>()?, is_cut))
     }
@@ -303,13 +328,13 @@ impl<'a> Record<'a> {
         let at = version.position.previous();
         let table = self.table_at(at);
         let row = version.stored_row().filter(|_| version.position <= self.key_since);
-        let earlier = earlier.filter(|it| row.is_none() || it.stored_row() == row);
+        let earlier = earlier.filter(|it| self.follows(version, it));
         if let Some(Version { state, .. }) = earlier
             && (Arc::ptr_eq(&state.table, table) || row.is_none() && !self.can_name(table))
         {
             return Ok(Some(state.clone()));
         }
-        let (columns, name) = (column_list(table), table.qualified_name().quoted());
+        let (columns, name) = (column_list(table), spelt(table));
         let (source, parameters) = match row {
             Some(row) => (
                 format!("{} WHERE _stored_row = $1 AND _until IS NULL", self.history_of(table)),
@@ -340,8 +365,7 @@ impl<'a> Record<'a> {
         for (column, value) in state.table.columns.iter().zip(&mut state.values) {
             let added_by = self.lineage.first(|table| table.place_of_cell(column.cell).is_some());
             if value.is_none() && column.missing.is_some() && written < added_by {
-                let [column, table] =
-                    [&column.name, &state.table.name].map(|it| quote_identifier(it));
+                let (column, table) = (quote_identifier(&column.name), spelt(&state.table));
                 let sql = format!(
                     "SELECT {column} FROM {table} WHERE _position = {written} \
                      ORDER BY {column} IS NOT NULL LIMIT 1"
@@ -366,9 +390,7 @@ impl<'a> Record<'a> {
              FROM daybook.schema_changes($1) \
              WHERE position >= {first} AND position < {before} AND op <> 'create table'"
         );
-        let page = self
-            .ask(sql, vec![Some(self.today.qualified_name().quoted())], self.now.position)
-            .await?;
+        let page = self.ask(sql, vec![Some(spelt(&self.today))], self.now.position).await?;
         let event = |row: Row| {
             let [name, old, new] = [0, 1, 2].map(|place| row[STAMP.len() + place].clone());
             Ok((position_in(&row)?, Event::new(&row, vec![Field { name, old: Some(old), new }])))
@@ -386,6 +408,10 @@ impl<'a> Record<'a> {
         let count = |place: usize| page.rows[0][place].as_deref().and_then(|it| it.parse().ok());
         Ok((count(0).unwrap_or(0), count(1).unwrap_or(0)))
     }
+}
+
+fn question(sql: String, parameters: Row, at: Position) -> Question {
+    Question { sql, parameters, position: Some(at.to_string()), ..Question::default() }
 }
 
 pub fn shows_stored_rows(table: &Table) -> bool {
@@ -419,7 +445,12 @@ impl Version {
             });
         let is_news = |field: &Field| field.old.as_ref() != Some(&field.new);
         let person = self.stamp[STAMP.len()].clone();
-        Event { person, ..Event::new(&self.stamp, fields.filter(is_news).collect()) }
+        let came_into_sight = self.op() == "update" && earlier.is_none();
+        Event {
+            person,
+            came_into_sight,
+            ..Event::new(&self.stamp, fields.filter(is_news).collect())
+        }
     }
 }
 
@@ -427,17 +458,7 @@ impl Event {
     fn new(stamp: &Row, fields: Vec<Field>) -> Self {
         let text = |place: usize| stamp[place].clone().unwrap_or_default();
         let (actor, reason) = (stamp[2].clone(), stamp[3].clone());
-        let time = text(1).replace("+00", " UTC");
-        Self {
-            position: text(0),
-            time,
-            actor,
-            person: None,
-            reason,
-            op: text(4),
-            fields,
-            is_of_another_row: false,
-            is_between_lives: false,
-        }
+        let time = Some(text(1).replace("+00", " UTC"));
+        Self { position: text(0), time, actor, reason, op: text(4), fields, ..Self::default() }
     }
 }

@@ -40,6 +40,7 @@ pub async fn csv<S: Surroundings>(
 fn lines<'e>(event: &'e Event) -> Vec<[Option<&'e str>; COLUMNS.len()]> {
     let Event { position, time, actor, person, reason, op, fields, is_of_another_row, .. } = event;
     let said = match (&**op, is_of_another_row) {
+        ("update", false) if event.came_into_sight => "came into sight",
         ("insert", true) => "insert (another row)",
         ("update", true) => "update (another row)",
         ("delete", true) => "delete (another row)",
@@ -51,7 +52,17 @@ fn lines<'e>(event: &'e Event) -> Vec<[Option<&'e str>; COLUMNS.len()]> {
             [name.as_deref(), old.as_ref().and_then(Option::as_deref), new.as_deref()]
         });
         let (actor, person, reason) = (actor.as_deref(), person.as_deref(), reason.as_deref());
-        [Some(position.as_str()), Some(time), actor, person, reason, Some(said), name, old, new]
+        [
+            Some(position.as_str()),
+            time.as_deref(),
+            actor,
+            person,
+            reason,
+            Some(said),
+            name,
+            old,
+            new,
+        ]
     };
     if op == "delete" || fields.is_empty() {
         return vec![line(None)];

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Command, Lineage, Privileges, Table};
+use daybook_catalog::{Command, Lineage, Privileges, SearchPath, Table};
 use daybook_format::{Position, Timestamp};
 use daybook_query::ReadPoint;
 use daybook_store::Reader;
@@ -50,6 +50,25 @@ impl Session {
         let used = for_reads.flat_map(|it| &it.using).flat_map(|it| &it.table.columns);
         let added = used.map(|(cell, _)| lineage.first(|then| then.place_of_cell(*cell).is_some()));
         Ok(added.max().filter(|&last| last > lineage.first(|_| true)).unwrap_or(Position::ORIGIN))
+    }
+
+    /// Whether policies decide which of a table's rows this role sees.
+    pub fn is_guarded(&self, table: &Table) -> Result<bool> {
+        Ok(self.shared().local_catalog()?.is_guarded(self.role(), table.id))
+    }
+
+    /// The `search_path` with the role's name filled in, as the part that applies at a position,
+    /// and the schemas that are skipped there for want of `USAGE`.
+    pub async fn path_at(&self, position: Position) -> Result<(SearchPath, Vec<String>)> {
+        let snapshot = self.snapshot(Some(ReadPoint::AsOf(position))).await?;
+        let (catalogs, path) = (&self.shared().catalogs, &self.settings().search_path);
+        let (then, today) = (catalogs.of(&snapshot)?, catalogs.of(&snapshot.view().latest())?);
+        let used = path.in_effect(self.role(), &then, &today);
+        let is_skipped =
+            |name: &String| then.schema(name).is_some() && used.iter().all(|it| it != name);
+        let names = path.names(self.role(), &today).map(str::to_owned);
+        let (skipped, kept): (Vec<_>, _) = names.partition(is_skipped);
+        Ok((kept.into(), skipped))
     }
 
     async fn bind_named(
