@@ -1,18 +1,22 @@
 //! What has become of a session's commit, kept until its client has been told.
 //!
-//! Every error but `40003` says that nothing was written. So each one is passed through the fate
-//! of the commits whose answer it replaces.
+//! Every error but `40003` says that nothing was written, and a transient one that the request's id
+//! is free. So each one is passed through the fate of the commits whose answer it replaces.
 
 use daybook_format::Position;
 use daybook_format::probe::planted;
 use daybook_lock::Mutex;
 use daybook_value::{SqlError, SqlState};
 
+use crate::errors::is_transient;
+
 /// Of several commits, the greatest speaks for all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fate {
     #[default]
     Unwritten,
+    /// Its request id has an outcome all the same: its own error, or what an earlier try got.
+    Ended,
     Committed(Position),
     InDoubt,
 }
@@ -25,6 +29,9 @@ impl Fate {
             _ if error.code == code => return error,
             _ if planted("sql-error-hides-commit") => return error,
             Self::Unwritten => return error,
+            // Only a transient error says that the id is free.
+            Self::Ended if !is_transient(&error) => return error,
+            Self::Ended => "the request has an outcome".into(),
             Self::Committed(at) => format!("the transaction committed at position {at}"),
             Self::InDoubt => "the transaction may or may not have committed".into(),
         };

@@ -195,6 +195,11 @@ impl Recorded {
 }
 
 impl Record {
+    /// Those that its steps got.
+    pub fn errors(&self) -> impl Iterator<Item = &SqlError> {
+        self.steps.iter().filter_map(|step| step.result.as_ref().err())
+    }
+
     /// One that gives an error to this statement and to a commit, and admits no write.
     pub fn refusing(first: Fingerprint, error: SqlError) -> Self {
         Self {

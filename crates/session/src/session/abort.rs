@@ -19,13 +19,12 @@ impl Session {
         let (mut refused, context) = (self.at_fault.take(), self.context());
         let (person, ending) = (self.settings().person.clone(), self.ending.take());
         let mut is_in_block = self.status != TransactionStatus::Idle;
-        let (mut has_lost_end, mut is_outcome) = (false, false);
+        let mut has_lost_end = false;
         if let Some(work) = &mut self.work {
             let aborted = Box::pin(work.abort(error, &mut self.released)).await;
-            is_outcome = aborted.is_outcome && !planted("sql-canceled-request-keeps-error");
-            error = if is_outcome { as_outcome(aborted.error) } else { aborted.error };
-            if work.fate() != Fate::Unwritten {
-                self.untold.note(work.fate());
+            error = aborted.error;
+            if aborted.fate != Fate::Unwritten {
+                self.untold.note(aborted.fate);
             }
             if aborted.replaced.as_ref().is_none_or(|replaced| !replaced.is_at_fault) {
                 error = self.unless_committed_earlier(error);
@@ -81,7 +80,7 @@ impl Session {
         }
         self.forget_cancel();
         self.renew_wait_limit();
-        if is_outcome { as_outcome(error) } else { error }
+        fate.qualify(error)
     }
 
     /// A `REVOKE` or the horizon can stop a repeat half way. No client retries those errors, so they
@@ -90,23 +89,12 @@ impl Session {
         if [SqlState::INSUFFICIENT_PRIVILEGE, SqlState::BEFORE_HORIZON].contains(&error.code)
             && let Ok(Some((record, position))) = self.repeated_request()
             && record.has_succeeded()
-            && record.steps.iter().all(|step| step.result.as_ref().err() != Some(&error))
+            && record.errors().all(|stored| *stored != error)
         {
             return Fate::Committed(position).qualify(error);
         }
         error
     }
-}
-
-/// A transient error in the place of a request's recorded one would say that its id is free.
-fn as_outcome(error: SqlError) -> SqlError {
-    if !is_transient(&error) || error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN {
-        return error;
-    }
-    let message = "the request has ended with an error, but its answer was cut short";
-    SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
-        .with_detail(error.to_string())
-        .with_hint("Send it again under its request id, to be given that error.")
 }
 
 fn doom(cause: &SqlError) -> SqlError {

@@ -42,7 +42,7 @@ pub use self::prepare::Freshness;
 use crate::barrier::Barrier;
 use crate::caller::{Caller, Seat};
 use crate::engine::Shared;
-use crate::fate::{Replaces, Untold};
+use crate::fate::{Fate, Replaces, Untold};
 use crate::job::Job;
 use crate::past_insert::Past;
 use crate::position::{Positions, Reported};
@@ -210,9 +210,10 @@ impl Session {
     }
 
     /// The error that a client may be given: `40003` if it replaces the answer to a write that may
-    /// have committed. [`Session::abort`] does this for a statement's error.
+    /// have committed, or a request's outcome. [`Session::abort`] does this for a statement's error.
     pub fn qualify(&self, error: SqlError, replaces: Replaces) -> SqlError {
-        self.untold.of(replaces).qualify(error)
+        let open = self.work.as_ref().map(Work::fate_of_request).filter(|it| *it == Fate::Ended);
+        self.untold.of(replaces).max(open.unwrap_or_default()).qualify(error)
     }
 
     /// Gives `report` each parameter that has changed since the last call.

@@ -6,18 +6,18 @@
 use daybook_projection::Script;
 use daybook_value::{Result, SqlError, SqlState};
 
-use super::{Logged, Order, Stage, Work, run};
+use super::{Order, Stage, Work, run};
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
-use crate::request::{self, Fingerprint, Part, Recorded};
+use crate::request::{self, Fingerprint, Part, Recorded, Repeat};
 use crate::{Call, Outcome};
 
 pub struct Aborted {
     pub error: SqlError,
     /// `None` if every held result has been given.
     pub replaced: Option<Replaced>,
-    /// The request has just been recorded as failed.
-    pub is_outcome: bool,
+    /// What an error in this one's place would hide.
+    pub fate: Fate,
 }
 
 /// The statement whose result an error stands in for.
@@ -42,6 +42,14 @@ impl Work {
                 Err(_) => {}
             }
         }
+        // A repeat is given its first try's transient errors as they were.
+        let is_stored = |repeat: &Repeat| {
+            is_transient(&error) && repeat.record.errors().any(|it| it.code == error.code)
+        };
+        let fate = match self.repeat().is_some_and(is_stored) {
+            true => self.fate,
+            false => self.fate_of_request(),
+        };
         let must_replace = self.stage == Stage::OutputFailed && !self.steps.has_failed();
         if are_true && self.attempts.is_fresh() {
             let recorded = self.record_results(false).await;
@@ -100,11 +108,8 @@ impl Work {
         } else if was_ending && error.code == SqlState::SERIALIZATION_FAILURE {
             self.free_id().await;
         }
-        Aborted {
-            error,
-            replaced,
-            is_outcome: self.request.logged.take() == Some(Logged::AsOutcome),
-        }
+        self.request.logged = None;
+        Aborted { error, replaced, fate }
     }
 
     /// Call when the error under way has no statement of its own.

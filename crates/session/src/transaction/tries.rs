@@ -6,6 +6,7 @@
 //!   request has not failed, and the id is free again.
 //! - Any other try closes the id. That is an outcome too, so nothing can commit under it later.
 
+use daybook_format::probe::planted;
 use daybook_format::{Label, Position};
 use daybook_projection::{CommitError, Transaction};
 use daybook_store::Reader;
@@ -16,6 +17,7 @@ use super::recording::Asides;
 use super::run::Earlier;
 use super::{Order, Step, Work};
 use crate::arguments::is_about_parameter;
+use crate::fate::Fate;
 use crate::job::Job;
 use crate::request::{self, Fingerprint, Found, Marks, Record};
 use crate::settings::Settings;
@@ -70,6 +72,16 @@ impl Work {
 
     pub fn has_reserved_id(&self) -> bool {
         self.request.reservation.is_some()
+    }
+
+    /// [`Work::fate`], or else any outcome that it has recorded or is being answered from.
+    pub fn fate_of_request(&self) -> Fate {
+        let has_ended = self.request.logged == Some(Logged::AsOutcome)
+            || self.repeat().is_some_and(|repeat| repeat.has_answered);
+        match has_ended && !planted("sql-canceled-request-keeps-error") {
+            true => self.fate.max(Fate::Ended),
+            false => self.fate,
+        }
     }
 
     pub(super) fn request_key(&self) -> Vec<u8> {
@@ -142,7 +154,7 @@ impl Work {
         let Some(last) = self.steps.last().filter(|last| self.binds_request(last)) else { return };
         self.settings = last.order.job.settings.clone();
         if let Ok((true, at)) = self.record_at_snapshot(own + 1, self.steps.len()).await {
-            self.report.landed = Some(at);
+            (self.report.landed, self.request.logged) = (Some(at), Some(Logged::AsOutcome));
         }
     }
 

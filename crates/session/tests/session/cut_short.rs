@@ -216,3 +216,20 @@ fn a_reader_keeps_its_snapshot_when_a_wait_runs_out() {
     });
     assert_eq!(told, ["ROLLBACK | 1 COMMIT"; 3]);
 }
+
+#[test]
+fn a_repeat_whose_record_is_late_is_not_told_that_its_id_is_free() {
+    for write in ["INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2) RETURNING id"] {
+        Simulated::run(0, async move {
+            let options = Options { disk: Some(Arc::new(SimDisk::new(0))), ..Options::default() };
+            let cluster = Cluster::with_each([options, Options::default()], Duration::ZERO);
+            let mut admin = cluster.session(1, "admin").await;
+            say(&mut admin, SCHEMA).await;
+            say(&mut admin, &format!("{BEGIN}; {write}; COMMIT")).await;
+            // Nothing commits this projection's records.
+            let mut late = cluster.session(0, "admin").await;
+            let repeat = format!("SET daybook.wait_limit = '1s'; {BEGIN}; {write}");
+            assert_eq!(say(&mut late, &repeat).await, ["error 40003"], "{write}");
+        });
+    }
+}

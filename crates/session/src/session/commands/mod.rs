@@ -232,6 +232,7 @@ impl Session {
         }
         if let Some(work) = &mut self.work {
             work.give_up().await;
+            self.untold.note(work.fate_of_request());
         }
         self.end(Scopes::roll_back);
         Ok(())
