@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use daybook_catalog::{Catalog, Privileges, Relation, RoleId, Route, View, spaces};
 use daybook_evidence::read_log::ReadLogNames;
@@ -17,6 +18,9 @@ use crate::caller::Caller;
 use crate::host::is_activity;
 use crate::request::Relied;
 use crate::widening::only_adds_columns;
+
+/// An answer that comes this soon leaves under the privileges that its statement began with.
+pub(crate) const PROMPT_ANSWER: Duration = Duration::from_secs(1);
 
 /// What the reader of a statement's rows must hold.
 #[derive(Debug)]

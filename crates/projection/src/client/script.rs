@@ -43,7 +43,12 @@ pub trait Script {
     /// Whether the run stopped at an error that the client has not seen.
     fn has_failed(&self) -> bool;
 
-    /// Gives that error, which is true at a fresh position. `Ok` if the run has gone stale since.
+    /// Whether a fresh run must be made again before anything of it is shown.
+    async fn is_outdated(&mut self) -> Result<bool, Self::Error> {
+        Ok(false)
+    }
+
+    /// Gives the run's error, which is true at a fresh position. `Ok` if the run has gone stale since.
     async fn fail(&mut self) -> Result<(), Self::Error>;
 
     /// Passes the run to [`Attempts::finish`].
@@ -88,11 +93,15 @@ pub trait Script {
 
     /// After a fresh run: runs again until there is no error, or one that is final.
     async fn settle(&mut self) -> Result<(), Self::Error> {
-        while self.has_failed() {
-            self.fail().await?;
+        loop {
+            if !self.is_outdated().await? {
+                if !self.has_failed() {
+                    return Ok(());
+                }
+                self.fail().await?;
+            }
             self.run_again().await?;
         }
-        Ok(())
     }
 
     /// Makes every result so far final, so that it may leave before the commit.

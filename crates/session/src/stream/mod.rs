@@ -25,13 +25,11 @@ pub use self::producer::Source;
 use crate::caller::{Caller, until_stopped};
 use crate::holdings::Claim;
 use crate::job::Job;
-use crate::permit::{Needs, Permit};
+use crate::permit::{Needs, PROMPT_ANSWER, Permit};
 use crate::plans::ReadPlan;
 use crate::threads::Lane;
+use crate::witness::may_quote_value;
 use crate::{Layout, Notice, Outcome, Rows, Tag, TrueAt};
-
-/// First rows that come this soon leave under the privileges that their query began with.
-const PROMPT_ANSWER: Duration = Duration::from_secs(1);
 
 struct Batch {
     parcel: Result<Parcel>,
@@ -113,7 +111,7 @@ pub(crate) async fn start(
     let mut first = rest.receive().await;
     let needs = Some(Arc::clone(&plan.needs));
     let permit = Permit::new((&job.caller, job.role()), needs.clone());
-    if first.as_ref().is_ok_and(|it| it.parcel.is_ok()) && began.elapsed() > PROMPT_ANSWER {
+    if first.as_ref().is_ok_and(|it| may_show_rows(&it.parcel)) && began.elapsed() > PROMPT_ANSWER {
         first = Box::pin(permit.check()).await.and(first);
     }
     if first.is_err() {
@@ -141,6 +139,10 @@ pub(crate) async fn start(
         ..Outcome::default().into()
     };
     Ok(Start::Long(Box::new(rows), seen))
+}
+
+fn may_show_rows<T>(batch: &Result<T>) -> bool {
+    batch.as_ref().err().is_none_or(may_quote_value)
 }
 
 /// The batches still to come.
@@ -282,8 +284,11 @@ impl RowStream {
         while self.next == self.rows.len()
             && let Some(rest) = &mut self.rest
         {
-            let (rows, is_last) = rest.next().await?;
-            self.check_permit().await?;
+            let batch = rest.next().await;
+            if may_show_rows(&batch) {
+                self.check_permit().await?;
+            }
+            let (rows, is_last) = batch?;
             self.rest.take_if(|_| is_last);
             let mut spent = mem::replace(&mut self.rows, rows);
             // What is collected has a limit of its own.

@@ -36,6 +36,7 @@ impl Work {
     async fn add_step(&mut self, mut order: Order, floor: Position) -> Result<Added> {
         self.admit(&mut order, floor).await?;
         self.ready_run(&order, floor).await?;
+        self.note_start();
         let mut result = self.run.get_mut().perform(&order, Pace::Brief).transpose();
         if matches!(&result, Some(Err(error)) if may_be_outdated(error))
             && !self.attempts.is_fresh()

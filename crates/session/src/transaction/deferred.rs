@@ -25,6 +25,9 @@ impl Work {
             Err(_) if !self.attempts.is_fresh() => return Ok(false),
             Err(error) => error,
         };
+        if self.loss_for(&self.steps).await?.is_some() {
+            return Ok(false);
+        }
         // With no `COMMIT`, the refusal names a statement that need not name the quoted row's table.
         if let Some(last) = self.steps.last().filter(|last| !last.order.is_in_block) {
             last.order.job.witness_late(self.run.own().map(Attempt::position), true);

@@ -15,6 +15,7 @@ mod recheck;
 mod recording;
 mod release;
 mod report;
+mod revocation;
 mod run;
 mod schema_errors;
 mod script;
@@ -38,6 +39,7 @@ pub use self::adding::Added;
 pub use self::binding::Binding;
 use self::current::Current;
 use self::report::Report;
+use self::revocation::HeldSince;
 use self::run::Attempt;
 pub use self::run::{Effect, Order};
 pub use self::schema_errors::Question;
@@ -63,6 +65,8 @@ pub struct Work {
     run: Current,
     streams: Vec<Streaming>,
     steps: Transcript,
+    /// `None` before the first statement.
+    held_since: Option<HeldSince>,
     schema_errors: SchemaErrors,
     request: Try,
     /// Those that label its entry.
@@ -101,6 +105,7 @@ impl Work {
             run: Current::Absent,
             streams: Vec::new(),
             steps: Transcript::new(),
+            held_since: None,
             schema_errors: SchemaErrors::default(),
             request: Try::default(),
             settings: Arc::clone(settings),

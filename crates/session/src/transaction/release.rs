@@ -28,6 +28,9 @@ impl Work {
 
     /// Call before [`Work::hand_over`]. It cannot fail once the transaction has written.
     pub(super) async fn record_results(&mut self, has_committed: bool) -> Result<()> {
+        if self.fate == Fate::Unwritten && self.has_held_long() {
+            Box::pin(self.check_held()).await?;
+        }
         let is_kept = has_committed && self.steps.iter().all(|step| step.order.scopes.is_none());
         let mut has_results = false;
         for step in self.steps.held() {

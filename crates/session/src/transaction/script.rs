@@ -60,6 +60,10 @@ impl Script for Work {
         self.steps.has_failed()
     }
 
+    async fn is_outdated(&mut self) -> Result<bool> {
+        Ok(self.has_held_long() && Box::pin(self.must_run_under_today()).await?)
+    }
+
     /// If the request has an id, the error is recorded first.
     async fn fail(&mut self) -> Result<()> {
         let place = self.steps.failure().expect("the run has failed");

@@ -336,3 +336,63 @@ async fn the_sessions_of_others_are_shown_only_while_the_role_is_a_superuser() {
     assert_eq!(say(&mut reader, &request).await.last().unwrap(), "error 40003");
     assert_eq!(say(&mut plain, "FETCH ALL c").await, ["| plain"]);
 }
+
+#[tokio::test]
+async fn no_result_or_error_of_a_running_statement_outlasts_its_access() {
+    const RUNNING: [(&str, &str); 8] = [
+        ("BEGIN", "UPDATE rx SET v = v || pg_sleep(4)::text WHERE k = 1 RETURNING v"),
+        ("BEGIN", "DELETE FROM rx WHERE k = 2 RETURNING v; SELECT pg_sleep(4)"),
+        ("", "SELECT v FROM rx WHERE k = 3; SELECT pg_sleep(4)"),
+        ("BEGIN; SELECT 1", "SELECT v FROM rx WHERE k = 3; SELECT pg_sleep(4)"),
+        ("", "SELECT (v || pg_sleep(4)::text)::int FROM rx WHERE k = 4"),
+        (
+            "BEGIN; SET LOCAL daybook.request_id = 'a'; SELECT 1",
+            "SELECT (v || pg_sleep(4)::text)::int FROM rx WHERE k = 4",
+        ),
+        ("", "UPDATE rx SET k = nullif(length(pg_sleep(4)::text), 0) WHERE k = 5"),
+        (
+            "",
+            "SELECT CASE k WHEN 12000 THEN (v || pg_sleep(4)::text)::int END, lpad('', 99) FROM rx",
+        ),
+    ];
+    let try_way = async |grant: &str, revocation: &str| {
+        let cluster = Cluster::start();
+        let mut admin = cluster.session(0, "admin").await;
+        admin.query(&format!("{SCHEMA}; CREATE ROLE r LOGIN; {grant}")).await.unwrap();
+        let (mut watcher, mut running) = (cluster.session(1, "admin").await, Vec::new());
+        for (opening, script) in RUNNING {
+            let mut reader = cluster.session(1, "r").await;
+            reader.query(opening).await.unwrap();
+            running.push(tokio::spawn(async move {
+                let told = match reader.query(script).await {
+                    Ok(outcomes) => outcomes.iter().flat_map(crate::lines).collect(),
+                    Err(error) => format!("{error:?}"),
+                };
+                (script, told.contains("marked"), Instant::now())
+            }));
+        }
+        let sleeping =
+            "SELECT count(*) FROM pg_stat_activity WHERE query LIKE '%pg_sleep(' || '4%'";
+        while say(&mut watcher, sleeping).await != [format!("| {}", RUNNING.len())] {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        tokio::time::sleep(Duration::from_millis(1200)).await;
+        admin.query(revocation).await.unwrap();
+        let (revoked, mut shown) = (Instant::now(), Vec::new());
+        for task in running {
+            let (script, has_shown, at) = task.await.unwrap();
+            // On a busy machine, the statement may have ended first.
+            let is_late = revocation.is_empty() || at > revoked + Duration::from_secs(2);
+            shown.extend((has_shown && is_late).then_some(script));
+        }
+        shown
+    };
+    let (kept, revoked, left, guarded) = tokio::join!(
+        try_way("GRANT ALL ON rx TO r", ""),
+        try_way("GRANT ALL ON rx TO r", "REVOKE SELECT ON rx FROM r"),
+        try_way("CREATE ROLE g ROLE r; GRANT ALL ON rx TO g", "REVOKE g FROM r"),
+        try_way("GRANT ALL ON rx TO r", "ALTER TABLE rx ENABLE ROW LEVEL SECURITY"),
+    );
+    assert_eq!(kept, RUNNING.map(|it| it.1));
+    assert_eq!([revoked, left, guarded], [[""; 0]; 3]);
+}

@@ -1,0 +1,106 @@
+//! Results and errors that have been held for long leave only under today's privileges.
+//!
+//! A commit needs no such check, since it conflicts with any change of the catalog.
+
+use std::sync::Arc;
+
+use daybook_catalog::Catalog;
+use daybook_format::Position;
+use daybook_projection::ReadAt;
+use daybook_runtime::Instant;
+use daybook_value::Result;
+
+use super::{Step, Work};
+use crate::errors::unless_final;
+use crate::permit::{Beyond, Needs, PROMPT_ANSWER, check_nothing_lost};
+use crate::statement::Action;
+
+/// When the first of the held statements began.
+pub struct HeldSince {
+    time: Instant,
+    /// The catalog whose privileges applied, if that was newer than the snapshot's.
+    today: Option<Arc<Catalog>>,
+}
+
+/// Two catalogs, between which a role has lost something.
+pub struct Loss {
+    then: Arc<Catalog>,
+    today: Arc<Catalog>,
+}
+
+impl Work {
+    /// Call before each statement is first performed.
+    pub(super) fn note_start(&mut self) {
+        if self.steps.held().is_empty() {
+            let today = self.run.get().today.clone();
+            self.held_since = Some(HeldSince { time: Instant::now(), today });
+        }
+    }
+
+    pub(super) fn has_held_long(&self) -> bool {
+        self.steps.held().iter().any(|step| !step.order.changes_savepoints())
+            && self.held_since.as_ref().is_some_and(|since| since.time.elapsed() > PROMPT_ANSWER)
+    }
+
+    /// Whether another run should find what the held statements give today. A reader that has
+    /// answered keeps its snapshot, and so do rows that are being streamed.
+    pub(super) async fn must_run_under_today(&self) -> Result<bool> {
+        let is_streamed = |step: &Step| step.result.as_ref().is_ok_and(|it| it.streamed.is_some());
+        let may_move = (self.intent.writes() || !self.has_answered())
+            && !self.steps.held().iter().any(is_streamed);
+        Ok(may_move && self.loss_for(self.steps.held()).await?.is_some())
+    }
+
+    /// Refuses the held results if any of their statements would be refused today.
+    pub(super) async fn check_held(&self) -> Result<()> {
+        let Some(Loss { then, today }) = self.loss_for(self.steps.held()).await? else {
+            return Ok(());
+        };
+        for step in self.steps.held() {
+            let (role, catalogs) = (step.order.job.role(), (&*then, &*today));
+            let Some(needs) = self.needs_of(step).await? else { continue };
+            self.caller.check_acting_as(role, &today)?;
+            check_nothing_lost(catalogs, role, needs.beyond)?;
+            needs.check_roles(catalogs, role)?;
+            needs.check(catalogs, role)?;
+        }
+        Ok(())
+    }
+
+    /// `None` unless the role of one of these steps has lost something since they were allowed.
+    pub(super) async fn loss_for(&self, steps: &[Step]) -> Result<Option<Loss>> {
+        let Some(run) = self.run.any() else { return Ok(None) };
+        let noted = self.held_since.as_ref().and_then(|since| since.today.as_ref());
+        let newer = noted.filter(|it| it.version() > run.committed.version());
+        let then = Arc::clone(newer.unwrap_or(&run.committed));
+        let snapshot = self.caller.snapshot(ReadAt::AtLeast(Position::ORIGIN)).await?;
+        let today = self.caller.engine.0.catalogs.of(&snapshot)?;
+        if today.version() <= then.version() {
+            return Ok(None);
+        }
+        let mut roles = Vec::from_iter(steps.iter().map(|step| step.order.job.role()));
+        roles.push(self.caller.role);
+        roles.sort_unstable();
+        roles.dedup();
+        let has_lost = roles.into_iter().any(|role| {
+            then.is_superuser(role) && !today.is_superuser(role)
+                || !today.keeps_roles(&then, role)
+                || check_nothing_lost((&then, &today), role, Beyond::Anything).is_err()
+        });
+        Ok(has_lost.then_some(Loss { then, today }))
+    }
+
+    /// `None` if it has no plan, and so has met no row.
+    async fn needs_of(&self, Step { order, result }: &Step) -> Result<Option<Arc<Needs>>> {
+        if let Some(needs) = result.as_ref().ok().and_then(|it| it.outcome.needs.clone()) {
+            return Ok(Some(needs));
+        }
+        let (Action::Planned(source), Some(run)) = (order.job.call.action(), self.run.any()) else {
+            return Ok(None);
+        };
+        let noted = self.held_since.as_ref().and_then(|since| since.today.as_ref());
+        let catalogs = (&run.catalog, noted.unwrap_or(&run.catalog));
+        let planned = unless_final(order.job.plan_anywhere_by_rules(source, catalogs).await)?;
+        Ok(planned.map(|planned| Arc::clone(&planned.needs)))
+    }
+}
