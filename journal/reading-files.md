@@ -39,7 +39,7 @@ every field quoted, an extra column, and rows of only separators that could be N
 
 ## The exact refusals
 
-The manual gives each with an example. These are the conditions, as built for 0.5.0.
+The manual gives each with an example. These are the conditions, as built for 0.5.0. [layouts.md](layouts.md) replaces those for separators, titles and empty rows.
 
 | | Read without being told | Option |
 |---|---|---|

@@ -32,7 +32,19 @@ fn is_totals_label(text: &str) -> bool {
         "totale",
         "totaal",
     ];
-    words.iter().any(|word| word.eq_ignore_ascii_case(text.trim_end_matches(':')))
+    // As in `Total (3 rows):`.
+    let label = text.trim_end_matches(':').trim_end();
+    let remark = label.split_once('(').filter(|_| label.ends_with(')'));
+    let label = remark.map_or(label, |(before, _)| before.trim_end());
+    words.iter().any(|word| word.eq_ignore_ascii_case(label))
+}
+
+/// Whether a text has a name's words, whatever their letter case, spacing and punctuation.
+fn is_like_name(text: &str, name: &str) -> bool {
+    fn letters(text: &str) -> impl Iterator<Item = char> {
+        text.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase)
+    }
+    letters(text).eq(letters(name)) && name.contains(char::is_alphabetic)
 }
 
 /// A column of a table or of a query's result.

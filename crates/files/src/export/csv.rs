@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use daybook_value::Value;
 
 use super::{ExportError, Sink, is_number, spell};
-use crate::{BYTE_ORDER_MARK, Column, END_MARK, NULL_MARK, formula, is_totals_label};
+use crate::{BYTE_ORDER_MARK, Column, END_MARK, NULL_MARK, formula, is_like_name, is_totals_label};
 
 pub struct Csv<'a, W> {
     pub out: W,
@@ -30,7 +30,9 @@ impl<W: Write> Sink for Csv<'_, W> {
                 let text = spell(column.ty, value, &mut self.scratch);
                 let may_guard = self.guards_formulas && !is_number(value, text);
                 // Unquoted, these could pass for a second header or a row of totals.
-                let must_quote = text == column.name || is_totals_label(text);
+                let is_name =
+                    place == 0 && self.columns.iter().any(|it| is_like_name(text, &it.name));
+                let must_quote = text == column.name || is_name || is_totals_label(text);
                 field(&mut self.out, text, may_guard, must_quote)?;
             }
         }

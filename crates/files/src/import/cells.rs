@@ -1,5 +1,6 @@
 //! One field's text to a value of its column's type, with nothing lost on the way.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daybook_value::{Context, Numeric, Type, Value, text};
@@ -21,6 +22,8 @@ pub struct Reading {
     /// `None` if neither the options nor the file say.
     pub decimal: Option<Decimal>,
     pub order: Option<Dates>,
+    /// The marks with which a short year is known to come last, as the `/` of `31/01/99`.
+    pub year_last_marks: BTreeSet<u8>,
     /// Commas separate the fields, and nothing casts doubt, so `1.234` means what it does in SQL.
     pub presumes_point: bool,
     /// Nobody has said that it holds fractions, so its numbers may be identifiers.
@@ -207,7 +210,9 @@ impl Reading {
                 problem => Err(problem),
             };
         };
-        let moment = spelling.resolve(self.order, options.years_from)?;
+        let is_year_placed = options.dates.is_some()
+            || spelling.needs_year_last().is_none_or(|it| self.year_last_marks.contains(&it));
+        let moment = spelling.resolve(self.order.filter(|_| is_year_placed), options.years_from)?;
         let Some(written) = spelling.far_text(&moment) else { return fit(moment, ty, options) };
         if matches!(ty, Type::TimestampTz(_)) && moment.offset.is_none() {
             return Err(ValueProblem::FarZone);

@@ -49,6 +49,8 @@ pub struct Spelling {
     is_order_open: bool,
     /// All three are as they would be in `24-01-31`.
     may_have_year_first: bool,
+    /// The mark after its first piece.
+    gap: u8,
     pub time: Option<civil::Time>,
     pub offset: Option<Offset>,
     /// The time and the offset are as in `08:00-12:00`.
@@ -186,6 +188,7 @@ impl Spelling {
         let is_offset_real = offset.is_none_or(|it| offsets.contains(&it.seconds()));
         (at.0.is_empty() && is_possible && is_year && is_offset_real).then_some(Self {
             may_have_year_first,
+            gap,
             may_be_span,
             year,
             year_digits,
@@ -220,6 +223,7 @@ impl Spelling {
             day: day as u32,
             is_order_open: false,
             may_have_year_first: false,
+            gap: 0,
             may_be_span: false,
             time: None,
             offset: None,
@@ -253,6 +257,16 @@ impl Spelling {
             (true, _, 13..) => Some(Dates::Mdy),
             _ => None,
         }
+    }
+
+    /// The mark between its pieces, if it shows that dates with that mark end with a short year.
+    pub fn proves_year_last(&self) -> Option<u8> {
+        (self.year_digits <= 2 && self.proves().is_some()).then_some(self.gap)
+    }
+
+    /// The mark between its pieces, if only such a proof can say where its year is.
+    pub fn needs_year_last(&self) -> Option<u8> {
+        self.may_have_year_first.then_some(self.gap)
     }
 
     /// A far year gives way to a leap year, and [`Spelling::far_text`] puts it back.

@@ -54,7 +54,9 @@ impl<'a> Spelling<'a> {
         if !exponent.is_empty() && exponent[1..].parse::<i16>().is_err() {
             return None;
         }
-        let needs = match (parts(body, Decimal::Point), parts(body, Decimal::Comma)) {
+        // Nobody groups thousands before an exponent, so `1.234E+05` has a decimal point.
+        let under = |mark| parts(body, mark).filter(|it| exponent.is_empty() || is_digits(it.0));
+        let needs = match (under(Decimal::Point), under(Decimal::Comma)) {
             (None, None) => return None,
             (Some(_), None) => Some(Decimal::Point),
             (None, Some(_)) => Some(Decimal::Comma),
@@ -106,7 +108,8 @@ impl<'a> Spelling<'a> {
 
     /// Appends it as SQL writes it. `None` if it is no number under this mark.
     pub fn write(&self, mark: Decimal, out: &mut String) -> Option<()> {
-        let (whole, fraction) = parts(self.body, mark)?;
+        let (whole, fraction) =
+            parts(self.body, mark).filter(|_| self.needs.is_none_or(|it| it == mark))?;
         out.extend(self.is_negative.then_some('-'));
         out.extend(whole.chars().filter(char::is_ascii_digit));
         out.extend([if fraction.is_empty() { "" } else { "." }, fraction, self.exponent]);

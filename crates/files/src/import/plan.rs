@@ -42,8 +42,8 @@ impl Plan {
         }
         let key =
             options.key.iter().map(|name| index_of("--key", name)).collect::<Result<_, _>>()?;
-        let takes_null_rows =
-            !table.is_empty() && !mapped.iter().any(|column| required.contains(&column.name));
+        let takes_null_rows = (!table.is_empty() || options.key.is_empty())
+            && !mapped.iter().any(|column| required.contains(&column.name));
         let source = Source { file, options, layout, watcher, takes_null_rows };
         let readings = survey::survey(&source, &mapped, &types)?;
         let converter = Converter { source, readings, key };

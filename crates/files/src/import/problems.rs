@@ -90,7 +90,10 @@ pub enum LineProblem {
          --keep-last-row", shown(.label)
     )]
     Totals { label: String, line: u64 },
-    #[error("the header appears again; leave it out with --skip-lines {0}")]
+    #[error(
+        "the header appears again; leave it out with --skip-lines {0} if its columns are in the \
+         same order, or else import each file alone"
+    )]
     SecondHeader(u64),
     #[error("it starts with a byte order mark, as a second file would; import each file alone")]
     SecondFile,
@@ -115,10 +118,20 @@ pub enum LineProblem {
     )]
     AboveHeader { start: String, header: u64 },
     #[error(
-        "{} could be a title, or the name of one column whose values have commas. Quote those \
-         values, or pass over the title with --header-line {header}", shown(.start)
+        "{} could be a title, or the name of one column whose values hold the separator. Quote \
+         those values, or pass over the title with --header-line {header}", shown(.start)
     )]
     TitleOrColumn { start: String, header: u64 },
+    #[error(
+        "{} could be a title, or the header. Give the header's line, as in \
+         --header-line {line} or --header-line {next}", shown(.start)
+    )]
+    TitleOrHeader { start: String, line: u64, next: u64 },
+    #[error(
+        "it has only \\., which ends the data for COPY. Leave it out with --skip-lines {0}, or put \
+         it in quotes if it is a value"
+    )]
+    EndMark(u64),
     #[error("no column is left to load")]
     NoColumns,
     #[error(
@@ -148,6 +161,11 @@ pub enum ValueProblem {
          the line out with --skip-lines, or keep the column as written with --type COL=text"
     )]
     Odd(&'static str),
+    #[error(
+        "is not {0}, as the rest of the column is, so its line may belong to the header. If so, \
+         use --skip-lines or --header-line. If it is data, add --type COL=text"
+    )]
+    MaybeHeading(&'static str),
     #[error(
         "could have a decimal comma or be a list, among numbers with a decimal point; add --type \
          COL=numeric or --type COL=text"

@@ -24,6 +24,8 @@ pub struct Record {
     pub line: u64,
     text: String,
     fields: Vec<(Range<usize>, bool)>,
+    /// How many separators have a space after them.
+    spaced: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,8 +56,9 @@ impl Record {
         self.fields().map(|field| field.text).filter(|text| !text.is_empty())
     }
 
-    pub fn has_line_break(&self) -> bool {
-        self.text.contains(['\n', '\r'])
+    /// Whether it has separators only as a sentence does, each with a space after it.
+    pub fn is_prose(&self) -> bool {
+        self.spaced > 0 && self.spaced + 1 == self.width() && !self.fields().any(|it| it.is_quoted)
     }
 
     /// The fields that have a quotation mark, and are not quoted.
@@ -93,6 +96,7 @@ impl Record {
         let (mut at, mut breaks) = (0, 1);
         self.text.clear();
         self.fields.clear();
+        self.spaced = 0;
         loop {
             at = past_padding(at);
             let (start, is_quoted) = (self.text.len(), has_quotes && bytes.get(at) == Some(&b'"'));
@@ -111,7 +115,10 @@ impl Record {
             self.fields.push((start..self.text.len(), is_quoted));
             match bytes[at..] {
                 _ if self.width() > MAX_FIELDS => return Err(LineProblem::TooWide(MAX_FIELDS)),
-                [byte, ..] if byte == separator => at += 1,
+                [byte, ..] if byte == separator => {
+                    at += 1;
+                    self.spaced += usize::from(bytes.get(at) == Some(&b' '));
+                }
                 [] | [b'\r'] if !is_all => return Ok(None),
                 [] => return Ok(Some((at, breaks))),
                 [b'\r', b'\n', ..] => return Ok(Some((at + 2, breaks))),

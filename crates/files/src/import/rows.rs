@@ -12,7 +12,7 @@ use super::layout::Layout;
 use super::options::{EmptyRows, Options, Quotes};
 use super::records::{Field, Passed, Record, Records};
 use super::{Event, Stage, Watcher};
-use crate::{BYTE_ORDER_MARK, NULL_MARK, formula, is_totals_label};
+use crate::{BYTE_ORDER_MARK, END_MARK, NULL_MARK, formula, is_like_name, is_totals_label};
 
 /// So many rows of the right width show that a skipped line whose quotes pair up was a row alone.
 const ROWS_AFTER_LONE_LINE: u64 = 20;
@@ -30,7 +30,7 @@ pub struct Source {
     pub options: Options,
     pub layout: Layout,
     pub watcher: Watcher,
-    /// The table exists, and would accept a row of NULLs.
+    /// The table would accept a row of NULLs.
     pub takes_null_rows: bool,
 }
 
@@ -137,14 +137,10 @@ impl Source {
             let is_open = self.layout.quotes_everything && self.options.quotes.is_none();
             return if is_open { Err(LineProblem::QuotedGap.at(record.line)) } else { Ok(false) };
         }
-        let width =
-            self.layout.names.len() + self.options.trailing_separators.map_or(0, usize::from);
         match self.options.empty_rows {
-            _ if record.width() != width => Ok(true),
+            _ if self.check_width(record).is_err() => Ok(true),
             Some(meaning) => Ok(meaning == EmptyRows::Skip),
-            None if self.layout.is_plain && self.takes_null_rows => {
-                Err(LineProblem::GapOrNulls.at(record.line))
-            }
+            None if self.takes_null_rows => Err(LineProblem::GapOrNulls.at(record.line)),
             None => Ok(true),
         }
     }
@@ -164,7 +160,7 @@ impl Source {
         let needs_quotes = |text: &str| {
             let is_padded_or_empty = text.is_empty() || text.trim() != text;
             is_padded_or_empty
-                || text.contains([separator, ',', ';', '"', '\r', '\n'])
+                || text.contains([separator, ',', ';', '"', '\t', '\r', '\n'])
                 || formula::unguard(text).is_some()
         };
         match quoted.find(|field| may_be_rows || !needs_quotes(field.text)) {
@@ -206,24 +202,36 @@ impl Source {
     fn check_shape(&self, record: &Record) -> Result<(), ImportError> {
         let (names, line) = (&self.layout.names, record.line);
         self.check_width(record).map_err(|problem| problem.at(line))?;
-        let is_name =
-            |(field, name): (Field<'_>, &String)| field.text == name && !self.is_literal(field);
         let first = record.field(0);
         if first.text.starts_with(BYTE_ORDER_MARK) && !first.is_quoted {
             return Err(LineProblem::SecondFile.at(line));
         }
-        if names.len() > 1 && record.fields().zip(names).all(is_name) {
+        if record.width() == 1 && first.text == END_MARK && !first.is_quoted {
+            return Err(LineProblem::EndMark(line).at(line));
+        }
+        if names.len() > 1 && self.has_only_names(record) {
             return Err(LineProblem::SecondHeader(line).at(line));
         }
         let Some(header) = &self.layout.presumed_header else { return Ok(()) };
         let mut pairs = header.fields().zip(record.fields());
-        match pairs.find(|(name, value)| name == value && !name.text.is_empty()) {
+        let is_lone_name = names.len() == 1 && self.has_only_names(record);
+        match pairs.find(|(name, value)| is_lone_name || (name == value && !name.text.is_empty())) {
             Some((name, _)) => {
                 let (name, header) = (name.text.into(), header.line);
                 Err(LineProblem::NameIsValue { name, header, again: line }.at(header))
             }
             None => Ok(()),
         }
+    }
+
+    /// Whether it has the header's names, in any order and spelling.
+    fn has_only_names(&self, record: &Record) -> bool {
+        let names = &self.layout.names;
+        let fields = || record.fields().take(names.len());
+        let is_there = |(place, name): (usize, &String)| {
+            record.field(place).text == name || fields().any(|it| is_like_name(it.text, name))
+        };
+        names.iter().enumerate().all(is_there) && !fields().any(|it| self.is_literal(it))
     }
 
     /// As for COPY, nothing in quotes is NULL, unless the user has said that the writer quotes all.
@@ -238,8 +246,7 @@ impl Source {
 
     fn totals_label<'a>(&self, record: &'a Record) -> Option<&'a str> {
         let label = record.fields().find(|field| !field.text.is_empty())?;
-        (record.width() > 1 && !self.is_literal(label) && is_totals_label(label.text))
-            .then_some(label.text)
+        (!self.is_literal(label) && is_totals_label(label.text)).then_some(label.text)
     }
 
     pub fn note(&self, text: String) {

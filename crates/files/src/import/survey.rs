@@ -2,8 +2,10 @@
 //!
 //! A spelling is taken only from a value that can be read one way, such as `31/01/2024` or
 //! `12,5`. A column that has none follows those whose types were declared, if all agree. A guessed
-//! type settles nothing for another column, since `70,75` may be a list. Intervals stand apart too,
-//! since programs write them with a point whatever mark the amounts have.
+//! type settles nothing for another column, since `70,75` may be a list. Intervals and arrays of
+//! numbers stand apart too, since programs write them with a point whatever mark the amounts have.
+
+use std::collections::BTreeSet;
 
 use daybook_value::{Type, Value};
 use unicode_normalization::is_nfc;
@@ -94,7 +96,10 @@ struct Facts {
     decimal: Evidence,
     /// Day first, month first.
     order: Evidence,
+    year_last_marks: BTreeSet<u8>,
     is_interval: bool,
+    /// It neither follows other columns' decimal mark nor settles it.
+    stands_apart: bool,
     /// The table or `--type` says that it holds dates.
     is_date: bool,
     /// The first `""`, and the first word of `--null` in quotes.
@@ -126,6 +131,7 @@ impl Facts {
             self.has_offset |= date.offset.is_some();
             self.has_sure_offset |= date.offset.is_some() && !date.may_be_span;
             date.proves().inspect(|&order| self.order.0[order as usize].see(line, text));
+            self.year_last_marks.extend(date.proves_year_last());
             Kind::Date
         } else if let Some(number) = numbers::Spelling::of(text) {
             self.see_number(number, text);
@@ -251,6 +257,8 @@ struct Survey<'a> {
     facts: Vec<Facts>,
     /// Some NULL has no quotes, so the writer does not quote its NULLs.
     has_bare_null: bool,
+    /// Where the first row of data starts.
+    first_line: Option<u64>,
 }
 
 /// How to read each mapped column. `types` has those that are already known.
@@ -261,12 +269,17 @@ pub fn survey(
 ) -> Result<Vec<Reading>, ImportError> {
     let blank = |ty: &Option<Type>| Facts {
         is_interval: ty.is_some_and(|ty| ty.element().unwrap_or(ty) == Type::Interval),
+        stands_apart: ty.is_some_and(|ty| {
+            ty == Type::Interval || (ty.is_array() && kind_of(ty) == Kind::Number)
+        }),
         is_date: ty.is_some_and(|ty| kind_of(ty) == Kind::Date),
         ..Facts::default()
     };
     let mut facts: Vec<_> = types.iter().map(blank).collect();
     let (mut remarks, mut has_bare_null) = (Remarks::default(), false);
+    let mut first_line = None;
     let blanks = source.for_each::<ImportError>(Some(Stage::Surveying), |row, _| {
+        first_line.get_or_insert(row.record.line);
         for ((column, facts), ty) in mapped.iter().zip(&mut facts).zip(types) {
             let Some(text) = row.text(column.place) else {
                 has_bare_null = true;
@@ -298,7 +311,7 @@ pub fn survey(
             "passed over {blanks} empty row(s); --empty-rows null loads them as NULLs"
         ));
     }
-    Survey { source, mapped, facts, has_bare_null }.readings(types)
+    Survey { source, mapped, facts, has_bare_null, first_line }.readings(types)
 }
 
 impl Survey<'_> {
@@ -312,6 +325,7 @@ impl Survey<'_> {
             }
         };
         let mut kinds = types.iter().enumerate().map(kind).collect::<Result<Vec<_>, _>>()?;
+        self.check_first_row(types)?;
         // Codes prove no decimal mark, so they are found before the marks are settled.
         for (index, kind) in kinds.iter_mut().enumerate() {
             if let Some(mark) = self.own_mark(index)
@@ -339,6 +353,9 @@ impl Survey<'_> {
             }
         };
         let presumes_point = !self.has_guessed_comma(&kinds)? && layout.separator == b',';
+        let declared = self.facts.iter().enumerate().filter(|(index, _)| self.is_declared(*index));
+        let declared_marks =
+            BTreeSet::from_iter(declared.flat_map(|(_, it)| it.year_last_marks.clone()));
         let reading = |(index, Mapped { place, name }): (usize, &Mapped)| {
             let (decimal, order) = (decimals[index], orders[index]);
             let ty = types[index].map_or_else(|| self.infer(index, kinds[index], decimal), Ok)?;
@@ -347,16 +364,38 @@ impl Survey<'_> {
             }
             self.check_quoted_nulls(index, ty)?;
             let column = Column { name: name.clone(), ty };
+            let year_last_marks = &declared_marks | &self.facts[index].year_last_marks;
             Ok(Reading {
                 place: *place,
                 column,
                 decimal,
                 order,
+                year_last_marks,
                 presumes_point,
                 may_hold_codes: types[index].is_none_or(keeps_no_fraction),
             })
         };
         self.mapped.iter().enumerate().map(reading).collect()
+    }
+
+    /// Refuses a first row of words alone, if a new column has a type everywhere else. It may be a
+    /// row of units, or the true header below a title.
+    fn check_first_row(&self, types: &[Option<Type>]) -> Result<(), ImportError> {
+        let starts_with = |facts: &Facts, kind: Kind| {
+            facts.kinds[kind as usize].1.0.as_ref().is_some_and(|it| Some(it.0) == self.first_line)
+        };
+        if self.facts.iter().any(|facts| TYPED_KINDS.iter().any(|it| starts_with(facts, it.0))) {
+            return Ok(());
+        }
+        for (index, facts) in self.facts.iter().enumerate().filter(|it| types[it.0].is_none()) {
+            let (words, first) = &facts.kinds[Kind::Text as usize];
+            let typed = TYPED_KINDS.iter().find(|it| facts.kinds[it.0 as usize].0 > 0);
+            if let Some((_, name)) = typed.filter(|_| *words == 1 && starts_with(facts, Kind::Text))
+            {
+                return Err(self.refusal(index, first, ValueProblem::MaybeHeading(name)));
+            }
+        }
+        Ok(())
     }
 
     /// Under `--create`, a table that exists may have the types that an earlier run guessed.
@@ -373,7 +412,7 @@ impl Survey<'_> {
         let proofs = |mark: Decimal| {
             let columns = self.facts.iter().enumerate();
             columns
-                .filter(|(index, facts)| kinds[*index] == Kind::Number && !facts.is_interval)
+                .filter(|(index, facts)| kinds[*index] == Kind::Number && !facts.stands_apart)
                 .map(move |(index, facts)| (index, &facts.decimal.0[mark as usize]))
                 .filter(|(_, first)| first.0.is_some())
         };
@@ -478,12 +517,12 @@ impl Survey<'_> {
         }
         let columns = || own.iter().copied().zip(&self.facts);
         let proofs = || {
-            let columns = columns().enumerate().filter(|(_, (_, facts))| !facts.is_interval);
+            let columns = columns().enumerate().filter(|(_, (_, facts))| !facts.stands_apart);
             columns.filter_map(|(index, (way, _))| Some((index, way?)))
         };
         let declared = proofs().find(|&(index, _)| self.is_declared(index)).map(|(_, way)| way);
         let common = declared.filter(|&way| proofs().all(|(_, other)| other == way));
-        let settled = columns().map(|(way, facts)| way.or(common.filter(|_| !facts.is_interval)));
+        let settled = columns().map(|(way, facts)| way.or(common.filter(|_| !facts.stands_apart)));
         Ok(settled.map(|way| way.map(|way| ways[way])).collect())
     }
 
