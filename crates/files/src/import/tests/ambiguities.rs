@@ -21,7 +21,7 @@ fn what_is_quoted_is_not_null() {
     ] {
         refused(file, "", flags, &["line 2", "--quotes csv", "--quotes all"]);
         assert_eq!(rows(file, "", &format!("{flags} --quotes csv")), as_copy);
-        assert_eq!(rows(file, "", &format!("{flags} --quotes all")), as_null);
+        assert_eq!(rows(file, "", &format!("{flags} --quotes all --empty-rows skip")), as_null);
     }
 }
 

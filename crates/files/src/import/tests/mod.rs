@@ -215,7 +215,10 @@ fn eight_digits_are_a_date_only_where_one_is_expected() {
 #[test]
 fn a_spreadsheets_tabs_keep_their_quoted_line_breaks() {
     let file = "a\tb\tc\r\nx\t\"one\ntwo\"\t\"5\"\" pad\"\r\n\t\t\r\n";
-    assert_eq!(read(file, "", ""), "a text, b text, c text\nx|one\ntwo|5\" pad");
+    refused(file, "", "", &["line 4", "--empty-rows skip"]);
+    for flags in ["--key a", "--empty-rows skip"] {
+        assert_eq!(read(file, "", flags), "a text, b text, c text\nx|one\ntwo|5\" pad");
+    }
 }
 
 #[test]
@@ -390,7 +393,10 @@ fn rows_above_the_header_are_not_passed_over() {
     refused(file, table, "", &["line 1", "Adams", "--header-line 2"]);
     assert_eq!(read(file, table, "--header-line 2"), format!("{table}\nRossi|Hull"));
     refused("Adams,York\n,\nname,town\nRossi,Hull\n", table, "", &["line 1", "--header-line 3"]);
-    for title in ["Towns, March\n\n", "Towns,\n,\n", "Exported,2024-03-01\n,\n"] {
+    let details = "Exported,2024-03-01\n,\nname,town\nRossi,Hull\n";
+    refused(details, table, "", &["line 1", "--header-line 3"]);
+    assert_eq!(read(details, table, "--header-line 3"), format!("{table}\nRossi|Hull"));
+    for title in ["Exported:,2024-03-01\n,\n", "Towns, March\n\n", "Towns,\n,\n"] {
         let file = format!("{title}name,town\nRossi,Hull\n");
         assert_eq!(read(file, table, ""), format!("{table}\nRossi|Hull"));
     }
