@@ -191,3 +191,63 @@ fn far_years_alone_make_no_new_column_one_of_dates() {
          2024-01-31|10010101|123-04-05\n0001-01-01|10010102|1.2.345"
     );
 }
+
+#[test]
+fn of_two_separators_only_the_tables_names_choose_one() {
+    let (texts, flags) = ("a text, b text", "--columns a,b");
+    for file in [
+        "1\tRuiz, Ana\n2\tChen, Bo\n",
+        "1|Ruiz, \"Ana\"\n2|Chen, \"Bo\"\n",
+        "\"Ana\", Ruiz|1\n\"Bo\", Chen|2\n",
+        "1;Ruiz, Ana\n2;Chen, Bo;x\n",
+        "1\tRuiz, Ana\tx\n2\tChen, Bo\ty\n",
+    ] {
+        refused(file, texts, flags, &["line 1", "--separator"]);
+    }
+    assert_eq!(rows("1\tRuiz, Ana\n2\tChen\n", texts, flags), "1|Ruiz, Ana\n2|Chen");
+    assert_eq!(rows("1,\"x;y\"\n2,\"z;w\"\n", texts, flags), "1|x;y\n2|z;w");
+    for title in ["", "Prices, March\n", "Prices,March\n\n"] {
+        let file = format!("{title}n;drug;price, EUR\n1;x;1,5\n");
+        refused(&file, "", "", &["--separator"]);
+        assert_eq!(rows(&file, "n int4, drug text, price_eur numeric", ""), "1|x|1.5");
+    }
+    let years = "drug,2023,codes\nx,5,427.31;V58.61\ny,9,250.00;272.4\n";
+    refused(years, "", "", &["2023", "--header-line"]);
+    refused(format!("Fills\n{years}"), "", "", &["--header-line"]);
+    assert_eq!(rows(years, "", "--header-line 1"), "x|5|427.31;V58.61\ny|9|250.00;272.4");
+}
+
+#[test]
+fn another_column_settles_only_what_it_shows() {
+    let (dates, flags) = ("a date, b date", "--years-from 1950");
+    for file in ["31/01/1980,24/01/31", "31/01/80,24-01-31", ",31-01-1980\n,24-01-31"] {
+        refused(format!("a,b\n{file}"), dates, flags, &["year first"]);
+    }
+    assert_eq!(rows("a,b\n31/01/80,24/01/31", dates, flags), "1980-01-31|2031-01-24");
+    assert_eq!(rows("a;b\n12,5;1.234E+05", "a numeric, b float8", ""), "12.5|123400");
+    refused("a;b\n12,5;1.234E+05", "a numeric, b float8", "--decimal comma", &["decimal comma"]);
+    for file in ["a;b\n12,5;{1.500,2.250}", "a;b\n1,250;{1.5}"] {
+        refused(file, "a numeric, b numeric[]", "", &["--decimal"]);
+    }
+}
+
+#[test]
+fn what_may_be_no_row_of_data_is_refused() {
+    let texts = "drug text, dose text";
+    for (file, table, words) in [
+        ("drug,dose\nx,1\nTotal (1 row),1\n", texts, "--keep-last-row"),
+        ("drug,dose\nx,1\nTotal :,1\n", texts, "--keep-last-row"),
+        ("drug\nx\nTotal\n", texts, "--keep-last-row"),
+        ("drug\nx\n\\.\n", texts, "--skip-lines 3"),
+        ("drug,dose\nx,1\nDrug,DOSE\ny,2\n", texts, "header appears again"),
+        ("drug,dose\nx,1\ndose,drug\n2,y\n", texts, "header appears again"),
+        ("drug\nx\nDrug\ny\n", texts, "--header-line 1"),
+        ("Refills\n\ndrug\nx\n", "", "--header-line 3"),
+        ("Refills\ndose\n1\n2\n", "", "--header-line"),
+        ("drug,dose\nname,mg\nx,1\n", "", "--skip-lines"),
+    ] {
+        refused(file, table, "", &[words]);
+    }
+    assert_eq!(rows("drug,dose\nTotal cholesterol,1\n", texts, ""), "Total cholesterol|1");
+    assert_eq!(rows("n,code\n1,V58\n2,427\n", "", ""), "1|V58\n2|427");
+}

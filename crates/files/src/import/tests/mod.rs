@@ -2,6 +2,7 @@
 
 mod against_copy;
 mod ambiguities;
+mod layouts;
 
 use std::io::Write;
 use std::sync::Arc;
