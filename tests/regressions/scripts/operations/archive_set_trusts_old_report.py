@@ -18,7 +18,7 @@ def check() -> list[str]:
         shutil.move(folder, c.scratch / "lost")
         if os.environ.get("CONTROL") == "1":
             folder = c.scratch / "other"
-        daybook(*command, folder).check_returncode()
+        daybook(*command, folder, "--start-again").check_returncode()
         verify = daybook("verify", "--data", folder, "--keys", c.dir)
     return [f"set exited with 0, and then: {verify.stderr}"] * bool(verify.returncode)
 
