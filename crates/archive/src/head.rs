@@ -145,11 +145,6 @@ impl Head {
     }
 }
 
-/// How far an archive's head says that it goes.
-pub async fn reached(objects: &impl Objects) -> Result<Position, ArchiveError> {
-    Ok(Head::read(objects).await?.0.reached.position)
-}
-
 /// Makes an empty place this cluster's, or checks that it is, and that it never overwrites a part.
 /// Returns the damage, if it has mended the head.
 pub async fn claim(

@@ -11,7 +11,7 @@ use crate::file::part_name;
 use crate::{ArchiveError, Header, Objects, blocking};
 
 /// Holds a header, without its list of sections.
-const HEADER_BYTES: u64 = 4 << 10;
+pub(crate) const HEADER_BYTES: u64 = 4 << 10;
 const HEADERS_AT_ONCE: usize = 16;
 
 /// The first sound part that has the entry at `position`, of those that follow `starts`. Only one

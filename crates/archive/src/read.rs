@@ -131,10 +131,10 @@ impl<O: Objects + Sync> Archive<O> {
                 return last.ok_or_else(|| ArchiveError::Empty(self.objects.to_string()));
             }
             let lost = match end_of(&last) < self.head.joined {
-                true => part_name(end_of(&last)),
-                false => format!("in recent/ that has position {}", end_of(&last).next()),
+                true => Damage::Missing.of(part_name(end_of(&last))),
+                false => Small::missing(end_of(&last).next()),
             };
-            fault = Some(damage.unwrap_or_else(|| Damage::Missing.of(lost)));
+            fault = Some(damage.unwrap_or(lost));
         }
         Err(fault.expect("it has tried"))
     }

@@ -45,6 +45,10 @@ impl Small {
         Ok(listed.into_iter().filter_map(|file| Self::parse(file.name)).collect())
     }
 
+    pub fn missing(position: Position) -> ArchiveError {
+        Damage::Missing.of(format!("in {PREFIX} that has position {position}"))
+    }
+
     pub fn decode(&self, file: File, cluster: ClusterId) -> Result<Stored, ArchiveError> {
         let stored = Stored::decode(file, Kind::Small, Some(cluster), self.after)?;
         let is_named_so = Self::of(&stored.header, &stored.file.bytes) == *self;

@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use daybook_format::Position;
+use daybook_format::{Position, Tip};
 
 use crate::file::{HEAD, Kind};
 use crate::head::Head;
+use crate::reach::small_parts_end;
 use crate::small::Small;
 use crate::{ArchiveError, Damage, End, Log, Objects, Part, Writer, objects};
 
@@ -26,7 +27,7 @@ const JOIN_AGE: Duration = Duration::from_secs(300);
 const REREAD_GAP: Duration = Duration::from_secs(4);
 const REREAD_PARTS: usize = 4;
 /// An archive that is ahead of the log for this long is not merely better informed.
-const AHEAD_LIMIT: Duration = Duration::from_secs(60);
+const AHEAD_LIMIT: Duration = Duration::from_secs(20);
 
 /// What an uploader has itself read back. It relies on no other's small parts.
 struct Own {
@@ -47,8 +48,13 @@ struct Own {
 pub struct Uploader {
     /// As last seen.
     head: Option<Head>,
+    /// The last end of the archive that was found in this log. It is forgotten once the place is
+    /// found to hold less, or something else.
+    vouched: Option<Tip>,
+    /// An end that the log has yet to reach, and since when.
+    ahead: Option<(Position, Duration)>,
     looked_at: Option<Duration>,
-    /// Since when the head has stood still, although there was work or the log was behind it.
+    /// Since when the head has stood still, although there was work.
     still_since: Duration,
     was_level: bool,
     /// Since when it has said that there are small parts after the same part.
@@ -60,9 +66,9 @@ pub struct Uploader {
 }
 
 impl Uploader {
-    /// Every entry up to here is in the archive. `None` until the head has been read.
+    /// Every entry up to here is in the archive. `None` unless that is known.
     pub fn reached(&self) -> Option<Position> {
-        self.head.map(|head| head.reached.position)
+        self.vouched.map(|tip| tip.position)
     }
 
     pub fn is_uploading(&self) -> bool {
@@ -88,8 +94,12 @@ impl Uploader {
         (commit, rank): (Position, u32),
     ) -> Result<(), ArchiveError> {
         let own = self.own.take();
-        self.looked_at = Some(now);
-        let (head, damage) = Head::open(writer.objects, writer.log.cluster()).await?;
+        let was_idle = self.looked_at.replace(now).is_none_or(|then| now >= then + IDLE_GAP);
+        let opened = Head::open(writer.objects, writer.log.cluster()).await;
+        if opened.as_ref().is_err_and(|it| !matches!(it, ArchiveError::Storage { .. })) {
+            self.vouched = None;
+        }
+        let (head, damage) = opened?;
         self.mended.extend(damage.map(|damage| (HEAD.into(), damage)));
         let is_same = self.head == Some(head);
         self.see(head, now);
@@ -102,10 +112,20 @@ impl Uploader {
         if std::mem::replace(&mut self.was_level, is_level) {
             self.still_since = now;
         }
+        self.vouched.take_if(|it| it.position > head.reached.position);
+        self.ahead.take_if(|(end, _)| commit >= head.reached.position.min(*end));
         if commit < head.reached.position {
             let (archive, cluster) = (head.reached.position, commit);
-            let is_stuck = now >= self.still_since + AHEAD_LIMIT;
+            let is_stuck = now >= self.ahead.get_or_insert((archive, now)).1 + AHEAD_LIMIT;
             return if is_stuck { Err(ArchiveError::Ahead { archive, cluster }) } else { Ok(()) };
+        }
+        // Whoever wrote the small parts may be gone, and then nobody reads them again.
+        let is_unwatched = own.is_none() && is_level && (was_idle || self.vouched.is_none());
+        if is_unwatched && small_parts_end(writer.objects, &head).await? < head.reached.position {
+            self.vouched = None;
+            own = Self::take_over(writer, commit).await?;
+        } else {
+            self.vouch(writer, head.reached).await?;
         }
         if own.is_none() {
             let is_new = head.reached.position == Position::ORIGIN;
@@ -128,6 +148,9 @@ impl Uploader {
         if wanted.reached.position > head.reached.position || wanted.joined > head.joined {
             let (raised, is_ours) = wanted.raise(writer.objects, false).await?;
             self.see(raised, now);
+            if raised.reached == wanted.reached {
+                self.vouched = Some(raised.reached);
+            }
             if !is_ours || raised.joined != wanted.joined {
                 return Ok(());
             }
@@ -138,6 +161,19 @@ impl Uploader {
         }
         self.own = Some(own);
         Ok(())
+    }
+
+    /// A head alone proves nothing. It may be from before the log was rolled back.
+    async fn vouch(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        end: Tip,
+    ) -> Result<(), ArchiveError> {
+        let is_ours = end == Tip::ORIGIN
+            || self.vouched == Some(end)
+            || writer.log.entries(end.position, end.position).await?.after == end;
+        self.vouched = is_ours.then_some(end);
+        is_ours.then_some(()).ok_or(ArchiveError::OtherHistory(end.position))
     }
 
     fn see(&mut self, head: Head, now: Duration) {

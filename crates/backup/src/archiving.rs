@@ -1,12 +1,10 @@
 //! Telling a cluster where to archive to.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use daybook_archive::{
-    Archive, ArchiveError, Keyring, Place, ReadBack, Settings, Site, Unsafe, blocking, claim,
-};
+use daybook_archive::{Keyring, ReadBack, Settings, Unsafe};
 use daybook_cluster::{Home, KeyFile, Membership, Peer};
 use daybook_format::{ClusterVersion, Position};
 use daybook_node::report::ArchiveState;
@@ -14,37 +12,27 @@ use daybook_node::{Change, Control, ControlError, Survey, wrapped_for};
 use tokio::runtime::Runtime;
 
 use crate::keys::{archive_keys, backup_keys};
-use crate::{BackupError, LiveLog, Source, live};
+use crate::restorable::restorable;
+use crate::{BackupError, Chosen, LiveLog, Restorable, Source, live, operators_keys};
 
 /// Each has three threads on every projection.
 const MAX_ARCHIVES: usize = 8;
 /// It outlasts an election, or the rise of the cluster's version after the last restart.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
 pub(crate) const ROUND_GAP: Duration = Duration::from_millis(200);
+/// How long `stop` reads each archive.
+const READ_LIMIT: Duration = Duration::from_secs(15);
 
 pub struct Stopped {
     /// The last entry that each archive should hold.
     pub commit: Position,
-    pub archives: Vec<ArchiveState>,
-}
-
-pub struct Chosen {
-    /// The full names of the archives that were found in order, or begun.
-    pub working: Vec<String>,
-    /// Those that were not, and stay because log replicas have left entries to them.
-    pub failing: Vec<(String, BackupError)>,
+    /// What each was then found to hold, or why that is in doubt.
+    pub archives: Vec<(String, Result<Restorable, String>)>,
 }
 
 pub struct Archiving {
     pub(crate) operator: Arc<Membership>,
     pub(crate) runtime: Runtime,
-}
-
-/// The archive that `url` names, if it is listed. It keeps that name, wherever that has come to lead.
-fn listed_name(settings: &Settings, url: &Path) -> Option<String> {
-    let full = std::path::absolute(url).ok()?;
-    let is_it = |name: &&String| [url, &full].contains(&Path::new(name));
-    settings.places.iter().find(is_it).cloned()
 }
 
 impl Archiving {
@@ -56,7 +44,7 @@ impl Archiving {
     ///
     /// Only this claims a place. A node never starts an archive by itself, so a folder that is not
     /// mounted, or is not shared, shows as a problem instead of filling a local disk.
-    pub fn set(&self, urls: &[PathBuf]) -> Result<Chosen, BackupError> {
+    pub fn set(&self, urls: &[PathBuf], starts_again: bool) -> Result<Chosen, BackupError> {
         if urls.len() > MAX_ARCHIVES {
             return Err(BackupError::ManyArchives(MAX_ARCHIVES));
         }
@@ -73,7 +61,7 @@ impl Archiving {
         let saved = archive_keys(home)?;
         let own = saved.clone().unwrap_or_else(Keyring::generate);
         let keys = own.clone().and(backups);
-        let (names, chosen) = self.choose(urls, old.as_ref(), &keys)?;
+        let (names, chosen) = self.choose((urls, starts_again), old.as_ref(), &keys)?;
         // A second key would be refused, and then pass for the right one in a copy of this folder.
         if saved.is_none() && old.as_ref().is_some_and(|old| !old.places.is_empty()) {
             return Err(BackupError::KeyElsewhere(home.key_path(Peer::Operator, KeyFile::Archive)));
@@ -91,55 +79,6 @@ impl Archiving {
         Ok(chosen)
     }
 
-    /// Claims each place. Returns all their names too, in order.
-    ///
-    /// An archive that log replicas have left entries to may stay whatever is wrong with it, since
-    /// it cannot be left until its successor has been added.
-    fn choose(
-        &self,
-        urls: &[PathBuf],
-        old: Option<&Settings>,
-        keys: &Keyring,
-    ) -> Result<(Vec<String>, Chosen), BackupError> {
-        let is_relied_on = |name: &String| {
-            old.is_some_and(|it| it.keep_bytes.is_some() && it.places.contains(name))
-        };
-        let (mut names, mut working, mut failing) = (Vec::new(), Vec::new(), Vec::new());
-        for url in urls {
-            let (name, mut problem) =
-                match (old.and_then(|old| listed_name(old, url)), self.claim(url, keys)) {
-                    (Some(name), Err(error)) if is_relied_on(&name) => (name, Some(error)),
-                    (listed, claimed) => (listed.unwrap_or(claimed?), None),
-                };
-            if names.contains(&name) {
-                return Err(BackupError::SameArchive(name));
-            }
-            let is_claimed = problem.is_none();
-            for other in working.iter().filter(|_| is_claimed) {
-                match Site::check_apart(&[other, &name]) {
-                    Err(error) if is_relied_on(other) && is_relied_on(&name) => {
-                        problem = Some(error.into());
-                    }
-                    checked => checked?,
-                }
-            }
-            names.push(name.clone());
-            match problem {
-                Some(error) => failing.push((name, error)),
-                None => working.push(name),
-            }
-        }
-        Ok((names, Chosen { working, failing }))
-    }
-
-    /// Returns the place's full name.
-    fn claim(&self, url: &Path, keys: &Keyring) -> Result<String, BackupError> {
-        let place = Place::create(url)?;
-        self.check_contents(Place::open(url)?, keys)?;
-        blocking(claim(&place, self.operator.cluster(), false))?;
-        Ok(place.full_name()?)
-    }
-
     /// Ends archiving, once the archives hold every write that was acknowledged before this call.
     /// It waits only so long, so that a broken one can be left.
     pub fn stop(&self) -> Result<Stopped, BackupError> {
@@ -150,11 +89,25 @@ impl Archiving {
         if self.operator.roster().has_caches() {
             return Err(BackupError::HasCaches);
         }
-        let commit = LiveLog::open(self.operator.home())?.commit_point()?;
-        let has_all = |it: &ArchiveState| it.whole.archived_position >= commit.get();
-        let archives = self.watch(PATIENCE, |archives| archives.iter().all(has_all));
+        let log = LiveLog::open(self.operator.home())?;
+        let commit = log.commit_point()?;
+        let places = old.as_ref().map(|it| it.places.clone()).unwrap_or_default();
+        let reported = self.watch(PATIENCE, |archives| {
+            let has_all = |it: &&ArchiveState| it.whole.archived_position >= commit.get();
+            places.iter().all(|url| archives.iter().filter(has_all).any(|it| it.whole.url == *url))
+        });
         let new = wrapped_for(&self.operator, Vec::new(), None, &Keyring::default());
         self.commit(Change { old, new, read_back: ReadBack::default() })?;
+
+        // A key that cannot be read shows as a part that cannot.
+        let keys = operators_keys(self.operator.home()).unwrap_or_default();
+        let read = |url: &String| {
+            let found =
+                restorable(url, (&log, &keys), commit, READ_LIMIT).map_err(|it| it.to_string())?;
+            let report = reported.iter().find(|it| it.whole.url == *url && !found.is_all_read);
+            report.and_then(|it| it.whole.damage.clone()).map_or(Ok(found), Err)
+        };
+        let archives = places.iter().map(|url| (url.clone(), read(url))).collect();
         Ok(Stopped { commit, archives })
     }
 
@@ -188,30 +141,6 @@ impl Archiving {
     /// Those in force at a fresh commit point, and that point.
     pub(crate) fn settings(&self) -> Result<(Option<Settings>, Position), BackupError> {
         self.ask_in_turn(async |control| control.archives().await).map_err(BackupError::NotSet)
-    }
-
-    /// A place may hold this cluster's earlier archive or backup, if that is encrypted with these keys.
-    fn check_contents(&self, place: Place, keys: &Keyring) -> Result<(), BackupError> {
-        let name = place.to_string();
-        let archive = match Archive::open(place, keys.clone()) {
-            Ok(archive) if archive.cluster() == self.operator.cluster() => archive,
-            // Claiming it names the other cluster, or the damage.
-            Ok(_) | Err(ArchiveError::Empty(_) | ArchiveError::Damaged { .. }) => return Ok(()),
-            Err(error) => return Err(error.into()),
-        };
-        // Either end tells, so damage to one hides nothing. The projections mend that.
-        let last = archive.last().and_then(|last| archive.holding(last.after.position));
-        for part in [last, archive.load(Position::ORIGIN)] {
-            use ArchiveError::{Cold, Damaged, Empty};
-            match part {
-                Ok(part) if part.header.has_plain_parts() => {
-                    return Err(BackupError::PlainBackup(name));
-                }
-                Ok(_) | Err(Empty(_) | Damaged { .. } | Cold(_)) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        Ok(())
     }
 
     pub(crate) fn commit(&self, change: Change) -> Result<(), BackupError> {

@@ -49,6 +49,12 @@ pub enum BackupError {
     #[error("a cluster may have at most {0} archives")]
     ManyArchives(usize),
 
+    #[error(
+        "{0} is one of the archives, but holds none now. If its mount is gone, mount it. To copy the \
+         history there anew, add --start-again"
+    )]
+    Gone(String),
+
     #[error("{0} is named twice")]
     SameArchive(String),
 

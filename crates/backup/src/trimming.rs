@@ -2,18 +2,16 @@
 //! Each first proves that they do.
 
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use daybook_archive::{
-    Archive, ArchiveError, Keyring, Log, Place, ReadBack, Settings, Site, Unsafe, blocking,
-};
+use daybook_archive::{ArchiveError, Keyring, Place, ReadBack, Settings, Site, Unsafe};
 use daybook_cluster::{Home, KeyFile, Peer};
 use daybook_format::Position;
 use daybook_node::{Change, Control, wrapped_for};
-use daybook_proof::Entries;
 
 use crate::archiving::{PATIENCE, ROUND_GAP};
 use crate::keys::{archive_keys, backup_keys};
+use crate::restorable::restorable;
 use crate::{Archiving, BackupError, LiveLog, Restore, operators_keys};
 
 impl Archiving {
@@ -114,13 +112,9 @@ impl Archiving {
         }
         self.prove_shared(&places, commit)?;
         let log = LiveLog::open(self.operator.home())?;
-        let tip = blocking(log.entries(commit, commit)).map_err(ArchiveError::from)?.after;
-        let read = |url: &String| {
-            let archive = Archive::open(Place::open(Path::new(url))?, keys.clone())?;
-            archive.last()?;
-            archive.check_to(commit)?;
-            let is_ours = archive.read(commit, commit)?.after == tip;
-            is_ours.then_some(()).ok_or(ArchiveError::OtherHistory(commit))
+        let read = |url| match restorable(url, (&log, keys), commit, Duration::MAX)?.upto {
+            last if last < commit => Err(ArchiveError::Outside { requested: commit, last }),
+            _ => Ok(()),
         };
         for url in &places {
             read(url).map_err(|cause| BackupError::NotWhole(url.clone(), cause))?;

@@ -6,50 +6,56 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 pub struct Draft {
-    path: PathBuf,
-    target: PathBuf,
+    name: String,
+    pub target: String,
     file: File,
 }
 
 impl Draft {
-    /// From now on, no earlier draft can become `file`.
-    pub fn make(folder: &Path, file: &str) -> io::Result<Self> {
+    /// From now on, no earlier draft can become `target`.
+    pub fn make(folder: &Path, target: String) -> io::Result<Self> {
         // Listings pass over a name that ends in `#` and a number.
-        let prefix = format!("next-{file}#");
-        let path = folder.join(format!("{prefix}{}", rand::random::<u64>()));
-        let draft = Self { target: folder.join(file), file: File::create_new(&path)?, path };
+        let prefix = format!("next-{target}#");
+        let name = format!("{prefix}{}", rand::random::<u64>());
+        let file = File::create_new(folder.join(&name))?;
         for other in fs::read_dir(folder)? {
-            let other = other?;
-            let is_draft = other.file_name().as_encoded_bytes().starts_with(prefix.as_bytes());
-            if is_draft && other.path() != draft.path {
-                was_there(fs::remove_file(other.path()))?;
+            let other = other?.file_name();
+            let number =
+                other.to_str().and_then(|it| it.strip_prefix(&prefix)?.parse::<u64>().ok());
+            if number.is_some() && other != *name {
+                was_there(fs::remove_file(folder.join(other)))?;
             }
         }
-        Ok(draft)
+        Ok(Self { name, target, file })
     }
 
-    /// Returns false if a later draft has displaced it.
-    pub fn publish(mut self, bytes: &[u8]) -> io::Result<bool> {
+    /// Makes `bytes` the target, or with none, only removes the draft. Returns false if a later
+    /// draft has displaced it.
+    pub fn finish(mut self, folder: &Path, bytes: Option<&[u8]>) -> io::Result<bool> {
+        let outcome = bytes.map_or(Ok(true), |bytes| was_there(self.publish(folder, bytes)));
+        _ = fs::remove_file(folder.join(&self.name));
+        outcome
+    }
+
+    fn publish(&mut self, folder: &Path, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all(bytes)?;
         self.file.sync_all()?;
-        let is_published = was_there(fs::rename(&self.path, &self.target))?;
-        File::open(self.target.with_file_name(""))?.sync_all()?;
-        Ok(is_published)
+        fs::rename(folder.join(&self.name), folder.join(&self.target))?;
+        File::open(folder)?.sync_all()
     }
 }
 
-impl Drop for Draft {
-    fn drop(&mut self) {
-        _ = fs::remove_file(&self.path);
-    }
-}
-
-fn was_there(outcome: io::Result<()>) -> io::Result<bool> {
+/// On NFS, an open file that another machine has removed is stale.
+pub fn was_there(outcome: io::Result<()>) -> io::Result<bool> {
     match outcome {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        Err(error)
+            if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle) =>
+        {
+            Ok(false)
+        }
         outcome => outcome.map(|()| true),
     }
 }

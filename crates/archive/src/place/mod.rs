@@ -2,32 +2,28 @@
 //!
 //! Everything here blocks, and must be called outside an async runtime.
 
+mod deadline;
 mod draft;
+mod folder;
+mod prefix;
 mod s3;
 mod site;
 mod width;
 
-use std::io::{self, ErrorKind};
+use std::fmt;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
-use std::pin::pin;
+use std::path::Path;
 use std::time::{Duration, SystemTime};
-use std::{fmt, fs, future};
 
 use bytes::Bytes;
 use daybook_disk::RealDisk;
-use futures_util::future::{Either, select};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::local::LocalFileSystem;
-use object_store::path::Path as Key;
-use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
-use tokio::runtime::Runtime;
+use object_store::{GetOptions, PutMode};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::file::{HEAD, part_after};
-use crate::objects::LARGE_BYTES;
-use crate::{ArchiveError, Damage, Listed, Objects, blocking};
-use draft::Draft;
+use crate::{ArchiveError, Listed, Objects, blocking};
+use folder::Folder;
+use prefix::Prefix;
 pub use site::Site;
 use width::Width;
 
@@ -36,16 +32,18 @@ const MAX_FILE_BYTES: u64 = 256 << 20;
 /// Writers that displace each other try again, each after a random pause.
 const UPDATE_TRIES: usize = 50;
 const UPDATE_GAP: Duration = Duration::from_millis(400);
-/// How often a large file is looked for while its upload has no answer.
-const LOOK_GAP: Duration = Duration::from_secs(2);
+/// A transfer that shows no progress gets the time that it takes at this rate.
+const SLOWEST_BYTES_A_SECOND: usize = 100 << 10;
 
 pub struct Place {
     name: String,
-    /// `None` for a bucket.
-    folder: Option<PathBuf>,
-    store: Box<dyn ObjectStore>,
-    runtime: Runtime,
+    storage: Storage,
     width: Width,
+}
+
+enum Storage {
+    Folder(Folder),
+    Prefix(Prefix),
 }
 
 /// `s3:/bucket` is a slip, and must not become a local folder.
@@ -65,116 +63,53 @@ impl Place {
         url_of(place).is_some() || names.any(|name| name == HEAD || part_after(&name).is_some())
     }
 
-    /// `place` is a folder that exists, or `s3://BUCKET/PREFIX`.
+    /// `place` is a folder that exists, or `s3://BUCKET/PREFIX`. Calls fail once that name leads to
+    /// another folder, or if the storage does not answer.
     pub fn open(place: &Path) -> Result<Self, ArchiveError> {
-        let full = std::path::absolute(place).ok().filter(|_| url_of(place).is_none());
-        let name = full.as_deref().unwrap_or(place).display().to_string();
-        let store = match url_of(place) {
-            Some(url) => s3::open(url)?,
-            None if !place.is_dir() => return Err(ArchiveError::Empty(name)),
+        let (name, storage) = match url_of(place) {
+            Some(url) => (url.into(), Storage::Prefix(Prefix::new(url.into(), s3::open(url)?)?)),
             None => {
-                let folder = LocalFileSystem::new_with_prefix(place);
-                Box::new(folder.map_err(ArchiveError::failed("open", &name))?.with_fsync(true))
+                let full = std::path::absolute(place).unwrap_or(place.into());
+                (full.display().to_string(), Storage::Folder(Folder::open(full)?))
             }
         };
-        Self::with(name, full, store)
+        Ok(Self { name, storage, width: Width::default() })
     }
 
-    fn with(
-        name: String,
-        folder: Option<PathBuf>,
-        store: Box<dyn ObjectStore>,
-    ) -> Result<Self, ArchiveError> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let runtime = runtime.map_err(ArchiveError::failed("start", "a runtime"))?;
-        Ok(Self { name, folder, store, runtime, width: Width::default() })
+    /// Lets the next call find another folder by this name. Call it between pieces of work that
+    /// each begin by reading the place.
+    pub fn begin_afresh(&self) {
+        self.folder().into_iter().for_each(Folder::forget_identity);
+    }
+
+    /// For a reader that limits its own waits, and knows the hash of all that it reads. Each call
+    /// takes whichever folder has the name then, and waits as long as that does.
+    pub fn unguarded(mut self) -> Self {
+        if let Storage::Folder(folder) = &mut self.storage {
+            folder.is_guarded = false;
+        }
+        self
+    }
+
+    fn folder(&self) -> Option<&Folder> {
+        if let Storage::Folder(folder) = &self.storage { Some(folder) } else { None }
     }
 
     /// As [`Place::open`], but a missing folder is created, for its owner only.
     pub fn create(place: &Path) -> Result<Self, ArchiveError> {
         if url_of(place).is_none() {
-            RealDisk::new(place).map_err(ArchiveError::failed("create", place.display()))?;
+            let path = place.to_owned();
+            deadline::watch(place, move |_| RealDisk::new(path).map(drop))
+                .map_err(ArchiveError::failed("create", place.display()))?;
         }
         Self::open(place)
     }
 
     /// One name for each place, by which any process with the same mounts finds it.
     pub fn full_name(&self) -> Result<String, ArchiveError> {
-        let Some(folder) = &self.folder else { return Ok(self.name.trim_end_matches('/').into()) };
-        let folder = folder.canonicalize().map_err(self.failed("find", ""))?;
+        let Some(folder) = self.folder() else { return Ok(self.name.trim_end_matches('/').into()) };
+        let folder = folder.real_path()?;
         folder.to_str().map(Into::into).ok_or_else(|| ArchiveError::BadPlace(self.name.clone()))
-    }
-
-    fn get_tagged(&self, file: &str) -> Result<Option<(Bytes, UpdateVersion)>, ArchiveError> {
-        self.get_with(file, GetOptions::default())
-    }
-
-    fn get_with(
-        &self,
-        file: &str,
-        options: GetOptions,
-    ) -> Result<Option<(Bytes, UpdateVersion)>, ArchiveError> {
-        self.runtime.block_on(async {
-            let found = match self.store.get_opts(&Key::from(file), options).await {
-                Err(object_store::Error::NotFound { .. }) => return Ok(None),
-                Err(error) if error.to_string().contains(">InvalidObjectState<") => {
-                    return Err(ArchiveError::Cold(self.path(file)));
-                }
-                found => found.map_err(self.failed("read", file))?,
-            };
-            if found.meta.size > MAX_FILE_BYTES {
-                return Err(Damage::Unreadable.of(file));
-            }
-            let tag = UpdateVersion { e_tag: found.meta.e_tag.clone(), version: None };
-            Ok(Some((found.bytes().await.map_err(self.failed("read", file))?, tag)))
-        })
-    }
-
-    /// Returns false if the mode's condition does not hold.
-    fn put(&self, file: &str, bytes: Bytes, mode: PutMode) -> Result<bool, ArchiveError> {
-        use object_store::Error::{AlreadyExists, Precondition};
-        // The folder may have been unmounted since its head was read. A part left in its stead would
-        // pass for an archive that has lost its head, and be mended into a whole one.
-        if let Some(folder) = self.folder.as_ref().filter(|_| file != HEAD) {
-            fs::metadata(folder.join(HEAD)).map_err(self.failed("find", HEAD))?;
-        }
-        let key = Key::from(file);
-        // If a try is stored and its reply lost, no later try may get one: see `LARGE_BYTES`.
-        let is_watched =
-            self.folder.is_none() && mode == PutMode::Create && bytes.len() >= LARGE_BYTES;
-        let taken = pin!(async {
-            if is_watched { self.appearance(&key).await } else { future::pending().await }
-        });
-        let upload = pin!(self.store.put_opts(&key, bytes.into(), mode.into()));
-        let Either::Left((outcome, _)) = self.runtime.block_on(select(upload, taken)) else {
-            return Ok(false);
-        };
-        match outcome {
-            Err(AlreadyExists { .. } | Precondition { .. }) => Ok(false),
-            outcome => outcome.map(|_| true).map_err(self.failed("write", file)),
-        }
-    }
-
-    /// Ends once a file has this name, which may be never.
-    async fn appearance(&self, key: &Key) {
-        loop {
-            tokio::time::sleep(LOOK_GAP).await;
-            if self.store.get(key).await.is_ok() {
-                return;
-            }
-        }
-    }
-
-    fn path(&self, file: &str) -> String {
-        format!("{}/{file}", self.name.trim_end_matches('/'))
-    }
-
-    fn failed<E: ToString>(
-        &self,
-        action: &'static str,
-        file: &str,
-    ) -> impl FnOnce(E) -> ArchiveError + use<E> {
-        ArchiveError::failed(action, self.path(file))
     }
 }
 
@@ -183,31 +118,12 @@ fn listed(name: String, bytes: u64, modified: SystemTime) -> Listed {
     Listed { name, bytes, stamp: xxh3_64_with_seed(&modified.as_nanos().to_le_bytes(), bytes) }
 }
 
-/// `object_store` would go through the subfolders, and give the names in no order.
-fn list_folder(root: &Path, prefix: &str, after: &str, limit: usize) -> io::Result<Vec<Listed>> {
-    let subfolder = &prefix[..prefix.rfind('/').map_or(0, |slash| slash + 1)];
-    let files = match fs::read_dir(root.join(subfolder)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        files => files?,
-    };
-    let mut names = Vec::new();
-    for file in files {
-        let name = format!("{subfolder}{}", file?.file_name().display());
-        if name.starts_with(prefix) && *name > *after && !name.contains('#') {
-            names.push(name);
-        }
-    }
-    names.sort();
-    let describe = |name: String| match fs::metadata(root.join(&name)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => None,
-        file => Some(file.and_then(|file| Ok(listed(name, file.len(), file.modified()?)))),
-    };
-    names.into_iter().filter_map(describe).take(limit).collect()
-}
-
 impl Objects for Place {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, ArchiveError> {
-        Ok(self.get_tagged(name)?.map(|(bytes, _)| bytes))
+        match &self.storage {
+            Storage::Folder(folder) => folder.get(name, 0..u64::MAX),
+            Storage::Prefix(prefix) => Ok(prefix.get_tagged(name)?.map(|(bytes, _)| bytes)),
+        }
     }
 
     async fn get_range(
@@ -215,15 +131,26 @@ impl Objects for Place {
         name: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, ArchiveError> {
-        Ok(self.get_with(name, GetOptions::new().with_range(Some(range)))?.map(|it| it.0))
+        match &self.storage {
+            Storage::Folder(folder) => folder.get(name, range),
+            Storage::Prefix(prefix) => {
+                Ok(prefix.get_with(name, GetOptions::new().with_range(Some(range)))?.map(|it| it.0))
+            }
+        }
     }
 
     async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError> {
-        self.put(name, bytes, PutMode::Create)
+        match &self.storage {
+            Storage::Folder(folder) => folder.put(name, bytes, false),
+            Storage::Prefix(prefix) => prefix.put(name, bytes, PutMode::Create),
+        }
     }
 
     async fn overwrite(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
-        self.put(name, bytes, PutMode::Overwrite).map(drop)
+        match &self.storage {
+            Storage::Folder(folder) => folder.put(name, bytes, true).map(drop),
+            Storage::Prefix(prefix) => prefix.put(name, bytes, PutMode::Overwrite).map(drop),
+        }
     }
 
     async fn update(
@@ -232,20 +159,27 @@ impl Objects for Place {
         change: impl Fn(Option<Bytes>) -> Result<Option<Bytes>, ArchiveError>,
     ) -> Result<(), ArchiveError> {
         for _ in 0..UPDATE_TRIES {
-            let draft = self.folder.as_ref().map(|folder| Draft::make(folder, name));
-            let draft = draft.transpose().map_err(self.failed("write", name))?;
-            let (found, tag) = self.get_tagged(name)?.unzip();
-            let Some(bytes) = change(found)? else { return Ok(()) };
-            let is_written = match draft {
-                Some(draft) => draft.publish(&bytes).map_err(self.failed("write", name))?,
-                None => self.put(name, bytes, tag.map_or(PutMode::Create, PutMode::Update))?,
+            let is_done = match &self.storage {
+                Storage::Folder(folder) => {
+                    let draft = folder.draft(name)?;
+                    let changed = self.get(name).await.and_then(&change);
+                    let finished = folder.finish(draft, changed.as_ref().ok().cloned().flatten());
+                    changed.and(finished)?
+                }
+                Storage::Prefix(prefix) => {
+                    let (found, tag) = prefix.get_tagged(name)?.unzip();
+                    let Some(bytes) = change(found)? else { return Ok(()) };
+                    prefix.put(name, bytes, tag.map_or(PutMode::Create, PutMode::Update))?
+                }
             };
-            if is_written {
+            if is_done {
                 return Ok(());
             }
             std::thread::sleep(UPDATE_GAP.mul_f64(rand::random()));
         }
-        Err(self.failed("write", name)("other writers came first at every try"))
+        Err(ArchiveError::failed("write", format!("{name} in {self}"))(
+            "other writers came first at every try",
+        ))
     }
 
     async fn list(
@@ -254,42 +188,35 @@ impl Objects for Place {
         after: &str,
         limit: usize,
     ) -> Result<Vec<Listed>, ArchiveError> {
-        if let Some(folder) = &self.folder {
-            return list_folder(folder, prefix, after, limit).map_err(self.failed("list", prefix));
+        match &self.storage {
+            Storage::Folder(folder) => folder.list(prefix, after, limit),
+            Storage::Prefix(bucket) => bucket.list(prefix, after, limit),
         }
-        let describe =
-            |file: ObjectMeta| listed(file.location.into(), file.size, file.last_modified.into());
-        let files = self.store.list_with_offset(None, &Key::from(after)).map_ok(describe);
-        let files = files.try_take_while(|file| future::ready(Ok(file.name.starts_with(prefix))));
-        self.runtime.block_on(files.take(limit).try_collect()).map_err(self.failed("list", prefix))
     }
 
     async fn delete(&self, names: &[String]) -> Result<(), ArchiveError> {
-        let keys: Vec<_> = names.iter().map(|name| Ok(Key::from(&**name))).collect();
-        let deleted = self.store.delete_stream(stream::iter(keys).boxed()).map(|it| match it {
-            Err(object_store::Error::NotFound { .. }) => Ok(()),
-            outcome => outcome.map(drop),
-        });
-        self.runtime
-            .block_on(deleted.try_collect())
-            .map_err(ArchiveError::failed("delete in", self))
+        match &self.storage {
+            Storage::Folder(folder) => folder.delete(names),
+            Storage::Prefix(prefix) => prefix.delete(names),
+        }
     }
 
     async fn any_file(&self) -> Result<Option<String>, ArchiveError> {
-        let listing = self.runtime.block_on(self.store.list_with_delimiter(None));
-        let files = listing.map_err(self.failed("list", ""))?.objects;
-        Ok(files.into_iter().map(|file| file.location.into()).min())
+        match &self.storage {
+            Storage::Folder(folder) => folder.any_file(),
+            Storage::Prefix(prefix) => prefix.any_file(),
+        }
     }
 
     /// A folder's answers do not get better with time.
     async fn pause(&self, time: Duration) {
-        if self.folder.is_none() {
+        if self.folder().is_none() {
             std::thread::sleep(time);
         }
     }
 
     fn width(&self) -> usize {
-        if self.folder.is_some() { 1 } else { self.width.get() }
+        if self.folder().is_some() { 1 } else { self.width.get() }
     }
 
     async fn at_once<T: Sync, R: Send>(
@@ -310,6 +237,7 @@ impl fmt::Display for Place {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::fs;
 
     use object_store::memory::InMemory;
 
@@ -332,16 +260,44 @@ mod tests {
         assert!(blocking(place.create("first", "part".into())).unwrap());
         fs::rename(&mount, folder.path().join("away")).unwrap();
         fs::create_dir(&mount).unwrap();
+        place.begin_afresh();
         assert!(blocking(place.create("second", "part".into())).is_err());
         assert!(blocking(place.overwrite("first", "part".into())).is_err());
         assert_eq!(fs::read_dir(&mount).unwrap().count(), 0);
     }
 
     #[test]
+    fn one_piece_of_work_sees_one_folder_wherever_its_link_comes_to_lead() {
+        let root = tempfile::tempdir().unwrap();
+        let [link, old, new] = ["link", "old", "new"].map(|it| root.path().join(it));
+        let point_at = |target| {
+            _ = fs::remove_file(&link);
+            std::os::unix::fs::symlink(target, &link).unwrap();
+        };
+        for folder in [&old, &new] {
+            raise(&Place::create(folder).unwrap(), 1, || {});
+        }
+        point_at(&old);
+        let place = Place::open(&link).unwrap();
+        let change = |_| {
+            point_at(&new);
+            Ok(Some(vec![2].into()))
+        };
+        assert!(blocking(place.update(HEAD, change)).is_err());
+        assert!(blocking(place.create("part", "part".into())).is_err());
+        assert!(blocking(place.get(HEAD)).is_err());
+        place.begin_afresh();
+        assert_eq!(blocking(place.get(HEAD)).unwrap().unwrap(), [1][..]);
+        assert!(blocking(place.create("part", "part".into())).unwrap());
+        assert_eq!([&old, &new].map(|it| it.join("part").exists()), [false, true]);
+    }
+
+    #[test]
     fn a_writer_that_stalls_after_its_test_neither_blocks_nor_undoes_another() {
         let folder = tempfile::tempdir().unwrap();
         let store = Box::new(InMemory::new());
-        let bucket = Place::with("s3".into(), None, store).unwrap();
+        let storage = Storage::Prefix(Prefix::new("s3".into(), store).unwrap());
+        let bucket = Place { name: "s3".into(), storage, width: Width::default() };
         for place in [Place::open(folder.path()).unwrap(), bucket] {
             raise(&place, 1, || {});
             for (stalled, other, expected) in [(2, 3, 3), (5, 4, 5)] {

@@ -10,13 +10,12 @@ use object_store::path::Path as Key;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 
+use super::SLOWEST_BYTES_A_SECOND;
 use crate::ArchiveError;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
 /// A request is sent again after this long without a byte of its answer.
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
-/// Sending shows no progress, so an upload gets that and the time that it takes at this rate.
-const SLOWEST_BYTES_A_SECOND: usize = 100 << 10;
 /// Resets, throttling and silence are ridden out for this long.
 const PATIENCE: Duration = Duration::from_secs(45);
 const LONGEST_GAP: Duration = Duration::from_secs(3);

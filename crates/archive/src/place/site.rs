@@ -1,14 +1,18 @@
 //! Where a place really is, whatever it is called.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::{fs, io};
 
-use super::url_of;
+use super::{deadline, url_of};
 use crate::ArchiveError;
 
-/// A file, folder or prefix, and then each that it lies in.
-pub struct Site(Vec<Identity>);
+/// A file, folder or prefix.
+pub struct Site {
+    own: Vec<Identity>,
+    /// Of all that it lies in.
+    around: Vec<Identity>,
+}
 
 #[derive(PartialEq)]
 enum Identity {
@@ -17,26 +21,50 @@ enum Identity {
         device: u64,
         inode: u64,
     },
-    Prefix(PathBuf),
+    Name(PathBuf),
 }
 
 impl Site {
     /// As it is at this moment. A local path must exist.
     pub fn of(place: &Path) -> Result<Self, ArchiveError> {
+        Self::find(place, false).map_err(ArchiveError::failed("find", place.display()))
+    }
+
+    /// As it would be once it had been created. One that does not answer goes by its name alone.
+    pub fn foreseen(place: &Path) -> Self {
+        Self::find(place, true).unwrap_or_else(|_| Self::named(place))
+    }
+
+    /// By its name alone.
+    pub fn named(place: &Path) -> Self {
+        let mut names = place.ancestors().map(|it| Identity::Name(it.into()));
+        Self { own: names.next().into_iter().collect(), around: names.collect() }
+    }
+
+    fn find(place: &Path, may_be_missing: bool) -> io::Result<Self> {
         if url_of(place).is_some() {
-            return Ok(Self(place.ancestors().map(|it| Identity::Prefix(it.into())).collect()));
+            return Ok(Self::named(place));
         }
-        let identify = |path: &Path| {
-            fs::metadata(path).map(|it| Identity::Local { device: it.dev(), inode: it.ino() })
-        };
-        let found: io::Result<_> =
-            place.canonicalize().and_then(|path| path.ancestors().map(identify).collect());
-        found.map(Self).map_err(ArchiveError::failed("find", place.display()))
+        let full = std::path::absolute(place)?;
+        deadline::watch(place, move |_| {
+            let path = if may_be_missing { resolved(&full) } else { full.canonicalize()? };
+            let mut site = Self::named(&path);
+            for folder in path.ancestors().filter(|it| !may_be_missing || it.exists()) {
+                let found = fs::metadata(folder)?;
+                let identities = if folder == path { &mut site.own } else { &mut site.around };
+                identities.push(Identity::Local { device: found.dev(), inode: found.ino() });
+            }
+            Ok(site)
+        })
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        self.own.iter().any(|it| other.own.contains(it))
     }
 
     /// Whether this is `other`, or lies in it.
     pub fn is_within(&self, other: &Self) -> bool {
-        self.0.contains(&other.0[0])
+        self.is(other) || self.around.iter().any(|it| other.own.contains(it))
     }
 
     /// Fails if one of these archives would go with another.
@@ -53,6 +81,17 @@ impl Site {
         }
         Ok(())
     }
+}
+
+/// With its links followed, as far as it exists.
+fn resolved(path: &Path) -> PathBuf {
+    path.components().fold(PathBuf::new(), |mut found, step| {
+        match step {
+            Component::ParentDir => _ = found.pop(),
+            step => found.push(step),
+        }
+        found.canonicalize().unwrap_or(found)
+    })
 }
 
 #[cfg(test)]

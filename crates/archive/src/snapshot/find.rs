@@ -26,6 +26,15 @@ fn registers(stretch: &Stretch, cluster: ClusterId) -> impl Iterator<Item = Regi
         .filter_map(move |write| Register::decode(write.value, cluster))
 }
 
+/// The position of the newest manifest that is there now, of those up to `named`. Or the origin.
+pub async fn newest_present(
+    objects: &impl Objects,
+    named: Position,
+) -> Result<Position, ArchiveError> {
+    let positions = ManifestName::list(objects).await?.into_iter().map(|it| it.position);
+    Ok(positions.filter(|&it| it <= named).max().unwrap_or_default())
+}
+
 /// Learns from the log which snapshot is an archive's newest. No listing shows a lost manifest.
 pub struct Namings {
     cluster: ClusterId,

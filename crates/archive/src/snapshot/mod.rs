@@ -28,7 +28,7 @@ use bytes::Bytes;
 use daybook_format::{Position, Tip};
 
 pub use excerpts::Excerpts;
-pub use find::{Found, Namings};
+pub use find::{Found, Namings, newest_present};
 pub use lease::Lease;
 pub use loan::{Advance, Loan, hold};
 pub use manifest::{Listing, Manifest};

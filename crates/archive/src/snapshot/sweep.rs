@@ -12,6 +12,8 @@ use crate::{ArchiveError, Log, Objects, Writer};
 
 /// A write that arrives late can bring a file back, and a lifecycle rule can take one away.
 const SWEEP_GAP: Duration = Duration::from_secs(600);
+/// Between looks at whether the kept manifests are still there.
+const GLANCE_GAP: Duration = Duration::from_secs(5);
 /// Between looks at whether the archive has caught up with a decision.
 const LOOK_GAP: Duration = Duration::from_secs(2);
 
@@ -19,6 +21,7 @@ const LOOK_GAP: Duration = Duration::from_secs(2);
 pub struct Sweeper {
     /// When, and after how many of the register's endings.
     swept: Option<(Duration, u64)>,
+    glanced_at: Duration,
     /// The version to sweep by, once the archive has its entry, and when it last did not.
     waiting: Option<(Seen, Duration)>,
     /// Why files were last left in place. That costs only room.
@@ -35,6 +38,12 @@ impl Sweeper {
         let now = registry.now();
         if seen.register.clone().discard(now).is_some() {
             return registry.change(|it, _| it.discard(registry.now())).await.map(drop);
+        }
+        if !seen.register.kept.is_empty() && now.abs_diff(self.glanced_at) >= GLANCE_GAP {
+            self.glanced_at = now;
+            let listed = ManifestName::list(writer.objects).await?;
+            let is_listed = |named: Named| listed.iter().any(|it| it.file == named.file_name());
+            self.swept.take_if(|_| !seen.register.kept().all(is_listed));
         }
         let is_swept =
             |(at, endings)| now.abs_diff(at) < SWEEP_GAP && endings >= seen.register.endings;

@@ -45,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             daybook_client::run(&client, statement).await?;
         }
         let (home, archive) = (cluster.home.clone(), [cluster.home.folder().join(ARCHIVE)]);
-        tokio::task::spawn_blocking(move || crate::archive::set(&home, &archive)).await??;
+        tokio::task::spawn_blocking(move || crate::archive::set(&home, &archive, false)).await??;
         cluster.announce().await;
         let load = load::Load::start(&projections).await?;
         tour::lead(cluster, &projections, &load).await?;

@@ -79,7 +79,7 @@ fn hold_up(ArchiveState { whole, failing, working }: &ArchiveState) -> Option<Ad
                 false => format!("The archive {url} goes on without {}: {problem}.", list(failing)),
             },
             "No write is held up. Every projection needs that folder, or the AWS_ settings in its \
-             environment. If the archive is gone, `daybook archive set` starts it again.",
+             environment. If the archive is gone, `daybook archive set --start-again` fills it anew.",
         )),
         None => is_lagging.then(|| {
             advice(

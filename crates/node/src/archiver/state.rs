@@ -11,6 +11,7 @@ use daybook_lock::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::Survey;
+use crate::report::RoleReport;
 
 /// Past this many, the lag of a long outage is overstated while it is made up.
 const MAX_WAITING: usize = 10_000;
@@ -72,6 +73,13 @@ impl From<ArchiveError> for Failure {
 }
 
 impl State {
+    pub fn note_archived(&mut self, position: Position) {
+        // An archive that has lost entries may have lost its snapshots too.
+        if std::mem::replace(&mut self.report.archived_position, position.get()) > position.get() {
+            self.report.snapshot_position = 0;
+        }
+    }
+
     pub fn note_mended(&mut self, mended: impl Iterator<Item = (String, Damage)>) {
         let report = &mut self.report;
         for (file, damage) in mended {
@@ -147,6 +155,14 @@ impl Survey {
         let serving =
             self.nodes.iter().filter(|it| it.is_serving()).filter_map(|it| it.projection());
         serving.map(|it| it.archives_unread).min() == Some(true)
+    }
+
+    /// Every projection's, so that they can be corrected.
+    pub fn archive_reports(&mut self) -> impl Iterator<Item = &mut ArchiveReport> {
+        self.nodes.iter_mut().flat_map(|node| match &mut node.role {
+            RoleReport::Projection(projection) => &mut projection.archives[..],
+            RoleReport::Log(_) => &mut [],
+        })
     }
 
     /// The archives that the projection which has applied most knows of.

@@ -150,10 +150,11 @@ impl Worker {
         which: usize,
         mut step: impl FnMut(&Place, &Gauges) -> Option<Result<(), ArchiveError>>,
     ) {
-        let mut place = None;
+        let mut place = None::<Place>;
         while let Some(gauges) = self.gauges.upgrade() {
             let (outcome, gap) = match &place {
                 Some(place) => {
+                    place.begin_afresh();
                     let outcome = step(place, &gauges);
                     let gap =
                         if matches!(outcome, Some(Ok(()))) { Duration::ZERO } else { LOOK_GAP };
@@ -191,7 +192,7 @@ impl Worker {
             let writer = self.writer(place, &*self.around);
             let outcome = blocking(uploader.step(&writer, now, (commit, self.around.seat().rank)));
             gauges.change(|state| {
-                state.report.archived_position = uploader.reached().unwrap_or_default().get();
+                state.note_archived(uploader.reached().unwrap_or_default());
                 state.report.is_uploading = uploader.is_uploading();
                 state.note_mended(uploader.mended.drain(..));
             });

@@ -53,7 +53,7 @@ impl Access for Outside {
     type Objects = Place;
 
     fn open(&self, url: &str) -> Result<Place, ArchiveError> {
-        Place::open(Path::new(url))
+        Place::open(Path::new(url)).map(Place::unguarded)
     }
 
     fn keys(&self, settings: &Settings) -> Option<Keyring> {

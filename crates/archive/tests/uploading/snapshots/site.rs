@@ -207,7 +207,8 @@ impl<'a> Site<'a> {
             // A restore may choose it now.
             self.promised.borrow_mut().insert(named.generation, None);
         }
-        let archived = blocking(reached(&self.world.bucket.link(false, false))).unwrap();
+        let archived =
+            blocking(reached(&self.world.bucket.link(false, false), crate::log::CLUSTER)).unwrap();
         let mut needed: Vec<_> = self.promised.borrow().keys().copied().collect();
         needed.extend(self.leased.get().filter(|it| now < it.1 + GRACE).map(|it| it.0));
         needed.extend(self.registry.as_of(archived).register.kept().map(|it| it.generation));

@@ -1,11 +1,12 @@
 //! `daybook archive`.
 
-use std::path::{Path, PathBuf};
+mod look;
+
+use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{bail, ensure};
-use daybook_archive::{Place, blocking, reached};
-use daybook_backup::{Archiving, Chosen, Stopped, operators_keys};
+use daybook_backup::{Archiving, Chosen, Restorable, Stopped, operators_keys};
 use daybook_cluster::{Home, KeyFile, Peer};
 use daybook_node::Survey;
 use daybook_node::advice::{self, Advice};
@@ -46,6 +47,9 @@ enum Command {
         /// A folder or s3://BUCKET/PREFIX: empty, or this cluster's archive
         #[arg(required = true, value_name = "URL")]
         urls: Vec<PathBuf>,
+        /// Copy the history anew to any of the present archives that is now empty. Check the mounts first
+        #[arg(long)]
+        start_again: bool,
     },
     /// Show how far each archive reaches, and what is wrong
     Status {
@@ -95,8 +99,8 @@ struct CopyArg {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let home = args.config.home()?;
     match args.command {
-        Command::Set { urls } => {
-            let Chosen { working: names, failing } = set(&home, &urls)?;
+        Command::Set { urls, start_again } => {
+            let Chosen { working: names, failing } = set(&home, &urls, start_again)?;
             for (name, error) in failing {
                 remark!("warning: the archive {name} stays listed, but fails: {error}");
             }
@@ -119,22 +123,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Archiving::open(&home)?.rotate_key(&Home::of_config(&copy.keys)?)?;
             say!("The new key is here and in {}. Other copies lack it.", copy.keys.display());
         }
-        Command::Stop => {
-            let _lock = lock_keys(&home)?;
-            let Stopped { commit, archives } = Archiving::open(&home)?.stop()?;
-            for ArchiveState { whole, .. } in archives {
-                let (url, position) = (whole.url, whole.archived_position);
-                match position >= commit.get() {
-                    true => say!("The archive {url} reaches position {position}."),
-                    false => remark!(
-                        "warning: the archive {url} may lack positions {} to {commit}; `daybook \
-                         backup` saves them",
-                        position + 1
-                    ),
-                }
-            }
-            say!("Archiving has stopped.");
-        }
+        Command::Stop => stop(&home)?,
         Command::Key => {
             let keys = operators_keys(&home)?.expose();
             ensure!(!keys.is_empty(), "{} lacks the operator's keys", home.folder().display());
@@ -145,9 +134,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// It blocks.
-pub fn set(home: &Home, urls: &[PathBuf]) -> anyhow::Result<Chosen> {
+pub fn set(home: &Home, urls: &[PathBuf], starts_again: bool) -> anyhow::Result<Chosen> {
     let _lock = lock_keys(home)?;
-    Ok(Archiving::open(home)?.set(urls)?)
+    Ok(Archiving::open(home)?.set(urls, starts_again)?)
+}
+
+fn stop(home: &Home) -> anyhow::Result<()> {
+    let _lock = lock_keys(home)?;
+    let Stopped { commit, archives } = Archiving::open(home)?.stop()?;
+    for (url, found) in archives {
+        match found {
+            Ok(Restorable { upto, .. }) if upto < commit => remark!(
+                "warning: the archive {url} may lack positions {} to {commit}; `daybook backup` \
+                 saves them",
+                upto.next()
+            ),
+            Ok(Restorable { upto, is_all_read }) => {
+                say!("The archive {url} reaches position {upto}.");
+                if !is_all_read {
+                    say!("  There was no time to read all its parts; `daybook verify` does.");
+                }
+            }
+            Err(cause) => remark!(
+                "warning: the archive {url} may lack any of positions 1 to {commit}: {cause}. \
+                 `daybook backup` saves them"
+            ),
+        }
+    }
+    say!("Archiving has stopped.");
+    Ok(())
 }
 
 async fn survey(home: &Home) -> anyhow::Result<Survey> {
@@ -166,14 +181,15 @@ async fn survey(home: &Home) -> anyhow::Result<Survey> {
 /// That the operator reaches a place does not show that a projection does. And what a projection
 /// last saw there may be of an archive that has since been lost.
 fn await_start(home: &Home, names: &[String], listed: usize) -> anyhow::Result<()> {
-    let deadline = Instant::now() + START_LIMIT;
+    let (cluster, deadline) = (home.config()?.cluster, Instant::now() + START_LIMIT);
     loop {
         let survey = block_on(survey(home))?;
         let archives = survey.archives();
         let has_begun = |it: &ArchiveState| {
-            let head = Place::open(Path::new(&it.whole.url)).and_then(|it| blocking(reached(&it)));
-            let is_written = head.is_ok_and(|position| position.get() > 0);
-            is_written && it.whole.archived_position > 0 && !it.working.is_empty()
+            it.whole.archived_position > 0
+                && !it.working.is_empty()
+                && it.whole.damage.is_none()
+                && look::at(cluster, &it.whole).is_ok_and(|found| found.archived > 0)
         };
         if archives.len() == listed
             && archives.iter().filter(|it| names.contains(&it.whole.url) && has_begun(it)).count()
@@ -184,7 +200,7 @@ fn await_start(home: &Home, names: &[String], listed: usize) -> anyhow::Result<(
         if Instant::now() >= deadline {
             tell(&advice::archives(&survey));
             bail!(
-                "the settings are saved, but not every archive has been written to after \
+                "the settings are saved, but not every archive is written to and sound after \
                  {START_LIMIT:?}. The projections keep trying; see `daybook archive status`"
             );
         }
@@ -202,7 +218,7 @@ fn snapshot(home: &Home) -> anyhow::Result<()> {
     );
     let (wanted, mut well_at) = (Archiving::open(home)?.request_snapshot()?.get(), Instant::now());
     loop {
-        let survey = block_on(survey(home))?;
+        let survey = look::checked_survey(home)?;
         let archives = survey.archives();
         let waiting: Vec<_> =
             archives.iter().filter(|it| it.whole.snapshot_position < wanted).collect();
@@ -238,7 +254,7 @@ fn snapshot(home: &Home) -> anyhow::Result<()> {
 }
 
 fn status(home: &Home, json: bool) -> anyhow::Result<()> {
-    let survey = block_on(survey(home))?;
+    let survey = look::checked_survey(home)?;
     let (archives, advice): (_, Vec<Advice>) = (survey.archives(), advice::archives(&survey));
     ensure!(
         !archives.is_empty() || survey.nodes.iter().any(|it| !it.name.is_log() && it.is_serving()),

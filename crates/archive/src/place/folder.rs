@@ -1,0 +1,220 @@
+//! A folder as an archive's storage.
+//!
+//! Its name may come to lead elsewhere at any moment, by a link or a mount. So each call opens the
+//! folder once, does all its work through that handle, and fails unless the name led there both
+//! before and after. No handle is kept between calls, since that would keep a mount busy.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::deadline::{self, Progress};
+use super::draft::{Draft, was_there};
+use super::{MAX_FILE_BYTES, listed};
+use crate::file::HEAD;
+use crate::{ArchiveError, Damage, Listed};
+
+#[derive(Clone)]
+pub struct Folder {
+    path: PathBuf,
+    /// The device and inode that the first call found.
+    identity: Arc<Mutex<Option<(u64, u64)>>>,
+    /// See [`crate::Place::unguarded`].
+    pub is_guarded: bool,
+}
+
+fn identify(path: &Path) -> io::Result<(u64, u64)> {
+    fs::metadata(path).map(|it| (it.dev(), it.ino()))
+}
+
+fn is_new(outcome: io::Result<()>) -> io::Result<bool> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+        outcome => outcome.map(|()| true),
+    }
+}
+
+impl Folder {
+    pub fn open(path: PathBuf) -> Result<Self, ArchiveError> {
+        let folder = Self { path, identity: Arc::default(), is_guarded: true };
+        folder.call("open", "", |_, _| Ok(())).map(|()| folder)
+    }
+
+    pub fn forget_identity(&self) {
+        *self.identity.lock() = None;
+    }
+
+    /// `work` gets a path that leads to the open handle.
+    fn call<T: Send + 'static>(
+        &self,
+        action: &'static str,
+        file: &str,
+        work: impl FnOnce(&Path, &Progress) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ArchiveError> {
+        let (folder, what) = (self.clone(), self.path.join(file));
+        let work = move |progress: &Progress| folder.through_handle(|root| work(root, progress));
+        let outcome = match self.is_guarded {
+            true => deadline::watch(&what, work),
+            false => work(&Progress::default()),
+        };
+        let done = outcome.map_err(ArchiveError::failed(action, what.display()))?;
+        done.ok_or_else(|| ArchiveError::Empty(self.path.display().to_string()))
+    }
+
+    /// `None` if there is no such folder.
+    fn through_handle<T>(
+        &self,
+        work: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        use ErrorKind::{NotADirectory, NotFound};
+        let handle = match File::open(self.path.join("")) {
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(None),
+            handle => handle?,
+        };
+        let root = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
+        let opened = identify(&root)
+            .map_err(|error| io::Error::other(format!("{}: {error}", root.display())))?;
+        let moved = || io::Error::other("the folder has just been moved, replaced or unmounted");
+        if self.is_guarded && *self.identity.lock().get_or_insert(opened) != opened {
+            return Err(moved());
+        }
+        let done = work(&root)?;
+        identify(&self.path).is_ok_and(|it| it == opened).then_some(Some(done)).ok_or_else(moved)
+    }
+
+    pub fn real_path(&self) -> Result<PathBuf, ArchiveError> {
+        let path = self.path.clone();
+        self.call("find", "", move |_, _| path.canonicalize())
+    }
+
+    pub fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, ArchiveError> {
+        let own_name = name.to_owned();
+        let read = self.call("read", name, move |root, progress| {
+            let mut file = match File::open(root.join(&own_name)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                file => file?,
+            };
+            let found = file.metadata()?;
+            if found.is_dir() {
+                return Ok(None);
+            }
+            if found.len() > MAX_FILE_BYTES {
+                return Ok(Some(Err(Damage::Unreadable.of(own_name))));
+            }
+            let length = range.end.min(found.len()).saturating_sub(range.start);
+            progress.allow(length as usize);
+            let mut bytes = Vec::with_capacity(length as usize);
+            file.seek(SeekFrom::Start(range.start))?;
+            file.take(length).read_to_end(&mut bytes)?;
+            Ok(Some(Ok(bytes.into())))
+        });
+        read?.transpose()
+    }
+
+    /// Returns false if the name is taken, unless it `replaces` that file.
+    pub fn put(&self, name: &str, bytes: Bytes, replaces: bool) -> Result<bool, ArchiveError> {
+        let own_name = name.to_owned();
+        self.call("write", name, move |root, progress| {
+            // A part under a lost mount would pass for an archive that has lost its head, and be
+            // mended into a whole one.
+            if own_name != HEAD && !root.join(HEAD).try_exists()? {
+                return Err(io::Error::other("the folder has no head"));
+            }
+            progress.allow(bytes.len());
+            let target = root.join(&own_name);
+            let parent = target.parent().expect("it lies in the root");
+            if !parent.try_exists()? {
+                is_new(fs::create_dir(parent))?;
+                File::open(root)?.sync_all()?;
+            }
+            // Listings pass over a name that ends in `#` and a number.
+            let unfinished = root.join(format!("{own_name}#{}", rand::random::<u64>()));
+            let mut file = File::create_new(&unfinished)?;
+            let written = file.write_all(&bytes).and_then(|()| file.sync_all());
+            drop(file);
+            let named = written.and_then(|()| match replaces {
+                true => fs::rename(&unfinished, &target).map(|()| true),
+                false => is_new(fs::hard_link(&unfinished, &target)),
+            });
+            _ = fs::remove_file(&unfinished);
+            File::open(parent)?.sync_all()?;
+            named
+        })
+    }
+
+    pub fn draft(&self, name: &str) -> Result<Draft, ArchiveError> {
+        let own_name = name.to_owned();
+        self.call("write", name, move |root, _| Draft::make(root, own_name))
+    }
+
+    /// See [`Draft::finish`].
+    pub fn finish(&self, draft: Draft, bytes: Option<Bytes>) -> Result<bool, ArchiveError> {
+        self.call("write", &draft.target.clone(), move |root, _| {
+            draft.finish(root, bytes.as_deref())
+        })
+    }
+
+    pub fn list(
+        &self,
+        prefix: &str,
+        after: &str,
+        limit: usize,
+    ) -> Result<Vec<Listed>, ArchiveError> {
+        let (own_prefix, after) = (prefix.to_owned(), after.to_owned());
+        self.call("list", prefix, move |root, progress| {
+            list(root, (&own_prefix, &after), limit, progress)
+        })
+    }
+
+    pub fn any_file(&self) -> Result<Option<String>, ArchiveError> {
+        self.call("list", "", |root, progress| {
+            let names = list(root, ("", ""), usize::MAX, progress)?.into_iter().map(|it| it.name);
+            Ok(names.inspect(|_| progress.allow(0)).find(|name| !root.join(name).is_dir()))
+        })
+    }
+
+    pub fn delete(&self, names: &[String]) -> Result<(), ArchiveError> {
+        let Some(first) = names.first() else { return Ok(()) };
+        let names = names.to_vec();
+        self.call("delete", first, move |root, progress| {
+            names.iter().try_for_each(|name| {
+                progress.allow(0);
+                was_there(fs::remove_file(root.join(name))).map(drop)
+            })
+        })
+    }
+}
+
+fn list(
+    root: &Path,
+    (prefix, after): (&str, &str),
+    limit: usize,
+    progress: &Progress,
+) -> io::Result<Vec<Listed>> {
+    let subfolder = &prefix[..prefix.rfind('/').map_or(0, |slash| slash + 1)];
+    let files = match fs::read_dir(root.join(subfolder)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        files => files?,
+    };
+    let mut names = Vec::new();
+    for file in files {
+        progress.allow(0);
+        let name = format!("{subfolder}{}", file?.file_name().display());
+        if name.starts_with(prefix) && *name > *after && !name.contains('#') {
+            names.push(name);
+        }
+    }
+    names.sort();
+    let describe = |name: String| match fs::metadata(root.join(&name)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        file => Some(file.and_then(|file| Ok(listed(name, file.len(), file.modified()?)))),
+    };
+    names.into_iter().inspect(|_| progress.allow(0)).filter_map(describe).take(limit).collect()
+}
