@@ -12,7 +12,7 @@ use crate::{ArchiveError, Header, Objects, blocking};
 
 /// Holds a header, without its list of sections.
 pub(crate) const HEADER_BYTES: u64 = 4 << 10;
-const HEADERS_AT_ONCE: usize = 16;
+pub(crate) const HEADERS_AT_ONCE: usize = 16;
 
 /// The first sound part that has the entry at `position`, of those that follow `starts`. Only one
 /// whose header does not rule it out is given to `load`.

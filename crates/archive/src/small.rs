@@ -6,7 +6,8 @@
 use daybook_format::{ClusterId, Position};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::file::{File, Kind};
+use crate::file::{File, Kind, peek};
+use crate::overlap::HEADER_BYTES;
 use crate::stored::{Header, Stored};
 use crate::{ArchiveError, Damage, Objects, objects};
 
@@ -24,14 +25,38 @@ impl Small {
     /// even where nothing may be deleted.
     pub fn of(header: &Header, bytes: &[u8]) -> Self {
         let (after, last) = (header.before.position, header.after.position);
-        let (first, sum) = (after.next().get(), xxh3_128(bytes));
+        Self::named(after, last, xxh3_128(bytes))
+    }
+
+    fn named(after: Position, last: Position, sum: u128) -> Self {
+        let first = after.next().get();
         Self { name: format!("{PREFIX}{:020}-{first:020}-{sum:032x}", last.get()), after, last }
     }
 
+    /// Only a name that [`Small::of`] gives. Others' files may lie beside them.
     fn parse(name: String) -> Option<Self> {
-        let mut numbers = name.strip_prefix(PREFIX)?.split('-').map(|it| it.parse::<u64>().ok());
-        let (last, after) = (numbers.next()??, numbers.next()??.checked_sub(1)?);
-        Some(Self { name, after: Position::new(after), last: Position::new(last) })
+        let mut fields = name.strip_prefix(PREFIX)?.split('-');
+        let mut number = || fields.next()?.parse::<u64>().ok();
+        let (last, after) = (number()?, number()?.checked_sub(1)?);
+        let sum = u128::from_str_radix(fields.next()?, 16).ok()?;
+        Some(Self::named(Position::new(after), Position::new(last), sum))
+            .filter(|it| it.name == name)
+    }
+
+    /// Whether its header names another cluster.
+    pub async fn is_foreign(
+        &self,
+        objects: &impl Objects,
+        cluster: ClusterId,
+    ) -> Result<bool, ArchiveError> {
+        let start = match objects.get_range(&self.name, 0..HEADER_BYTES).await {
+            // A bucket refuses any range of an empty file.
+            Err(_) => objects.get(&self.name).await?,
+            start => start?,
+        };
+        Ok(start
+            .and_then(|it| peek::<Header>(&it, Kind::Small))
+            .is_some_and(|it| it.0.cluster != cluster))
     }
 
     /// The first `limit` that go past `position`, by where they end.

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use daybook_format::Position;
+use daybook_format::{ClusterId, Position};
 
 use crate::head::Head;
+use crate::overlap::HEADERS_AT_ONCE;
 use crate::small::Small;
 use crate::{ArchiveError, Checked, Log, Objects, Scrub, Writer};
 
@@ -62,7 +63,7 @@ impl Upkeep {
             // An older copy of the archive may have been put in its place.
             let joined = earlier.min(self.joined.0);
             if joined > self.swept.0 || now.abs_diff(self.swept.1) >= SWEEP_GAP {
-                let swept = sweep(writer.objects, joined).await;
+                let swept = sweep(writer.objects, writer.log.cluster(), joined).await;
                 self.undeleted = swept.as_ref().err().map(ToString::to_string);
                 self.swept = (if swept.unwrap_or(true) { joined } else { self.swept.0 }, now);
             }
@@ -73,8 +74,20 @@ impl Upkeep {
 
 /// Deletes small parts up to `joined`, which a head has stated. So a writer has read back parts
 /// that hold their entries. Returns whether that was all of them.
-async fn sweep(objects: &impl Objects, joined: Position) -> Result<bool, ArchiveError> {
-    let listed = Small::list(objects, Position::ORIGIN, SWEEP_PARTS).await?.into_iter();
-    let names: Vec<_> = listed.filter(|it| it.last <= joined).map(|it| it.name).collect();
+async fn sweep(
+    objects: &impl Objects,
+    cluster: ClusterId,
+    joined: Position,
+) -> Result<bool, ArchiveError> {
+    let (mut listed, mut names) =
+        (Small::list(objects, Position::ORIGIN, SWEEP_PARTS).await?, Vec::new());
+    listed.retain(|it| it.last <= joined);
+    for group in listed.chunks(HEADERS_AT_ONCE) {
+        let asking =
+            objects.at_once(group, async |objects, it| it.is_foreign(objects, cluster).await);
+        for (small, is_foreign) in group.iter().zip(asking.await) {
+            names.extend((!is_foreign?).then(|| small.name.clone()));
+        }
+    }
     objects.delete(&names).await.map(|()| names.len() < SWEEP_PARTS)
 }

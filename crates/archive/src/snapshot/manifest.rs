@@ -48,12 +48,22 @@ impl ManifestName {
     }
 
     fn parse(file: String) -> Option<Self> {
-        let mut fields = file.strip_prefix(MANIFEST_PREFIX)?.split('-');
-        let position = Position::new(fields.next()?.parse().ok()?);
+        let mut fields = file.strip_prefix(MANIFEST_PREFIX)?.splitn(3, '-');
+        let position = Position::new(number_in_name(fields.next()?)?);
         let series = Series(hex::FromHex::from_hex(fields.next()?).ok()?);
-        let generation = fields.next()?.parse().ok()?;
+        let generation = generation_in_name(fields.next()?)?;
         Some(Self { file, position, series, generation })
     }
+}
+
+fn number_in_name(field: &str) -> Option<u64> {
+    field.parse().ok().filter(|number| format!("{number:020}") == field)
+}
+
+/// From the end of a manifest's or a piece's name. Any other, such as a copy's, has none.
+pub(super) fn generation_in_name(end: &str) -> Option<u64> {
+    let (generation, hash) = end.split_once('-')?;
+    <[u8; 32] as hex::FromHex>::from_hex(hash).ok().and(number_in_name(generation))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

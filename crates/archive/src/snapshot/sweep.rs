@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use daybook_format::probe::planted;
 
-use super::manifest::{Manifest, ManifestName, Piece};
+use super::manifest::{Manifest, ManifestName, Piece, generation_in_name};
 use super::register::{Named, Register};
 use super::{Registry, Seen, piece};
 use crate::{ArchiveError, Log, Objects, Writer};
@@ -97,9 +97,9 @@ impl Sweeper {
         let manifests = ManifestName::list(objects).await?.into_iter();
         let manifests =
             manifests.filter(|it| it.series == series).map(|it| (it.generation, it.file));
-        let pieces = pieces.into_iter().filter_map(|name| {
-            Some((name.strip_prefix(&prefix)?.split_once('-')?.0.parse().ok()?, name))
-        });
+        let pieces = pieces
+            .into_iter()
+            .filter_map(|name| Some((generation_in_name(name.strip_prefix(&prefix)?)?, name)));
         let is_dead = |(generation, name): &(u64, String)| {
             register.has_ended(*generation) && !needed.contains(name)
         };

@@ -8,7 +8,7 @@ mod world;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use daybook_archive::bucket;
-use daybook_archive::{Archive, ArchiveError, Copies, Damage};
+use daybook_archive::{Archive, ArchiveError, Copies, Damage, Objects, blocking};
 
 use crate::log::{LENGTH, MadeLog};
 use crate::world::{Process, World, poll};
@@ -137,6 +137,20 @@ fn files_that_are_lost_under_faults_are_all_written_again() {
 
 fn archived(world: &World) {
     world.settle(&mut [world.process(0), world.process(3)], || {});
+}
+
+#[test]
+fn only_its_own_small_parts_are_deleted() {
+    let world = &World::new(0);
+    let own = format!("recent/{:020}-{:020}-{:032x}", 3, 2, 7);
+    let theirs = [format!("{own}.evidence"), "recent/12-01-notes".into(), "recent/3-2-7".into()];
+    for name in theirs.iter().chain([&own]) {
+        blocking(world.bucket.link(false, false).create(name, "text".into())).unwrap();
+    }
+    let mut processes = [world.process(0), world.process(3)];
+    world.commit(LENGTH);
+    world.run(&mut processes, 90, || {});
+    assert_eq!(world.names("recent/"), theirs);
 }
 
 #[test]
