@@ -67,6 +67,11 @@ impl Keyring {
         Self(vec![Key(Key(checkpoint_key).derive("backups", &[]))])
     }
 
+    /// The first key of its archives, for the same reason.
+    pub fn of_archives(checkpoint_key: [u8; 32]) -> Self {
+        Self(vec![Key(Key(checkpoint_key).derive("archives", &[]))])
+    }
+
     /// These keys, and then those of `older` that they lack.
     pub fn and(mut self, older: Self) -> Self {
         for key in older.0 {

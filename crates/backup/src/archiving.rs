@@ -11,7 +11,7 @@ use daybook_node::report::ArchiveState;
 use daybook_node::{Change, Control, ControlError, Survey, wrapped_for};
 use tokio::runtime::Runtime;
 
-use crate::keys::{archive_keys, backup_keys};
+use crate::keys::{archive_keys, backup_keys, writing_keys};
 use crate::restorable::restorable;
 use crate::{BackupError, Chosen, LiveLog, Restorable, Source, live, operators_keys};
 
@@ -58,16 +58,15 @@ impl Archiving {
         .map_err(BackupError::NotSet)?;
         let (old, commit) = self.settings()?;
         let keep_bytes = old.as_ref().and_then(|old| old.keep_bytes);
-        let saved = archive_keys(home)?;
-        let own = saved.clone().unwrap_or_else(Keyring::generate);
+        let (is_saved, own) = (archive_keys(home)?.is_some(), writing_keys(home)?);
         let keys = own.clone().and(backups);
-        let (names, chosen) = self.choose((urls, starts_again), old.as_ref(), &keys)?;
-        // A second key would be refused, and then pass for the right one in a copy of this folder.
-        if saved.is_none() && old.as_ref().is_some_and(|old| !old.places.is_empty()) {
+        // A file that lacks a key in use would pass for the right one in a copy of this folder.
+        let mut in_use = old.iter().flat_map(|old| &old.key_ids);
+        if !is_saved && in_use.any(|&key| keys.ids().all(|it| it != key)) {
             return Err(BackupError::KeyElsewhere(home.key_path(Peer::Operator, KeyFile::Archive)));
         }
-        // It is on the disk before anything is encrypted with it.
-        if saved.is_none() {
+        let (names, chosen) = self.choose((urls, starts_again), old.as_ref(), &keys)?;
+        if !is_saved {
             home.save_key(Peer::Operator, KeyFile::Archive, &own.expose())?;
         }
         let new = wrapped_for(&self.operator, names, keep_bytes, &keys);
@@ -127,15 +126,18 @@ impl Archiving {
         limit: Duration,
         is_done: impl Fn(&[ArchiveState]) -> bool,
     ) -> Vec<ArchiveState> {
-        let (deadline, roster) = (Instant::now() + limit, self.operator.roster());
+        let deadline = Instant::now() + limit;
         loop {
-            let survey = self.runtime.block_on(Survey::take(self.operator.cluster(), &roster));
-            let archives = survey.archives();
+            let archives = self.survey().archives();
             if is_done(&archives) || Instant::now() >= deadline {
                 return archives;
             }
             std::thread::sleep(ROUND_GAP);
         }
+    }
+
+    pub(crate) fn survey(&self) -> Survey {
+        self.runtime.block_on(Survey::take(self.operator.cluster(), &self.operator.roster()))
     }
 
     /// Those in force at a fresh commit point, and that point.

@@ -9,7 +9,8 @@ use crate::BackupError;
 pub fn operators_keys(home: &Home) -> Result<Keyring, BackupError> {
     let mut keys = Keyring::default();
     if home.key_path(Peer::Operator, KeyFile::Checkpoint).exists() {
-        keys = Keyring::of_backups(home.secret(Peer::Operator, KeyFile::Checkpoint)?.expose());
+        let seed = home.secret(Peer::Operator, KeyFile::Checkpoint)?.expose();
+        keys = Keyring::of_backups(seed).and(Keyring::of_archives(seed));
     }
     Ok(keys.and(archive_keys(home)?.unwrap_or_default()))
 }
@@ -23,7 +24,14 @@ pub(crate) fn backup_keys(home: &Home, config: &Config) -> Result<Keyring, Backu
     is_own.then(|| Keyring::of_backups(seed.expose())).ok_or_else(other)
 }
 
-/// `None` until `archive set` has made them.
+/// The archives' keys, the newest first. The first of all is derived, so every copy of the
+/// operator's folder has it, even one that lacks the file.
+pub(crate) fn writing_keys(home: &Home) -> Result<Keyring, BackupError> {
+    let seed = home.secret(Peer::Operator, KeyFile::Checkpoint)?;
+    Ok(archive_keys(home)?.unwrap_or_else(|| Keyring::of_archives(seed.expose())))
+}
+
+/// `None` until `archive set` has saved them.
 pub(crate) fn archive_keys(home: &Home) -> Result<Option<Keyring>, BackupError> {
     let path = home.key_path(Peer::Operator, KeyFile::Archive);
     if !path.exists() {

@@ -25,7 +25,62 @@ fn listed_name(settings: &Settings, url: &Path) -> Option<String> {
     settings.places.iter().find(is_it).or_else(by_site).cloned()
 }
 
+/// Fails if `inner` is `outer`, or would go with it.
+fn check_outside(inner: &(&Path, Site), outer: &(&Path, Site)) -> Result<(), ArchiveError> {
+    let [inner_name, outer_name] = [inner, outer].map(|it| it.0.display().to_string());
+    (!inner.1.is_within(&outer.1))
+        .then_some(())
+        .ok_or(ArchiveError::NotApart(outer_name, inner_name))
+}
+
+fn sited(urls: &[impl AsRef<Path>]) -> Vec<(&Path, Site)> {
+    urls.iter().map(|url| (url.as_ref(), Site::foreseen(url.as_ref()))).collect()
+}
+
 impl Archiving {
+    /// The archive that this cluster was restored from may be deleted once it is no longer needed,
+    /// so no place may lie in it. That archive itself is refused when it is claimed.
+    pub(crate) fn check_outside_parents(
+        &self,
+        urls: &[impl AsRef<Path>],
+    ) -> Result<(), BackupError> {
+        let survey = self.survey();
+        let replicas: Vec<_> = survey.nodes.iter().filter_map(|it| it.log()).collect();
+        if replicas.is_empty() {
+            let (wanted, reasons) = ("its status".into(), "none answers".into());
+            return Err(BackupError::Unanswered { wanted, reasons });
+        }
+        let mut parents: Vec<_> = replicas.iter().flat_map(|it| &it.trim.parent_archive).collect();
+        parents.dedup();
+        for parent in sited(&parents) {
+            for place in sited(urls).iter().filter(|it| !it.1.is(&parent.1)) {
+                check_outside(place, &parent)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Compares each new place with all the others, working or not, before anything is written.
+    fn check_new(&self, urls: &[PathBuf], old: Option<&Settings>) -> Result<(), BackupError> {
+        let (kept, new): (Vec<_>, Vec<_>) =
+            urls.iter().partition(|url| old.is_some_and(|old| listed_name(old, url).is_some()));
+        self.check_outside_parents(&new)?;
+        let (kept, new, listed) = (sited(&kept), sited(&new), old.map(|it| sited(&it.places)));
+        for (at, place) in new.iter().enumerate() {
+            for other in new[..at].iter().chain(&kept) {
+                if place.1.is(&other.1) {
+                    return Err(BackupError::SameArchive(place.0.display().to_string()));
+                }
+                check_outside(place, other).and(check_outside(other, place))?;
+            }
+            // One that is left may well be deleted. Or it may only be given another name.
+            for other in listed.iter().flatten().filter(|it| !it.1.is(&place.1)) {
+                check_outside(place, other)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Claims each place. Returns all their names too, in order.
     ///
     /// An archive that log replicas have left entries to may stay whatever is wrong with it, since
@@ -36,6 +91,7 @@ impl Archiving {
         old: Option<&Settings>,
         keys: &Keyring,
     ) -> Result<(Vec<String>, Chosen), BackupError> {
+        self.check_new(urls, old)?;
         let is_relied_on = |name: &String| {
             old.is_some_and(|it| it.keep_bytes.is_some() && it.places.contains(name))
         };

@@ -10,7 +10,7 @@ use daybook_format::Position;
 use daybook_node::{Change, Control, wrapped_for};
 
 use crate::archiving::{PATIENCE, ROUND_GAP};
-use crate::keys::{archive_keys, backup_keys};
+use crate::keys::{archive_keys, backup_keys, writing_keys};
 use crate::restorable::restorable;
 use crate::{Archiving, BackupError, LiveLog, Restore, operators_keys};
 
@@ -21,6 +21,7 @@ impl Archiving {
         let old = old.filter(|it| it.places.len() >= Settings::COPIES).ok_or(Unsafe::TooFew)?;
         self.check_copy(copy, &old)?;
         Site::check_apart(&old.places)?;
+        self.check_outside_parents(&old.places)?;
         self.prove_shared(&old.places, commit)?;
         let mut new = old.clone();
         new.keep_bytes = Some(keep_bytes);
@@ -32,11 +33,10 @@ impl Archiving {
         let old = self.settings()?.0.filter(|it| !it.places.is_empty());
         let (old, home) = (old.ok_or(BackupError::NoArchive)?, self.operator.home());
         self.check_copy(copy, &old)?;
-        let (mut own, backups) =
-            (Keyring::generate(), backup_keys(home, self.operator.first_config())?);
-        for folder in [copy, home] {
-            own = own.and(archive_keys(folder)?.unwrap_or_default());
-        }
+        let backups = backup_keys(home, self.operator.first_config())?;
+        let own = Keyring::generate()
+            .and(archive_keys(copy)?.unwrap_or_default())
+            .and(writing_keys(home)?);
         // The copy is first, so that no later command can use a key that it lacks.
         for folder in [copy, home] {
             folder.save_key(Peer::Operator, KeyFile::Archive, &own.expose())?;
@@ -49,10 +49,11 @@ impl Archiving {
     /// Begins a restore from each archive with nothing but that folder.
     fn check_copy(&self, copy: &Home, settings: &Settings) -> Result<(), BackupError> {
         let unfit = |cause| BackupError::UnfitCopy(copy.folder().into(), Box::new(cause));
-        let key = copy.key_path(Peer::Operator, KeyFile::Archive);
         // What cannot be found is refused below, in better words.
+        let keys = [KeyFile::Checkpoint, KeyFile::Archive]
+            .map(|it| Site::of(&copy.key_path(Peer::Operator, it)));
         let lies_in = |place: &Path| {
-            Site::of(&key).is_ok_and(|key| Site::of(place).is_ok_and(|it| key.is_within(&it)))
+            Site::of(place).is_ok_and(|it| keys.iter().flatten().any(|key| key.is_within(&it)))
         };
         if lies_in(self.operator.home().folder()) {
             return Err(BackupError::NoCopy(copy.folder().into()));
@@ -110,6 +111,7 @@ impl Archiving {
         if places.len() < Settings::COPIES {
             return Err(Unsafe::LosesEntries.into());
         }
+        self.check_outside_parents(&places)?;
         self.prove_shared(&places, commit)?;
         let log = LiveLog::open(self.operator.home())?;
         let read = |url| match restorable(url, (&log, keys), commit, Duration::MAX)?.upto {

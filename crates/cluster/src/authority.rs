@@ -38,9 +38,9 @@ pub struct Authority {
 
 impl Authority {
     /// Writes the keys of a new cluster, and returns its configuration for the caller to save
-    /// last of all. With an `ancestor`, the cluster keeps that one's cluster key, checkpoint key and
-    /// administrator's password, so that it can carry on from its log. It lists that one's
-    /// projections as retired, so that their receipts still verify.
+    /// last of all. With an `ancestor`, the cluster keeps that one's cluster key, checkpoint key,
+    /// archives' keys and administrator's password, so that it can carry on from its log. It lists
+    /// that one's projections as retired, so that their receipts still verify.
     pub fn found(
         home: &Home,
         layout: &Layout,
@@ -66,6 +66,13 @@ impl Authority {
         ] {
             let text = heir_of.map_or(Ok(fresh), |old| old.key_text(Peer::Operator, file))?;
             home.save_key(Peer::Operator, file, &text)?;
+        }
+        // This folder will be copied over the one that is kept off the site.
+        if let Some(old) =
+            heir_of.filter(|it| it.key_path(Peer::Operator, KeyFile::Archive).exists())
+        {
+            let keyring = old.key_text(Peer::Operator, KeyFile::Archive)?;
+            home.save_key(Peer::Operator, KeyFile::Archive, &keyring)?;
         }
 
         home.save_key(Peer::Operator, KeyFile::Authority, &key)?;

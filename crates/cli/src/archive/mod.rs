@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{bail, ensure};
 use daybook_backup::{Archiving, Chosen, Restorable, Stopped, operators_keys};
-use daybook_cluster::{Home, KeyFile, Peer};
+use daybook_cluster::Home;
 use daybook_node::Survey;
 use daybook_node::advice::{self, Advice};
 use daybook_node::report::{ArchiveState, Report, TrimReport};
@@ -37,10 +37,9 @@ pub struct Args {
 enum Command {
     /// Archive to each of these places from now on, and to no other
     ///
-    /// The first run makes keys/operator/archive.key. Nothing can be restored without it, so copy
-    /// that folder off the site again. This command and every projection must reach each place by
-    /// the same name. Once log replicas trim, it reads the whole of the archives that stay before it
-    /// leaves one.
+    /// Nothing can be restored without a copy of keys/operator/. This command and every projection
+    /// must reach each place by the same name. Once log replicas trim, it reads the whole of the
+    /// archives that stay before it leaves one.
     #[command(after_help = format!("Example:\n  daybook archive set /mnt/archive s3://records/pharmacy\n\n{S3_HELP} \
                                     The projections need them too."))]
     Set {
@@ -104,9 +103,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             for (name, error) in failing {
                 remark!("warning: the archive {name} stays listed, but fails: {error}");
             }
-            let key = home.key_path(Peer::Operator, KeyFile::Archive);
-            say!("Nothing can be restored from an archive without {}.", key.display());
-            say!("Keep a copy of keys/operator/ and cluster.toml off the site, and apart from it.");
+            say!(
+                "Nothing can be restored from an archive without keys/operator/ and cluster.toml."
+            );
+            say!("Keep a copy of them off the site, and apart from it.");
             await_start(&home, &names, urls.len())?;
             names.iter().for_each(|name| say!("archiving to {name}"));
         }
