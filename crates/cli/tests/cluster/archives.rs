@@ -62,6 +62,7 @@ async fn every_disk_is_destroyed_under_load_and_each_archive_gives_the_same_answ
     assert_eq!([&none["archived_position"], &none["snapshot_position"]], [0, 0]);
     cluster.run("archive set one two").await;
     keep_keys(&cluster, "old");
+    cluster.run("archive rotate-key --keys old").await;
 
     // The leader dies, and so does each projection in turn, whichever was uploading.
     let ledger = Ledger::start(&cluster, &PROJECTIONS).await;
@@ -233,10 +234,15 @@ async fn slips_are_refused_and_a_lost_key_has_a_way_on() {
     assert!(cluster.run("archive status").await.contains("has no archive"));
 
     cluster.run("archive set one").await;
+    keep_keys(&cluster, "safe");
+    cluster.run("archive rotate-key --keys safe").await;
+    cluster.run("archive set one rotated").await;
     fs::remove_file(cluster.dir().join("keys/operator/archive.key")).unwrap();
-    cluster.expect_refusal("archive set one", "not among those given").await;
-    cluster.expect_refusal("archive set two", "daybook archive stop").await;
+    for place in ["one", "two"] {
+        cluster.expect_refusal(&format!("archive set {place}"), "daybook archive stop").await;
+    }
     cluster.run("archive stop").await;
+    cluster.expect_refusal("archive set rotated", "not among those given").await;
     cluster.run("archive set two").await;
     let left = files(&cluster.scratch().join("one"));
     cluster.sql("proj1", "CREATE TABLE rx (id INT)").await;
