@@ -8,7 +8,7 @@ use daybook_proof::{Entries, EntriesError};
 use futures_util::future::BoxFuture;
 use tokio::runtime::Handle;
 
-type Ask = dyn Fn(Query) -> BoxFuture<'static, Option<Answer>> + Send;
+type Ask = dyn Fn(Query) -> BoxFuture<'static, Option<Answer>> + Send + Sync;
 
 pub(crate) struct RemoteLog {
     runtime: Handle,
@@ -17,7 +17,7 @@ pub(crate) struct RemoteLog {
 
 impl RemoteLog {
     /// Call it inside the runtime. `ask` must give up after a while.
-    pub fn new<F>(ask: impl Fn(Query) -> F + Send + 'static) -> Self
+    pub fn new<F>(ask: impl Fn(Query) -> F + Send + Sync + 'static) -> Self
     where
         F: Future<Output = Option<Answer>> + Send + 'static,
     {

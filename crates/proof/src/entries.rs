@@ -3,7 +3,7 @@
 use daybook_format::protocol::Stretch;
 use daybook_format::{Hash, Position, Tip};
 
-use crate::Frontier;
+use crate::{Frontier, Tile, TileId};
 
 /// A log from position 1: a running replica, a stopped one's folder, or a backup.
 pub trait Entries {
@@ -20,6 +20,12 @@ pub trait Entries {
     /// vouch for them.
     fn edge(&self, size: Position) -> Result<(Tip, Frontier), EntriesError> {
         Err(EntriesError::Unreadable(format!("the tree of size {size} is not kept")))
+    }
+
+    /// What [`crate::read_tile`] gives for one that begins below the floor, if this log has that done
+    /// elsewhere. Until it is done, that is an error. `None` has the caller do it, and wait.
+    fn fetched_tile(&self, _: TileId) -> Option<Result<Option<Tile>, EntriesError>> {
+        None
     }
 }
 

@@ -24,4 +24,4 @@ pub use inquiry::{Evidence, Heard, Inquiry};
 pub use keeper::{Keeper, TreeStatus};
 pub use note::{Name, NoteError, NoteKey, PublicKeys, Signed};
 pub use tile::{Tile, TileId, root_of};
-pub use tree::{Tree, TreeError};
+pub use tree::{Tree, TreeError, read_tile};

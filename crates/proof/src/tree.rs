@@ -269,23 +269,32 @@ impl Tree {
 
     /// Computes a tile from what is under it, or gives `None` if some of that is missing too.
     fn make(&self, log: &dyn Entries, id: TileId) -> Result<Option<Tile>, EntriesError> {
-        if id.level > 0 && id.last() <= log.floor() {
-            return archived_tile(log, id);
-        }
-        if id.level > 1 {
-            // The edge at the floor has the roots of the children that end below it.
-            let floor = Some(log.floor()).filter(|&floor| floor > id.before(0));
-            let edge = floor.map(|floor| log.edge(floor)).transpose()?;
-            let early = edge.and_then(|(_, edge)| edge.tile(id)).unwrap_or_default();
-            let late = id.children().skip(early.len()).map(|it| Some(root_of(&self.stored(it)?)));
-            return Ok(early.iter().copied().map(Some).chain(late).collect());
-        }
-        let (mut walk, mut leaves) = (Walk::from_position(log, id.before(0)), Vec::new());
-        while walk.next(id.last())?.is_some() {
-            leaves.extend_from_slice(walk.leaves());
-        }
-        Ok(Some(leaves.chunks(leaves.len() / WIDTH).map(root_of).collect()))
+        let early = match id.before(0) < log.floor() {
+            true => log.fetched_tile(id).unwrap_or_else(|| read_tile(log, id))?,
+            false => read_tile(log, id)?,
+        };
+        let Some(early) = early.as_ref().filter(|_| id.level > 1) else { return Ok(early) };
+        let late = id.children().skip(early.len()).map(|it| Some(root_of(&self.stored(it)?)));
+        Ok(early.iter().copied().map(Some).chain(late).collect())
     }
+}
+
+/// As much of a tile as the log must give. Above level 1, the rest comes from its stored children.
+pub fn read_tile(log: &dyn Entries, id: TileId) -> Result<Option<Tile>, EntriesError> {
+    let floor = log.floor();
+    if id.level > 0 && id.last() <= floor {
+        return archived_tile(log, id);
+    }
+    if id.level > 1 {
+        // The edge at the floor has the roots of the children that end below it.
+        let edge = (floor > id.before(0)).then(|| log.edge(floor)).transpose()?;
+        return Ok(Some(edge.and_then(|(_, edge)| edge.tile(id)).unwrap_or_default()));
+    }
+    let (mut walk, mut leaves) = (Walk::from_position(log, id.before(0)), Vec::new());
+    while walk.next(id.last())?.is_some() {
+        leaves.extend_from_slice(walk.leaves());
+    }
+    Ok(Some(leaves.chunks(leaves.len() / WIDTH).map(root_of).collect()))
 }
 
 /// The edge just before a tile's last entry lacks only that entry.

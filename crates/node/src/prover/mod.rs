@@ -1,7 +1,10 @@
 //! A log replica's tree, on a thread of its own.
 //!
 //! It reads committed entries as any client does, so the core spends nothing on it but one query
-//! for each megabyte, and it cannot sign an entry that has not committed.
+//! for each megabyte, and it cannot sign an entry that has not committed. A question that needs an
+//! archive is set aside meanwhile, since every archive's next part needs a checkpoint from here.
+
+mod old_tiles;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,17 +13,20 @@ use std::time::{Duration, Instant};
 
 use daybook_disk::Disk;
 use daybook_format::Position;
-use daybook_format::protocol::{Answer, FromLog, Query};
+use daybook_format::protocol::{Answer, FromLog, OWN_WAIT_LIMIT, Query};
 use daybook_lock::Mutex;
 use daybook_log::{ClientId, Effect, Status};
 use daybook_proof::{Keeper, NoteKey, TreeError, TreeStatus};
 
 use crate::process::{Priority, spawn_worker};
 use crate::trimming::WithFloor;
+use old_tiles::{Awaited, OldTiles};
 
 /// Questions beyond this many are turned away, and put to another replica.
 const QUEUE: usize = 256;
 const GROW_GAP: Duration = Duration::from_millis(50);
+/// Between looks at the questions that are set aside.
+const WAITING_GAP: Duration = Duration::from_millis(2);
 /// One tile each time covers six billion entries in about a day.
 const SCRUB_GAP: Duration = Duration::from_secs(1);
 const SAVE_GAP: Duration = Duration::from_secs(10);
@@ -43,6 +49,7 @@ struct Question {
     from: ClientId,
     ask: u64,
     query: Query,
+    asked_at: Instant,
 }
 
 pub(crate) struct Prover {
@@ -60,7 +67,8 @@ impl Prover {
         let ((questions, queue), gauges) = (sync_channel(QUEUE), Arc::new(TreeGauges::default()));
         let prover = Self { questions, gauges: gauges.clone() };
         spawn_worker("tree", Priority::Background, move || {
-            Worker { keeper: Keeper::open(disk, key, replicas), log, gauges }.run(&queue, reply);
+            let (keeper, log) = (Keeper::open(disk, key, replicas), OldTiles::new(log));
+            Worker { keeper, log, gauges, waiting: Vec::new() }.run(&queue, reply);
         });
         prover
     }
@@ -71,40 +79,42 @@ impl Prover {
 
     /// Returns whether the tree will answer. If not, the core says that it cannot.
     pub fn take(&self, from: ClientId, ask: u64, query: &Query) -> bool {
-        !matches!(query, Query::Entries { .. })
-            && self.questions.try_send(Question { from, ask, query: query.clone() }).is_ok()
+        let question = || Question { from, ask, query: query.clone(), asked_at: Instant::now() };
+        !matches!(query, Query::Entries { .. }) && self.questions.try_send(question()).is_ok()
     }
 }
 
 struct Worker {
     keeper: Keeper,
-    log: WithFloor,
+    log: OldTiles<WithFloor>,
     gauges: Arc<TreeGauges>,
+    /// At most [`QUEUE`].
+    waiting: Vec<(Question, Awaited)>,
 }
 
 impl Worker {
     fn run(mut self, queue: &Receiver<Question>, reply: impl Fn(Effect)) {
         let [mut grow_at, mut scrub_at, mut save_at] = [Instant::now(); 3];
         loop {
-            match queue.recv_timeout(grow_at.saturating_duration_since(Instant::now())) {
-                Ok(Question { from, ask, query }) => {
-                    let answer = told(self.keeper.answer(&self.log, &query));
-                    let answer = answer.unwrap_or(Answer::Unavailable);
-                    reply(Effect::SendClient {
-                        to: from,
-                        message: FromLog::Answer { ask, answer },
-                    });
-                }
+            let most = if self.waiting.is_empty() { GROW_GAP } else { WAITING_GAP };
+            match queue.recv_timeout(grow_at.saturating_duration_since(Instant::now()).min(most)) {
+                Ok(question) => self.answer(question, &reply),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
+            let is_due = |(question, awaited): &mut (Question, _)| {
+                self.log.has_come(awaited) || question.asked_at.elapsed() >= OWN_WAIT_LIMIT
+            };
+            for (question, _) in Vec::from_iter(self.waiting.extract_if(.., is_due)) {
+                self.answer(question, &reply);
+            }
             let (now, settled) = (Instant::now(), Position::new(self.gauges.settled.load(Relaxed)));
             if now >= grow_at {
-                let has_more = told(self.keeper.grow(&self.log, settled)) == Some(true);
+                let has_more = told(self.keeper.grow(&self.log, settled), &self.log) == Some(true);
                 grow_at = if has_more { now } else { now + GROW_GAP };
             }
             if now >= scrub_at {
-                told(self.keeper.scrub(&self.log));
+                told(self.keeper.scrub(&self.log), &self.log);
                 scrub_at = now + SCRUB_GAP;
             }
             if now >= save_at && (Position::new(1)..=settled).contains(&self.keeper.status().size) {
@@ -113,20 +123,36 @@ impl Worker {
                 save_at = now + SAVE_GAP;
             }
             *self.gauges.status.lock() = self.keeper.status();
-            self.log.1.spare(self.keeper.spared());
+            self.log.log.1.spare(self.keeper.spared());
         }
+    }
+
+    /// One that waits too long is turned away. Whoever still wants it asks again.
+    fn answer(&mut self, question: Question, reply: &impl Fn(Effect)) {
+        self.log.awaited.take();
+        let outcome = self.keeper.answer(&self.log, &question.query);
+        let may_wait = self.waiting.len() < QUEUE && question.asked_at.elapsed() < OWN_WAIT_LIMIT;
+        if let Some(awaited) = self.log.awaited.take().filter(|_| may_wait) {
+            return self.waiting.push((question, awaited));
+        }
+        let answer = told(outcome, &self.log).unwrap_or(Answer::Unavailable);
+        let message = FromLog::Answer { ask: question.ask, answer };
+        reply(Effect::SendClient { to: question.from, message });
     }
 }
 
 /// A log that cannot answer yet is ordinary, and it reports its own damage.
-fn told<T>(outcome: Result<T, TreeError>) -> Option<T> {
+fn told<T>(outcome: Result<T, TreeError>, tiles: &OldTiles<WithFloor>) -> Option<T> {
     use daybook_proof::EntriesError::Unreadable;
     match &outcome {
         Ok(_)
         | Err(
             TreeError::Behind { .. } | TreeError::Outside { .. } | TreeError::Log(Unreadable(_)),
         ) => {}
-        Err(error) => tracing::warn!(%error, "the tree met a problem"),
+        Err(error) => {
+            tracing::warn!(%error, "the tree met a problem");
+            tiles.forget();
+        }
     }
     outcome.ok()
 }
