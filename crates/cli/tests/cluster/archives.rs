@@ -170,7 +170,8 @@ async fn lost_files_are_mended_and_a_swapped_one_is_reported_until_it_is_moved()
     let other = files(&folder).into_iter().rfind(|it| it.0.to_string_lossy().contains("/part-"));
     fs::write(folder.join(first), other.unwrap().1).unwrap();
     await_advice(&cluster, "renamed or swapped").await;
-    assert_eq!(cluster.counter("proj1", "daybook_archive_damaged").await, 1);
+    let is_told = async || cluster.counter("proj1", "daybook_archive_damaged").await == 1;
+    until("the projection to find it too", async || is_told().await.then_some(())).await;
     cluster.sql("proj1", "INSERT INTO rx VALUES (1)").await;
     await_archived(&cluster).await;
     fs::remove_file(folder.join(first)).unwrap();

@@ -130,6 +130,7 @@ async fn trimming_needs_two_shared_archives_and_keys_off_the_site() {
     keep_keys(&cluster, "safe");
     cluster.expect_refusal(TRIM, "needs two archives").await;
     cluster.run("archive set one two").await;
+    cluster.run("archive rotate-key --keys safe").await;
     for command in ["archive trim --keep-mib 0", "archive rotate-key"] {
         cluster.expect_refusal(&format!("{command} --keys stale"), "they lack key").await;
         cluster.expect_refusal(&format!("{command} --keys daybook-data"), "own folder").await;
