@@ -173,9 +173,13 @@ async fn lost_files_are_mended_and_a_swapped_one_is_reported_until_it_is_moved()
     let is_told = async || cluster.counter("proj1", "daybook_archive_damaged").await == 1;
     until("the projection to find it too", async || is_told().await.then_some(())).await;
     cluster.sql("proj1", "INSERT INTO rx VALUES (1)").await;
-    await_archived(&cluster).await;
+    let commit = cluster.survey().await.commit_position().unwrap();
+    let is_added = async || cluster.counter("proj1", "daybook_archive_position").await >= commit;
+    until("the write to be added", async || is_added().await.then_some(())).await;
+    assert_eq!(status(&cluster).await["archived_position"], 0, "no restore would get that far");
     fs::remove_file(folder.join(first)).unwrap();
     await_mended(4).await;
+    await_archived(&cluster).await;
 }
 
 #[tokio::test]
