@@ -20,6 +20,7 @@ const LOOK_LIMIT: Duration = Duration::from_secs(2);
 const NEXT_REPORT: Duration = Duration::from_secs(7);
 
 /// As much of a report as the place bears out.
+#[derive(Default)]
 pub struct Found {
     pub archived: u64,
     snapshot: u64,
@@ -49,10 +50,10 @@ pub fn checked_survey(home: &Home) -> anyhow::Result<Survey> {
     let (mut unseen, mut known) = (Vec::new(), Vec::new());
     for (report, outcome) in looks {
         match outcome.recv_timeout(LOOK_LIMIT.saturating_sub(began.elapsed())) {
+            _ if report.damage.is_some() => known.push((report.url, Found::default(), None)),
             Ok(Ok(found)) => known.push((report.url, found, None)),
             Ok(Err(damage @ ArchiveError::Damaged { .. })) => {
-                let nothing = Found { archived: 0, snapshot: 0 };
-                known.push((report.url, nothing, Some(damage.to_string())));
+                known.push((report.url, Found::default(), Some(damage.to_string())));
             }
             Ok(Err(_)) => unseen.push(report),
             Err(_) => {}
