@@ -1,8 +1,8 @@
 """Runs the scripts in `scripts/`. Each exits with 1 while its bug shows, and 0 once it does not.
 
-A script in `open.txt` is expected to show its bug, and any other to pass. One in `timed.txt`
-depends on a race or a time, so it cannot fail the default run: it is run and reported while its
-bug is open, and afterwards left for `--all`. One that says "Needs root" is skipped for others.
+A script in `open.txt` is expected to show just its bug, and any other to pass. One in `timed.txt`
+depends on a race or a time: while its bug is open it may pass too, and afterwards it is left for
+`--all`. One that says "Needs root" is skipped for others. A release needs `--all`, which skips none.
 """
 
 import argparse
@@ -28,6 +28,8 @@ LIMIT_S = 300
 class Outcome(Enum):
     PASSES = "passes"
     SHOWS = "shows"
+    #: It is open, and something else than its bug went wrong.
+    DIFFERS = "other"
     BROKE = "broke"
 
 
@@ -35,7 +37,8 @@ class Outcome(Enum):
 class Script:
     name: str
     text: str
-    is_open: bool
+    #: While its bug is open, what each wrong result matches.
+    expected: str | None
     is_timed: bool
     #: It may take gigabytes of memory.
     runs_alone: bool
@@ -49,10 +52,10 @@ class Script:
         return re.search(r"Needs root(?!, or user namespaces)", self.text) is not None
 
 
-def listed(file: str) -> dict[str, list[str]]:
-    """The first word of each line, with the others."""
-    lines = [line.partition("#")[0].split() for line in (HERE / file).read_text().splitlines()]
-    return {words[0]: words[1:] for words in lines if words}
+def listed(file: str) -> dict[str, str]:
+    """The first word of each line, with the rest."""
+    lines = [line.partition(" ") for line in (HERE / file).read_text().splitlines()]
+    return {name: rest.strip() for name, _, rest in lines if name and name != "#"}
 
 
 def all_scripts() -> list[Script]:
@@ -60,13 +63,15 @@ def all_scripts() -> list[Script]:
     paths = {f"{path.parent.name}/{path.stem}": path for path in HERE.glob("scripts/*/*.py")}
     if unknown := (still_open | timed).keys() - paths.keys():
         sys.exit(f"listed, but not in scripts/: {sorted(unknown)}")
+    if vague := [name for name, expected in still_open.items() if not expected]:
+        sys.exit(f"open.txt does not say what these show: {vague}")
     return [
         Script(
             name,
             path.read_text(),
-            name in still_open,
+            still_open.get(name),
             name in timed,
-            "alone" in timed.get(name, []),
+            timed.get(name) == "alone",
         )
         for name, path in sorted(paths.items())
     ]
@@ -91,16 +96,19 @@ def execute(script: Script, env: dict[str, str]) -> tuple[Outcome, str]:
         text = output.read().decode(errors="replace")
     if code == 0:
         return Outcome.PASSES, text
-    has_verdict = code == 1 and re.search(r"^\d+ wrong", text, re.MULTILINE)
-    return (Outcome.SHOWS if has_verdict else Outcome.BROKE), text
+    if code != 1 or not re.search(r"^\d+ wrong", text, re.MULTILINE):
+        return Outcome.BROKE, text
+    wrong = re.findall(r"^WRONG: (.*?)(?=^WRONG: |^\d+ wrong)", text, re.MULTILINE | re.DOTALL)
+    is_known = all(re.search(script.expected or "", it) for it in wrong)
+    return (Outcome.SHOWS if is_known else Outcome.DIFFERS), text
 
 
 def is_as_expected(script: Script, env: dict[str, str], judges_timed: bool) -> bool:
     env = env | {name: str(releases.build(it)) for name, it in script.old_releases().items()}
     started = time.monotonic()
     outcome, text = execute(script, env)
-    expected = Outcome.SHOWS if script.is_open and "CONTROL" not in env else Outcome.PASSES
-    is_judged = judges_timed or not script.is_timed
+    expected = Outcome.SHOWS if script.expected and "CONTROL" not in env else Outcome.PASSES
+    is_judged = judges_timed or not script.is_timed or outcome != Outcome.PASSES
     mark = "ok" if outcome == expected else "FAILED" if is_judged else "note"
     line = f"{mark:6} {outcome.value:6} {time.monotonic() - started:4.0f} s  {script.name}\n"
     print(line if outcome == expected else line + text[-2000:], end="", flush=True)
@@ -119,12 +127,13 @@ def main() -> int:
     if options.names:
         scripts = [it for it in scripts if any(part in it.name for part in options.names)]
     elif not options.all:
-        scripts = [it for it in scripts if it.is_open or not it.is_timed]
+        scripts = [it for it in scripts if it.expected or not it.is_timed]
     if options.controls:
         scripts = [it for it in scripts if "CONTROL" in it.text]
     env = os.environ | {"PYTHONPATH": f"{HERE}:{HERE.parent / 'common'}", "CONTROL": "1"}
     if not options.controls:
         del env["CONTROL"]
+    chosen = len(scripts)
     if not releases.are_available():
         for script in [it for it in scripts if it.old_releases().keys() - env.keys()]:
             print(f"skipped {script.name}: {releases.NO_HISTORY}")
@@ -132,6 +141,8 @@ def main() -> int:
     for script in [it for it in scripts if it.needs_root() and os.geteuid() != 0]:
         print(f"skipped {script.name}: it needs root")
         scripts.remove(script)
+    if options.all and len(scripts) < chosen:
+        sys.exit("--all may skip no script")
     # The others need not wait while an old release is built.
     scripts.sort(key=lambda it: bool(it.old_releases()))
 
@@ -143,7 +154,7 @@ def main() -> int:
     ]:
         with ThreadPoolExecutor(jobs) as pool:
             results += pool.map(lambda it: is_as_expected(it, env, judges_timed), group)
-    still_open = sum(script.is_open for script in scripts)
+    still_open = sum(bool(script.expected) for script in scripts)
     print(f"{len(results)} scripts, {still_open} of open bugs; {results.count(False)} failed")
     return 0 if results and all(results) else 1
 
