@@ -19,6 +19,7 @@ The changed rows are shown through the transaction's reader, so the planner and 
 
 Whether a swap is sound is tested on keys: the changed rows' work and the rest must neither read nor write what the other writes. Anything else makes the run again, as before.
 One read was not recorded, and had to be: a foreign key's look at a parent that the transaction has itself written. Mending can take that write back.
+Writes that later ones replaced count too: see [W169](bugs/W169-mending-forgets-passing-writes.md).
 
 ## The claims
 

@@ -46,9 +46,10 @@ impl Work {
             Some(Standing { place, order: step.order.clone(), sweep })
         });
         let sweeps: Vec<_> = standing.collect();
-        let is_whole = sweeps.len() == numbers.len();
+        // What a statement has learnt of the snapshot itself, such as its position, would go stale.
+        let may_move = sweeps.len() == numbers.len() && !run.host_reads.has_used_snapshot();
         let pass =
-            move || (if is_whole { run.mend(&sweeps, &view) } else { Ok(None) }, sweeps, run);
+            move || (if may_move { run.mend(&sweeps, &view) } else { Ok(None) }, sweeps, run);
         let (counts, sweeps, mut run) = self.caller.on_thread(pass).await?;
         let Some([before, now]) = counts? else {
             self.run = Current::Own(run);

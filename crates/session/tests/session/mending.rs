@@ -167,6 +167,17 @@ async fn a_run_is_mended_only_if_nothing_else_in_it_depends_on_the_changed_rows(
             raise,
             ("COMMIT", true),
         ),
+        // The changed row passes through a unique value, and through an entry of an index.
+        (
+            "UPDATE rx SET code = -id - 100 * n, kind = n; UPDATE rx SET code = id, kind = 0",
+            raise,
+            ("COMMIT", true),
+        ),
+        // A work table that no sweep reads.
+        (&format!("INSERT INTO old VALUES (1); {all}; DELETE FROM old"), raise, ("COMMIT", true)),
+        // Its client has been shown the snapshot's position, or its log.
+        (&format!("{all}; SELECT pg_export_snapshot()"), raise, ("error 40001", false)),
+        (&format!("SELECT max(position) FROM daybook.log; {all}"), raise, ("error 40001", false)),
         // A shared WITH query reads the whole table for each row.
         (
             "INSERT INTO old WITH r AS MATERIALIZED (SELECT id, n FROM rx)

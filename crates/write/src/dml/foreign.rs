@@ -154,7 +154,9 @@ fn require_no_children(
 ) -> Result<()> {
     let (parent, mut gone) = (parent_of(catalog, &referrer.foreign), Departures::new());
     for (key, new) in keys {
-        if referrer.action(new) == Action::NoAction && holder(run.txn, parent, key)?.is_none() {
+        if referrer.action(new) == Action::NoAction
+            && (run.txn.get_for_row(key)?.is_none() || holder(run.txn, parent, key)?.is_none())
+        {
             gone.insert(key.clone(), None);
         }
     }

@@ -374,7 +374,7 @@ impl<'s> Staging<'s> {
         key: Vec<u8>,
         value: impl Into<Bytes>,
     ) -> Result<()> {
-        match run.txn.get(&key)? {
+        match run.txn.get_for_row(&key)? {
             Some(found) if !is_stray(run.txn.snapshot(), self.table(), &key, &found)? => {
                 Err(self.duplicate(run, &key))
             }
@@ -412,7 +412,7 @@ pub(super) fn differ(places: &[usize], old: &[Value], new: &[Value]) -> bool {
 fn remove_unbuilt(run: &mut Execution<'_>, key: &[u8], value: &[u8]) -> Result<()> {
     // Until a unique index is valid, its entry may be that of another row with the same values.
     // Whoever wrote that entry has stopped the backfill already.
-    if !value.is_empty() && run.txn.get(key)?.is_some_and(|entry| entry.value != value) {
+    if !value.is_empty() && run.txn.get_for_row(key)?.is_some_and(|entry| entry.value != value) {
         return Ok(());
     }
     // The first delete may only cancel this transaction's own insert.

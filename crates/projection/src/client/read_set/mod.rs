@@ -65,6 +65,8 @@ struct KeyRead {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ReadKind {
     Whole,
+    /// As `Whole`, but made anew for each row that needs it, so that it goes with that row's work.
+    ForRow,
     /// As `Whole`, unless a rebasable update follows.
     Peek,
     /// A rebase stands in for it at the leader, as long as that update stays in the transaction.
@@ -129,7 +131,8 @@ impl ReadSet {
     /// Makes every rebased read a plain one again.
     pub fn forget_rebases(&mut self) {
         let first = std::mem::replace(&mut self.plain_keys, self.keys.len());
-        let reads = self.keys[first..].iter_mut().filter(|read| read.kind != ReadKind::Live);
+        let reads = self.keys[first..].iter_mut();
+        let reads = reads.filter(|read| matches!(read.kind, ReadKind::Peek | ReadKind::Rebased));
         reads.for_each(|read| read.kind = ReadKind::Whole);
     }
 

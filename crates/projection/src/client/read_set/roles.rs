@@ -62,12 +62,14 @@ impl ReadSet {
         all.filter_map(|(range, role)| (role == Role::Later).then_some(range))
     }
 
-    /// Voids one later read of a key's value for each time that the key is given.
-    pub fn void<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>) {
+    /// Voids the reads that were made for the rows of `part` alone. Any other read that it made, such
+    /// as a subquery's, may have served the other rows too.
+    pub fn void(&mut self, part: &Self) {
+        let own = part.later_keys().filter(|&(_, kind)| kind == ReadKind::ForRow);
         let mut counts = BTreeMap::<_, usize>::new();
-        keys.for_each(|key| *counts.entry(key).or_default() += 1);
+        own.for_each(|(key, _)| *counts.entry(key).or_default() += 1);
         for index in (0..self.keys.len()).take(if counts.is_empty() { 0 } else { usize::MAX }) {
-            if (self.keys[index].role, self.keys[index].kind) == (Role::Later, ReadKind::Whole)
+            if (self.keys[index].role, self.keys[index].kind) == (Role::Later, ReadKind::ForRow)
                 && let Some(count @ 1..) = counts.get_mut(self.key(index))
             {
                 *count -= 1;

@@ -9,6 +9,7 @@ mod reading;
 mod savepoints;
 mod speculative;
 mod staleness;
+mod superseded;
 mod sweeps;
 mod writing;
 

@@ -32,6 +32,11 @@ impl Transaction {
         self.read_key(key, ReadKind::Peek)
     }
 
+    /// As [`Reader::get`], for a test that is made anew for each row that takes or gives up `key`.
+    pub fn get_for_row(&self, key: &[u8]) -> Result<Option<Version>> {
+        self.read_key(key, ReadKind::ForRow)
+    }
+
     /// Whether a key has a live row. If it has, others may update that row without a conflict.
     pub fn exists(&self, key: &[u8]) -> Result<bool> {
         // An own write says nothing new of the snapshot: its writer read what it depends on.
@@ -54,7 +59,8 @@ impl Transaction {
         let (own, uncommitted) = (self.writes.by_key.get(key), self.uncommitted(key));
         // A speculative read is never a peek, so nothing computed from one is rebased.
         if uncommitted.is_none() {
-            self.reads.lock().add_key(key, if own.is_some() { ReadKind::Whole } else { kind });
+            let is_too_late = own.is_some() && kind == ReadKind::Peek;
+            self.reads.lock().add_key(key, if is_too_late { ReadKind::Whole } else { kind });
         }
         let Some(Pending { op, value, .. }) = own else { return self.or_stored(uncommitted, key) };
         let position = Position::UNCOMMITTED;

@@ -7,7 +7,8 @@
 //!
 //! That gives what a whole new run would if those rows' work and all the rest are independent:
 //! neither reads or writes a key that the other writes. [`Transaction::splice`] tests that on the keys
-//! themselves, so it needs to know nothing of constraints or cascades.
+//! themselves, so it needs to know nothing of constraints or cascades. Every write counts, and not
+//! only those that are left at the end: a row that came and went was there for the statements between.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,7 @@ use daybook_format::{KeyRange, Op, Space};
 use daybook_store::{Reader, Result, View};
 
 use super::Transaction;
+use super::pending::Writes;
 use crate::client::read_set::{ReadKind, ReadSet, Role};
 
 #[derive(Clone, Debug, Default)]
@@ -90,19 +92,21 @@ impl Transaction {
         [old, new]: [&Self; 2],
         must_stop: &mut dyn FnMut() -> bool,
     ) -> Result<bool> {
+        if ![self, old, new].iter().all(|run| run.writes.superseded.is_complete()) {
+            return Ok(false);
+        }
         for (key, undone) in &old.writes.by_key {
             let own = self.writes.replace(key.clone(), None);
             if own.is_none_or(|own| (own.op, &own.value) != (undone.op, &undone.value)) {
                 return Ok(false);
             }
         }
-        // Such as the test that a unique value was free.
-        let old_reads = old.reads.lock();
-        let undone = old_reads
-            .later_keys()
-            .filter(|&(key, kind)| kind == ReadKind::Whole && old.writes.by_key.contains_key(key));
-        self.reads.get_mut().void(undone.map(|(key, _)| key));
-        drop(old_reads);
+        for key in old.ever_written() {
+            if self.writes.superseded.take(key).as_ref() != old.writes.superseded.by_key.get(key) {
+                return Ok(false);
+            }
+        }
+        self.reads.get_mut().void(&old.reads.lock());
 
         let span = (new.snapshot.view(), self.position());
         let must_hold = |role| matches!(role, Role::Earlier | Role::Later);
@@ -113,6 +117,9 @@ impl Transaction {
         }
         for (key, write) in &new.writes.by_key {
             self.writes.replace(key.clone(), Some(write.clone()));
+        }
+        for (key, &trace) in &new.writes.superseded.by_key {
+            self.writes.superseded.put(key, trace);
         }
         let reads = self.reads.get_mut();
         reads.absorb(&new.reads.lock());
@@ -127,24 +134,35 @@ impl Transaction {
 
     /// Call once it has none of the writes that were made for `rows`.
     fn is_independent_of(&self, rows: &BTreeSet<Vec<u8>>, parts: [&Self; 2]) -> bool {
-        let rest = &self.writes.by_key;
-        // Each key that either part writes, with whether both leave its row in place.
-        let mut touched = BTreeMap::new();
-        for (key, write) in parts.iter().flat_map(|part| &part.writes.by_key) {
-            *touched.entry(key.clone()).or_insert(true) &= write.op == Op::Update;
-        }
         let swept: BTreeSet<_> = self.standing_sweeps().iter().map(|&(_, space)| space).collect();
         let is_anothers_row = |key: &Vec<u8>| {
             Space::of(key).is_some_and(|space| swept.contains(&space)) && !rows.contains(key)
         };
-        !(touched.keys().chain(rows).any(|key| rest.contains_key(key))
-            || touched.keys().any(is_anothers_row)
-            || sees(&self.reads.lock(), &touched, |&stays| stays)
-            || parts.iter().any(|part| sees(&part.reads.lock(), rest, |it| it.op == Op::Update)))
+        let Writes { by_key, superseded, .. } = &self.writes;
+        let is_written = |key| by_key.contains_key(key) || superseded.by_key.contains_key(key);
+        !rows.iter().any(is_written)
+            && parts.iter().all(|part| {
+                !(part.ever_written().any(|key| is_written(key) || is_anothers_row(key))
+                    || self.could_see(part)
+                    || part.could_see(self))
+            })
+    }
+
+    /// Each key once.
+    fn ever_written(&self) -> impl Iterator<Item = &Vec<u8>> {
+        let Writes { by_key, superseded, .. } = &self.writes;
+        by_key.keys().chain(superseded.by_key.keys().filter(|key| !by_key.contains_key(*key)))
+    }
+
+    /// Whether any of its later reads could tell if the writes of `other` had been made or not.
+    fn could_see(&self, other: &Self) -> bool {
+        let reads = self.reads.lock();
+        sees(&reads, &other.writes.by_key, |write| write.op == Op::Update)
+            || sees(&reads, &other.writes.superseded.by_key, |trace| !trace.was_absent)
     }
 }
 
-/// Whether any of the later `reads` could tell if these keys were written or not.
+/// `stays` says whether a write leaves its key's row in place.
 fn sees<W>(reads: &ReadSet, writes: &BTreeMap<Vec<u8>, W>, stays: impl Fn(&W) -> bool) -> bool {
     let sees_key = |(key, kind): (&[u8], _)| {
         writes.get(key).is_some_and(|write| kind != ReadKind::Live || !stays(write))
