@@ -14,9 +14,11 @@ async fn a_projection_refuses_logins_once_it_refuses_reads() {
     let terms = "SET daybook.wait_limit = '100ms'; SET daybook.min_position = 1";
     daybook_client::run(&client, terms).await.unwrap();
     kill_process(log, Signal::STOP).unwrap();
-    until("a refusal", async || daybook_client::run(&client, "SELECT 1").await.err()).await;
+    cluster.await_state("proj1", NodeState::Unavailable).await;
+    let read = daybook_client::run(&client, "SELECT 1").await.err();
     let refusal = cluster.target(&["proj1"]).connect().await.err();
     kill_process(log, Signal::CONT).unwrap();
+    assert_eq!(read.expect("a refused read").code(), Some("YD003"));
     assert_eq!(refusal.expect("a refusal").code(), Some("57P03"));
     until("a login", async || cluster.target(&["proj1"]).connect().await.ok()).await;
 }
