@@ -1,25 +1,31 @@
-"""A running query of one table's feed gets 42501 when its role loses SELECT on another table.
+"""A running query of one table's feed is refused, once its role loses another table.
 
-Steps: replay a seed of the simulator that shows it. A change to the simulated code can move the bug to other seeds,
-so a pass alone does not prove a fix. CONTROL=1 runs the next seed, which does not meet it.
+Steps: a role that may read `a` and `b` opens a cursor over the feed of `a`. It loses SELECT on `b`, and fetches.
+Expected: the row of `a`. Got: a refusal. CONTROL=1 revokes nothing.
 """
 
 import os
-import subprocess
 
-from rig import run
+import psycopg
+from rig import Cluster, run
 
-SEED = 1000000060017171 + (os.environ.get("CONTROL") == "1")
+OPEN = """BEGIN;
+    DECLARE c CURSOR FOR SELECT (new ->> 'id')::int FROM daybook.changes(0, 'a') WHERE op = 'insert'"""
 
 
 def check() -> list[str]:
-    command = [os.environ["DAYBOOK"], "sim", "--seed", str(SEED)]
-    done = subprocess.run(
-        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False
-    )
-    found = [line for line in done.stdout.splitlines() if line.startswith("violation")]
-    assert found or done.returncode == 0, done.stdout
-    return found
+    with Cluster() as c, c.connect() as db:
+        db.execute("""CREATE TABLE a (id int); CREATE TABLE b (id int); INSERT INTO a VALUES (1);
+                      CREATE ROLE ann LOGIN PASSWORD 'pw'; GRANT ALL ON a, b TO ann""")
+        ann = c.connect(user="ann", password="pw")
+        ann.execute(OPEN)
+        if os.environ.get("CONTROL") != "1":
+            db.execute("REVOKE SELECT ON b FROM ann")
+        try:
+            assert ann.execute("FETCH 1 c").fetchall() == [(1,)]
+        except psycopg.Error as error:
+            return [f"FETCH was denied to a role that had the privilege: {error.sqlstate}"]
+        return []
 
 
 run(check)

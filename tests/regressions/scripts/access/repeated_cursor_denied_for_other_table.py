@@ -1,25 +1,32 @@
-"""A repeat's held cursor gets 42501 after its role has lost SELECT on another table.
+"""A repeat's held cursor is refused, once its role loses a table that it never read.
 
-Steps: replay a seed of the simulator that shows it. A change to the simulated code can move the bug to other seeds,
-so a pass alone does not prove a fix. CONTROL=1 runs the next seed, which does not meet it.
+Steps: a role that may read `a` and `b` repeats a request that holds a cursor over `a`. It loses SELECT on `b`, and fetches.
+Expected: the row of `a`. Got: a refusal. CONTROL=1 revokes nothing.
 """
 
 import os
-import subprocess
 
-from rig import run
+import psycopg
+from rig import Cluster, run
 
-SEED = 1000000060006450 + (os.environ.get("CONTROL") == "1")
+OPEN = """BEGIN; SET LOCAL daybook.request_id = 'r'; INSERT INTO a VALUES (2);
+    DECLARE c CURSOR WITH HOLD FOR SELECT id FROM a ORDER BY id; COMMIT"""
 
 
 def check() -> list[str]:
-    command = [os.environ["DAYBOOK"], "sim", "--seed", str(SEED)]
-    done = subprocess.run(
-        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False
-    )
-    found = [line for line in done.stdout.splitlines() if line.startswith("violation")]
-    assert found or done.returncode == 0, done.stdout
-    return found
+    with Cluster() as c, c.connect() as db:
+        db.execute("""CREATE TABLE a (id int); CREATE TABLE b (id int); INSERT INTO a VALUES (1);
+                      CREATE ROLE ann LOGIN PASSWORD 'pw'; GRANT ALL ON a, b TO ann""")
+        for _ in range(2):
+            ann = c.connect(user="ann", password="pw")
+            ann.execute(OPEN)
+        if os.environ.get("CONTROL") != "1":
+            db.execute("REVOKE SELECT ON b FROM ann")
+        try:
+            assert ann.execute("FETCH 1 c").fetchall() == [(1,)]
+        except psycopg.Error as error:
+            return [f"FETCH was denied to a role that had the privilege: {error.sqlstate}"]
+        return []
 
 
 run(check)

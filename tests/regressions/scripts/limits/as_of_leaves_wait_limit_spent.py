@@ -1,25 +1,41 @@
 """A statement is refused before its wait limit is up, after a message that ended with a query AS OF.
 
-Steps: replay a seed of the simulator that shows it. A change to the simulated code can move the bug to other seeds,
-so a pass alone does not prove a fix. CONTROL=1 runs the next seed, which does not meet it.
+Steps: the wait limit is 6 s, and the log is paused for 4 s during each of two messages of one transaction.
+Expected (P54): both are answered, the second with YD001.
+Got: the second has only what the first left of the limit.
+CONTROL=1 ends the first message with a query of the present.
 """
 
 import os
-import subprocess
+import threading
+import time
 
-from rig import run
-
-SEED = 1000000060003300 + (os.environ.get("CONTROL") == "1")
+import psycopg
+from rig import Cluster, run
 
 
 def check() -> list[str]:
-    command = [os.environ["DAYBOOK"], "sim", "--seed", str(SEED)]
-    done = subprocess.run(
-        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False
-    )
-    found = [line for line in done.stdout.splitlines() if line.startswith("violation")]
-    assert found or done.returncode == 0, done.stdout
-    return found
+    with Cluster() as c, c.officer("synced") as db:
+        db.execute("CREATE TABLE t (id int PRIMARY KEY); SET daybook.wait_limit = '6s'")
+        at = db.info.parameter_status("daybook.position")
+        when = "" if os.environ.get("CONTROL") == "1" else f"AS OF POSITION {at}"
+        db.execute("SELECT * FROM t")
+        for sql in (
+            f"BEGIN; SELECT * FROM t WHERE id = 1; SELECT * FROM t {when} WHERE id = 1",
+            "SELECT * FROM t AS OF POSITION 1000000",
+        ):
+            c.pause("log1")
+            threading.Timer(4, c.resume, ["log1"]).start()
+            began = time.monotonic()
+            try:
+                db.execute(sql)
+            except psycopg.Error as error:
+                if error.sqlstate == "YD001":
+                    continue
+                if (took := time.monotonic() - began) > 5.9:
+                    raise
+                return [f"{sql} got {error.sqlstate} without a cause, after {took:.1f} s of 6"]
+        return []
 
 
 run(check)
