@@ -25,7 +25,7 @@ impl Editor<'_, '_> {
     /// Only live rows must fit a shorter `varchar`. Earlier versions read as they were written.
     fn require_length(&self, table: &Table, column: &str, most: impl Display) -> Result<()> {
         let expression = format!("char_length({}) <= {most}", quote_identifier(column));
-        self.require_of_rows(table, expression, || {
+        self.require_of_rows(table, expression, Rule::Check, || {
             let message = format!("value too long for type character varying({most})");
             SqlError::new(SqlState::STRING_DATA_RIGHT_TRUNCATION, message)
         })
@@ -35,6 +35,7 @@ impl Editor<'_, '_> {
         &self,
         table: &Table,
         expression: String,
+        rule: fn(Expr, Vec<usize>) -> Rule,
         refusal: impl FnOnce() -> SqlError,
     ) -> Result<()> {
         let check = Check {
@@ -46,14 +47,16 @@ impl Editor<'_, '_> {
             not_valid: false,
         };
         let bound = bind_check(&self.catalog, self.run.extensions, table, &check)?;
-        validate::all_rows(self.run, table, Rule::Check(bound.test, bound.places), |_| refusal())
+        validate::all_rows(self.run, table, rule(bound.test, bound.places), |_| refusal())
     }
 
     /// `history()` will show every retained version in the new type, so all must have a value in it.
     fn require_convertible(&self, table: &Table, place: usize, to: Type) -> Result<()> {
         let name = quote_identifier(&table.columns[place].name);
         let converts = format!("{name} IS NULL OR CAST({name} AS {to}) IS NOT NULL");
-        self.require_of_rows(table, converts, || SqlError::internal("a cast gave NULL"))?;
+        self.require_of_rows(table, converts, Rule::Lasting, || {
+            SqlError::internal("a cast gave NULL")
+        })?;
 
         let cast = Cast::resolve(table.columns[place].ty, to, Coercion::Explicit)?;
         let (past, env) = (self.run.txn.snapshot(), self.run.env());

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::thread;
 
 use daybook_catalog::{ForeignKey, Table, encode_key};
-use daybook_format::{KeyHash, KeyRange, Space};
+use daybook_format::{KeyHash, KeyRange, Position, Space};
 use daybook_query::{Context, Env, Expr};
 use daybook_runtime::is_parallel;
 use daybook_store::{Reader, Snapshot, Version, Watch};
@@ -33,6 +33,8 @@ pub(super) enum Rule {
     NotNull(usize),
     /// With the places that it reads.
     Check(Expr, Vec<usize>),
+    /// The same, and it also holds for the versions that are written and replaced before the commit.
+    Lasting(Expr, Vec<usize>),
     /// With its parent.
     Foreign(ForeignKey, Box<Table>),
 }
@@ -40,6 +42,8 @@ pub(super) enum Rule {
 struct Test {
     table: Table,
     rule: Rule,
+    /// The snapshot whose rows are tested.
+    since: Position,
     wanted: Vec<bool>,
     settings: daybook_value::Context,
     /// Whether each of the parent's keys that the transaction has written is live.
@@ -61,7 +65,7 @@ pub(super) fn all_rows(
     let versions = txn.estimate(&range)?;
     let (places, parents) = match &rule {
         Rule::NotNull(place) => (std::slice::from_ref(place), None),
-        Rule::Check(_, places) => (&places[..], None),
+        Rule::Check(_, places) | Rule::Lasting(_, places) => (&places[..], None),
         Rule::Foreign(foreign, _) => (&foreign.columns[..], Some(foreign.parent_key.range())),
     };
     let parent_versions = parents.as_ref().map_or(Ok(0), |parents| txn.estimate(parents))?;
@@ -76,6 +80,7 @@ pub(super) fn all_rows(
         own_parents: parents.iter().flat_map(|parents| txn.own_keys(parents)).collect(),
         referred: KeyFilter::for_keys(versions.min(parent_versions)),
         rule,
+        since: txn.position(),
     });
     if let Some(parents) = &parents {
         txn.scan_watched(parents, &|| Arc::new(Parents(Arc::clone(&test))))?;
@@ -139,7 +144,9 @@ impl Test {
     ) -> Result<bool> {
         match &self.rule {
             Rule::NotNull(place) => Ok(!row[*place].is_null()),
-            Rule::Check(test, _) => Ok(test.eval(row, env)? != Value::Bool(false)),
+            Rule::Check(test, _) | Rule::Lasting(test, _) => {
+                Ok(test.eval(row, env)? != Value::Bool(false))
+            }
             Rule::Foreign(foreign, _) => {
                 let parts = foreign.columns.iter().map(|&place| &row[place]);
                 if parts.clone().any(Value::is_null) {
@@ -199,12 +206,26 @@ impl Test {
 
 impl Watch for Test {
     fn notices(&self, key: &[u8], [_, new]: [Option<&Version>; 2], later: &Snapshot) -> bool {
-        let Some(new) = new else { return false };
         let (context, mut row) = (Context::new(&self.settings), Vec::new());
         let env = Env::new(later, &[], &context);
         let has_parent = |parent: &[u8]| self.has_all(vec![parent.into()], later);
-        self.decode(key, &new.value, &mut row).and_then(|()| self.passes(&row, &env, has_parent))
-            != Ok(true)
+        let mut passes = |value: &[u8]| {
+            self.decode(key, value, &mut row).and_then(|()| self.passes(&row, &env, has_parent))
+        };
+        let Rule::Lasting(..) = self.rule else {
+            return new.is_some_and(|new| passes(&new.value) != Ok(true));
+        };
+        let mut all_pass = || -> Result<bool> {
+            let range = KeyRange::single(key);
+            let mut versions = later.history_within(&range, self.since, later.position())?;
+            while let Some(version) = versions.next()? {
+                if !passes(version.value)? {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        };
+        all_pass() != Ok(true)
     }
 }
 
