@@ -107,6 +107,13 @@ impl Script for Work {
         if self.drawn.deferred.is_pending() && !Box::pin(self.check_deferred()).await? {
             return Ok(Finish::RunAgain);
         }
+        if self.run.get().host_reads.has_used_snapshot() {
+            // The leader checks only keys, so it cannot tell that a position is stale.
+            if !self.attempts.is_fresh() {
+                return Ok(Finish::RunAgain);
+            }
+            self.run.get_mut().txn.forbid_rebases();
+        }
         self.caller.check_canceled()?;
         let finish = self.propose(self.steps.len()).await?;
         if let Finish::Committed(at) = finish {

@@ -84,6 +84,11 @@ impl Transaction {
         rebase.map(|old| *old = steps).is_some()
     }
 
+    /// Makes each rebasable update so far conflict with a newer row, as a plain one does.
+    pub fn forbid_rebases(&mut self) {
+        self.reads.get_mut().forget_rebases();
+    }
+
     /// Removes a key's live row, which is `old`.
     pub fn delete(&mut self, key: Vec<u8>, old: impl Into<Bytes>) -> Result<(), WriteError> {
         let value = match self.own_op(&key) {
