@@ -56,11 +56,21 @@ struct Statements {
 struct Draws {
     ordinals: Vec<u64>,
     used: usize,
+    /// The end of the block that the last was drawn from.
+    reserved: u64,
 }
 
 impl Drawn {
     pub fn has_drawn(&self, counter: Space) -> bool {
         self.draws.lock().all.range((counter, 0)..=(counter, u64::MAX)).next().is_some()
+    }
+
+    /// How far the current run knows a counter to have come. Its reservations commit by themselves,
+    /// so its snapshot may lack them.
+    pub fn reserved(&self, counter: Space) -> u64 {
+        let draws = self.draws.lock();
+        let own = draws.all.range((counter, 0)..=(counter, u64::MAX)).map(|(_, draws)| draws);
+        own.filter(|draws| draws.used > 0).map(|draws| draws.reserved).max().unwrap_or(0)
     }
 
     /// Call before a statement runs. One that `is_brief` fails if it needs more than it has drawn.
@@ -137,10 +147,11 @@ fn value_of(identity: Identity, ordinal: u64) -> Option<i64> {
     (first + i128::from(ordinal) * i128::from(identity.increment)).try_into().ok()
 }
 
-/// The greatest value that has been reserved, or passed over by a restart.
-pub fn last_reserved(reader: &dyn Reader, identity: Identity) -> Result<Option<i64>> {
+/// The greatest value that has been reserved, or passed over by a restart. `own` is
+/// [`Drawn::reserved`], for a reader that is a transaction's.
+pub fn last_reserved(reader: &dyn Reader, identity: Identity, own: u64) -> Result<Option<i64>> {
     let is_made = reader.get(&key(identity.counter))?.is_some();
-    Ok(match if is_made { read(reader, identity.counter)? } else { 0 } {
+    Ok(match if is_made { read(reader, identity.counter)?.max(own) } else { 0 } {
         0 => identity.restart.and_then(|next| next.checked_sub(identity.increment)),
         count => value_of(identity, count - 1),
     })
@@ -171,6 +182,7 @@ fn shared(run: &Execution<'_>, catalog: &Catalog, counter: Space, largest: u64) 
             }
         };
         draws.ordinals.push(ordinal);
+        draws.reserved = block.left.lock().end;
     }
     draws.used += 1;
     Ok(draws.ordinals[draws.used - 1])

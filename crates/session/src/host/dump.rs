@@ -36,6 +36,6 @@ pub(super) const OPTIONS: SessionTable = SessionTable {
 
 pub(super) fn last_reserved(host: &SessionHost, identity: Option<Identity>) -> Result<Option<i64>> {
     let Some(identity) = identity else { return Ok(None) };
-    host.view.depend_on_counter(identity.counter);
-    daybook_write::last_reserved(host.view.snapshot(), identity)
+    let own = host.view.depend_on_counter(identity.counter);
+    daybook_write::last_reserved(host.view.snapshot(), identity, own)
 }

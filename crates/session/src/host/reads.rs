@@ -2,6 +2,7 @@
 //! their transaction what they read.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use daybook_format::{KeyRange, Position, Space};
 use daybook_lock::Mutex;
@@ -9,12 +10,12 @@ use daybook_projection::Transaction;
 use daybook_query::Edition;
 use daybook_store::Snapshot;
 use daybook_value::Result;
+use daybook_write::Drawn;
 
 use crate::barrier::Barrier;
 
 /// Those of one run of a transaction.
-#[derive(Default)]
-pub struct HostReads(Mutex<Notes>);
+pub struct HostReads(Mutex<Notes>, Arc<Drawn>);
 
 #[derive(Clone, Default)]
 struct Notes {
@@ -24,12 +25,16 @@ struct Notes {
 }
 
 impl HostReads {
+    pub fn new(drawn: &Arc<Drawn>) -> Self {
+        Self(Mutex::default(), Arc::clone(drawn))
+    }
+
     pub fn has_used_snapshot(&self) -> bool {
         self.0.lock().has_used_snapshot
     }
 
     pub fn fork(&self) -> Self {
-        Self(Mutex::new(self.0.lock().clone()))
+        Self(Mutex::new(self.0.lock().clone()), Arc::clone(&self.1))
     }
 
     /// Makes them reads of `txn`, but for any identity counter that is not to be checked.
@@ -85,8 +90,10 @@ impl<'a> HostView<'a> {
         self.note(|notes| _ = notes.ranges.insert(range));
     }
 
-    pub(super) fn depend_on_counter(self, counter: Space) {
+    /// Returns [`Drawn::reserved`].
+    pub(super) fn depend_on_counter(self, counter: Space) -> u64 {
         self.note(|notes| _ = notes.counters.insert(counter));
+        self.reads.map_or(0, |reads| reads.1.reserved(counter))
     }
 
     fn note(self, change: impl FnOnce(&mut Notes)) {

@@ -319,8 +319,9 @@ impl Editor<'_, '_> {
             return Ok(());
         };
         let Identity { start, increment, .. } = identity;
+        let own = self.run.drawn.reserved(identity.counter);
         let restart =
-            last_reserved(&*self.run.txn, identity)?.map(|it| it.saturating_add(increment));
+            last_reserved(&*self.run.txn, identity, own)?.map(|it| it.saturating_add(increment));
         let owned_by = (!identity.is_unowned).then_some((table.id, column.cell));
         let id = self.new_space()?;
         let Access { owner, schema, .. } = *self.catalog.access_mut(table.id);

@@ -1,0 +1,13 @@
+# W194: a transaction did not see the identity values that it had reserved
+
+**Found by** the `promises` tester, a model.
+
+**How it showed.** After its `INSERT` drew 2, `last_value` was 1, the id of another's row. Setting the column's default to its own sequence then drew one value twice, with a false `23505`.
+
+**Cause.** A block is reserved by a transaction of its own, after the client's snapshot, and the counter was read at that snapshot.
+
+**Fix.** Each statement's draws keep the end of their block, and `last_reserved` takes the greater of the two.
+
+**Cost.** None.
+
+**Test.** `schema/own_draws_missing_from_sequence`.
