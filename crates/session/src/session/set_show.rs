@@ -58,7 +58,11 @@ impl Session {
         self.change(is_local, |settings| {
             settings.take(&role);
             Ok(())
-        })
+        })?;
+        if let Some(work) = &mut self.work {
+            work.note_role(role)?;
+        }
+        Ok(())
     }
 
     fn change(

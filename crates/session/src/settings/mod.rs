@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_catalog::{ReadLogMode, RoleId, SearchPath};
+use daybook_catalog::{ReadLogMode, SearchPath};
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
@@ -17,7 +17,7 @@ use self::known::{KNOWN, Known, REASON, REQUEST_ID, Rule};
 pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, SERVER_VERSION};
 use self::label::Spent;
 pub use self::label::Usage;
-pub use self::role::ROLE;
+pub use self::role::{ActingRole, ROLE, Taken};
 
 const MAX_CUSTOM_SETTINGS: usize = 1000;
 const MAX_SETTING_BYTES: usize = 8192;
@@ -33,7 +33,7 @@ pub struct Settings {
     /// Invariant: the sum of the sizes of those.
     custom_bytes: usize,
     /// The one that `SET ROLE` has taken.
-    role: Option<RoleId>,
+    role: Option<ActingRole>,
     pub zone: TimeZone,
     pub search_path: SearchPath,
     pub request_id: Text,

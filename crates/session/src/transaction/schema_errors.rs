@@ -1,7 +1,8 @@
 //! Errors that the schema gives a statement before it can run, as at Parse.
 //!
 //! They are no steps, but their client may go on from them. So each comes from the run's own
-//! catalog, and every later run must give it at the same place.
+//! catalog, and every later run must give it at the same place. `SET ROLE` is no step either, so
+//! a role that has yet to commit is looked up again in the same way.
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use daybook_write::commit_error;
 
 use super::Work;
 use crate::errors::is_transient;
+use crate::settings::Taken;
 
 /// Takes a catalog, and the same without the transaction's own changes. It may take long.
 pub trait Question<T>: Fn(&Arc<Catalog>, &Catalog) -> Result<T> + Send + Sync + 'static {}
@@ -27,19 +29,33 @@ struct SchemaError {
 }
 
 #[derive(Default)]
-pub struct SchemaErrors(Vec<SchemaError>);
+pub struct SchemaErrors {
+    errors: Vec<SchemaError>,
+    /// The transaction's own roles that it has taken, each with its place, in order.
+    roles: Vec<(usize, Taken)>,
+}
 
 impl SchemaErrors {
     pub fn has_any(&self) -> bool {
-        !self.0.is_empty()
+        !self.errors.is_empty() || !self.roles.is_empty()
     }
 
     pub fn forget_after(&mut self, steps: usize) {
-        self.0.retain(|it| it.place <= steps);
+        self.errors.retain(|it| it.place <= steps);
+        self.roles.retain(|(place, _)| *place <= steps);
     }
 }
 
 impl Work {
+    /// Call when the session has taken a role.
+    pub fn note_role(&mut self, role: Taken) -> Result<()> {
+        if self.committed_catalog().is_some_and(|committed| role.is_missing_from(committed)) {
+            self.schema_errors.roles.push((self.steps.len(), role));
+            self.charge(size_of::<(usize, Taken)>())?;
+        }
+        Ok(())
+    }
+
     /// Puts a question, which holds so many bytes, to the schema that the transaction reads. As
     /// for a statement that runs, that is the newest if it has written or this is for a write.
     pub async fn ask_schema<T: Send + 'static>(
@@ -62,15 +78,24 @@ impl Work {
             let question = Arc::new(move |own: &Arc<Catalog>, committed: &Catalog| {
                 question(own, committed).map(drop)
             });
-            self.schema_errors.0.push(SchemaError { place: self.steps.len(), question, error });
+            self.schema_errors.errors.push(SchemaError {
+                place: self.steps.len(),
+                question,
+                error,
+            });
         }
         answer
     }
 
     /// Call when a later run has performed so many steps. A repeat reads nothing.
     pub(super) async fn check_schema_errors(&mut self, steps: usize) -> Result<()> {
-        let mut next = self.schema_errors.0.partition_point(|it| it.place < steps);
-        while let Some(first) = self.schema_errors.0.get(next).filter(|it| it.place == steps)
+        let roles = &self.schema_errors.roles;
+        let later = &roles[roles.partition_point(|(place, _)| *place < steps)..];
+        for (_, role) in later.iter().take_while(|(place, _)| *place == steps) {
+            role.find_again(&self.run.get().catalog);
+        }
+        let mut next = self.schema_errors.errors.partition_point(|it| it.place < steps);
+        while let Some(first) = self.schema_errors.errors.get(next).filter(|it| it.place == steps)
             && self.repeat().is_none()
         {
             let SchemaError { question, error, .. } = first.clone();

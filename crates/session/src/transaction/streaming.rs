@@ -55,7 +55,8 @@ impl Work {
         let pin = job.caller.pins.add(self.run.get().txn.snapshot().view());
         let run = Arc::<Attempt>::from(self.run.take());
         let (position, layout) = (run.position(), job.layout(&planned)?);
-        let (lent, moved) = (Arc::clone(&run), job.clone());
+        let settings = job.settings.with_role_of_this_run();
+        let (lent, moved) = (Arc::clone(&run), Job { settings, ..job.clone() });
         let source = Source {
             query: Box::new(move |is_resumed, sink| {
                 let _held_with_the_run = (&claim, &pin);
