@@ -25,9 +25,10 @@ pub struct Statement(pub(crate) Arc<Prepared>);
 
 pub(crate) struct Prepared {
     pub action: Action,
-    /// What a client is told, and binary arguments are read as. A later plan may want others.
+    /// What a client is told. A later plan may want others. `Unknown` if no plan has given a type.
     pub parameters: Vec<Type>,
-    /// An error if the statement does not fit today's schema, though it may fit the past's.
+    /// An error if the statement did not fit the schema, though it may fit another position's. No
+    /// client is given that later: the statement is prepared again.
     pub description: Result<Option<Arc<[Column]>>>,
     pub freshness: Freshness,
     /// The version of the catalog that gave `parameters`, if that may have been out of date.
@@ -41,6 +42,7 @@ pub(crate) struct Prepared {
 #[derive(Clone, Default)]
 pub(crate) struct Told {
     sent: Option<Expected>,
+    parameters: Option<Arc<[Type]>>,
     /// Another is to come with a result.
     is_promised: bool,
     was_bound: bool,
@@ -137,8 +139,22 @@ impl Statement {
         self.0.told.lock().is_promised
     }
 
-    pub(crate) fn note_bound(&self) {
-        self.0.told.lock().was_bound = true;
+    /// Call when the client is sent its parameters' types.
+    pub fn note_parameters(&self, types: &[Type]) {
+        self.0.told.lock().parameters = Some(types.into());
+    }
+
+    /// Gives the parameters' types, if the client has been sent any.
+    pub(crate) fn note_bound(&self) -> Option<Arc<[Type]>> {
+        let mut told = self.0.told.lock();
+        told.was_bound = true;
+        told.parameters.clone()
+    }
+
+    /// Whether it was accepted with no plan, in the hope that it fits the position which it reads.
+    pub fn awaits_position(&self) -> bool {
+        self.0.description.is_err()
+            && matches!(&self.0.action, Action::Planned(it) if !it.is_write || it.at.is_some())
     }
 
     /// Its text and description, if a driver may have prepared it to learn a table's types. An

@@ -35,7 +35,11 @@ pub fn parse(ty: Type, bytes: &[u8]) -> Result<Value> {
     let as_text = |bytes| text::parse(ty, text::utf8(bytes)?, &Context::default());
     let mut input = Input(Decoder(bytes), ty);
     let value = match ty {
-        Type::Text | Type::Unknown | Type::Enum(_) => return Ok(Value::text(text::utf8(bytes)?)),
+        Type::Unknown => {
+            let message = "could not determine the data type of a binary value";
+            return Err(SqlError::new(SqlState::INDETERMINATE_DATATYPE, message));
+        }
+        Type::Text | Type::Enum(_) => return Ok(Value::text(text::utf8(bytes)?)),
         Type::Char if bytes == [0] => return Ok(Value::text("")),
         Type::Varchar(_) | Type::Bpchar(_) | Type::Name | Type::Char | Type::Json | Type::Void => {
             return as_text(bytes);

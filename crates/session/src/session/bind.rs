@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use daybook_catalog::SearchPath;
 use daybook_projection::ReadAt;
-use daybook_query::{Binder, Env, Expr, ast};
+use daybook_query::{Binder, Env, Expr, ReadPoint, ast};
 use daybook_runtime::block_on;
-use daybook_value::{Context, Dependence, Result, SqlError, Type, Value, binary, text};
+use daybook_value::{Context, Dependence, Result, SqlError, SqlState, Type, Value, binary, text};
 
 use super::{Freshness, Session, Then};
 use crate::arguments::{Argument, Arguments, Origin, about_parameter, read_briefly};
@@ -24,34 +24,78 @@ use crate::{Call, RowStream, Statement};
 impl Session {
     /// There must be one argument for each of [`Statement::parameters`].
     pub async fn bind(&mut self, statement: Statement, arguments: &[Argument<'_>]) -> Result<Call> {
-        statement.note_bound();
-        let typed = self.typed_for(&statement, arguments).await?;
+        let told = statement.note_bound();
+        if told.is_none() && self.needs_plan_to_read(&statement, arguments) {
+            return Box::pin(self.bind_by_plan(statement, arguments)).await;
+        }
+        let types = told.as_deref().unwrap_or(statement.parameters());
+        self.bind_as(&statement, arguments, [types; 2]).await
+    }
+
+    /// Whether Parse may not have found the type of a binary argument that has no declared one.
+    fn needs_plan_to_read(&self, statement: &Statement, arguments: &[Argument<'_>]) -> bool {
+        let names_position = matches!(&statement.0.action,
+            Action::Planned(source) if source.at.is_some() || self.settings().as_of.is_some());
+        (0..arguments.len()).any(|place| {
+            is_undeclared_binary(statement, arguments, place)
+                && (names_position || statement.parameters()[place] == Type::Unknown)
+        })
+    }
+
+    /// Binds by the plan of the position that the other arguments name.
+    async fn bind_by_plan(
+        &mut self,
+        statement: Statement,
+        arguments: &[Argument<'_>],
+    ) -> Result<Call> {
+        let query = self.with_parameters_typed(&statement).await?;
+        let is_unread = |place| is_undeclared_binary(&query, arguments, place);
+        let (prepared, mut planned) = (query.parameters(), None);
+        if let Action::Planned(source) = &query.0.action {
+            let known = |place| if is_unread(place) { Argument::Null } else { arguments[place] };
+            let known = Vec::from_iter((0..arguments.len()).map(known));
+            let probe = self.bind_as(&query, &known, [prepared; 2]).await?;
+            let lacks_type =
+                (0..arguments.len()).any(|it| is_unread(it) && prepared[it] == Type::Unknown);
+            let is_past = matches!(
+                self.read_point(&probe),
+                Ok(Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_)))
+            );
+            if is_past || lacks_type {
+                planned = match self.plan_of(&probe, Arc::clone(source)).await {
+                    // Its run gets the same error, unless it is a repeat and needs no plan.
+                    Err(error) if !lacks_type && is_lasting(&error) => None,
+                    planned => Some(planned?),
+                };
+            }
+        }
+        let wanted = planned.as_ref().map_or(prepared, |planned| &planned.parameters);
+        self.bind_as(&statement, arguments, [wanted, prepared]).await
+    }
+
+    async fn bind_as(
+        &mut self,
+        statement: &Statement,
+        arguments: &[Argument<'_>],
+        binary_types: [&[Type]; 2],
+    ) -> Result<Call> {
         let context = self.context();
         let bytes = arguments.iter().map(|argument| argument.bytes().len()).sum();
-        let read = || decode(&typed, arguments, &context);
+        let read = || decode(statement, arguments, binary_types, &context);
         let (types, values) = match read_briefly(&self.shared().options.limits, bytes, read) {
             Some(decoded) => decoded?,
-            None => Box::pin(self.decode_on_thread(&typed, arguments, &context)).await?,
+            None => {
+                Box::pin(self.decode_on_thread(statement, arguments, binary_types, &context))
+                    .await?
+            }
         };
-        let mut call = Call::with(statement, Arguments::new(Origin::Bind(context), types, values));
+        let mut call =
+            Call::with(statement.clone(), Arguments::new(Origin::Bind(context), types, values));
         call.settings = self.names_query(&call).then(|| Arc::clone(&self.scopes.current));
         Ok(call)
     }
 
-    /// The statement that says how to read these arguments. Bytes need a type at once.
-    async fn typed_for(
-        &mut self,
-        statement: &Statement,
-        arguments: &[Argument<'_>],
-    ) -> Result<Statement> {
-        let mut pairs = arguments.iter().zip(statement.parameters());
-        match pairs.any(|pair| matches!(pair, (Argument::Binary(_), Type::Unknown))) {
-            true => self.with_parameters_typed(statement).await,
-            false => Ok(statement.clone()),
-        }
-    }
-
-    /// For `DECLARE` that is its query, which alone gives them types.
+    /// The statement itself, or for `DECLARE` its query, which alone gives them types.
     pub async fn with_parameters_typed(&mut self, statement: &Statement) -> Result<Statement> {
         let types = statement.parameters();
         match &statement.0.action {
@@ -66,14 +110,16 @@ impl Session {
         &self,
         statement: &Statement,
         arguments: &[Argument<'_>],
+        binary_types: [&[Type]; 2],
         context: &Context,
     ) -> Result<(Vec<Type>, Vec<Value>)> {
+        let [wanted, prepared] = binary_types.map(<[_]>::to_vec);
         let (statement, context) = (statement.clone(), context.clone());
         let copies: Vec<_> =
             arguments.iter().map(|it| (it.with(&[]), it.bytes().to_vec())).collect();
         let work = move || {
             let arguments: Vec<_> = copies.iter().map(|(form, bytes)| form.with(bytes)).collect();
-            decode(&statement, &arguments, &context)
+            decode(&statement, &arguments, [&wanted, &prepared], &context)
         };
         self.caller().on_thread(work).await?
     }
@@ -148,27 +194,56 @@ impl Session {
     }
 }
 
+fn is_undeclared_binary(statement: &Statement, arguments: &[Argument<'_>], place: usize) -> bool {
+    matches!(arguments[place], Argument::Binary(_))
+        && statement.declared_type(place) == Type::Unknown
+}
+
+/// Whether planning for a past position would fail in this way again.
+fn is_lasting(error: &SqlError) -> bool {
+    !is_transient(error) || error.code == SqlState::BEFORE_HORIZON
+}
+
+/// Reads bytes whose client was told no type. It may have encoded them for the one that the plan
+/// wants, or for the one that Parse found. Neither is preferred if that would change the value.
+fn read_binary([wanted, prepared]: [Type; 2], bytes: &[u8]) -> Result<(Type, Value)> {
+    let read = |ty| binary::parse(ty, bytes).map(|value| (ty, value));
+    if wanted == prepared {
+        return read(wanted);
+    }
+    match (read(wanted), read(prepared)) {
+        (Ok((_, one)), Ok((_, other))) if one != other => {
+            Err(SqlError::unsupported("a binary argument that has two possible types")
+                .with_detail(format!(
+                    "It is {wanted} at the position read, and {prepared} elsewhere."
+                ))
+                .with_hint("Declare its type, cast it, or send it as text."))
+        }
+        (Err(_), Ok(other)) => Ok(other),
+        (one, _) => one,
+    }
+}
+
 fn decode(
     statement: &Statement,
     arguments: &[Argument<'_>],
+    binary_types: [&[Type]; 2],
     context: &Context,
 ) -> Result<(Vec<Type>, Vec<Value>)> {
     let count = arguments.len();
     let (mut types, mut values) = (Vec::with_capacity(count), Vec::with_capacity(count));
     for (place, &argument) in arguments.iter().enumerate() {
         let declared = statement.declared_type(place);
-        let (ty, value) = match argument {
-            Argument::Null => (declared, Ok(Value::Null)),
+        let read = match argument {
+            Argument::Null => Ok((declared, Value::Null)),
             Argument::Text(bytes) => {
-                (declared, text::utf8(bytes).and_then(|it| text::parse(declared, it, context)))
+                text::utf8(bytes).and_then(|it| Ok((declared, text::parse(declared, it, context)?)))
             }
-            Argument::Binary(bytes) => {
-                let ty = statement.parameters()[place];
-                (ty, binary::parse(ty, bytes))
-            }
+            Argument::Binary(bytes) => read_binary(binary_types.map(|it| it[place]), bytes),
         };
         daybook_memory::check()?;
-        values.push(value.map_err(|error| about_parameter(error, place))?);
+        let (ty, value) = read.map_err(|error| about_parameter(error, place))?;
+        values.push(value);
         types.push(ty);
     }
     Ok((types, values))

@@ -60,8 +60,14 @@ impl Session {
             ));
         };
         if let Some((command, bytes)) = command_in(self.shared(), sql)? {
-            let (mut parameters, columns) =
-                (command_parameters(&command, declared), self.columns_of(&command)?);
+            let mut parameters = command_parameters(&command, declared);
+            let columns = match &command {
+                // They are found when it is described.
+                Command::Execute { name, .. } if self.statement(name)?.0.description.is_err() => {
+                    Some(Arc::default())
+                }
+                _ => self.columns_of(&command)?,
+            };
             if let Command::Declare { sql, .. } = &command
                 && sql.contains('$')
             {
@@ -112,9 +118,10 @@ impl Session {
         };
         if repeated.is_none() && !self.may_read_past(&source) {
             let (asked, bytes) = (Arc::clone(&source), source.memory_bytes());
-            let (role, path) = (self.role(), self.settings().search_path.clone());
+            let role = self.caller().lasting_role(self.settings());
+            let path = self.settings().search_path.clone();
             let plan = move |own: &Arc<Catalog>, _: &Catalog| {
-                asked.plan(own, &path.in_effect(role, own, own))
+                asked.plan(own, &path.in_effect(role.id(), own, own))
             };
             planned = self.or_in_transaction(planned, plan, (bytes, source.is_write)).await;
         }
@@ -171,14 +178,35 @@ impl Session {
     /// The statement as its client may be told of it, if that is not how it was prepared. It must
     /// then take the other's place.
     pub async fn refresh(&mut self, statement: &Statement) -> Result<Option<Statement>> {
-        match &statement.0.action {
-            Action::Planned(source) if statement.0.freshness == Freshness::Local => {
-                let prepared = self.prepare_source(Arc::clone(source), Freshness::Current).await?;
-                prepared.told.lock().clone_from(&statement.0.told.lock());
-                Ok(Some(Statement(Arc::new(prepared))))
+        let Prepared { action, freshness, description, .. } = &*statement.0;
+        match action {
+            Action::Planned(source) if *freshness == Freshness::Local || description.is_err() => {
+                self.prepare_again(statement, source, Freshness::Current).await.map(Some)
             }
             _ => Ok(None),
         }
+    }
+
+    /// The same before a Bind, for one that [`Statement::awaits_position`] and has it in its text or
+    /// the settings. That may have committed since.
+    pub async fn refit(&mut self, statement: &Statement) -> Result<Option<Statement>> {
+        match &statement.0.action {
+            Action::Planned(source) if source.points(&[], &self.context()).is_ok() => {
+                self.prepare_again(statement, source, Freshness::Local).await.map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    async fn prepare_again(
+        &mut self,
+        statement: &Statement,
+        source: &Arc<Source>,
+        freshness: Freshness,
+    ) -> Result<Statement> {
+        let prepared = self.prepare_source(Arc::clone(source), freshness).await?;
+        prepared.told.lock().clone_from(&statement.0.told.lock());
+        Ok(Statement(Arc::new(prepared)))
     }
 
     /// The columns of a statement that has been refreshed.
@@ -379,14 +407,24 @@ impl Session {
 
     /// The columns that a call would give now.
     pub async fn describe(&mut self, call: &Call) -> Result<Option<Arc<[Column]>>> {
-        let source = match call.action() {
-            Action::Planned(source) if call.returns_rows() => Arc::clone(source),
-            _ => return self.describe_statement(&call.statement).await,
-        };
+        match call.action() {
+            Action::Planned(source) if call.returns_rows() => {
+                Ok(self.plan_of(call, Arc::clone(source)).await?.columns.clone())
+            }
+            _ => self.describe_statement(&call.statement).await,
+        }
+    }
+
+    /// The plan that a call would run by now.
+    pub(super) async fn plan_of(
+        &mut self,
+        call: &Call,
+        source: Arc<Source>,
+    ) -> Result<Arc<Planned>> {
         let (point, earlier) = (self.read_point(call)?, self.earlier_points(call)?);
         if let Some(latest) = point.filter(|_| !earlier.is_empty()) {
             let planned = self.plan_with_earlier(call.clone(), &source, (latest, earlier));
-            return Ok(Box::pin(planned).await?.columns.clone());
+            return Box::pin(planned).await;
         }
         let (job, is_past) = (
             self.job(call.clone().expecting(Expected::Any)),
@@ -418,7 +456,7 @@ impl Session {
                 }
             }
         };
-        Ok(planned.expect("a patient job always plans").columns.clone())
+        Ok(planned.expect("a patient job always plans"))
     }
 }
 

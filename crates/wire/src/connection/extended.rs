@@ -66,10 +66,23 @@ impl Connection {
     pub(super) async fn bind(&mut self, mut fields: Fields<'_>) -> Result<()> {
         let name: Text = fields.text()?.into();
         let prepared = fields.text()?;
-        let (statement, is_pooled) =
+        let (mut statement, is_pooled) =
             (self.session.statement(prepared)?, prepared.starts_with(POOLED));
+        if statement.awaits_position() {
+            let fresh = Box::pin(self.session.refit(&statement)).await;
+            let fresh = fresh.inspect_err(|_| self.session.note_failure_of(&statement))?;
+            self.renew_statement(prepared, &mut statement, fresh);
+        }
         let bound = self.open_portal(name, (statement.clone(), is_pooled), fields).await;
         bound.inspect_err(|_| self.session.note_failure_of(&statement))
+    }
+
+    fn renew_statement(&mut self, name: &str, statement: &mut Statement, fresh: Option<Statement>) {
+        if let Some(fresh) = fresh {
+            self.replace_statement(name, Some(fresh.clone()));
+            self.portals.follow(statement, &fresh);
+            *statement = fresh;
+        }
     }
 
     async fn open_portal(
@@ -150,14 +163,12 @@ impl Connection {
         if name.starts_with(POOLED) {
             self.session.check_shared_description(&statement, None).await?;
         }
-        if let Some(fresh) = self.session.refresh(&statement).await? {
-            self.replace_statement(name, Some(fresh.clone()));
-            self.portals.follow(&statement, &fresh);
-            statement = fresh;
-        }
+        let fresh = self.session.refresh(&statement).await?;
+        self.renew_statement(name, &mut statement, fresh);
         let columns = self.session.describe_statement(&statement).await?;
         let typed = self.session.with_parameters_typed(&statement).await?;
         self.out.parameter_description(typed.parameters());
+        statement.note_parameters(typed.parameters());
         self.out.description(columns.as_deref(), &Formats::TEXT);
         statement.note_description(columns.as_deref());
         Ok(())
