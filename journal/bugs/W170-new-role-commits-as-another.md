@@ -13,4 +13,5 @@ the statements', the savepoints' and the session's. A query that goes on reading
 
 **Cost.** One allocation for each `SET ROLE`.
 
-**Tests.** `transactions/set_role_becomes_other_role`.
+**Tests.** `transactions/set_role_becomes_other_role`, and `transactions/new_role_in_later_runs`, which makes the other role before each statement.
+The second showed that a held cursor was also checked as the other role.

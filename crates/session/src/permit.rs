@@ -17,6 +17,7 @@ use daybook_value::{Result, SqlError, SqlState};
 use crate::caller::Caller;
 use crate::host::is_activity;
 use crate::request::Relied;
+use crate::settings::ActingRole;
 use crate::widening::only_adds_columns;
 
 /// An answer that comes this soon leaves under the privileges that its statement began with.
@@ -292,7 +293,7 @@ fn lost_privilege() -> SqlError {
 pub(crate) struct Permit {
     caller: Arc<Caller>,
     /// The one that its query ran as.
-    role: RoleId,
+    role: ActingRole,
     needs: Option<Arc<Needs>>,
     standing: Standing,
     /// The entry of its transaction, if that changed the catalog.
@@ -301,7 +302,7 @@ pub(crate) struct Permit {
 
 impl Permit {
     /// Call before the session's next query.
-    pub fn new((caller, role): (&Arc<Caller>, RoleId), needs: Option<Arc<Needs>>) -> Box<Self> {
+    pub fn new((caller, role): (&Arc<Caller>, ActingRole), needs: Option<Arc<Needs>>) -> Box<Self> {
         let standing = caller.standing.lock().clone();
         Box::new(Self {
             caller: Arc::clone(caller),
@@ -321,7 +322,7 @@ impl Permit {
 
     /// Like any read, it waits if this projection has not heard from the log lately.
     pub async fn check(&self) -> Result<()> {
-        let (caller, role) = (&self.caller, self.role);
+        let (caller, role) = (&self.caller, self.role.id());
         let snapshot = caller.snapshot(ReadAt::AtLeast(self.committed_by)).await?;
         let today = caller.engine.0.catalogs.of(&snapshot)?;
         caller.check_acting_as(role, &today).or_else(|error| {
@@ -343,7 +344,7 @@ impl Permit {
     }
 
     fn check_named(&self, needs: &Needs, today: &Catalog) -> Result<()> {
-        let (mut bound, role) = (needs.known_to(today), self.role);
+        let (mut bound, role) = (needs.known_to(today), self.role.id());
         if bound.check(today, role).is_ok() {
             return Ok(());
         }

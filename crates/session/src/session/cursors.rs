@@ -111,7 +111,7 @@ impl Session {
 
     /// Counts rows that the client has left for later.
     pub fn set_aside(&self, rows: &mut RowStream) -> Result<()> {
-        rows.set_aside(self.caller(), self.role())
+        rows.set_aside(self.caller(), self.settings())
     }
 
     /// Call when the client comes back for such rows.

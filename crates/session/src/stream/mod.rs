@@ -27,6 +27,7 @@ use crate::holdings::Claim;
 use crate::job::Job;
 use crate::permit::{Needs, PROMPT_ANSWER, Permit};
 use crate::plans::ReadPlan;
+use crate::settings::Settings;
 use crate::threads::Lane;
 use crate::witness::may_quote_value;
 use crate::{Layout, Notice, Outcome, Rows, Tag, TrueAt};
@@ -110,7 +111,7 @@ pub(crate) async fn start(
     Producer::new(Arc::clone(caller), channel, interrupt, ticket).start(source, run, permit);
     let mut first = rest.receive().await;
     let needs = Some(Arc::clone(&plan.needs));
-    let permit = Permit::new((&job.caller, job.role()), needs.clone());
+    let permit = Permit::new((caller, caller.lasting_role(&job.settings)), needs.clone());
     if first.as_ref().is_ok_and(|it| may_show_rows(&it.parcel)) && began.elapsed() > PROMPT_ANSWER {
         first = Box::pin(permit.check()).await.and(first);
     }
@@ -346,12 +347,10 @@ impl RowStream {
     }
 
     /// Counts its rows among what the session holds, now that the client has left it open.
-    pub(crate) fn set_aside(
-        &mut self,
-        caller: &Arc<Caller>,
-        role: daybook_catalog::RoleId,
-    ) -> Result<()> {
-        self.permit.get_or_insert_with(|| Permit::new((caller, role), self.needs.clone()));
+    pub(crate) fn set_aside(&mut self, caller: &Arc<Caller>, settings: &Settings) -> Result<()> {
+        self.permit.get_or_insert_with(|| {
+            Permit::new((caller, caller.lasting_role(settings)), self.needs.clone())
+        });
         self.pause();
         if self.rows.claim.is_none() {
             self.rows.claim = Some(Claim::new(caller, self.rows.memory_bytes())?);

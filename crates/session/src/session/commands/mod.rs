@@ -131,10 +131,11 @@ impl Session {
             None => Arc::clone(&today),
             past => self.definitions_at(past).await?,
         };
-        let (role, lock) = (self.role(), lock.clone());
+        let (role, lock) = (self.caller().lasting_role(self.settings()), lock.clone());
         let path = self.settings().search_path.clone();
-        let checked = lock.check(&catalog, &today, (role, &path));
-        let check = move |own: &Arc<Catalog>, _: &Catalog| lock.check(own, &today, (role, &path));
+        let checked = lock.check(&catalog, &today, (role.id(), &path));
+        let check =
+            move |own: &Arc<Catalog>, _: &Catalog| lock.check(own, &today, (role.id(), &path));
         match as_of {
             None => self.or_in_transaction(checked, check, (call.memory_bytes(), false)).await?,
             Some(_) => checked?,
@@ -152,13 +153,13 @@ impl Session {
     /// All that `SET CONSTRAINTS` has to do in such a transaction.
     pub(super) async fn check_constraint_names(&mut self, call: &Call) -> Result<Outcome> {
         let Action::Planned(source) = call.action() else { unreachable!("it is no command") };
-        let (source, role) = (Arc::clone(source), self.role());
+        let (source, role) = (Arc::clone(source), self.caller().lasting_role(self.settings()));
         let path = self.settings().search_path.clone();
         let check = move |catalog: &Arc<Catalog>, today: &Catalog| {
             let parsed = daybook_query::parse(&source.sql)?;
             let statement = Carried::of(&parsed[0].statement).expect("it sets constraints");
-            let path = path.in_effect(role, catalog, today);
-            DeferredModes::default().after(&statement, catalog, (role, &path)).map(drop)
+            let path = path.in_effect(role.id(), catalog, today);
+            DeferredModes::default().after(&statement, catalog, (role.id(), &path)).map(drop)
         };
         let today = self.catalog(false).await?;
         self.or_in_transaction(check(&today, &today), check, (call.memory_bytes(), false)).await?;
