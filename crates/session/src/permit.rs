@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use daybook_catalog::{Catalog, Privileges, Relation, RoleId, Route, View, spaces};
 use daybook_evidence::read_log::ReadLogNames;
@@ -16,7 +17,11 @@ use daybook_value::{Result, SqlError, SqlState};
 use crate::caller::Caller;
 use crate::host::is_activity;
 use crate::request::Relied;
+use crate::settings::ActingRole;
 use crate::widening::only_adds_columns;
+
+/// An answer that comes this soon leaves under the privileges that its statement began with.
+pub(crate) const PROMPT_ANSWER: Duration = Duration::from_secs(1);
 
 /// What the reader of a statement's rows must hold.
 #[derive(Debug)]
@@ -288,7 +293,7 @@ fn lost_privilege() -> SqlError {
 pub(crate) struct Permit {
     caller: Arc<Caller>,
     /// The one that its query ran as.
-    role: RoleId,
+    role: ActingRole,
     needs: Option<Arc<Needs>>,
     standing: Standing,
     /// The entry of its transaction, if that changed the catalog.
@@ -297,7 +302,7 @@ pub(crate) struct Permit {
 
 impl Permit {
     /// Call before the session's next query.
-    pub fn new((caller, role): (&Arc<Caller>, RoleId), needs: Option<Arc<Needs>>) -> Box<Self> {
+    pub fn new((caller, role): (&Arc<Caller>, ActingRole), needs: Option<Arc<Needs>>) -> Box<Self> {
         let standing = caller.standing.lock().clone();
         Box::new(Self {
             caller: Arc::clone(caller),
@@ -317,7 +322,7 @@ impl Permit {
 
     /// Like any read, it waits if this projection has not heard from the log lately.
     pub async fn check(&self) -> Result<()> {
-        let (caller, role) = (&self.caller, self.role);
+        let (caller, role) = (&self.caller, self.role.id());
         let snapshot = caller.snapshot(ReadAt::AtLeast(self.committed_by)).await?;
         let today = caller.engine.0.catalogs.of(&snapshot)?;
         caller.check_acting_as(role, &today).or_else(|error| {
@@ -339,7 +344,7 @@ impl Permit {
     }
 
     fn check_named(&self, needs: &Needs, today: &Catalog) -> Result<()> {
-        let (mut bound, role) = (needs.known_to(today), self.role);
+        let (mut bound, role) = (needs.known_to(today), self.role.id());
         if bound.check(today, role).is_ok() {
             return Ok(());
         }

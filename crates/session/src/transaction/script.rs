@@ -60,6 +60,10 @@ impl Script for Work {
         self.steps.has_failed()
     }
 
+    async fn is_outdated(&mut self) -> Result<bool> {
+        Ok(self.has_held_long() && Box::pin(self.must_run_under_today()).await?)
+    }
+
     /// If the request has an id, the error is recorded first.
     async fn fail(&mut self) -> Result<()> {
         let place = self.steps.failure().expect("the run has failed");
@@ -102,6 +106,13 @@ impl Script for Work {
         }
         if self.drawn.deferred.is_pending() && !Box::pin(self.check_deferred()).await? {
             return Ok(Finish::RunAgain);
+        }
+        if self.run.get().host_reads.has_used_snapshot() {
+            // The leader checks only keys, so it cannot tell that a position is stale.
+            if !self.attempts.is_fresh() {
+                return Ok(Finish::RunAgain);
+            }
+            self.run.get_mut().txn.forbid_rebases();
         }
         self.caller.check_canceled()?;
         let finish = self.propose(self.steps.len()).await?;
