@@ -57,18 +57,22 @@ pub struct Column {
 /// Reads a table's name. As in SQL, a plain one is folded to lower case, and a quoted one is not.
 /// It gives the name itself, or SQL's spelling if there is a schema or any other dot.
 pub fn table_name(text: &str) -> Result<String, String> {
-    let mut is_quoted = false;
-    let is_dot = |c: char| {
-        is_quoted ^= c == '"';
-        !is_quoted && c == '.'
-    };
-    match &text.split(is_dot).map(plain_name).collect::<Result<Vec<_>, _>>()?[..] {
+    match &parts_of(text).map(plain_name).collect::<Result<Vec<_>, _>>()?[..] {
         [name] if !name.contains('.') => Ok(name.clone()),
         parts @ ([_] | [_, _]) => {
             Ok(Vec::from_iter(parts.iter().map(|it| quote_identifier(it))).join("."))
         }
         _ => Err("give a table, or a schema and a table".into()),
     }
+}
+
+/// Splits a name at the dots outside its quotes.
+fn parts_of(name: &str) -> impl Iterator<Item = &str> {
+    let mut is_quoted = false;
+    name.split(move |c: char| {
+        is_quoted ^= c == '"';
+        !is_quoted && c == '.'
+    })
 }
 
 fn plain_name(text: &str) -> Result<String, String> {

@@ -131,6 +131,16 @@ pub enum DumpProblem {
          command; pg_dump writes no such line"
     )]
     Control(u64),
+    #[error(
+        "line {0} could alter the import's own transaction; pg_dump writes no such line. Write a \
+         setting as SET name = value"
+    )]
+    Setting(u64),
+    #[error(
+        "line {0} names a table with no schema, after the search_path has changed to other than \
+         one schema; write the table's schema there"
+    )]
+    WhichSchema(u64),
     #[error("line {0} is not UTF-8; make the dump with --encoding UTF8")]
     Encoding(u64),
     #[error(

@@ -305,10 +305,10 @@ impl Server {
     }
 
     /// Whether a statement that makes something is refused because that exists. Nothing is kept.
-    pub async fn is_made(&mut self, statement: &str) -> Result<bool, ClientError> {
+    pub async fn is_made(&mut self, pieces: &[Piece]) -> Result<bool, ClientError> {
         self.persist(async |client| {
             run(client, "BEGIN").await?;
-            let tried = client.query_typed(statement, &[]).await.map_err(ClientError::from);
+            let tried = stage(client, pieces, &mut None).await;
             run(client, "ROLLBACK").await?;
             match tried {
                 Err(error) if error.code().is_some_and(|it| EXISTS.contains(&it)) => Ok(true),
@@ -322,9 +322,14 @@ impl Server {
     }
 
     /// Whether any of these `INSERT`s, which have no semicolon, would add a row. None does.
-    pub async fn would_insert(&mut self, statements: &[&str]) -> Result<bool, ClientError> {
+    pub async fn would_insert(
+        &mut self,
+        settings: &[Piece],
+        statements: &[&str],
+    ) -> Result<bool, ClientError> {
         self.persist(async |client| {
             run(client, "BEGIN").await?;
+            stage(client, settings, &mut None).await?;
             let mut rows = 0;
             for statement in statements {
                 rows += client.query_typed(&format!("{statement} RETURNING 1"), &[]).await?.len();

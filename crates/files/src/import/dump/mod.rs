@@ -11,6 +11,7 @@ mod earlier;
 mod outline;
 mod reader;
 mod route;
+mod settings;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
@@ -66,10 +67,10 @@ pub(super) async fn import(
         if item.line % 100_000 == 0 {
             watcher(Event::Progress { stage: Stage::Checking, bytes: reader.offset });
         }
-        outline.add(item);
+        outline.add(item)?;
     }
     let mut loader = Loader {
-        server: Server::connect(target, outline.settings.iter().map(piece).collect(), reason)
+        server: Server::connect(target, outline.opening.iter().map(piece).collect(), reason)
             .await?,
         file,
         reader,
@@ -221,8 +222,8 @@ impl Loader<'_> {
     }
 
     async fn rehearse(&mut self) -> Result<(), ImportError> {
-        let statements = self.outline.schema.iter().chain(&self.outline.later);
-        self.server.rehearse(&statements.map(piece).collect::<Vec<_>>()).await
+        let Outline { schema, later, changes, .. } = self.outline;
+        self.server.rehearse(&self.outline.pieces(schema.iter().chain(later).chain(changes))).await
     }
 
     /// Tries the statements that an earlier run did not reach.
@@ -230,7 +231,7 @@ impl Loader<'_> {
         let schema = self.queue.iter().take_while(|it| it.kind == Kind::Schema);
         let next = if self.queue[0].kind == Kind::Schema { 0 } else { self.queue[0].line };
         let later = self.outline.later.iter().filter(|it| it.line >= next);
-        let mut pieces: Vec<_> = schema.chain(later).map(piece).collect();
+        let mut pieces = self.outline.pieces(schema.chain(later));
         let lacks_rows = self.loaded.rows < self.outline.rows;
         loop {
             let tried = self.server.rehearse(&pieces).await;
@@ -298,7 +299,7 @@ impl Loader<'_> {
     /// A dump with no rows is loaded for as long as each thing that it makes cannot be made again.
     async fn check_objects_are_there(&mut self) -> Result<(), ImportError> {
         for item in self.outline.schema.iter().filter(|item| outline::makes_object(&item.text)) {
-            if !self.server.is_made(&item.text).await? {
+            if !self.server.is_made(&self.outline.pieces([item])).await? {
                 return Err(ImportError::Undone(item.line));
             }
         }
@@ -313,7 +314,10 @@ impl Loader<'_> {
         let items = self.queue.iter().take(count).filter(|it| it.table().as_deref() == Some(table));
         let statements: Vec<_> = items.map(|it| it.text.trim_end_matches([';', '\n'])).collect();
         Ok(self.server.identity(table).await?.is_some()
-            && !self.server.would_insert(&statements).await?)
+            && !self
+                .server
+                .would_insert(&self.outline.prelude(&self.queue[0]), &statements)
+                .await?)
     }
 
     fn must_add_rows(&self, count: usize, table: &str) -> bool {
@@ -368,9 +372,11 @@ impl Loader<'_> {
             let whole = || items.iter().map(|item| item.text.as_str()).collect::<String>();
             let pieces = match &items[0].kind {
                 Kind::Row(copy) => {
-                    vec![Piece { sql: copy.to_string(), data: Some(whole().into()), line: None }]
+                    let rows =
+                        Piece { sql: copy.to_string(), data: Some(whole().into()), line: None };
+                    self.outline.prelude(&items[0]).into_iter().chain([rows]).collect()
                 }
-                _ => items.iter().map(piece).collect(),
+                _ => self.outline.pieces(items),
             };
             let condition = |table| match self.reached.get(table) {
                 Some(first) => first.has_rows.then_some(Condition::Stands(&first.receipt, table)),
@@ -407,9 +413,11 @@ impl Loader<'_> {
     }
 
     fn part_length(&mut self) -> Result<usize, ImportError> {
-        let kind = self.queue[0].kind.clone();
-        let most = match kind {
-            Kind::Schema => return Ok(self.queue.iter().take_while(|it| it.kind == kind).count()),
+        let first = self.queue[0].clone();
+        let most = match first.kind {
+            Kind::Schema => {
+                return Ok(self.queue.iter().take_while(|it| it.kind == first.kind).count());
+            }
             Kind::Row(_) => self.part_rows,
             Kind::Insert => self.part_rows.min(MAX_INSERTS),
             Kind::Setting | Kind::Other => 1,
@@ -417,7 +425,7 @@ impl Loader<'_> {
         let (mut count, mut bytes) = (0, 0);
         while count < most
             && bytes < PART_BYTES
-            && let Some(item) = self.item(count)?.filter(|item| item.kind == kind)
+            && let Some(item) = self.item(count)?.filter(|item| item.is_like(&first))
         {
             (count, bytes) = (count + 1, bytes + item.text.len());
         }

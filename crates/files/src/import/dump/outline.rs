@@ -7,11 +7,17 @@ use std::collections::{BTreeSet, HashMap};
 
 use sha2::{Digest, Sha256};
 
-use super::reader::{Item, Kind, table_in};
+use super::reader::{Item, Kind};
+use super::settings::Settings;
+use crate::import::error::DumpProblem;
+use crate::import::server::Piece;
 
 #[derive(Default)]
 pub struct Outline {
-    pub settings: Vec<Item>,
+    /// The settings that come before all else, and so go first on each connection.
+    pub opening: Vec<Item>,
+    /// The other settings.
+    pub changes: Vec<Item>,
     /// The first transaction.
     pub schema: Vec<Item>,
     /// What follows the rows, or stands among them.
@@ -23,64 +29,98 @@ pub struct Outline {
     content: Sha256,
     /// The tables that it has rows for.
     pub filled: BTreeSet<String>,
-    /// The kind of the last row.
-    filling: Option<Kind>,
+    /// The first row of the last `COPY`.
+    filling: Option<Item>,
     /// Each new table's place in `schema`.
     tables: HashMap<String, usize>,
 }
 
 impl Outline {
-    pub fn add(&mut self, item: Item) {
+    pub fn add(&mut self, item: Item) -> Result<(), DumpProblem> {
         match item.kind {
-            Kind::Setting => self.settings.push(item),
+            Kind::Setting if self.rows == 0 && self.schema.is_empty() => self.opening.push(item),
+            Kind::Setting => self.changes.push(item),
             Kind::Row(_) | Kind::Insert => {
                 self.rows += item.rows();
-                self.add_rows(&item);
+                self.add_rows(&item)?;
             }
             _ if self.rows > 0 && !is_index(&item.text) => self.later.push(item),
-            _ => self.add_to_schema(item),
+            _ => self.add_to_schema(item)?,
         }
+        Ok(())
+    }
+
+    fn opening_settings(&self) -> Settings {
+        self.opening.last().map(|it| it.settings.clone()).unwrap_or_default()
+    }
+
+    /// What a transaction must set before it runs this.
+    pub fn prelude(&self, item: &Item) -> Vec<Piece> {
+        self.opening_settings().changes_to(&item.settings)
+    }
+
+    /// Statements for one transaction, each under the settings of its own line.
+    pub fn pieces<'a>(&self, statements: impl IntoIterator<Item = &'a Item>) -> Vec<Piece> {
+        let (mut pieces, mut in_force) = (Vec::new(), self.opening_settings());
+        for item in statements {
+            pieces.extend(in_force.changes_to(&item.settings));
+            pieces.extend((item.kind != Kind::Setting).then(|| super::piece(item)));
+            in_force = item.settings.clone();
+        }
+        pieces
+    }
+
+    /// The rules for loads look for a table under the opening path, so they must find the same one.
+    fn check_name(&self, item: &Item) -> Result<(), DumpProblem> {
+        let is_known = item.settings.only_schema().is_some()
+            || item.settings.has_path_of(&self.opening_settings())
+            || !item.has_bare_name();
+        if is_known { Ok(()) } else { Err(DumpProblem::WhichSchema(item.line)) }
     }
 
     pub fn created(&self) -> impl Iterator<Item = String> {
-        self.tables.values().filter_map(|&place| table_in(&self.schema[place].text))
+        self.tables.keys().cloned()
     }
 
     pub fn digest(&self) -> String {
         format!("{:x}", self.content.clone().finalize())
     }
 
-    fn add_rows(&mut self, item: &Item) {
-        if item.kind == Kind::Insert || self.filling.as_ref() != Some(&item.kind) {
-            self.filling = Some(item.kind.clone());
+    fn add_rows(&mut self, item: &Item) -> Result<(), DumpProblem> {
+        if !self.filling.as_ref().is_some_and(|first| first.is_like(item)) {
+            self.check_name(item)?;
+            self.filling = (item.kind != Kind::Insert).then(|| item.clone());
             self.filled.extend(item.table());
             if let Kind::Row(copy) = &item.kind {
                 self.content.update(copy.as_bytes());
             }
         }
         self.content.update(&item.text);
+        Ok(())
     }
 
-    fn add_to_schema(&mut self, item: Item) {
+    fn add_to_schema(&mut self, item: Item) -> Result<(), DumpProblem> {
+        self.check_name(&item)?;
         self.early_lines.insert(item.line);
-        if let Some((table, key)) = added_constraint(&item.text)
+        if let Some(key) = added_constraint(&item.text)
             && key.contains(" PRIMARY KEY (")
-            && let Some(&place) = self.tables.get(table)
+            && let Some(&place) = item.subject().and_then(|table| self.tables.get(&table))
         {
             let create = &mut self.schema[place].text;
             *create = create.replacen(" (\n", &format!(" (\n    CONSTRAINT {key},\n"), 1);
-            return;
+            return Ok(());
         }
-        let created = item.text.strip_prefix("CREATE TABLE ").and_then(|it| it.split_once(" (\n"));
-        self.tables.extend(created.map(|(table, _)| (table.to_owned(), self.schema.len())));
+        let creates = item.text.starts_with("CREATE TABLE ") && item.text.contains(" (\n");
+        self.tables.extend(item.subject().filter(|_| creates).map(|it| (it, self.schema.len())));
         self.schema.push(Item { kind: Kind::Schema, ..item });
+        Ok(())
     }
 }
 
-/// The table, and the constraint from its name on.
-fn added_constraint(statement: &str) -> Option<(&str, &str)> {
+/// The constraint, from its name on.
+fn added_constraint(statement: &str) -> Option<&str> {
     let rest = statement.strip_prefix("ALTER TABLE ONLY ")?.strip_suffix(";\n")?;
-    rest.split_once("\n    ADD CONSTRAINT ")
+    Some(rest.split_once("\n    ADD CONSTRAINT ")?.1)
 }
 
 /// Whether it makes something, and fails if that is there.
@@ -92,7 +132,7 @@ pub fn makes_object(statement: &str) -> bool {
 }
 
 fn is_index(statement: &str) -> bool {
-    let is_key = |(_, it): (_, &str)| it.contains(" PRIMARY KEY (") || it.contains(" UNIQUE (");
+    let is_key = |it: &str| it.contains(" PRIMARY KEY (") || it.contains(" UNIQUE (");
     statement.starts_with("CREATE INDEX ")
         || statement.starts_with("CREATE UNIQUE INDEX ")
         || added_constraint(statement).is_some_and(is_key)

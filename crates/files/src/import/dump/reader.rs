@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Seek};
 use std::sync::Arc;
 
+use super::settings::{Setting, Settings, is_setting};
 use crate::END_MARK;
 use crate::import::error::{DumpProblem, ImportError};
 
@@ -32,7 +33,7 @@ const CONTROL_WORDS: [&str; 10] = [
 pub enum Kind {
     /// It goes into the first transaction.
     Schema,
-    /// It changes the session, and so goes first on each connection.
+    /// It changes the session from its line on.
     Setting,
     Insert,
     /// A row for this `COPY`.
@@ -47,6 +48,8 @@ pub struct Item {
     pub line: u64,
     /// With its line break.
     pub text: String,
+    /// Those in force once its line has been read.
+    pub settings: Settings,
 }
 
 pub struct Reader {
@@ -54,6 +57,7 @@ pub struct Reader {
     line: u64,
     pub offset: u64,
     copy: Option<Arc<str>>,
+    settings: Settings,
     has_closed: bool,
     /// Each line has gained a carriage return, as when pg_dump writes on Windows.
     has_returns: bool,
@@ -70,7 +74,15 @@ impl Reader {
         if !has_returns && !file.fill_buf()?.starts_with(OPENING) {
             return Err(DumpProblem::NotPlain.into());
         }
-        Ok(Self { file, line: 0, offset: mark as u64, copy: None, has_closed: false, has_returns })
+        Ok(Self {
+            file,
+            line: 0,
+            offset: mark as u64,
+            copy: None,
+            settings: Settings::default(),
+            has_closed: false,
+            has_returns,
+        })
     }
 
     pub fn next(&mut self) -> Result<Option<Item>, ImportError> {
@@ -82,7 +94,12 @@ impl Reader {
             let line = self.line;
             if let Some(copy) = &self.copy {
                 if text.strip_suffix('\n') != Some(END_MARK) {
-                    return Ok(Some(Item { kind: Kind::Row(Arc::clone(copy)), line, text }));
+                    return Ok(Some(Item {
+                        kind: Kind::Row(Arc::clone(copy)),
+                        line,
+                        text,
+                        settings: self.settings.clone(),
+                    }));
                 }
                 self.copy = None;
             } else if text.starts_with("--") || text.trim().is_empty() {
@@ -108,13 +125,15 @@ impl Reader {
                         self.copy = Some(text.trim_end_matches([';', '\n']).into());
                         continue;
                     }
-                    () if starts("SET ") || starts("SELECT pg_catalog.set_config(") => {
+                    () if is_setting(&text) => {
+                        self.settings
+                            .apply(Setting::read(&text, line).ok_or(DumpProblem::Setting(line))?);
                         Kind::Setting
                     }
                     () if starts("INSERT ") => Kind::Insert,
                     () => Kind::Other,
                 };
-                return Ok(Some(Item { kind, line, text }));
+                return Ok(Some(Item { kind, line, text, settings: self.settings.clone() }));
             }
         }
     }
@@ -159,25 +178,43 @@ fn may_control_import(statement: &str) -> bool {
     let statement = statement.trim_start();
     let word = statement.split(|c: char| !c.is_ascii_alphabetic()).next().unwrap_or_default();
     let word = word.to_ascii_uppercase();
-    let is_setting = word == "SET" || statement.starts_with("SELECT pg_catalog.set_config(");
     word.is_empty()
         || CONTROL_WORDS.contains(&word.as_str())
-        || is_setting && statement.to_ascii_lowercase().contains("daybook.")
-}
-
-/// The name that follows `COPY`, `INSERT INTO` or `CREATE TABLE`, as pg_dump spells it.
-pub fn table_in(statement: &str) -> Option<String> {
-    let verbs = ["COPY ", "INSERT INTO ", "CREATE TABLE "];
-    let rest = verbs.iter().find_map(|verb| statement.strip_prefix(verb))?;
-    let mut is_quoted = false;
-    let is_end = |c: char| {
-        is_quoted ^= c == '"';
-        !is_quoted && (c.is_whitespace() || c == '(')
-    };
-    crate::table_name(rest.split(is_end).next()?).ok()
+        || is_setting(statement) && statement.to_ascii_lowercase().contains("daybook.")
 }
 
 impl Item {
+    /// Its table's name, as pg_dump spells it.
+    fn written_name(&self) -> Option<&str> {
+        let statement: &str = if let Kind::Row(copy) = &self.kind { copy } else { &self.text };
+        let verbs = ["COPY ", "INSERT INTO ", "CREATE TABLE ", "ALTER TABLE ONLY "];
+        let rest = verbs.iter().find_map(|verb| statement.strip_prefix(verb))?;
+        let mut is_quoted = false;
+        let is_end = |c: char| {
+            is_quoted ^= c == '"';
+            !is_quoted && (c.is_whitespace() || c == '(')
+        };
+        rest.split(is_end).next()
+    }
+
+    /// The table that it fills, makes or alters, with the schema that its search path gives that.
+    pub fn subject(&self) -> Option<String> {
+        let name = self.written_name()?;
+        match self.settings.only_schema().filter(|_| self.has_bare_name()) {
+            Some(schema) => crate::table_name(&format!("{schema}.{name}")).ok(),
+            None => crate::table_name(name).ok(),
+        }
+    }
+
+    pub fn has_bare_name(&self) -> bool {
+        self.written_name().is_some_and(|name| crate::parts_of(name).count() == 1)
+    }
+
+    /// Whether the two may be in one part.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.kind == other.kind && self.settings.changes_to(&other.settings).is_empty()
+    }
+
     /// An `INSERT` has several if the dump was made with `--rows-per-insert`.
     pub fn rows(&self) -> u64 {
         let (mut rows, mut depth, mut quote) = (1, 0_i64, None);
@@ -202,8 +239,7 @@ impl Item {
     /// The table that it has rows for.
     pub fn table(&self) -> Option<String> {
         match &self.kind {
-            Kind::Row(copy) => table_in(copy),
-            Kind::Insert => table_in(&self.text),
+            Kind::Row(_) | Kind::Insert => self.subject(),
             Kind::Schema | Kind::Setting | Kind::Other => None,
         }
     }
