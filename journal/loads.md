@@ -46,12 +46,12 @@ It also had five ways for a stopped load to be settled. One is enough: a later l
 
 ## Left as it is
 
-An edited copy under a new name is added whole. A load that 0.4.0 stopped has no note, so only a file with its first row finds it.
+An edited copy under a new name is added whole. [W192](bugs/W192-edited-copy-of-stopped-load.md) says why, and how a load with no note is found.
 
 ## What a load asks
 
 A file that starts as one's own unfinished load with no name, but lacks its parts, needs `--again` too. "The table" includes any that had its name when it was loaded.
-With no name, a dump is known by its first statement or row.
+With no name, a dump is known by its first statement or row. If another dump opened so, it is known by its statements up to the first that makes something.
 
 The rules rest on requests whose ids start with `import/1/`, and so never expire. Besides its parts, a load commits a few entries with no rows, which claim its name and note it under its table.
 It asks through these functions. The first three need `INSERT` on the table.

@@ -6,7 +6,7 @@
 //! that look at other roles' records give a verdict alone, since a digest could betray its rows.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use daybook_catalog::{Privileges, RoleId, Table};
@@ -89,8 +89,9 @@ pub(super) const IS_KNOWN: SessionFunction =
 pub(super) const IS_UNFINISHED: SessionFunction =
     function("load_is_unfinished", &[Type::Text], Type::Bool, |host, args| {
         let Some(name) = args[0].as_str() else { return Ok(Value::Null) };
-        let notes = notes(host, &*target(host, name)?, &["open/".into()])?;
-        Ok(has_unfinished(host, &notes)?.into())
+        let table = target(host, name)?;
+        let notes = notes(host, &table, &["open/".into()])?;
+        Ok((has_unfinished(host, &notes)? || has_unnoted(host, &table, &notes)?).into())
     });
 
 /// A table that the role may insert into. One that its own transaction made is not found.
@@ -141,14 +142,24 @@ fn watch(host: &SessionHost<'_>, role: RoleId, start: &str) {
 
 /// Of a role's parts whose ids start so.
 fn receipts(host: &SessionHost<'_>, role: RoleId, start: &str) -> Result<Vec<(Position, String)>> {
+    Ok(parts(host, role, start)?.into_values().collect())
+}
+
+/// The same, by their keys.
+fn parts(
+    host: &SessionHost<'_>,
+    role: RoleId,
+    start: &str,
+) -> Result<BTreeMap<Vec<u8>, (Position, String)>> {
     let prefix = request::key(role, start);
     let range = KeyRange::prefixed(&prefix);
-    let (mut records, mut found) = (host.view.snapshot().scan(&range)?, Vec::new());
+    let (mut records, mut found) = (host.view.snapshot().scan(&range)?, BTreeMap::new());
     while let Some(record) = records.next()? {
         interrupt::check()?;
         // A zero byte follows the id in the key of a mark, which is no outcome.
         if !record.key[prefix.len()..].contains(&0) {
-            found.extend(receipt(&Record::decode(record.value)?)?.map(|it| (record.position, it)));
+            let text = receipt(&Record::decode(record.value)?)?;
+            found.extend(text.map(|it| (record.key.to_vec(), (record.position, it))));
         }
     }
     Ok(found)
@@ -235,4 +246,41 @@ fn has_unfinished(host: &SessionHost<'_>, notes: &[Note]) -> Result<bool> {
         return Ok(true);
     }
     Ok(false)
+}
+
+/// Whether the table has rows of a file that 0.4.0 began and did not end. That left no note, so this
+/// reads every part's receipt, but only until a load with a note has begun in the table.
+fn has_unnoted(host: &SessionHost<'_>, table: &Table, notes: &[Note]) -> Result<bool> {
+    let (snapshot, range) = (host.view.snapshot(), table.space().range());
+    for note in notes {
+        if note.began_at(host)?.is_some() {
+            return Ok(false);
+        }
+    }
+    if snapshot.scan(&range)?.next()?.is_none() {
+        return Ok(false);
+    }
+    for role in roles(host)? {
+        for at in unended_files(host, role)? {
+            let since = snapshot.history_within(&range, at.previous(), snapshot.position())?;
+            if super::requests::quiet_survivor(since, at)?.is_some() {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Where each of a role's files began that has no last part. A file's receipt is two digests.
+fn unended_files(host: &SessionHost<'_>, role: RoleId) -> Result<Vec<Position>> {
+    let start = request::key(role, PERMANENT).len();
+    let series = |key: &[u8]| key[start..].split(|&byte| byte == b'/').next().map(<[u8]>::to_vec);
+    let is_hex = |word: &str| word.bytes().all(|it| it.is_ascii_hexdigit());
+    let goes_on = |text: &str| {
+        text.split_once(' ').is_some_and(|(a, b)| a.len() == 32 && is_hex(a) && is_hex(b))
+    };
+    let parts = Vec::from_iter(parts(host, role, PERMANENT)?);
+    let loads = parts.chunk_by(|a, b| series(&a.0) == series(&b.0));
+    let unended = loads.filter(|load| load.iter().all(|(_, (_, text))| goes_on(text)));
+    Ok(unended.filter_map(|load| load.iter().map(|(_, (at, _))| *at).min()).collect())
 }

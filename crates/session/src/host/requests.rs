@@ -74,7 +74,7 @@ fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
 /// The key of a row that was inserted at `at` and is still there. Any write to it conflicts with the
 /// asker, so it is the one that has gone longest unchanged, and the last of equals, since jobs tend
 /// to work from the first key on.
-fn quiet_survivor(versions: Box<dyn Cursor>, at: Position) -> Result<Option<Vec<u8>>> {
+pub(super) fn quiet_survivor(versions: Box<dyn Cursor>, at: Position) -> Result<Option<Vec<u8>>> {
     let (mut best, mut seen) = (None::<(Position, Vec<u8>)>, 0);
     visit_lives(versions, |key, Life { born, changed, died }| {
         if born == at && died.is_none() && best.as_ref().is_none_or(|it| changed <= it.0) {
