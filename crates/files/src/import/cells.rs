@@ -28,6 +28,8 @@ pub struct Reading {
     pub presumes_point: bool,
     /// Nobody has said that it holds fractions, so its numbers may be identifiers.
     pub may_hold_codes: bool,
+    /// Those of its enum.
+    pub labels: Option<BTreeSet<String>>,
 }
 
 impl Reading {
@@ -87,6 +89,9 @@ impl Reading {
                     }
                 };
                 Ok(Value::Array(elements(field)?.iter().map(read).collect::<Result<_, _>>()?))
+            }
+            Type::Enum(_) if self.labels.as_ref().is_some_and(|it| !it.contains(field)) => {
+                Err(ValueProblem::Not("a label of the column's enum"))
             }
             // These have one spelling, or are no column's type.
             Type::Text

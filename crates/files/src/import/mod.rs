@@ -13,6 +13,7 @@ mod error;
 mod exact;
 mod fellows;
 mod file;
+mod labels;
 mod layout;
 mod mapping;
 mod name;
@@ -95,7 +96,8 @@ pub async fn import(
         }
         let is_dry_run = options.dry_run;
         let table = found.as_ref().map_or((&[][..], &[][..]), |it| (&it.columns, &it.required));
-        let plan = Plan::make(file, options, table, Arc::clone(&watcher))?;
+        let labels = server.labels(&name).await?;
+        let plan = Plan::make(file, options, table, &labels, Arc::clone(&watcher))?;
         if let Some(Shape { generated, .. }) = &found
             && let Some(it) =
                 plan.converter.readings.iter().find(|it| generated.contains(&it.column.name))

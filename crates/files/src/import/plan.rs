@@ -5,6 +5,7 @@ use std::fs::File;
 use daybook_value::{Type, quote_identifier};
 
 use super::error::ImportError;
+use super::labels::Labels;
 use super::layout::Layout;
 use super::mapping::{self, Mapped};
 use super::options::{Dates, Decimal, Options};
@@ -25,6 +26,7 @@ impl Plan {
         file: File,
         options: Options,
         (table, required): (&[Column], &[String]),
+        labels: &Labels,
         watcher: Watcher,
     ) -> Result<Self, ImportError> {
         let layout = Layout::find(&file, &options, table)?;
@@ -45,7 +47,8 @@ impl Plan {
         let takes_null_rows = (!table.is_empty() || options.key.is_empty())
             && !mapped.iter().any(|column| required.contains(&column.name));
         let source = Source { file, options, layout, watcher, takes_null_rows };
-        let readings = survey::survey(&source, &mapped, &types)?;
+        let mut readings = survey::survey(&source, &mapped, &types)?;
+        readings.iter_mut().for_each(|it| it.labels = labels.of(&it.column.name));
         let converter = Converter { source, readings, key };
         let plan = Self { checked: converter.check()?, converter };
         plan.explain(table);

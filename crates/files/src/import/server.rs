@@ -17,13 +17,14 @@ use futures_util::SinkExt;
 
 use super::conditions::Condition;
 use super::error::{ImportError, LineProblem};
+use super::labels::Labels;
 use super::shape::Shape;
 
 /// How long to go on trying while the cluster cannot answer.
 const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(200);
-/// A relation, another object, and a table's primary key.
-const EXISTS: [&str; 3] = ["42P07", "42710", "42P16"];
+/// A relation, a schema, another object, and a table's primary key.
+const EXISTS: [&str; 4] = ["42P07", "42P06", "42710", "42P16"];
 const CLOSED_ID: &str = "YD004";
 const MESSAGE_BYTES: usize = 1 << 20;
 
@@ -101,6 +102,10 @@ impl Server {
             Err(error) if is(&error, SqlState::UNDEFINED_TABLE) => Ok(None),
             Err(error) => Err(error.into()),
         }
+    }
+
+    pub async fn labels(&mut self, table: &str) -> Result<Labels, ClientError> {
+        Ok(Labels::read(&self.values(&Labels::query(table)).await?))
     }
 
     /// Tells this table from any other that has had its name.
@@ -212,7 +217,9 @@ impl Server {
                 Slot::Free(vacancy) => vacancy,
             };
             let sql = self.allowed_copy(table).await?;
-            let pieces = vec![Piece { sql, data: Some(Bytes::new()), line: None }];
+            // A dump turns it off, and a policy that the dump has made would then refuse even no rows.
+            let allow = Piece { sql: "SET LOCAL row_security = on".into(), data: None, line: None };
+            let pieces = vec![allow, Piece { sql, data: Some(Bytes::new()), line: None }];
             let shipment = Shipment { vacancy, digest, conditions, pieces, lines: &[] };
             let sent = self.load(&shipment).await;
             if let Some(receipt) = self.unless_overtaken(vacancy, sent).await? {

@@ -372,6 +372,7 @@ impl Survey<'_> {
                 order,
                 year_last_marks,
                 presumes_point,
+                labels: None,
                 may_hold_codes: types[index].is_none_or(keeps_no_fraction),
             })
         };

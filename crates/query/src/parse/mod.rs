@@ -6,6 +6,7 @@
 
 mod carried;
 mod conflict;
+mod dumped;
 mod nested;
 mod read_clause;
 mod respell;
@@ -156,6 +157,7 @@ fn parse_whole<T>(
     shape::check_shape(&tokens)?;
     respell::qualified_calls(&mut tokens);
     let _room = daybook_memory::book(tokens.iter().map(tree_bytes).sum())?;
+    let tokens = dumped::respell(tokens);
     let stack_bytes = nested::stack_bytes(&tokens);
     let mut parser = Parser::new(&DIALECT)
         .with_recursion_limit(MAX_RECURSION)

@@ -381,6 +381,8 @@ pub(super) fn privileges_among(possible: Privileges, written: &ast::Privileges) 
             ast::Action::Truncate => (Privileges::TRUNCATE, &None),
             ast::Action::Create { obj_type: None } => (Privileges::CREATE, &None),
             ast::Action::Usage => (Privileges::USAGE, &None),
+            // There are no triggers to make. A dump names it for `ALL` less some other.
+            ast::Action::Trigger if possible == Privileges::ON_TABLE => continue,
             other => return Err(SqlError::unsupported(format_args!("the privilege {other}"))),
         };
         if !possible.contains(privilege) {

@@ -79,6 +79,7 @@ pub(super) async fn import(
         rules: Rules::new(options, vec![outline.digest()]),
         name: None,
         series: String::new(),
+        spare_series: None,
         chain: String::new(),
         is_first: true,
         is_chained: true,
@@ -147,6 +148,9 @@ struct Loader<'a> {
     name: Option<(Name<'a>, Claim)>,
     /// Of the first part.
     series: String,
+    /// For when `series` is that of another dump, which only opens alike. It is of the statements up
+    /// to the first that makes something, and so could not run in both.
+    spare_series: Option<String>,
     /// A hash of all that has been loaded.
     chain: String,
     /// No part has been passed or sent.
@@ -170,6 +174,8 @@ impl Loader<'_> {
             return Ok(false);
         }
         self.series = self.digest(1);
+        let own = self.outline.schema.iter().position(|it| outline::makes_object(&it.text));
+        self.spare_series = own.filter(|&place| place > 0).map(|place| self.digest(place + 1));
         Ok(true)
     }
 
@@ -186,10 +192,21 @@ impl Loader<'_> {
 
     async fn slot(&mut self) -> Result<Slot, ImportError> {
         Ok(match (self.is_first, self.is_chained) {
-            (true, _) => self.server.slot(&self.series, 0).await?,
+            (true, _) => self.first_slot().await?,
             (false, true) => self.server.slot(&self.chain, 1).await?,
             (false, false) => self.server.slot(&self.digest(1), 0).await?,
         })
+    }
+
+    async fn first_slot(&mut self) -> Result<Slot, ImportError> {
+        let slot = self.server.slot(&self.series, 0).await?;
+        let Slot::Taken(receipt) = &slot else { return Ok(slot) };
+        let Mark { count, digest, .. } = Mark::read(&receipt.digest);
+        self.item(count)?;
+        let is_anothers = self.digest(count) != digest;
+        let Some(spare) = self.spare_series.take_if(|_| is_anothers) else { return Ok(slot) };
+        self.series = spare;
+        Ok(self.server.slot(&self.series, 0).await?)
     }
 
     /// Refuses, before a run writes anything, what would stop it later.

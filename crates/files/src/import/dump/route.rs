@@ -22,6 +22,7 @@ impl<'a> Loader<'a> {
         };
         self.start(&claim.seed)?;
         self.series.clone_from(&claim.series);
+        self.spare_series = None;
         self.name = Some((name, claim));
         Ok(())
     }

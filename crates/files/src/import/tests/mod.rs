@@ -31,7 +31,13 @@ fn try_read(bytes: impl AsRef<[u8]>, table: &str, flags: &str) -> Result<Vec<Str
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(bytes.as_ref()).unwrap();
     let required = ["zip".to_owned()];
-    let plan = Plan::make(file, Options::parse_from(words), (&table, &required), Arc::new(drop))?;
+    let plan = Plan::make(
+        file,
+        Options::parse_from(words),
+        (&table, &required),
+        &Default::default(),
+        Arc::new(drop),
+    )?;
     let columns = plan.columns();
     let heading: Vec<_> =
         columns.iter().map(|c| format!("{} {}", c.name, c.ty.catalog_name())).collect();
