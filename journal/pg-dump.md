@@ -12,7 +12,7 @@ PostgreSQL, and replayed that. Missing catalogs were the easy part. The decision
 | A restored view is no security barrier | Mark all views; mark those with grants | Those with grants |
 | A new catalog column changes a stored view's `*`, or captures its `oid` | A list of columns for each release; hide new columns | Hide them from `*` and from stored views |
 
-pg_dump is known by `SET synchronize_seqscans TO off`. Its `application_name` would not do, since a URL can replace that.
+pg_dump is known by `SET synchronize_seqscans TO off`. Its `application_name` would not do, since a URL can replace that. Behind a pooler it is known by [its queries](bugs/W182-dump-settings.md).
 
 **Lines that come in.** A clause is dropped only if nothing can ask for it again but a listing of storage options. `INCLUDE` looked like one, but dropping an included
 column drops the index, and with it a uniqueness rule, so it is stored. Extensions are accepted from a list, since `pgaudit` acts by being there.

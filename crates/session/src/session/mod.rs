@@ -11,6 +11,7 @@ mod browse;
 mod commands;
 mod copy_in;
 mod cursors;
+mod dump;
 mod early;
 mod footprint;
 mod named;
@@ -121,6 +122,8 @@ pub struct Session {
     /// That commit had a request id or a reason.
     has_spent_label_early: bool,
     opening: odbc::Opening,
+    /// By `SET`, since the last block ended.
+    has_set_row_security: bool,
 }
 
 impl Session {
@@ -156,6 +159,7 @@ impl Session {
             next_review: Instant::now(),
             has_committed_early: false,
             has_spent_label_early: false,
+            has_set_row_security: false,
             opening: Default::default(),
         }
     }
@@ -256,6 +260,7 @@ impl Session {
             self.caller().check_role_now()?;
         }
         self.note_opening(&call);
+        self.note_dump(&call)?;
         // A commit that a held result depends on is part of that statement's wait.
         if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
             self.renew_wait_limit();
