@@ -17,13 +17,14 @@ use futures_util::SinkExt;
 
 use super::conditions::Condition;
 use super::error::{ImportError, LineProblem};
+use super::labels::Labels;
 use super::shape::Shape;
 
 /// How long to go on trying while the cluster cannot answer.
 const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(200);
-/// A relation, another object, and a table's primary key.
-const EXISTS: [&str; 3] = ["42P07", "42710", "42P16"];
+/// A relation, a schema, another object, and a table's primary key.
+const EXISTS: [&str; 4] = ["42P07", "42P06", "42710", "42P16"];
 const CLOSED_ID: &str = "YD004";
 const MESSAGE_BYTES: usize = 1 << 20;
 
@@ -101,6 +102,10 @@ impl Server {
             Err(error) if is(&error, SqlState::UNDEFINED_TABLE) => Ok(None),
             Err(error) => Err(error.into()),
         }
+    }
+
+    pub async fn labels(&mut self, table: &str) -> Result<Labels, ClientError> {
+        Ok(Labels::read(&self.values(&Labels::query(table)).await?))
     }
 
     /// Tells this table from any other that has had its name.
@@ -212,7 +217,9 @@ impl Server {
                 Slot::Free(vacancy) => vacancy,
             };
             let sql = self.allowed_copy(table).await?;
-            let pieces = vec![Piece { sql, data: Some(Bytes::new()), line: None }];
+            // A dump turns it off, and a policy that the dump has made would then refuse even no rows.
+            let allow = Piece { sql: "SET LOCAL row_security = on".into(), data: None, line: None };
+            let pieces = vec![allow, Piece { sql, data: Some(Bytes::new()), line: None }];
             let shipment = Shipment { vacancy, digest, conditions, pieces, lines: &[] };
             let sent = self.load(&shipment).await;
             if let Some(receipt) = self.unless_overtaken(vacancy, sent).await? {
@@ -305,10 +312,10 @@ impl Server {
     }
 
     /// Whether a statement that makes something is refused because that exists. Nothing is kept.
-    pub async fn is_made(&mut self, statement: &str) -> Result<bool, ClientError> {
+    pub async fn is_made(&mut self, pieces: &[Piece]) -> Result<bool, ClientError> {
         self.persist(async |client| {
             run(client, "BEGIN").await?;
-            let tried = client.query_typed(statement, &[]).await.map_err(ClientError::from);
+            let tried = stage(client, pieces, &mut None).await;
             run(client, "ROLLBACK").await?;
             match tried {
                 Err(error) if error.code().is_some_and(|it| EXISTS.contains(&it)) => Ok(true),
@@ -322,9 +329,14 @@ impl Server {
     }
 
     /// Whether any of these `INSERT`s, which have no semicolon, would add a row. None does.
-    pub async fn would_insert(&mut self, statements: &[&str]) -> Result<bool, ClientError> {
+    pub async fn would_insert(
+        &mut self,
+        settings: &[Piece],
+        statements: &[&str],
+    ) -> Result<bool, ClientError> {
         self.persist(async |client| {
             run(client, "BEGIN").await?;
+            stage(client, settings, &mut None).await?;
             let mut rows = 0;
             for statement in statements {
                 rows += client.query_typed(&format!("{statement} RETURNING 1"), &[]).await?.len();

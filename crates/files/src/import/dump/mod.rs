@@ -11,6 +11,7 @@ mod earlier;
 mod outline;
 mod reader;
 mod route;
+mod settings;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
@@ -66,10 +67,10 @@ pub(super) async fn import(
         if item.line % 100_000 == 0 {
             watcher(Event::Progress { stage: Stage::Checking, bytes: reader.offset });
         }
-        outline.add(item);
+        outline.add(item)?;
     }
     let mut loader = Loader {
-        server: Server::connect(target, outline.settings.iter().map(piece).collect(), reason)
+        server: Server::connect(target, outline.opening.iter().map(piece).collect(), reason)
             .await?,
         file,
         reader,
@@ -78,6 +79,7 @@ pub(super) async fn import(
         rules: Rules::new(options, vec![outline.digest()]),
         name: None,
         series: String::new(),
+        spare_series: None,
         chain: String::new(),
         is_first: true,
         is_chained: true,
@@ -146,6 +148,9 @@ struct Loader<'a> {
     name: Option<(Name<'a>, Claim)>,
     /// Of the first part.
     series: String,
+    /// For when `series` is that of another dump, which only opens alike. It is of the statements up
+    /// to the first that makes something, and so could not run in both.
+    spare_series: Option<String>,
     /// A hash of all that has been loaded.
     chain: String,
     /// No part has been passed or sent.
@@ -169,6 +174,8 @@ impl Loader<'_> {
             return Ok(false);
         }
         self.series = self.digest(1);
+        let own = self.outline.schema.iter().position(|it| outline::makes_object(&it.text));
+        self.spare_series = own.filter(|&place| place > 0).map(|place| self.digest(place + 1));
         Ok(true)
     }
 
@@ -185,10 +192,21 @@ impl Loader<'_> {
 
     async fn slot(&mut self) -> Result<Slot, ImportError> {
         Ok(match (self.is_first, self.is_chained) {
-            (true, _) => self.server.slot(&self.series, 0).await?,
+            (true, _) => self.first_slot().await?,
             (false, true) => self.server.slot(&self.chain, 1).await?,
             (false, false) => self.server.slot(&self.digest(1), 0).await?,
         })
+    }
+
+    async fn first_slot(&mut self) -> Result<Slot, ImportError> {
+        let slot = self.server.slot(&self.series, 0).await?;
+        let Slot::Taken(receipt) = &slot else { return Ok(slot) };
+        let Mark { count, digest, .. } = Mark::read(&receipt.digest);
+        self.item(count)?;
+        let is_anothers = self.digest(count) != digest;
+        let Some(spare) = self.spare_series.take_if(|_| is_anothers) else { return Ok(slot) };
+        self.series = spare;
+        Ok(self.server.slot(&self.series, 0).await?)
     }
 
     /// Refuses, before a run writes anything, what would stop it later.
@@ -221,8 +239,8 @@ impl Loader<'_> {
     }
 
     async fn rehearse(&mut self) -> Result<(), ImportError> {
-        let statements = self.outline.schema.iter().chain(&self.outline.later);
-        self.server.rehearse(&statements.map(piece).collect::<Vec<_>>()).await
+        let Outline { schema, later, changes, .. } = self.outline;
+        self.server.rehearse(&self.outline.pieces(schema.iter().chain(later).chain(changes))).await
     }
 
     /// Tries the statements that an earlier run did not reach.
@@ -230,7 +248,7 @@ impl Loader<'_> {
         let schema = self.queue.iter().take_while(|it| it.kind == Kind::Schema);
         let next = if self.queue[0].kind == Kind::Schema { 0 } else { self.queue[0].line };
         let later = self.outline.later.iter().filter(|it| it.line >= next);
-        let mut pieces: Vec<_> = schema.chain(later).map(piece).collect();
+        let mut pieces = self.outline.pieces(schema.chain(later));
         let lacks_rows = self.loaded.rows < self.outline.rows;
         loop {
             let tried = self.server.rehearse(&pieces).await;
@@ -298,7 +316,7 @@ impl Loader<'_> {
     /// A dump with no rows is loaded for as long as each thing that it makes cannot be made again.
     async fn check_objects_are_there(&mut self) -> Result<(), ImportError> {
         for item in self.outline.schema.iter().filter(|item| outline::makes_object(&item.text)) {
-            if !self.server.is_made(&item.text).await? {
+            if !self.server.is_made(&self.outline.pieces([item])).await? {
                 return Err(ImportError::Undone(item.line));
             }
         }
@@ -313,7 +331,10 @@ impl Loader<'_> {
         let items = self.queue.iter().take(count).filter(|it| it.table().as_deref() == Some(table));
         let statements: Vec<_> = items.map(|it| it.text.trim_end_matches([';', '\n'])).collect();
         Ok(self.server.identity(table).await?.is_some()
-            && !self.server.would_insert(&statements).await?)
+            && !self
+                .server
+                .would_insert(&self.outline.prelude(&self.queue[0]), &statements)
+                .await?)
     }
 
     fn must_add_rows(&self, count: usize, table: &str) -> bool {
@@ -368,9 +389,11 @@ impl Loader<'_> {
             let whole = || items.iter().map(|item| item.text.as_str()).collect::<String>();
             let pieces = match &items[0].kind {
                 Kind::Row(copy) => {
-                    vec![Piece { sql: copy.to_string(), data: Some(whole().into()), line: None }]
+                    let rows =
+                        Piece { sql: copy.to_string(), data: Some(whole().into()), line: None };
+                    self.outline.prelude(&items[0]).into_iter().chain([rows]).collect()
                 }
-                _ => items.iter().map(piece).collect(),
+                _ => self.outline.pieces(items),
             };
             let condition = |table| match self.reached.get(table) {
                 Some(first) => first.has_rows.then_some(Condition::Stands(&first.receipt, table)),
@@ -407,9 +430,11 @@ impl Loader<'_> {
     }
 
     fn part_length(&mut self) -> Result<usize, ImportError> {
-        let kind = self.queue[0].kind.clone();
-        let most = match kind {
-            Kind::Schema => return Ok(self.queue.iter().take_while(|it| it.kind == kind).count()),
+        let first = self.queue[0].clone();
+        let most = match first.kind {
+            Kind::Schema => {
+                return Ok(self.queue.iter().take_while(|it| it.kind == first.kind).count());
+            }
             Kind::Row(_) => self.part_rows,
             Kind::Insert => self.part_rows.min(MAX_INSERTS),
             Kind::Setting | Kind::Other => 1,
@@ -417,7 +442,7 @@ impl Loader<'_> {
         let (mut count, mut bytes) = (0, 0);
         while count < most
             && bytes < PART_BYTES
-            && let Some(item) = self.item(count)?.filter(|item| item.kind == kind)
+            && let Some(item) = self.item(count)?.filter(|item| item.is_like(&first))
         {
             (count, bytes) = (count + 1, bytes + item.text.len());
         }
