@@ -328,7 +328,8 @@ fn list_on(slot: Slot, condition: &Expr, own: &Slots) -> Option<Expr> {
         Expr::Quantified { test: Test::Compare(Comparison::Eq), all: false, input, array } => {
             (input.as_slot() == Some(slot) && is_fixed(array, own)).then(|| Expr::clone(array))
         }
-        Expr::Or(parts) => {
+        // A scan goes on past a comparison that is NULL, to what may fail.
+        Expr::Or(parts) if !condition.can_fail(own) => {
             let equal = |part: &Expr| {
                 bound_on(slot, part, own)
                     .filter(|(op, _)| *op == Comparison::Eq)
