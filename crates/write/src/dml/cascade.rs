@@ -175,7 +175,7 @@ impl<'c> Cascades<'c> {
                 let code = SqlState::FOREIGN_KEY_VIOLATION;
                 return Err(referrer.still_referenced(run, self.catalog, code, &key));
             }
-            values.extend((fitted != before[place]).then_some((place, fitted)));
+            values.extend((!fitted.is_identical(&before[place])).then_some((place, fitted)));
         }
         Ok(Some(values))
     }

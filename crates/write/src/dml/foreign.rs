@@ -177,7 +177,8 @@ impl Referrer {
         new: Option<&[Value]>,
     ) -> Option<(Vec<u8>, Option<Vec<Value>>)> {
         let places = self.referred(parent);
-        if new.is_some_and(|new| !differ(places, old, new)) {
+        // As in PostgreSQL, 2.50 becoming 2.5 is a change.
+        if new.is_some_and(|new| places.iter().all(|&it| old[it].is_identical(&new[it]))) {
             return None;
         }
         let values = new.map(|new| places.iter().map(|&place| new[place].clone()).collect());
