@@ -78,8 +78,8 @@ tried again under the same id would be told of a transaction that never happened
 
 ## Lifting literals
 
-A fast lexer turns literals into parameters only where that cannot change the meaning, and the
-result is used only if it binds and is a write or a lookup. Otherwise the original text is planned,
+A fast lexer turns literals into parameters. The result is used only if its tree has each where it is known to bind
+the same ([W173](bugs/W173-lifted-literal-binds-otherwise.md)), and if it binds and is a write or a lookup. Otherwise the original text is planned,
 so errors are always about what the client wrote. Lifting from the syntax tree would be exact, but
 parsing is the cost to avoid.
 

@@ -44,8 +44,8 @@ pub struct Source {
     /// It is a query with `FOR UPDATE`.
     pub locks_rows: bool,
     pub is_shared: bool,
-    /// It sorts or groups by a bare parameter, where a number would have meant a column.
-    pub has_parameter_as_key: bool,
+    /// It means the same with literals in place of its parameters.
+    pub binds_like_literals: bool,
     declared: Vec<Option<Type>>,
     /// Whether its client gave any of those types.
     pub has_given_types: bool,
@@ -205,7 +205,7 @@ impl Source {
         let source = Self {
             locks_rows: matches!(&statement, ast::Statement::Query(it) if !it.locks.is_empty()),
             sql: sql.into(),
-            has_parameter_as_key: syntax::has_parameter_as_key(&statement),
+            binds_like_literals: syntax::binds_like_literals(&statement, &declared),
             at,
             outline: syntax::Outline::of(sql),
             shape: OnceLock::new(),

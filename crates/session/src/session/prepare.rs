@@ -455,7 +455,7 @@ fn shareable(
     (role, path): (RoleId, &SearchPath),
 ) -> Option<Arc<Source>> {
     let source = shared.sources.get(&lifted.sql, &lifted.types).ok();
-    let source = source.filter(|source| !source.has_parameter_as_key)?;
+    let source = source.filter(|source| source.binds_like_literals)?;
     let today = shared.local_catalog().ok()?;
     match &source.plan_briefly(&today, &path.in_effect(role, &today, &today), None).ok()??.plan {
         Plan::Read(plan) if !plan.query.is_direct() => None,

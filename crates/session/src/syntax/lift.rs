@@ -1,14 +1,12 @@
 //! Taking the literals out of a statement, so that clients that never prepare share plans too.
 //!
-//! A literal is lifted only where a parameter of the same type means the same: after a comparison
-//! or a sign, after `POSITION`, and as a whole item of `VALUES` or `IN`. If the lifted statement
-//! does not bind, the original is used, so errors are always about what the client wrote. So it is
-//! if the tree shows that a literal was a column's number.
+//! It goes by tokens alone, and lifts a literal after a comparison or a sign, after `POSITION`, and at
+//! the start of an item of `VALUES` or `IN`. That is only a guess, which [`super::liftable`] judges on
+//! the tree. If the lifted statement fails that, or does not bind, the original is used. So errors
+//! are always about what the client wrote.
 
 use std::fmt::Write;
-use std::ops::ControlFlow;
 
-use daybook_query::ast::{self, Visit, Visitor};
 use daybook_value::{Type, Value};
 
 use super::lexer::{Kind, Lexer, Token};
@@ -49,44 +47,6 @@ pub fn lift(sql: &str) -> Option<Lifted> {
     (copied > 0).then_some(lifted)
 }
 
-/// Whether a parameter is a whole key of `ORDER BY`, `GROUP BY` or `DISTINCT ON`.
-pub fn has_parameter_as_key(statement: &ast::Statement) -> bool {
-    statement.visit(&mut Keys).is_break()
-}
-
-struct Keys;
-
-impl Keys {
-    fn check(key: &ast::Expr) -> ControlFlow<()> {
-        match key {
-            ast::Expr::Nested(inner) => Self::check(inner),
-            ast::Expr::Tuple(keys) => keys.iter().try_for_each(Self::check),
-            ast::Expr::Value(it) if matches!(it.value, ast::Value::Placeholder(_)) => {
-                ControlFlow::Break(())
-            }
-            _ => ControlFlow::Continue(()),
-        }
-    }
-}
-
-impl Visitor for Keys {
-    type Break = ();
-
-    fn pre_visit_order_by_expr(&mut self, key: &ast::OrderByExpr) -> ControlFlow<()> {
-        Self::check(&key.expr)
-    }
-
-    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
-        if let Some(ast::Distinct::On(keys)) = &select.distinct {
-            keys.iter().try_for_each(Self::check)?;
-        }
-        match &select.group_by {
-            ast::GroupByExpr::Expressions(keys, _) => keys.iter().try_for_each(Self::check),
-            ast::GroupByExpr::All(_) => ControlFlow::Continue(()),
-        }
-    }
-}
-
 fn is_liftable_after(previous: &Token<'_>, lists: &Lists) -> bool {
     match previous.text {
         "=" | "<" | ">" | "+" | "-" => true,
@@ -96,10 +56,11 @@ fn is_liftable_after(previous: &Token<'_>, lists: &Lists) -> bool {
 }
 
 fn literal(token: &Token<'_>) -> Option<(Value, Type)> {
-    match token.text {
+    match token.text.trim_start_matches('0') {
         // With a minus sign before them, these two are of a narrower type than without.
         "2147483648" | "9223372036854775808" => None,
-        digits if token.kind == Kind::Number => {
+        _ if token.kind == Kind::Number => {
+            let digits = token.text;
             let is_plain = digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
             Value::number_literal(digits).ok().filter(|_| is_plain)
         }

@@ -4,6 +4,7 @@ mod command;
 mod copy;
 mod lexer;
 mod lift;
+mod liftable;
 mod outline;
 mod words;
 
@@ -14,7 +15,8 @@ use daybook_value::SqlError;
 
 pub use command::{Command, Hold, Operand, SettingCall, SettingUse};
 pub use lexer::split;
-pub use lift::{Lifted, has_parameter_as_key, lift};
+pub use lift::{Lifted, lift};
+pub use liftable::binds_like_literals;
 pub use outline::Outline;
 
 /// Whether a statement's meaning is worth keeping for others. The rest are rare, and may hold a
