@@ -271,13 +271,13 @@ pub(crate) struct Grouping {
     pub twin: Option<Twin>,
 }
 
-/// Marks the copies of one grouping that a WITH query's uses have. They may share their result.
+/// Marks the groupings of a WITH query's uses. Those of one shape share their result.
 #[derive(Clone, Debug)]
 pub(crate) struct Twin {
     /// How often that query is used. Its address names the query.
     pub uses: Arc<AtomicUsize>,
-    /// Which of the query's own groupings it is.
-    pub place: usize,
+    /// The planner fills it in.
+    pub shape: Option<Arc<crate::plan::Shape>>,
 }
 
 impl Twin {
@@ -288,7 +288,7 @@ impl Twin {
 
 impl PartialEq for Twin {
     fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.uses, &other.uses) && self.place == other.place
+        Arc::ptr_eq(&self.uses, &other.uses) && self.shape.is_some() && self.shape == other.shape
     }
 }
 
@@ -401,6 +401,12 @@ impl Window {
     }
 }
 
+/// The slots that one node names, outside its expressions.
+pub(crate) struct OwnSlots<'n> {
+    pub reads: &'n [Slot],
+    pub fills: Vec<Slot>,
+}
+
 /// What one stage adds to [`Node::depth`], where one operator of an expression adds 1.
 pub(crate) const STAGE_DEPTH: usize = 8;
 
@@ -474,25 +480,42 @@ impl Node {
         self.nodes().flat_map(Self::exprs).any(Expr::is_volatile)
     }
 
+    /// Each kind of node is taken apart whole here, so that no new field can be left out.
+    pub fn own_slots(&self) -> OwnSlots<'_> {
+        fn firsts<T>(pairs: &[(Slot, T)]) -> Vec<Slot> {
+            pairs.iter().map(|(slot, _)| *slot).collect()
+        }
+        let mut reads = &[][..];
+        let fills = match self {
+            Self::Scan(scan) => scan.slots.all().collect(),
+            Self::Generate(Generator { slots, source: _, args: _ })
+            | Self::Append { slots, branches: _ } => slots.clone(),
+            Self::Join(Join { members, filter: _ }) => {
+                members.iter().map(|it| it.ordinal).collect()
+            }
+            Self::Compute { assignments, input: _ } => firsts(assignments),
+            Self::Group { grouping, input: _ } => {
+                let Grouping { keys, calls, has_spellings: _, twin: _ } = grouping;
+                reads = keys;
+                firsts(calls)
+            }
+            Self::Window { window: Window { calls, partition: _, order: _ }, input: _ } => {
+                firsts(calls)
+            }
+            Self::Number { slot, input: _ } => vec![*slot],
+            Self::Recursive { slots, work, seed: _, round: _, distinct: _ } => {
+                [slots, &[*work][..]].concat()
+            }
+            Self::Sort { input: _, keys: _, distinct_on: _ }
+            | Self::Limit { input: _, offset: _, count: _, ties: _ }
+            | Self::Fence(_) => Vec::new(),
+        };
+        OwnSlots { reads, fills }
+    }
+
     /// The slots that it or anything below it fills.
     pub fn filled(&self) -> Slots {
-        let mut filled = Slots::new();
-        for node in self.nodes() {
-            match node {
-                Self::Scan(scan) => filled.extend(scan.slots.all()),
-                Self::Generate(Generator { slots, .. }) | Self::Append { slots, .. } => {
-                    filled.extend(slots)
-                }
-                Self::Join(join) => filled.extend(join.members.iter().map(|member| member.ordinal)),
-                Self::Compute { assignments, .. } => filled.extend(assignments.iter().map(|a| a.0)),
-                Self::Group { grouping, .. } => filled.extend(grouping.calls.iter().map(|c| c.0)),
-                Self::Window { window, .. } => filled.extend(window.calls.iter().map(|c| c.0)),
-                Self::Number { slot, .. } => filled.extend([slot]),
-                Self::Recursive { slots, work, .. } => filled.extend(slots.iter().chain([work])),
-                Self::Sort { .. } | Self::Limit { .. } | Self::Fence(..) => {}
-            }
-        }
-        filled
+        self.nodes().flat_map(|node| node.own_slots().fills).collect()
     }
 
     /// The slots whose expressions, with those that they read, may give an error.
@@ -523,7 +546,9 @@ impl Node {
 
     /// The slots that it, or `outputs` above it, read and that something outside must fill.
     pub fn free(&self, outputs: &[Expr]) -> Slots {
-        &slots_of(self.nodes().flat_map(Self::exprs).chain(outputs)) - &self.filled()
+        let mut read = slots_of(self.nodes().flat_map(Self::exprs).chain(outputs));
+        read.extend(self.nodes().flat_map(|node| node.own_slots().reads));
+        &read - &self.filled()
     }
 
     /// Bounds the recursion of anything that walks or runs it.

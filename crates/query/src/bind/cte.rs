@@ -52,13 +52,12 @@ pub(super) fn copy_syntax<T: Clone>(syntax: &T) -> T {
 /// Those of other WITH queries have their marks already.
 fn mark_groupings(node: &mut Node, uses: &Arc<AtomicUsize>) {
     uses.fetch_add(1, Relaxed);
-    let (mut pending, mut place) = (vec![node], 0);
+    let mut pending = vec![node];
     while let Some(node) = pending.pop() {
         if let Node::Group { grouping, .. } = node
             && grouping.twin.is_none()
         {
-            grouping.twin = Some(Twin { uses: Arc::clone(uses), place });
-            place += 1;
+            grouping.twin = Some(Twin { uses: Arc::clone(uses), shape: None });
         }
         pending.extend(node.inputs_mut());
     }

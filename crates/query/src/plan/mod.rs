@@ -14,6 +14,7 @@ mod listed;
 mod loose;
 mod path;
 mod scan;
+mod shape;
 mod span;
 mod step;
 mod top;
@@ -23,13 +24,16 @@ use daybook_value::{Result, Type, Value};
 
 pub(crate) use explain::explain;
 pub(crate) use path::{Path, Tail};
+pub(crate) use shape::Shape;
 pub(crate) use span::Span;
 pub(crate) use step::{JoinStep, Method, Op, Planned, Step, cost};
 pub(crate) use top::{MOST_TOP_ROWS, Shortcut, Ties, Walk};
 
 use self::top::Top;
 use crate::expr::slots_of;
-use crate::tree::{AggregateCall, Branch, Generator, Grouping, Node, SortKey, Source, Window};
+use crate::tree::{
+    AggregateCall, Branch, Generator, Grouping, Node, SortKey, Source, Twin, Window,
+};
 use crate::{Env, Expr, Slot, Slots, with_stack};
 
 #[derive(Clone, Copy)]
@@ -207,16 +211,19 @@ impl<'a> Planner<'a> {
             |call: &AggregateCall| call.never_fails() && call.exprs().all(Expr::never_fails);
         let may_keep = |(slot, call): &(Slot, _)| wanted.slots.contains(slot) || is_harmless(call);
         // A key, like a call's argument, may be an outer query's column.
-        let reads_only = |own: &Slots| {
-            let read = slots_of(grouping.calls.iter().flat_map(|(_, call)| call.exprs()));
-            read.iter().chain(&grouping.keys).all(|slot| own.contains(slot))
+        let reads_no_outer_slot = || {
+            let args = grouping.calls.iter().flat_map(|(_, call)| call.exprs()).cloned();
+            let read: Vec<_> = args.chain(grouping.keys.iter().copied().map(Expr::Slot)).collect();
+            input.free(&read).is_empty()
         };
-        grouping.twin.take_if(|twin| {
-            !(twin.has_others()
+        let twin = grouping.twin.take().filter(|twin| {
+            twin.has_others()
                 && is_whole
                 && grouping.calls.iter().all(may_keep)
-                && input.free(&[]).is_empty()
-                && reads_only(&input.filled()))
+                && reads_no_outer_slot()
+        });
+        grouping.twin = twin.and_then(|twin| {
+            Some(Twin { shape: Some(Shape::of(&input, &grouping)?.into()), ..twin })
         });
         grouping.calls.retain(|(slot, _)| grouping.twin.is_some() || wanted.slots.contains(slot));
         // One group would otherwise find its distinct values on one thread.
