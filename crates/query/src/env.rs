@@ -8,7 +8,7 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value, interrupt};
 
 use crate::exec::{GroupCache, PastCache, StampCache, StartCache, SubqueryCache};
-use crate::{Edition, Host, Limits, NoExtensions, Scratch};
+use crate::{Bound, Edition, Host, Limits, NoExtensions, Scratch};
 
 /// What a session gives each of its statements.
 #[derive(Clone, Copy)]
@@ -95,6 +95,15 @@ impl<'a> Env<'a> {
             starts: StartCache::default(),
             checks: AtomicUsize::new(0),
         }
+    }
+
+    /// Readies it for the expressions and the [`crate::Target`] of a write.
+    #[inline]
+    pub fn for_write(mut self, bound: &Bound) -> Self {
+        if bound.has_steps_that_draw {
+            self.mode = Mode::Serial;
+        }
+        self
     }
 
     /// A fresh execution with the same inputs.

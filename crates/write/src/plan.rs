@@ -206,7 +206,7 @@ impl Plan {
             self.bound.history.check(run.past.unwrap_or(&run.env()), false)?;
         }
         match &self.work {
-            Work::Rows(dml) => dml.execute(&self.catalog, run),
+            Work::Rows(dml) => dml.execute(&self.catalog, &self.bound, run),
             Work::TableAs(create) => create.execute(&self.catalog, run),
             Work::Setval(setval) => setval.execute(&self.catalog, run),
             Work::Call(procedure) => procedure.execute(&self.catalog, run),

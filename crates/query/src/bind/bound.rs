@@ -59,6 +59,8 @@ pub struct Bound {
     pub guards: Guards,
     /// Whether it calls a function that may give another value at each call.
     pub is_volatile: bool,
+    /// Whether a subquery does so, or what picks the rows to write.
+    pub(crate) has_steps_that_draw: bool,
     /// A table's id for each time that it was put in scope.
     scans: Vec<Space>,
     /// The views whose own queries may depend on their time zone.
@@ -184,6 +186,7 @@ impl Binder<'_> {
             earliest_position: self.earlier.first().map(|it| it.snapshot.position()),
             guards: self.guards,
             is_volatile: self.is_volatile,
+            has_steps_that_draw: self.has_steps_that_draw,
             scans: self.scanned.iter().map(|(_, table, _)| table.id).collect(),
             zoned_views: self.zoned_views,
         })

@@ -214,7 +214,7 @@ impl Binder<'_> {
                 let (args, ty) = self.unify(&name.to_ascii_uppercase(), args)?;
                 check_ordered(ty).map(|()| Typed { expr: Expr::Extreme { wanted, args }, ty })
             }
-            (None, "nullif", [left, right]) => self.null_if(left, right),
+            (None, "nullif", [left, right]) => self.holding(|binder| binder.null_if(left, right)),
             (None, "row" | "grouping", _) => {
                 Err(SqlError::unsupported(format_args!("{name}(...) here")))
             }
@@ -256,6 +256,7 @@ impl Binder<'_> {
     }
 
     fn null_if(&mut self, left: &Typed, right: &Typed) -> Result<Typed> {
+        let left = &self.hold(left.clone())?;
         let (_, [ty, _]) = super::compare::resolve_test("=", left.ty, right.ty)?;
         // The result has the type that `=` gives its left side. PostgreSQL has an `=` for any two
         // integers, floats, or dates and timestamps, so those keep their own.
@@ -313,7 +314,9 @@ impl Binder<'_> {
             return Err(SqlError::new(SqlState::GROUPING_ERROR, message));
         }
         let ty = call.function.result;
-        let slot = match self.level().aggregates.iter().find(|(_, known)| *known == call) {
+        let draws = call.exprs().any(|expr| self.draws(expr));
+        let mut known = self.level().aggregates.iter();
+        let slot = match known.find(|(_, known)| !draws && *known == call) {
             Some((slot, _)) => *slot,
             None => {
                 let slot = self.new_slot(format!("{name}(...)"))?;

@@ -15,9 +15,11 @@ const BRACKETS: &str = "Put brackets around the part that is to be computed firs
 impl Binder<'_> {
     pub(super) fn bind_expr(&mut self, expr: &ast::Expr) -> Result<Typed> {
         self.count_terms(1)?;
-        with_stack(|| match self.predicate(expr)? {
-            Some(predicate) => Ok(Typed::boolean(predicate)),
-            None => self.term(expr),
+        with_stack(|| {
+            self.holding(|binder| match binder.predicate(expr)? {
+                Some(predicate) => Ok(Typed::boolean(predicate)),
+                None => binder.term(expr),
+            })
         })
     }
 
@@ -314,6 +316,7 @@ impl Binder<'_> {
         let operand = operand
             .map(|operand| self.bind_expr(operand).and_then(|value| self.settle(value)))
             .transpose()?;
+        let operand = operand.map(|operand| self.hold(operand)).transpose()?;
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for ast::CaseWhen { condition, result } in branches {
             conditions.push(match &operand {

@@ -11,6 +11,13 @@ use crate::expr::slots_of;
 use crate::tree::{Grouping, Node};
 use crate::{Expr, Slots, identifier};
 
+#[derive(Default)]
+pub(super) struct Keys {
+    keys: Vec<Typed>,
+    /// What fills the slots of those that name an output which draws.
+    drawn: Vec<(crate::Slot, Expr)>,
+}
+
 fn has_spellings(ty: Type) -> bool {
     !ty.is_keyable() || !key::round_trips(ty)
 }
@@ -28,7 +35,7 @@ impl Binder<'_> {
         &mut self,
         group_by: &ast::GroupByExpr,
         outputs: &mut [Column],
-    ) -> Result<Option<Vec<Typed>>> {
+    ) -> Result<Option<Keys>> {
         let items = match group_by {
             ast::GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
             _ => return Err(unsupported(group_by)),
@@ -39,17 +46,15 @@ impl Binder<'_> {
             let is_input = matches!(item, ast::Expr::Identifier(name) if find(&self.level().scope.columns, &identifier(name))?.is_some());
             self.refuse_bracketed_name(item, outputs)?;
             let key = match if is_input { None } else { output_named(item, outputs, "GROUP BY")? } {
-                Some(place) => {
-                    self.settle_columns(&mut outputs[place..=place])?;
-                    self.copy(&outputs[place].value)?
-                }
+                Some(place) => self.key_of(&mut outputs[place])?,
                 None => self.in_clause(Clause::plain("GROUP BY"), |b| {
                     b.bind_expr(item).and_then(|key| b.settle(key))
                 })?,
             };
             let level = self.level();
+            let read = slots_of(level.drawn.iter().map(|(_, expr)| expr).chain([&key.expr]));
             let calls = level.aggregates.iter().map(|call| call.0);
-            if key.expr.reads_any(
+            if !read.is_disjoint(
                 &calls
                     .chain(level.windows.iter().flat_map(|w| &w.calls).map(|call| call.0))
                     .collect(),
@@ -60,13 +65,14 @@ impl Binder<'_> {
                 ));
             }
             super::refuse([(
-                key.expr.reads_any(&level.sets.iter().map(|set| set.0).collect()),
+                !read.is_disjoint(&level.sets.iter().map(|set| set.0).collect()),
                 "a set-returning function in GROUP BY",
             )])?;
             check_ordered(key.ty)?;
             keys.push(key);
         }
-        Ok((!items.is_empty()).then_some(keys))
+        let drawn = std::mem::take(&mut self.level().drawn);
+        Ok((!items.is_empty()).then_some(Keys { keys, drawn }))
     }
 
     /// PostgreSQL takes it for the input's column. In stored views it is the output's.
@@ -87,18 +93,21 @@ impl Binder<'_> {
     pub(super) fn group(
         &mut self,
         input: Node,
-        keys: Vec<Typed>,
+        Keys { keys, drawn }: Keys,
         mut above: Vec<&mut Expr>,
     ) -> Result<Node> {
         let has_spellings = keys.iter().any(|key| has_spellings(key.ty));
-        let (mut slots, mut assignments) = (Slots::new(), Vec::new());
+        let (mut slots, mut assignments) = (Slots::new(), drawn);
         let mut grouping = Grouping {
             keys: Vec::new(),
             has_spellings,
             calls: std::mem::take(&mut self.level().aggregates),
             twin: None,
         };
-        for Typed { expr, .. } in keys {
+        // An outer query's column is the same in every row, so it tells no groups apart.
+        let (outer, has_keys) = (self.outer_slots(), !keys.is_empty());
+        let is_own = |key: &Typed| key.expr.as_slot().is_none_or(|slot| !outer.contains(&slot));
+        for Typed { expr, .. } in keys.into_iter().filter(is_own) {
             let slot = expr.as_slot().map_or_else(|| self.new_slot(expr.show(&self.names)), Ok)?;
             if expr.as_slot().is_none() {
                 assignments.push((slot, expr));
@@ -109,6 +118,12 @@ impl Binder<'_> {
             expr.replace(&mut |term| {
                 assignments.iter().find(|(_, key)| key == term).map(|(slot, _)| Expr::Slot(*slot))
             });
+        }
+        if has_keys && grouping.keys.is_empty() {
+            // With no key at all, even no rows would make a group.
+            let slot = self.new_slot("NULL")?;
+            assignments.push((slot, Expr::NULL));
+            grouping.keys.push(slot);
         }
         let ungrouped = &(&slots_of(above.iter().map(|expr| &**expr)) & &self.own_slots()) - &slots;
         for slot in ungrouped {

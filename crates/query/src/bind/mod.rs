@@ -8,6 +8,7 @@ mod call;
 mod coerce;
 mod compare;
 mod cte;
+mod drawn;
 mod earlier;
 mod early;
 mod expand_array;
@@ -90,6 +91,9 @@ pub struct Binder<'a> {
     virtual_tables: Vec<(u32, Option<Space>)>,
     terms: usize,
     is_volatile: bool,
+    has_steps_that_draw: bool,
+    /// See [`Binder::hold`].
+    held: Vec<(Slot, Expr)>,
     uses_clock: bool,
     uses_names: bool,
     uses_type_names: bool,
@@ -195,6 +199,8 @@ impl<'a> Binder<'a> {
             virtual_tables: Vec::new(),
             terms: 0,
             is_volatile: false,
+            has_steps_that_draw: false,
+            held: Vec::new(),
             uses_clock: false,
             uses_names: false,
             uses_type_names: false,
@@ -352,6 +358,7 @@ impl<'a> Binder<'a> {
 
     /// A copy that counts against the limit, since copies of copies grow exponentially.
     fn copy(&mut self, value: &Typed) -> Result<Typed> {
+        assert!(!self.draws(&value.expr), "a copy would draw another value");
         self.count_terms(value.expr.terms().count()).map(|()| value.clone())
     }
 

@@ -7,6 +7,7 @@ use sqlparser::ast;
 use sqlparser::tokenizer::Location;
 
 use super::coerce::shared_type;
+use super::group::compute;
 use super::scope::{Clause, Column, Level, Scope};
 use super::{Binder, Part, Query, Typed, check_depth, refuse, unsupported};
 use crate::tree::{AggregateCall, Branch, Generator, Node, SortKey, Source};
@@ -97,11 +98,12 @@ impl Binder<'_> {
         let mut query = self.materialize(query)?;
         let level =
             Level::new(Scope::of("", query.columns.clone(), None)?, Clause::plain("ORDER BY"));
-        let (keys, _) = self.within(level, |binder| {
+        let (keys, level) = self.within(level, |binder| {
             binder.sort_keys(order_by, |binder, expr| {
                 binder.output_or_expr(expr, &mut query.columns, "ORDER BY")
             })
         })?;
+        query.node = compute(query.node, level.drawn);
         Ok((query, keys))
     }
 

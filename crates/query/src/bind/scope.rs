@@ -182,6 +182,8 @@ pub(super) struct Level {
     /// What the windows read. An expression that is already a slot is paired with that slot.
     pub window_inputs: Vec<(Slot, Expr)>,
     pub sets: Vec<(Slot, SetFunction, Vec<Expr>)>,
+    /// The keys that draw values, to be worked out before the rows are grouped or sorted by them.
+    pub drawn: Vec<(Slot, Expr)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -202,6 +204,7 @@ impl Level {
             windows: Vec::new(),
             window_inputs: Vec::new(),
             sets: Vec::new(),
+            drawn: Vec::new(),
         }
     }
 }

@@ -5,12 +5,12 @@ use sqlparser::ast;
 
 use super::coerce::check_ordered;
 use super::expr::trim_function;
-use super::group::compute;
+use super::group::{Keys, compute};
 use super::scope::{Clause, Column, Level};
 use super::{Binder, Part, Query, Typed, refuse, type_from, unsupported};
 use crate::limits::MAX_OUTPUT_COLUMNS;
 use crate::tree::{Generator, Join, JoinKind, Node, SortKey, Source};
-use crate::{Expr, identifier};
+use crate::{Expr, Slot, identifier};
 
 /// The expressions of a SELECT that are worked out after grouping.
 struct Upper {
@@ -18,13 +18,15 @@ struct Upper {
     having: Option<Expr>,
     order: Vec<SortKey>,
     distinct_on: Vec<Expr>,
+    drawn: Vec<(Slot, Expr)>,
 }
 
 impl Upper {
     /// As in PostgreSQL, a sorted DISTINCT ON goes before the functions that it does not sort by.
     fn picks_rows_before(&self, sets: &Generator) -> bool {
         let made = sets.slots.iter().copied().collect();
-        let mut keys = self.order.iter().map(|key| &key.expr).chain(&self.distinct_on);
+        let keys = self.order.iter().map(|key| &key.expr).chain(&self.distinct_on);
+        let mut keys = keys.chain(self.drawn.iter().map(|(_, expr)| expr));
         !(self.order.is_empty()
             || self.distinct_on.is_empty()
             || keys.any(|key| key.reads_any(&made)))
@@ -76,6 +78,7 @@ impl Binder<'_> {
             if let Some(sets) = sets.take_if(|sets| !upper.picks_rows_before(sets)) {
                 node = binder.expand(node, sets)?;
             }
+            node = compute(node, std::mem::take(&mut upper.drawn));
             let (mut query, order) =
                 binder.apply_distinct(node, upper, select.distinct.as_ref())?;
             if let Some(sets) = sets {
@@ -109,14 +112,15 @@ impl Binder<'_> {
                 distinct_on.push(self.settle(value)?.expr);
             }
         }
-        Ok(Upper { columns, having, order, distinct_on })
+        let drawn = std::mem::take(&mut self.level().drawn);
+        Ok(Upper { columns, having, order, distinct_on, drawn })
     }
 
     /// Puts grouping, HAVING and windows on top of `node`. Also gives the set-returning functions.
     fn stack(
         &mut self,
         mut node: Node,
-        keys: Option<Vec<Typed>>,
+        keys: Option<Keys>,
         upper: &mut Upper,
     ) -> Result<(Node, Option<Generator>)> {
         let mut window_inputs = std::mem::take(&mut self.level().window_inputs);
@@ -126,7 +130,7 @@ impl Binder<'_> {
                 .chain(&mut upper.having)
                 .chain(upper.order.iter_mut().map(|key| &mut key.expr))
                 .chain(&mut upper.distinct_on)
-                .chain(window_inputs.iter_mut().map(|(_, expr)| expr))
+                .chain(window_inputs.iter_mut().chain(&mut upper.drawn).map(|(_, expr)| expr))
                 .chain(sets.iter_mut().flat_map(|(_, _, args)| args));
             node = self.group(node, keys.unwrap_or_default(), above.collect())?;
         }
@@ -242,9 +246,10 @@ impl Binder<'_> {
         outputs: &mut [Column],
         clause: &str,
     ) -> Result<Typed> {
-        let Some(place) = output_named(expr, outputs, clause)? else { return self.bind_expr(expr) };
-        self.settle_columns(&mut outputs[place..=place])?;
-        self.copy(&outputs[place].value)
+        match output_named(expr, outputs, clause)? {
+            Some(place) => self.key_of(&mut outputs[place]),
+            None => self.bind_expr(expr).and_then(|key| self.written_key(key, outputs)),
+        }
     }
 
     pub(super) fn bind_items(&mut self, items: &[ast::SelectItem]) -> Result<Vec<Column>> {

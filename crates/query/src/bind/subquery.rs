@@ -71,6 +71,7 @@ impl Binder<'_> {
         let (id, free) = (NEXT_ID.fetch_add(1, Ordering::Relaxed), node.free(&outputs));
         let is_of_view = self.stored_view().is_some();
         let draws = node.draws() || outputs.iter().any(Expr::is_volatile);
+        self.has_steps_that_draw |= draws;
         let (is_of_policy, mut point) = (!self.open_policies.is_empty(), None);
         let query = Branch { node, outputs };
         if is_of_policy && is_simple(&query) {

@@ -73,6 +73,7 @@ impl Binder<'_> {
         }
         let node = Node::Join(join);
         check_depth(node.depth())?;
+        self.has_steps_that_draw |= node.draws();
         Target::new(node, table, needed, self.width())
     }
 }

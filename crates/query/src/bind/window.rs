@@ -96,8 +96,8 @@ impl Binder<'_> {
         self.in_clause(Clause::with_aggregates("a window function"), |binder| {
             let (function, args, filter, ty) = binder.window_function(name, arguments)?;
             let args =
-                args.into_iter().map(|arg| binder.window_input(arg)).collect::<Result<_>>()?;
-            let filter = filter.map(|filter| binder.window_input(filter)).transpose()?;
+                args.into_iter().map(|arg| binder.window_argument(arg)).collect::<Result<_>>()?;
+            let filter = filter.map(|filter| binder.window_argument(filter)).transpose()?;
             let (window, frame) = binder.window(&spec)?;
             let expr =
                 binder.add_to_window(name, window, WindowCall { function, args, filter, frame })?;
@@ -124,15 +124,24 @@ impl Binder<'_> {
         Ok(Expr::Slot(slot))
     }
 
+    /// Equal windows share their keys, but each call draws its own arguments.
+    fn window_argument(&mut self, expr: Expr) -> Result<Expr> {
+        if self.draws(&expr) { self.new_window_input(expr) } else { self.window_input(expr) }
+    }
+
     /// Has an expression worked out before the windows, unless it is the same for every row.
     fn window_input(&mut self, expr: Expr) -> Result<Expr> {
-        if expr.slots().is_empty() {
+        if expr.slots().is_empty() && !self.draws(&expr) {
             return Ok(expr);
         }
         if let Some((slot, _)) = self.level().window_inputs.iter().find(|(_, known)| *known == expr)
         {
             return Ok(Expr::Slot(*slot));
         }
+        self.new_window_input(expr)
+    }
+
+    fn new_window_input(&mut self, expr: Expr) -> Result<Expr> {
         let slot = expr.as_slot().map_or_else(|| self.new_slot(expr.show(&self.names)), Ok)?;
         self.level().window_inputs.push((slot, expr));
         Ok(Expr::Slot(slot))

@@ -14,7 +14,7 @@ impl Expr {
         let show = |expr: &Self| crate::with_stack(|| expr.show(names));
         let list = |exprs: &[Self], between| exprs.iter().map(show).join(between);
         match self {
-            Self::Slot(slot) => names[slot.0].to_string(),
+            Self::Slot(slot) | Self::Held(slot) => names[slot.0].to_string(),
             Self::Param(index) => format!("${}", index + 1),
             Self::Const(Constant(value)) => literal(value),
             Self::Compare { op, left, right } => {
@@ -74,7 +74,9 @@ impl Expr {
                     format!("({} {} ANY (subquery))", list(operands, ", "), op.symbol())
                 }
             },
-            Self::Tentative(inner) | Self::Failing(inner) => show(inner),
+            Self::Tentative(inner) | Self::Failing(inner) | Self::Let { body: inner, .. } => {
+                show(inner)
+            }
             Self::Horizon => "daybook.horizon()".to_owned(),
         }
     }

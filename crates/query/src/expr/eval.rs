@@ -122,6 +122,12 @@ impl Expr {
             Self::Array(items) => Self::eval_all(items, row, env).map(Value::from),
             Self::Subquery { query, operands } => query.eval(operands, row, env),
             Self::Failing(term) => term.eval(row, env),
+            Self::Let { name, value, body } => {
+                let (value, mut body) = (Self::constant(value.eval(row, env)?), body.clone());
+                body.replace(&mut |term| (*term == Self::Held(*name)).then(|| value.clone()));
+                body.eval(row, env)
+            }
+            Self::Held(_) => Err(SqlError::internal("a held value is used outside its expression")),
             Self::Horizon => crate::history::horizon(env),
             Self::Compare { .. }
             | Self::And(_)

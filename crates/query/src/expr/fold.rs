@@ -19,7 +19,7 @@ impl Expr {
         }
         self.children_mut().for_each(|child| child.fold(env));
         let is_constant = match &*self {
-            Self::Slot(_) | Self::Const(_) | Self::Subquery { .. } => false,
+            Self::Slot(_) | Self::Const(_) | Self::Subquery { .. } | Self::Held(_) => false,
             Self::Host { function, .. } if function.volatile => false,
             other => other.children().all(|it| matches!(it, Self::Const(_) | Self::Failing(_))),
         };

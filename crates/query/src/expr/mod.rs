@@ -87,6 +87,13 @@ pub enum Expr {
     Failing(Box<Expr>),
     /// `daybook.horizon()`.
     Horizon,
+    /// Works out `value` once, for each [`Expr::Held`] of that name in `body`. No row has the slot.
+    Let {
+        name: Slot,
+        value: Box<Expr>,
+        body: Box<Expr>,
+    },
+    Held(Slot),
 }
 
 /// A value in an expression. Unlike values, `1.0` and `1.00` are different constants.
@@ -209,7 +216,9 @@ impl Comparison {
 macro_rules! operands {
     ($expr:expr, $($borrow:tt)+) => {{
         let (first, second, list) = match $expr {
-            Expr::Slot(_) | Expr::Param(_) | Expr::Const(_) | Expr::Horizon => (None, None, None),
+            Expr::Slot(_) | Expr::Param(_) | Expr::Const(_) | Expr::Horizon | Expr::Held(_) => {
+                (None, None, None)
+            }
             Expr::Not(input)
             | Expr::IsNull(input)
             | Expr::Tentative(input)
@@ -218,6 +227,7 @@ macro_rules! operands {
             | Expr::In { input, .. } => (Some(input), None, None),
             Expr::Compare { left, right, .. }
             | Expr::Same(left, right)
+            | Expr::Let { value: left, body: right, .. }
             | Expr::Quantified { input: left, array: right, .. } => (Some(left), Some(right), None),
             Expr::And(args)
             | Expr::Or(args)

@@ -196,6 +196,7 @@ impl Planner<'_> {
         slots.extend(identities.iter().flatten());
         let (later, mut first_scan) = (deferred(&graph, &choices, &slots), None);
         let all_later: Slots = later.iter().flatten().copied().collect();
+        let is_repeatable = !graph.relations.iter().any(|it| it.draws || it.draws_by_row);
         let mut relations: Vec<_> = graph.relations.into_iter().map(Some).collect();
         let (mut outer, mut earlier): (Option<Step>, Vec<Slot>) = (None, Vec::new());
         for (choice, later) in choices.into_iter().zip(later) {
@@ -254,6 +255,7 @@ impl Planner<'_> {
                         outer_carried,
                         deferred,
                         gives_few,
+                        is_repeatable,
                     };
                     Step { order, ..Step::new(Op::Join(Box::new(join)), rows, cost) }
                 }

@@ -151,6 +151,8 @@ pub(crate) struct JoinStep {
     pub deferred: Option<Scan>,
     /// A LIMIT is likely to stop it early.
     pub gives_few: bool,
+    /// No member draws values, so a second run of either side gives the same rows.
+    pub is_repeatable: bool,
 }
 
 impl JoinStep {

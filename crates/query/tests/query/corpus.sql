@@ -174,3 +174,8 @@ SELECT i, ntile(g) OVER (ORDER BY i) FROM (VALUES (1, NULL::int), (2, NULL), (3,
 SELECT (SELECT 1.1::real IN (1.1, o.x)), (SELECT 1.1::real NOT IN (1.1, o.x + 1)), 1.1::real IN (1.1, o.x) FROM (VALUES (5::real), (NULL)) o (x)
 SELECT (SELECT count(*) FROM (VALUES (1.1::real), (2)) v (y) WHERE y IN (1.1, o.x, y + 1)) FROM (VALUES (2::real), (3)) o (x)
 SELECT a, (SELECT count(*) FROM one i WHERE i.a IN (1.0, o.b)) FROM one o
+
+-- An outer column as a key of a grouping.
+SELECT one.a, g.* FROM one, LATERAL (SELECT one.b, count(*) FROM two WHERE two.a = one.a GROUP BY one.b) g
+SELECT one.a, one.b, g.* FROM one JOIN LATERAL (SELECT a, count(*) FROM two GROUP BY a, one.b) g ON g.a = one.a
+SELECT a, (SELECT count(*) FROM two WHERE two.a = one.a GROUP BY one.c) FROM one

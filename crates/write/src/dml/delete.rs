@@ -1,7 +1,7 @@
 //! `DELETE`.
 
 use daybook_catalog::{Command, Privileges};
-use daybook_query::{TableSlots, Target};
+use daybook_query::{Env, TableSlots, Target};
 use daybook_value::{Result, SqlError};
 use sqlparser::ast;
 
@@ -55,11 +55,14 @@ pub(super) fn bind(delete: &ast::Delete, scope: &mut Scope<'_, '_>) -> Result<Dm
 }
 
 impl Delete {
-    pub fn stage(&self, run: &Execution<'_>, staging: &mut Staging<'_>) -> Result<()> {
-        let env = run.env();
-        self.target.for_each(&env, &mut |key, row| {
+    pub fn stage(
+        &self,
+        (run, env): (&Execution<'_>, &Env<'_>),
+        staging: &mut Staging<'_>,
+    ) -> Result<()> {
+        self.target.for_each(env, &mut |key, row| {
             staging.delete(key, &row[columns_of(self.slots)])?;
-            staging.report(run, &env, &mut row.to_vec())
+            staging.report(run, env, &mut row.to_vec())
         })
     }
 }

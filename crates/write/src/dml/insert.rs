@@ -233,28 +233,32 @@ impl Insert {
         }
     }
 
-    pub fn stage(&self, run: &Execution<'_>, staging: &mut Staging<'_>) -> Result<()> {
-        let (env, columns) = (run.env(), columns_of(self.slots));
+    pub fn stage(
+        &self,
+        (run, env): (&Execution<'_>, &Env<'_>),
+        staging: &mut Staging<'_>,
+    ) -> Result<()> {
+        let columns = columns_of(self.slots);
         let mut slots = Vec::new();
         slots.resize_with(columns.start + self.slots.width(), Value::default);
         let mut seen = Seen::default();
         // Each row overwrites the same places of `slots`, and the others stay NULL.
         let mut add = |slots: &mut [Value], staging: &mut Staging<'_>| {
             let row = &mut slots[columns.clone()];
-            self.layout.complete(row, (run, &env), staging)?;
+            self.layout.complete(row, (run, env), staging)?;
             if let Some(on_conflict) = &self.on_conflict
-                && on_conflict.resolve(row, &mut seen, (run, &env), staging)?
+                && on_conflict.resolve(row, &mut seen, (run, env), staging)?
             {
                 return Ok(());
             }
             staging.insert(run, row)?;
-            staging.report(run, &env, slots)
+            staging.report(run, env, slots)
         };
         match &self.source {
             Source::Values(rows) => rows.iter().try_for_each(|fills| {
                 let mut bytes = RowBytes::default();
                 for (fill, &place) in fills.iter().zip(&self.layout.given) {
-                    let value = fill.eval(place, &[], (run, &env), staging)?;
+                    let value = fill.eval(place, &[], (run, env), staging)?;
                     slots[columns.start + place] = bytes.add(value)?;
                 }
                 add(&mut slots, staging)
@@ -267,7 +271,7 @@ impl Insert {
                     }
                     add(&mut slots, staging)
                 };
-                run.query(plan, &env, &mut sink)
+                run.query(plan, env, &mut sink)
             }
         }
     }

@@ -179,13 +179,20 @@ impl Dml {
         })
     }
 
-    pub fn execute(&self, catalog: &Catalog, run: &mut Execution<'_>) -> Result<Outcome> {
+    pub fn execute(
+        &self,
+        catalog: &Catalog,
+        bound: &Bound,
+        run: &mut Execution<'_>,
+    ) -> Result<Outcome> {
         let mut staging = Staging::new((catalog, run.role), &self.rules, Some(&self.returning));
+        let env = run.env().for_write(bound);
         let command = match &self.verb {
-            Verb::Insert(insert) => insert.stage(run, &mut staging).map(|()| "INSERT 0"),
-            Verb::Update(update) => update.stage(run, &mut staging).map(|()| "UPDATE"),
-            Verb::Delete(delete) => delete.stage(run, &mut staging).map(|()| "DELETE"),
+            Verb::Insert(insert) => insert.stage((run, &env), &mut staging).map(|()| "INSERT 0"),
+            Verb::Update(update) => update.stage((run, &env), &mut staging).map(|()| "UPDATE"),
+            Verb::Delete(delete) => delete.stage((run, &env), &mut staging).map(|()| "DELETE"),
         }?;
+        drop(env);
         run.txn.end_picking();
         staging.write(run)?;
         let (late, moved, has_skipped) = (staging.late.take(), staging.moved, staging.has_skipped);

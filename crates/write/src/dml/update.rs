@@ -1,7 +1,7 @@
 //! `UPDATE`.
 
 use daybook_catalog::{Command, Privileges};
-use daybook_query::Target;
+use daybook_query::{Env, Target};
 use daybook_value::{Result, SqlError};
 use sqlparser::ast;
 
@@ -71,15 +71,18 @@ pub(super) fn bind(update: &ast::Update, scope: &mut Scope<'_, '_>) -> Result<Dm
 }
 
 impl Update {
-    pub fn stage(&self, run: &Execution<'_>, staging: &mut Staging<'_>) -> Result<()> {
-        let env = run.env();
+    pub fn stage(
+        &self,
+        (run, env): (&Execution<'_>, &Env<'_>),
+        staging: &mut Staging<'_>,
+    ) -> Result<()> {
         if let Some(point) = &self.point
-            && point.try_stage(&self.target, &self.assignments, (run, &env), staging)?
+            && point.try_stage(&self.target, &self.assignments, (run, env), staging)?
         {
             return Ok(());
         }
-        self.target.for_each(&env, &mut |key, old| {
-            self.assignments.stage(key, old, (run, &env), staging).map(drop)
+        self.target.for_each(env, &mut |key, old| {
+            self.assignments.stage(key, old, (run, env), staging).map(drop)
         })
     }
 }
