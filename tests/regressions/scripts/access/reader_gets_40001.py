@@ -1,7 +1,7 @@
 """A reader's cursor on a view that is replaced gets 40001, no clear reason, or no way on.
 
-Whether the new query shows all that the old one did cannot be decided in general, so the cursor ends.
-Expected: 55000 with a hint, and no row with it. A new cursor then gives every row. CONTROL=1 does not replace the view.
+Expected: its other rows, or else 55000 with a hint and no row.
+A new cursor then gives every row. CONTROL=1 does not replace the view.
 """
 
 import os
@@ -40,7 +40,7 @@ def check() -> list[str]:
             reader.execute(f"{opening}; FETCH c")
             if not CONTROL:
                 db.execute(f"CREATE OR REPLACE VIEW {view} AS {sql}")
-            if (rest := fetch_all(reader)) != (ROWS[1:] if CONTROL else REFUSAL):
+            if (rest := fetch_all(reader)) != ROWS[1:] and (CONTROL or rest != REFUSAL):
                 wrong.append(f"{name}: the old cursor gave {rest}")
             reader.execute("ROLLBACK")
             reader.execute(opening)

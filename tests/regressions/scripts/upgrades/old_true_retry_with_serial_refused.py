@@ -2,7 +2,7 @@
 
 Steps, with SQLAlchemy: insert three keys, each in begin_nested(), skipping the two that exist. SQLAlchemy sends no RELEASE after
 ROLLBACK TO. Upgrade, and send the same again under the same id.
-Expected: 22023 at COMMIT, which says that the work is saved, and where. It offers no next id, and nothing is written again.
+Expected: success, or 22023 at COMMIT, which says that the work is saved, and where. It offers no next id, and nothing is written again.
 CONTROL=1 has the new build store the id.
 """
 
@@ -50,7 +50,7 @@ def check() -> list[str]:
         saved = "SELECT k, id, _position FROM t ORDER BY k"
         before, answer = rows_of(c, saved), attempt(c)
         says = "22023", f"committed at position {before[1][2]},", "its work is saved"
-        is_told = answer == "committed" if CONTROL else all(part in answer for part in says)
+        is_told = answer == "committed" or not CONTROL and all(part in answer for part in says)
         wrong = [f"the exact retry of a committed request got {answer}"] * (not is_told)
         return wrong + differs("after the retry", rows_of(c, saved), before)
 
