@@ -382,10 +382,10 @@ impl Session {
         let begin = || Work::new(&job.caller, &job.settings, self.last_write.take());
         let work = self.work.get_or_insert_with(begin);
         let is_in_block = self.status != TransactionStatus::Idle;
-        match work
-            .add(Order { job, is_alone, is_in_block, fingerprint: None, scopes, past }, floor)
-            .await?
-        {
+        let follows_error = self.status == TransactionStatus::Failed;
+        let order =
+            Order { job, is_alone, is_in_block, follows_error, fingerprint: None, scopes, past };
+        match work.add(order, floor).await? {
             Added::Streaming(rows) => {
                 Box::pin(self.release()).await?;
                 Ok(Reply::Streaming(rows))

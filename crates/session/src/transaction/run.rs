@@ -87,6 +87,8 @@ pub struct Order {
     pub is_alone: bool,
     /// It came after BEGIN.
     pub is_in_block: bool,
+    /// Its transaction had failed, so it is a `ROLLBACK TO`.
+    pub follows_error: bool,
     /// Set for each statement of a request that has an id.
     pub fingerprint: Option<Fingerprint>,
     /// For a command about a savepoint, the session's settings.

@@ -118,6 +118,8 @@ impl Work {
     /// Whether a step has failed in a way that its request may end with.
     fn binds_request(&self, Step { order, result }: &Step) -> bool {
         order.fingerprint.is_some()
+            // That first error decides, and a transient one may be why a savepoint is missing.
+            && !order.follows_error
             && result.as_ref().is_err_and(has_run)
             && (self.intent.writes() || !order.job.settings.is_read_only())
             && self.run.own().is_some_and(|run| matches!(run.earlier, Earlier::Nothing(_)))
