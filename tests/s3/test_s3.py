@@ -273,6 +273,18 @@ def test_a_stalled_write_of_head_does_not_move_it_back(server: Server, tmp_path:
     server.refuse(f"{last} is missing", "verify", "--data", url)
 
 
+def test_a_server_that_ignores_if_match_is_refused(server: Server, tmp_path: Path) -> None:
+    old = tmp_path / "old"
+
+    def careless(request: BaseHTTPRequestHandler) -> None:
+        reply = pass_on(server, request, body_of(request))
+        answer(request, 200, ETag='"any"') if "If-Match" in request.headers else reply()
+
+    with running(old), mock(careless) as endpoint:
+        backup = ("backup", "--config", old, "--to", "s3://records/careless")
+        server.refuse("If-Match", *backup, AWS_ENDPOINT_URL=endpoint)
+
+
 FAULTS = [
     *(("PUT", it) for it in ("reset", "reset after", "timeout", "slow down", "silence")),
     *(("GET", it) for it in ("reset", "slow down", "silence", "absent", "garbled")),

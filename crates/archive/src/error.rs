@@ -26,8 +26,8 @@ pub enum ArchiveError {
     Cold(String),
 
     #[error(
-        "{0} overwrote a file in spite of If-None-Match, so two writers at once could spoil each \
-         other there; use storage with conditional writes"
+        "{0} overwrote a file in spite of If-None-Match or If-Match, so two writers at once could \
+         spoil each other there; use storage with conditional writes"
     )]
     Overwrites(String),
 

@@ -145,7 +145,7 @@ impl Head {
     }
 }
 
-/// Makes an empty place this cluster's, or checks that it is, and that it never overwrites a part.
+/// Makes an empty place this cluster's, or checks that it is, and that it honours conditions.
 /// Returns the damage, if it has mended the head.
 pub async fn claim(
     objects: &impl Objects,
@@ -166,7 +166,7 @@ pub async fn claim(
         }
         opened => opened?,
     };
-    if objects.create(HEAD, head.encode()).await? {
+    if objects.create(HEAD, head.encode()).await? || objects.ignores_condition(HEAD).await? {
         return Err(ArchiveError::Overwrites(objects.to_string()));
     }
     // An older release must refuse it by its version, before it meets a part that it would misread.

@@ -60,6 +60,11 @@ pub trait Objects: Display {
         change: impl Fn(Option<Bytes>) -> Result<Option<Bytes>, ArchiveError>,
     ) -> Result<(), ArchiveError>;
 
+    /// Whether [`Objects::update`] would replace this file even if it had changed meanwhile.
+    async fn ignores_condition(&self, _name: &str) -> Result<bool, ArchiveError> {
+        Ok(false)
+    }
+
     /// The first `limit` names that start with `prefix` and come after `after`, in order.
     async fn list(
         &self,

@@ -67,7 +67,7 @@ impl Place {
     /// another folder, or if the storage does not answer.
     pub fn open(place: &Path) -> Result<Self, ArchiveError> {
         let (name, storage) = match url_of(place) {
-            Some(url) => (url.into(), Storage::Prefix(Prefix::new(url.into(), s3::open(url)?)?)),
+            Some(url) => (url.into(), Storage::Prefix(s3::open(url)?)),
             None => {
                 let full = std::path::absolute(place).unwrap_or(place.into());
                 (full.display().to_string(), Storage::Folder(Folder::open(full)?))
@@ -208,6 +208,13 @@ impl Objects for Place {
         }
     }
 
+    async fn ignores_condition(&self, name: &str) -> Result<bool, ArchiveError> {
+        match &self.storage {
+            Storage::Folder(_) => Ok(false),
+            Storage::Prefix(prefix) => prefix.ignores_if_match(name),
+        }
+    }
+
     /// A folder's answers do not get better with time.
     async fn pause(&self, time: Duration) {
         if self.folder().is_none() {
@@ -239,9 +246,23 @@ mod tests {
     use std::cell::Cell;
     use std::fs;
 
+    use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
     use object_store::memory::InMemory;
 
     use super::*;
+
+    struct Unlisted;
+
+    #[async_trait::async_trait]
+    impl PaginatedListStore for Unlisted {
+        async fn list_paginated(
+            &self,
+            _: Option<&str>,
+            _: PaginatedListOptions,
+        ) -> object_store::Result<PaginatedListResult> {
+            unreachable!("an update lists nothing")
+        }
+    }
 
     fn raise(place: &Place, to: u8, stall: impl Fn()) {
         let change = |found: Option<Bytes>| {
@@ -295,8 +316,8 @@ mod tests {
     #[test]
     fn a_writer_that_stalls_after_its_test_neither_blocks_nor_undoes_another() {
         let folder = tempfile::tempdir().unwrap();
-        let store = Box::new(InMemory::new());
-        let storage = Storage::Prefix(Prefix::new("s3".into(), store).unwrap());
+        let store = (InMemory::new(), Unlisted);
+        let storage = Storage::Prefix(Prefix::new("s3".into(), store, "prefix".into()).unwrap());
         let bucket = Place { name: "s3".into(), storage, width: Width::default() };
         for place in [Place::open(folder.path()).unwrap(), bucket] {
             raise(&place, 1, || {});

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{Either, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path as Key;
+use object_store::prefix::PrefixStore;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::runtime::Runtime;
 
@@ -21,27 +23,56 @@ const LOOK_GAP: Duration = Duration::from_secs(2);
 pub struct Prefix {
     name: String,
     store: Box<dyn ObjectStore>,
+    /// Of the whole bucket, in which the place's keys start with `root`.
+    pages: Box<dyn PaginatedListStore>,
+    root: String,
     runtime: Runtime,
 }
 
 impl Prefix {
-    pub fn new(name: String, store: Box<dyn ObjectStore>) -> Result<Self, ArchiveError> {
+    pub fn new(
+        name: String,
+        (bucket, pages): (impl ObjectStore, impl PaginatedListStore),
+        prefix: Key,
+    ) -> Result<Self, ArchiveError> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(ArchiveError::failed("start", "a runtime"))?;
-        Ok(Self { name, store, runtime })
+        let root = if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") };
+        let store = Box::new(PrefixStore::new(bucket, prefix));
+        Ok(Self { name, store, pages: Box::new(pages), root, runtime })
     }
 
+    /// It asks for no other keys, since one that `object_store` cannot parse fails its whole page.
     pub fn list(
         &self,
         prefix: &str,
         after: &str,
         limit: usize,
     ) -> Result<Vec<Listed>, ArchiveError> {
-        let describe =
-            |file: ObjectMeta| listed(file.location.into(), file.size, file.last_modified.into());
-        let files = self.store.list_with_offset(None, &Key::from(after)).map_ok(describe);
-        let files = files.try_take_while(|file| future::ready(Ok(file.name.starts_with(prefix))));
-        self.runtime.block_on(files.take(limit).try_collect()).map_err(self.failed("list", prefix))
+        let [start, offset] = [prefix, after].map(|it| format!("{}{it}", self.root));
+        let mut options = PaginatedListOptions { offset: Some(offset), ..Default::default() };
+        let describe = |file: ObjectMeta| {
+            let name = file.location.as_ref().strip_prefix(&self.root)?;
+            Some(listed(name.into(), file.size, file.last_modified.into()))
+        };
+        let mut files = Vec::new();
+        loop {
+            let asking = self.pages.list_paginated(Some(&start), options.clone());
+            let page = self.runtime.block_on(asking).map_err(self.failed("list", prefix))?;
+            files.extend(page.result.objects.into_iter().filter_map(describe));
+            options.page_token = page.page_token.filter(|it| !it.is_empty());
+            if options.page_token.is_none() || files.len() >= limit {
+                files.truncate(limit);
+                return Ok(files);
+            }
+        }
+    }
+
+    /// Offers a file's own bytes in its place, on a condition that does not hold.
+    pub fn ignores_if_match(&self, file: &str) -> Result<bool, ArchiveError> {
+        let Some((bytes, _)) = self.get_tagged(file)? else { return Ok(false) };
+        let other = UpdateVersion { e_tag: Some(format!("\"{:032}\"", 0)), version: None };
+        self.put(file, bytes, PutMode::Update(other))
     }
 
     pub fn delete(&self, names: &[String]) -> Result<(), ArchiveError> {
@@ -58,7 +89,12 @@ impl Prefix {
     pub fn any_file(&self) -> Result<Option<String>, ArchiveError> {
         let listing = self.runtime.block_on(self.store.list_with_delimiter(None));
         let files = listing.map_err(self.failed("list", ""))?.objects;
-        Ok(files.into_iter().map(|file| file.location.into()).min())
+        // A console marks a new folder with a key that has no name of its own.
+        Ok(files
+            .into_iter()
+            .map(|file| String::from(file.location))
+            .filter(|it| !it.is_empty())
+            .min())
     }
 
     pub fn get_tagged(&self, file: &str) -> Result<Option<(Bytes, UpdateVersion)>, ArchiveError> {

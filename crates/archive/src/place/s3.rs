@@ -7,10 +7,9 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use object_store::path::Path as Key;
-use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ClientOptions, RetryConfig};
 
-use super::SLOWEST_BYTES_A_SECOND;
+use super::{Prefix, SLOWEST_BYTES_A_SECOND};
 use crate::ArchiveError;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
@@ -89,7 +88,7 @@ impl HttpConnector for Transport {
 
 /// The builder always gets a key, and never the whole environment. Left without a key it would
 /// ask the instance-metadata address for one.
-pub(crate) fn open(url: &str) -> Result<Box<dyn ObjectStore>, ArchiveError> {
+pub(crate) fn open(url: &str) -> Result<Prefix, ArchiveError> {
     let bad = || ArchiveError::BadPlace(url.into());
     let path = url.strip_prefix("s3://").ok_or_else(bad)?;
     let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
@@ -136,8 +135,6 @@ pub(crate) fn open(url: &str) -> Result<Box<dyn ObjectStore>, ArchiveError> {
             .map_err(ArchiveError::failed("use the endpoint", &endpoint))?;
         builder = builder.with_endpoint(endpoint);
     }
-    Ok(Box::new(PrefixStore::new(
-        builder.build().map_err(ArchiveError::failed("open", url))?,
-        prefix,
-    )))
+    let bucket = builder.build().map_err(ArchiveError::failed("open", url))?;
+    Prefix::new(url.into(), (bucket.clone(), bucket), prefix)
 }
