@@ -258,7 +258,8 @@ def test_a_stalled_write_of_head_does_not_move_it_back(server: Server, tmp_path:
             return answer(request, 403)
         body = body_of(request)
         is_put_of_head = request.command == "PUT" and request.path.endswith("/head")
-        if is_put_of_head and "If-None-Match" not in request.headers:
+        is_probe = "If-None-Match" in request.headers or request.headers["If-Match"] == f'"{0:032}"'
+        if is_put_of_head and not is_probe:
             add_rows(db, 1, 100)
             overtaken.append(server.succeed(*backup))
         pass_on(server, request, body)()
