@@ -61,7 +61,7 @@ impl Head {
         for (after, _) in list_parts(objects, Position::ORIGIN, usize::MAX).await?.into_iter().rev()
         {
             match Stored::read(objects, None, after).await {
-                Err(error) if error.is_loss() => outcome = Err(error),
+                Err(error @ ArchiveError::Damaged { .. }) => outcome = Err(error),
                 part => {
                     return part.map(|it| Some(Self::empty(it.header.cluster, it.file.is_plain())));
                 }

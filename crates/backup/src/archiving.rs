@@ -86,7 +86,7 @@ impl Archiving {
             return Err(Unsafe::LosesEntries.into());
         }
         if self.operator.roster().has_caches() {
-            return Err(BackupError::HasCaches);
+            return Err(Unsafe::HasCaches.into());
         }
         let log = LiveLog::open(self.operator.home())?;
         let commit = log.commit_point()?;

@@ -114,11 +114,6 @@ pub enum BackupError {
     )]
     NoConfirmer,
 
-    #[error(
-        "caching projections rest on the archives' snapshots; `daybook member remove` them first, or set other places"
-    )]
-    HasCaches,
-
     #[error("there is no {0}; --keys names a folder with the old cluster.toml and keys/operator/")]
     NoKeys(PathBuf),
 

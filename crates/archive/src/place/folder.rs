@@ -14,11 +14,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 
 use super::deadline::{self, Progress};
 use super::draft::{Draft, was_there};
 use super::{MAX_FILE_BYTES, listed};
 use crate::file::HEAD;
+use crate::snapshot::is_of_snapshot;
 use crate::{ArchiveError, Damage, Listed};
 
 #[derive(Clone)]
@@ -96,26 +98,17 @@ impl Folder {
 
     pub fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, ArchiveError> {
         let own_name = name.to_owned();
-        let read = self.call("read", name, move |root, progress| {
-            let mut file = match File::open(root.join(&own_name)) {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-                file => file?,
-            };
-            let found = file.metadata()?;
-            if found.is_dir() {
-                return Ok(None);
+        let found = self.call("read", name, move |root, progress| {
+            match read(&root.join(&own_name), range, progress) {
+                // It is then written again, or passed over, like any file that has decayed. A wrong
+                // verdict costs only that, while for a snapshot's file it would cost the snapshot.
+                Err(error) if is_bad_file(&error) && !is_of_snapshot(&own_name) => {
+                    Ok(Some(Ok(Bytes::new())))
+                }
+                outcome => outcome,
             }
-            if found.len() > MAX_FILE_BYTES {
-                return Ok(Some(Err(Damage::Unreadable.of(own_name))));
-            }
-            let length = range.end.min(found.len()).saturating_sub(range.start);
-            progress.allow(length as usize);
-            let mut bytes = Vec::with_capacity(length as usize);
-            file.seek(SeekFrom::Start(range.start))?;
-            file.take(length).read_to_end(&mut bytes)?;
-            Ok(Some(Ok(bytes.into())))
         });
-        read?.transpose()
+        found?.transpose().map_err(|damage| damage.of(name))
     }
 
     /// Returns false if the name is taken, unless it `replaces` that file.
@@ -190,6 +183,38 @@ impl Folder {
             })
         })
     }
+}
+
+fn read(
+    path: &Path,
+    range: Range<u64>,
+    progress: &Progress,
+) -> io::Result<Option<Result<Bytes, Damage>>> {
+    let mut file = match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    let found = file.metadata()?;
+    if found.is_dir() {
+        return Ok(None);
+    }
+    if found.len() > MAX_FILE_BYTES {
+        return Ok(Some(Err(Damage::Unreadable)));
+    }
+    let length = range.end.min(found.len()).saturating_sub(range.start);
+    progress.allow(length as usize);
+    let mut bytes = Vec::with_capacity(length as usize);
+    file.seek(SeekFrom::Start(range.start))?;
+    file.take(length).read_to_end(&mut bytes)?;
+    Ok(Some(Ok(bytes.into())))
+}
+
+/// A bad sector, a failed checksum, or a spoiled inode.
+fn is_bad_file(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN | Errno::NXIO)
+    )
 }
 
 fn list(

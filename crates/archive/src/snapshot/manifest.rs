@@ -16,6 +16,10 @@ use crate::{ArchiveError, Damage, Keyring, Objects};
 const MANIFEST_PREFIX: &str = "snapshots/";
 const PIECE_PREFIX: &str = "store/";
 
+pub(crate) fn is_of_snapshot(name: &str) -> bool {
+    name.starts_with(MANIFEST_PREFIX) || name.starts_with(PIECE_PREFIX)
+}
+
 impl Series {
     pub(super) fn piece_prefix(self) -> String {
         format!("{PIECE_PREFIX}{self}-")

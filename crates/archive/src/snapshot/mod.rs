@@ -31,6 +31,7 @@ pub use excerpts::Excerpts;
 pub use find::{Found, Namings, newest_present};
 pub use lease::Lease;
 pub use loan::{Advance, Loan, hold};
+pub(crate) use manifest::is_of_snapshot;
 pub use manifest::{Listing, Manifest};
 pub use mounted::Mounted;
 pub use piece::PIECE_BYTES;

@@ -23,6 +23,11 @@ pub enum Unsafe {
     )]
     LosesKey(KeyId),
 
+    #[error(
+        "caching projections rest on the archives' snapshots; `daybook member remove` them first, or set other places"
+    )]
+    HasCaches,
+
     #[error("trimming needs two archives; name them with `daybook archive set`")]
     TooFew,
 

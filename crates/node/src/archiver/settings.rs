@@ -1,6 +1,6 @@
 //! Reading and committing the archive's settings.
 
-use daybook_archive::{Keyring, ReadBack, Settings};
+use daybook_archive::{Keyring, ReadBack, Settings, Unsafe};
 use daybook_cluster::Membership;
 use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{ClusterVersion, Label, Position, key};
@@ -67,6 +67,10 @@ pub async fn store(
         let version = txn.get(key::VERSION)?.map(|it| ClusterVersion::decode(&it.value));
         if version.transpose()? < Some(ClusterVersion::SIXTH) {
             Err("the cluster is not yet at version 6")?;
+        }
+        // The operator's list of members may be old.
+        if change.new.places.is_empty() && membership.roster().has_caches() {
+            Err(Unsafe::HasCaches)?;
         }
         if let Some((found, written)) = read_dated(&txn, membership)? {
             if !change.old.iter().chain([&change.new]).any(|it| it.is_like(&found)) {
