@@ -22,6 +22,9 @@ pub enum ArchiveError {
     #[error("cannot {action} {what}: {cause}")]
     Storage { action: &'static str, what: String, cause: String },
 
+    #[error("cannot write {0}: its storage is full")]
+    Full(String),
+
     #[error("{0} is in cold storage; have S3 restore it before it is read")]
     Cold(String),
 

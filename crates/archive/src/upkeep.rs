@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use daybook_format::{ClusterId, Position};
 
+use crate::file::CHECKED;
 use crate::head::Head;
 use crate::overlap::HEADERS_AT_ONCE;
 use crate::small::Small;
@@ -54,8 +55,11 @@ impl Upkeep {
             self.paid_at =
                 now + Duration::from_secs(self.checked.read_bytes / SPARE_BYTES_A_SECOND);
         }
-        // Nothing is deleted from an archive that may be damaged.
-        outcome?;
+        // Nothing is deleted from an archive that may be damaged. One with no room for the note is sound.
+        let outcome = match outcome {
+            Err(ArchiveError::Full(ref file)) if file.ends_with(CHECKED) => outcome,
+            outcome => Ok(outcome?),
+        };
 
         let (earlier, since) = self.joined;
         if now.abs_diff(since) >= DELETE_DELAY {
@@ -68,7 +72,7 @@ impl Upkeep {
                 self.swept = (if swept.unwrap_or(true) { joined } else { self.swept.0 }, now);
             }
         }
-        Ok(())
+        outcome
     }
 }
 

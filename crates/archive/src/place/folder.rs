@@ -66,7 +66,12 @@ impl Folder {
             true => deadline::watch(&what, work),
             false => work(&Progress::default()),
         };
-        let done = outcome.map_err(ArchiveError::failed(action, what.display()))?;
+        let done = outcome.map_err(|error| match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
+                ArchiveError::Full(what.display().to_string())
+            }
+            _ => ArchiveError::failed(action, what.display())(error),
+        })?;
         done.ok_or_else(|| ArchiveError::Empty(self.path.display().to_string()))
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use daybook_format::Position;
 use daybook_format::probe::planted;
 
-use super::manifest::{Listing, Manifest, Piece};
+use super::manifest::{Listing, Manifest, Piece, generation_in_name};
 use super::piece::Sealed;
 use super::register::{Attempt, Named, Series};
 use super::{Export, Rows};
@@ -69,6 +69,18 @@ impl<E: Export> Publishing<E> {
             manifest.files[*number].pieces.push(*piece);
         }
         Ok(None)
+    }
+
+    /// Deletes the pieces of an attempt that will never be offered. They may be taking the log's
+    /// room, and a sweep waits until the log has been archived.
+    pub async fn take_back(&self, objects: &impl Objects) -> Result<(), ArchiveError> {
+        let prefix = self.series.piece_prefix();
+        let listed =
+            objects.list(&prefix, &prefix, usize::MAX).await?.into_iter().map(|it| it.name);
+        let is_own = |name: &String| {
+            name.strip_prefix(&prefix).and_then(generation_in_name) == Some(self.attempt.generation)
+        };
+        objects.delete(&Vec::from_iter(listed.filter(is_own))).await
     }
 
     fn begin(&self, export: E, base: Option<Manifest>) -> (E, Manifest) {

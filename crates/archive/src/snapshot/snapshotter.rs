@@ -201,8 +201,15 @@ impl<R: Rows> Snapshotter<R> {
                 return Err(error);
             }
             Err(error) => {
-                self.turn = Some(turn).filter(|it| now().abs_diff(it.renewed_at) < TERM);
-                return Err(error);
+                let may_go_on = now().abs_diff(turn.renewed_at) < TERM
+                    && !matches!(error, ArchiveError::Full(_));
+                let (Work::Publishing(publishing), false) = (&turn.work, may_go_on) else {
+                    self.turn = Some(turn).filter(|_| may_go_on);
+                    return Err(error);
+                };
+                // What this leaves is swept later.
+                _ = publishing.take_back(writer.objects).await;
+                End::Reject(format!("it was not finished: {error}"))
             }
             Ok(None) if now().abs_diff(turn.renewed_at) < RENEWAL_GAP => {
                 self.turn = Some(turn);

@@ -22,6 +22,8 @@ use crate::status::tell;
 const START_LIMIT: Duration = Duration::from_secs(30);
 /// How long `snapshot` waits while something is wrong. It outlasts a turn that lapses.
 const TROUBLE_LIMIT: Duration = Duration::from_secs(60);
+/// An archive that is this far behind may only lack the entry that names the snapshot.
+const CATCHING_UP_MS: u64 = 5000;
 const POLL_GAP: Duration = Duration::from_millis(100);
 
 /// Copy the log to folders or S3 as it grows, encrypted, to survive the loss of every node
@@ -235,7 +237,8 @@ fn snapshot(home: &Home) -> anyhow::Result<()> {
         let serving = survey.nodes.iter().filter(is_serving).count();
         let may_finish = |it: &&ArchiveState| {
             it.whole.is_snapshot_advancing
-                || it.whole.snapshot_problem.is_none()
+                || it.whole.lag_ms >= CATCHING_UP_MS
+                    && it.whole.snapshot_problem.is_none()
                     && it.whole.damage.is_none()
                     && it.working.len() >= 2
         };
