@@ -18,4 +18,5 @@ Beginning a listed place again when the list is unchanged needs no option, but t
 
 **Cost.** `stop` reads each archive for up to 15 s. `archive status` makes about five small requests to each, or waits up to 7 s where it cannot. Each projection asks the log for one hash a second for each archive.
 
-**Tests.** `archives/relinked_archive_splits`, `stop_after_restart_skips_wait`, `stop_vouches_for_lost_archive`, `archive_healthy_after_rollback`, `mount_lost_at_write` and `lost_archive_restarts_locally`.
+**Tests.** `archives/claims_are_restorable` follows every claim with a restore. It found that `status` still gave an emptied archive's position if another thread than the uploader had failed first.
+Also `archives/relinked_archive_splits`, `stop_after_restart_skips_wait`, `stop_vouches_for_lost_archive`, `archive_healthy_after_rollback`, `mount_lost_at_write` and `lost_archive_restarts_locally`.

@@ -47,13 +47,17 @@ pub fn checked_survey(home: &Home) -> anyhow::Result<Survey> {
     };
     let claims = seen.archives().into_iter().filter(|it| it.whole.archived_position > 0);
     let (looks, began) = (Vec::from_iter(claims.map(start)), Instant::now());
-    let (mut unseen, mut known) = (Vec::new(), Vec::new());
+    let (mut unseen, mut absent, mut known) = (Vec::new(), Vec::new(), Vec::new());
     for (report, outcome) in looks {
         match outcome.recv_timeout(LOOK_LIMIT.saturating_sub(began.elapsed())) {
             _ if report.damage.is_some() => known.push((report.url, Found::default(), None)),
             Ok(Ok(found)) => known.push((report.url, found, None)),
             Ok(Err(damage @ ArchiveError::Damaged { .. })) => {
                 known.push((report.url, Found::default(), Some(damage.to_string())));
+            }
+            Ok(Err(ArchiveError::Empty(_) | ArchiveError::OtherCluster { .. })) => {
+                absent.push(report.url.clone());
+                unseen.push(report);
             }
             Ok(Err(_)) => unseen.push(report),
             Err(_) => {}
@@ -67,6 +71,9 @@ pub fn checked_survey(home: &Home) -> anyhow::Result<Survey> {
         std::thread::sleep(POLL_GAP);
         seen = block_on(survey(home))?;
     }
+    let is_lost = |it: &ArchiveState| it.working.is_empty() && absent.contains(&it.whole.url);
+    let lost = seen.archives().into_iter().filter(is_lost);
+    known.extend(lost.map(|it| (it.whole.url, Found::default(), None)));
     for (url, found, damage) in known {
         for report in seen.archive_reports().filter(|it| it.url == url) {
             report.archived_position = report.archived_position.min(found.archived);
