@@ -12,4 +12,4 @@
 
 By the third cause, a part on a bad sector was never mended, and if it was the last, no writer could go on. It is now written again. A snapshot's files keep the error, since a blip would condemn the snapshot.
 
-**Tests.** `archives/other_keys_block_bucket`, `unreadable_head_blocks_restore`, `unreadable_part_stops_archive` and `stale_folder_stops_caches_archive`.
+**Tests.** `archives/other_keys_block_bucket`, `unreadable_head_blocks_restore`, `bad_sector_stops_archive` (by the `operator` tester, a model) and `stale_folder_stops_caches_archive`.

@@ -1,7 +1,8 @@
 //! Keeping an archive within seconds of the log.
 //!
 //! Every projection runs an [`Uploader`]. The one that last raised the head goes on, and the others
-//! step in if the head stands still. That only saves work: any number may write at once.
+//! step in if the head stands still. Any number may write at once, but they would share one link, and
+//! each make the others slower. So they wait longer while some are known to be at work.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,6 +22,10 @@ const IDLE_GAP: Duration = Duration::from_secs(5);
 /// How long the head may stand still before the first in line steps in, and then each other.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_BY_RANK: Duration = Duration::from_secs(1);
+/// The same while one other is at work, or twice what the last part took, within these bounds.
+const RIVAL_PATIENCE: [Duration; 2] = [Duration::from_secs(7), Duration::from_secs(120)];
+/// That grows this many times for each more.
+const RIVAL_FACTOR: u32 = 4;
 /// Small parts are joined once they fill a part, or are this old.
 const JOIN_AGE: Duration = Duration::from_secs(300);
 /// Until then, a few of them are read again this often.
@@ -57,6 +62,11 @@ pub struct Uploader {
     /// Since when the head has stood still, although there was work.
     still_since: Duration,
     was_level: bool,
+    /// How long it had stood still when a part was last added.
+    part_took: Duration,
+    /// How many others say that they are uploading. Keep it fresh while this one
+    /// [is waiting](Self::is_waiting).
+    pub rivals: u32,
     /// Since when it has said that there are small parts after the same part.
     unjoined_since: Duration,
     /// `Some` while the head is as this uploader left it.
@@ -73,6 +83,23 @@ impl Uploader {
 
     pub fn is_uploading(&self) -> bool {
         self.own.is_some()
+    }
+
+    /// Whether it may be about to step in.
+    pub fn is_waiting(&self, now: Duration) -> bool {
+        let is_new = self.head.is_none_or(|it| it.reached.position == Position::ORIGIN);
+        self.own.is_none() && !self.was_level && (is_new || now >= self.still_since + PATIENCE)
+    }
+
+    fn patience(&self, head: &Head) -> Duration {
+        let [least, most] = RIVAL_PATIENCE;
+        match self.rivals.checked_sub(1) {
+            Some(more) => {
+                (2 * self.part_took).clamp(least, most) * RIVAL_FACTOR.saturating_pow(more)
+            }
+            None if head.reached.position == Position::ORIGIN => Duration::ZERO,
+            None => PATIENCE,
+        }
     }
 
     /// Whether [`Uploader::step`] should be called now.
@@ -127,13 +154,12 @@ impl Uploader {
         } else {
             self.vouch(writer, head.reached).await?;
         }
-        if own.is_none() {
-            let is_new = head.reached.position == Position::ORIGIN;
-            let patience = if is_new { Duration::ZERO } else { PATIENCE } + PATIENCE_BY_RANK * rank;
-            if !has_work || now < self.still_since + patience {
-                return Ok(());
-            }
-            own = Self::take_over(writer, commit).await?;
+        if own.is_none()
+            && has_work
+            && now >= self.still_since + self.patience(&head) + PATIENCE_BY_RANK * rank
+        {
+            // The others can hear of it before its first part, which may take long.
+            self.own = Self::take_over(writer, commit).await?;
         }
         let Some(mut own) = own else { return Ok(()) };
 
@@ -178,6 +204,9 @@ impl Uploader {
 
     fn see(&mut self, head: Head, now: Duration) {
         let before = self.head.replace(head);
+        if before.is_some_and(|it| it.joined < head.joined) && !self.was_level {
+            self.part_took = now.saturating_sub(self.still_since);
+        }
         if before != Some(head) {
             self.still_since = now;
         }

@@ -13,7 +13,7 @@ mod width;
 use std::fmt;
 use std::ops::Range;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use daybook_disk::RealDisk;
@@ -29,9 +29,11 @@ use width::Width;
 
 /// Above any file that an archive has.
 const MAX_FILE_BYTES: u64 = 256 << 20;
-/// Writers that displace each other try again, each after a random pause.
-const UPDATE_TRIES: usize = 50;
+/// Writers that displace each other try again, each after a random pause. That grows with what
+/// a try takes, or on slow storage none would ever finish undisturbed.
+const UPDATE_TRIES: u32 = 50;
 const UPDATE_GAP: Duration = Duration::from_millis(400);
+const LONGEST_UPDATE_GAP: Duration = Duration::from_secs(20);
 /// A transfer that shows no progress gets the time that it takes at this rate.
 const SLOWEST_BYTES_A_SECOND: usize = 100 << 10;
 
@@ -158,9 +160,14 @@ impl Objects for Place {
         name: &str,
         change: impl Fn(Option<Bytes>) -> Result<Option<Bytes>, ArchiveError>,
     ) -> Result<(), ArchiveError> {
-        for _ in 0..UPDATE_TRIES {
+        for tries in 1..=UPDATE_TRIES {
+            let began = Instant::now();
             let is_done = match &self.storage {
                 Storage::Folder(folder) => {
+                    // A draft would displace another writer's for nothing.
+                    if tries > 1 && change(self.get(name).await?)?.is_none() {
+                        return Ok(());
+                    }
                     let draft = folder.draft(name)?;
                     let changed = self.get(name).await.and_then(&change);
                     let finished = folder.finish(draft, changed.as_ref().ok().cloned().flatten());
@@ -175,7 +182,12 @@ impl Objects for Place {
             if is_done {
                 return Ok(());
             }
-            std::thread::sleep(UPDATE_GAP.mul_f64(rand::random()));
+            std::thread::sleep(
+                UPDATE_GAP
+                    .max(began.elapsed() * 4 * tries)
+                    .min(LONGEST_UPDATE_GAP)
+                    .mul_f64(rand::random()),
+            );
         }
         Err(ArchiveError::failed("write", format!("{name} in {self}"))(
             "other writers came first at every try",

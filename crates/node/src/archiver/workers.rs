@@ -9,16 +9,19 @@ use daybook_archive::{
     Archive, ArchiveError, Copies, Keyring, Log, PART_BYTES, Place, Upkeep, Uploader, Writer,
     blocking,
 };
-use daybook_cluster::{Membership, Network, Peer};
+use daybook_cluster::{Member, Membership, Network, Peer};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
 use daybook_format::{ClusterId, Hash, Position};
 use daybook_projection::Projection;
 use daybook_proof::{EntriesError, Evidence, Name, PublicKeys};
 use daybook_runtime::block_on;
 use daybook_snapshots::{InLog, OwnRows, Stock, commit_in_touch};
+use futures_util::future::join_all;
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 
 use super::state::{Failure, Gauges};
+use crate::Survey;
 use crate::process::{Priority, spawn_worker};
 
 const LOOK_GAP: Duration = Duration::from_millis(50);
@@ -26,6 +29,8 @@ const LOOK_GAP: Duration = Duration::from_millis(50);
 const ANSWER_LIMIT: Duration = Duration::from_secs(60);
 /// Before a place that could not be opened is tried again.
 const OPEN_GAP: Duration = Duration::from_secs(1);
+/// One that is slower to answer may have stopped.
+const RIVAL_LIMIT: Duration = Duration::from_millis(500);
 const UPLOADER: usize = 0;
 const UPKEEP: usize = 1;
 const SNAPSHOTS: usize = 2;
@@ -61,6 +66,22 @@ impl Surroundings {
 
     pub fn commit(&self) -> Option<Position> {
         commit_in_touch(&self.projection)
+    }
+
+    /// How many other projections answer at once that they are uploading there.
+    fn rivals(&self, url: &str) -> u32 {
+        let (roster, me) = (self.membership.roster(), self.membership.me());
+        let is_uploading = async |member: &Member| {
+            let mut alone = (*roster).clone();
+            alone.node.retain(|it| it.name == member.name);
+            let survey = timeout(RIVAL_LIMIT, Survey::take(self.cluster(), &alone)).await;
+            survey
+                .iter()
+                .flat_map(Survey::archives)
+                .any(|it| it.whole.url == url && it.whole.is_uploading)
+        };
+        let others = roster.node.iter().filter(|it| !it.name.is_log() && it.name != me);
+        self.runtime.block_on(join_all(others.map(is_uploading))).into_iter().map(u32::from).sum()
     }
 
     fn seat(&self) -> Seat {
@@ -187,8 +208,14 @@ impl Worker {
     fn upload(&self) {
         let (mut uploader, started) = (Uploader::default(), Instant::now());
         self.run(UPLOADER, |place, gauges| {
-            let commit = self.around.commit()?;
+            let Some(commit) = self.around.commit() else {
+                // Or the others would wait for it.
+                gauges.change(|state| state.report.is_uploading = false);
+                return None;
+            };
             let now = Some(started.elapsed()).filter(|&now| uploader.is_due(now, commit))?;
+            uploader.rivals =
+                if uploader.is_waiting(now) { self.around.rivals(&self.url) } else { 0 };
             let writer = self.writer(place, &*self.around);
             let outcome = blocking(uploader.step(&writer, now, (commit, self.around.seat().rank)));
             gauges.change(|state| {
