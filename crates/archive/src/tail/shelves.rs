@@ -7,6 +7,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::Stretch;
@@ -26,6 +27,8 @@ use crate::{ArchiveError, End, Keyring, Part};
 const KEPT_PARTS: usize = 4;
 /// Once this many of the last twice as many single entries were in one part, it is loaded whole.
 const PICKS_BEFORE_WHOLE: usize = 64;
+/// While an archive has kept anyone waiting for this long, the others are asked first.
+const OVERDUE: Duration = Duration::from_secs(1);
 
 pub struct Shelves<A: Access> {
     access: A,
@@ -51,6 +54,24 @@ struct Source<O> {
     /// Locked while a part is loaded, so that many readers of one part load it once.
     loading: Mutex<()>,
     has_failed: AtomicBool,
+    /// When each visit that is under way began.
+    visits: Mutex<Vec<Instant>>,
+}
+
+impl<O> Source<O> {
+    /// After a failure its shelf is opened anew.
+    fn visit<T>(&self, work: impl FnOnce() -> Result<T, TrimError>) -> Result<T, TrimError> {
+        let began = Instant::now();
+        self.visits.lock().push(began);
+        let outcome = work();
+        self.has_failed.store(outcome.is_err(), Relaxed);
+        self.visits.lock().extract_if(.., |it| *it == began).next();
+        outcome.inspect_err(|_| *self.shelf.lock() = None)
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.visits.lock().iter().any(|it| it.elapsed() >= OVERDUE)
+    }
 }
 
 impl<A: Access> Shelves<A> {
@@ -80,8 +101,8 @@ impl<A: Access> Shelves<A> {
             let (cluster, keys) = (settings.cluster, self.access.keys(settings));
             sources.extend(settings.places.iter().map(|url| {
                 let (url, keys) = (url.clone(), keys.clone());
-                let (shelf, loading, has_failed) = Default::default();
-                Arc::new(Source { url, cluster, keys, shelf, loading, has_failed })
+                let (shelf, loading, has_failed, visits) = Default::default();
+                Arc::new(Source { url, cluster, keys, shelf, loading, has_failed, visits })
             }));
         }
         // Its own archives may still be filling from the parent's, so that stays first.
@@ -100,8 +121,7 @@ impl<A: Access> Shelves<A> {
         let sources = self.sources.lock().clone();
         let meant = sources.iter().filter(|it| it.cluster == self.cluster && is_meant(&it.url));
         meant.clone().try_for_each(|it| {
-            let outcome = check(&self.open(it)?).map_err(TrimError::at(&it.url));
-            outcome.inspect_err(|_| it.has_failed.store(true, Relaxed))
+            it.visit(|| check(&self.open(it)?).map_err(TrimError::at(&it.url)))
         })?;
         let urls: Vec<_> = meant.map(|it| it.url.as_str()).collect();
         self.access.check_apart(&urls).map_err(TrimError::NotApart)
@@ -136,23 +156,25 @@ impl<A: Access> Shelves<A> {
         if let Some(part) = self.kept(floor, position) {
             return Ok(part);
         }
-        let mut causes = Vec::new();
-        for source in self.sound_first() {
+        let (mut causes, mut tried) = (Vec::new(), Vec::new());
+        while let Some(source) = self.sound_first().into_iter().find(|it| !tried.contains(&it.url))
+        {
             // Only one reader at a time waits for an archive that has failed.
             let had_failed = source.has_failed.load(Relaxed);
             let loading =
-                if had_failed { source.loading.try_lock() } else { Some(source.loading.lock()) };
+                source.loading.try_lock_for(if had_failed { Duration::ZERO } else { OVERDUE });
             if let Some(part) = self.kept(floor, position) {
                 return Ok(part);
             }
+            if loading.is_none() && !had_failed {
+                continue;
+            }
+            tried.push(source.url.clone());
             if loading.is_none() || (!had_failed && source.has_failed.load(Relaxed)) {
                 causes.push(format!("the archive {} has just failed", source.url));
                 continue;
             }
-            source.shelf.lock().take_if(|_| had_failed);
-            let loaded = self.load(&source, floor, position);
-            source.has_failed.store(loaded.is_err(), Relaxed);
-            match loaded {
+            match source.visit(|| self.load(&source, floor, position)) {
                 Ok(part) => return Ok(part),
                 Err(error) => causes.push(error.to_string()),
             }
@@ -163,7 +185,7 @@ impl<A: Access> Shelves<A> {
 
     fn sound_first(&self) -> Vec<Arc<Source<A::Objects>>> {
         let mut sources = self.sources.lock().clone();
-        sources.sort_by_cached_key(|source| source.has_failed.load(Relaxed));
+        sources.sort_by_cached_key(|it| (it.has_failed.load(Relaxed), it.is_overdue()));
         sources
     }
 
@@ -171,18 +193,14 @@ impl<A: Access> Shelves<A> {
     fn pick(&self, floor: Tip, position: Position) -> Option<Stretch> {
         let picks = self.picked.lock().iter().filter(|part| part.contains(&position)).count();
         (picks < PICKS_BEFORE_WHOLE && self.kept(floor, position).is_none()).then_some(())?;
-        let source = self.sources.lock().iter().find(|it| !it.has_failed.load(Relaxed))?.clone();
-        let fail = |_: &TrimError| source.has_failed.store(true, Relaxed);
-        let shelf = {
-            let _loading =
-                Some(source.loading.lock()).filter(|_| !source.has_failed.load(Relaxed))?;
-            self.shelf(&source, floor).inspect_err(fail).ok()?
-        };
-        let found = shelf.block(position).map_err(TrimError::at(&source.url));
-        let found = found.inspect_err(fail).ok()?;
-        let Excerpt { header, block } =
-            found.filter(|it| it.header.after.position <= floor.position)?;
-        self.prove(&source, floor, header.after).inspect_err(fail).ok()?;
+        let source = self.sound_first().into_iter().find(|it| !it.has_failed.load(Relaxed))?;
+        let found = source.visit(|| {
+            let found =
+                self.shelf(&source, floor)?.block(position).map_err(TrimError::at(&source.url))?;
+            let found = found.filter(|it| it.header.after.position <= floor.position);
+            found.map(|it| self.prove(&source, floor, it.header.after).map(|()| it)).transpose()
+        });
+        let Excerpt { header, block } = found.ok()??;
         reached("trim-block-read-alone");
         let mut picked = self.picked.lock();
         picked.push_front(header.before.position.next()..=header.after.position);
