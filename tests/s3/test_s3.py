@@ -258,7 +258,8 @@ def test_a_stalled_write_of_head_does_not_move_it_back(server: Server, tmp_path:
             return answer(request, 403)
         body = body_of(request)
         is_put_of_head = request.command == "PUT" and request.path.endswith("/head")
-        if is_put_of_head and "If-None-Match" not in request.headers:
+        is_probe = "If-None-Match" in request.headers or request.headers["If-Match"] == f'"{0:032}"'
+        if is_put_of_head and not is_probe:
             add_rows(db, 1, 100)
             overtaken.append(server.succeed(*backup))
         pass_on(server, request, body)()
@@ -271,6 +272,18 @@ def test_a_stalled_write_of_head_does_not_move_it_back(server: Server, tmp_path:
     last = max(name for name in server.shell(f"fs.ls {folder}").split() if name.startswith("part-"))
     server.shell(f"fs.rm {folder}/{last}")
     server.refuse(f"{last} is missing", "verify", "--data", url)
+
+
+def test_a_server_that_ignores_if_match_is_refused(server: Server, tmp_path: Path) -> None:
+    old = tmp_path / "old"
+
+    def careless(request: BaseHTTPRequestHandler) -> None:
+        reply = pass_on(server, request, body_of(request))
+        answer(request, 200, ETag='"any"') if "If-Match" in request.headers else reply()
+
+    with running(old), mock(careless) as endpoint:
+        backup = ("backup", "--config", old, "--to", "s3://records/careless")
+        server.refuse("If-Match", *backup, AWS_ENDPOINT_URL=endpoint)
 
 
 FAULTS = [

@@ -22,12 +22,15 @@ pub enum ArchiveError {
     #[error("cannot {action} {what}: {cause}")]
     Storage { action: &'static str, what: String, cause: String },
 
+    #[error("cannot write {0}: its storage is full")]
+    Full(String),
+
     #[error("{0} is in cold storage; have S3 restore it before it is read")]
     Cold(String),
 
     #[error(
-        "{0} overwrote a file in spite of If-None-Match, so two writers at once could spoil each \
-         other there; use storage with conditional writes"
+        "{0} overwrote a file in spite of If-None-Match or If-Match, so two writers at once could \
+         spoil each other there; use storage with conditional writes"
     )]
     Overwrites(String),
 

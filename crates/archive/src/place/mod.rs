@@ -13,7 +13,7 @@ mod width;
 use std::fmt;
 use std::ops::Range;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use daybook_disk::RealDisk;
@@ -29,9 +29,11 @@ use width::Width;
 
 /// Above any file that an archive has.
 const MAX_FILE_BYTES: u64 = 256 << 20;
-/// Writers that displace each other try again, each after a random pause.
-const UPDATE_TRIES: usize = 50;
+/// Writers that displace each other try again, each after a random pause. That grows with what
+/// a try takes, or on slow storage none would ever finish undisturbed.
+const UPDATE_TRIES: u32 = 50;
 const UPDATE_GAP: Duration = Duration::from_millis(400);
+const LONGEST_UPDATE_GAP: Duration = Duration::from_secs(20);
 /// A transfer that shows no progress gets the time that it takes at this rate.
 const SLOWEST_BYTES_A_SECOND: usize = 100 << 10;
 
@@ -67,7 +69,7 @@ impl Place {
     /// another folder, or if the storage does not answer.
     pub fn open(place: &Path) -> Result<Self, ArchiveError> {
         let (name, storage) = match url_of(place) {
-            Some(url) => (url.into(), Storage::Prefix(Prefix::new(url.into(), s3::open(url)?)?)),
+            Some(url) => (url.into(), Storage::Prefix(s3::open(url)?)),
             None => {
                 let full = std::path::absolute(place).unwrap_or(place.into());
                 (full.display().to_string(), Storage::Folder(Folder::open(full)?))
@@ -158,9 +160,14 @@ impl Objects for Place {
         name: &str,
         change: impl Fn(Option<Bytes>) -> Result<Option<Bytes>, ArchiveError>,
     ) -> Result<(), ArchiveError> {
-        for _ in 0..UPDATE_TRIES {
+        for tries in 1..=UPDATE_TRIES {
+            let began = Instant::now();
             let is_done = match &self.storage {
                 Storage::Folder(folder) => {
+                    // A draft would displace another writer's for nothing.
+                    if tries > 1 && change(self.get(name).await?)?.is_none() {
+                        return Ok(());
+                    }
                     let draft = folder.draft(name)?;
                     let changed = self.get(name).await.and_then(&change);
                     let finished = folder.finish(draft, changed.as_ref().ok().cloned().flatten());
@@ -175,7 +182,12 @@ impl Objects for Place {
             if is_done {
                 return Ok(());
             }
-            std::thread::sleep(UPDATE_GAP.mul_f64(rand::random()));
+            std::thread::sleep(
+                UPDATE_GAP
+                    .max(began.elapsed() * 4 * tries)
+                    .min(LONGEST_UPDATE_GAP)
+                    .mul_f64(rand::random()),
+            );
         }
         Err(ArchiveError::failed("write", format!("{name} in {self}"))(
             "other writers came first at every try",
@@ -205,6 +217,13 @@ impl Objects for Place {
         match &self.storage {
             Storage::Folder(folder) => folder.any_file(),
             Storage::Prefix(prefix) => prefix.any_file(),
+        }
+    }
+
+    async fn ignores_condition(&self, name: &str) -> Result<bool, ArchiveError> {
+        match &self.storage {
+            Storage::Folder(_) => Ok(false),
+            Storage::Prefix(prefix) => prefix.ignores_if_match(name),
         }
     }
 
@@ -239,9 +258,23 @@ mod tests {
     use std::cell::Cell;
     use std::fs;
 
+    use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
     use object_store::memory::InMemory;
 
     use super::*;
+
+    struct Unlisted;
+
+    #[async_trait::async_trait]
+    impl PaginatedListStore for Unlisted {
+        async fn list_paginated(
+            &self,
+            _: Option<&str>,
+            _: PaginatedListOptions,
+        ) -> object_store::Result<PaginatedListResult> {
+            unreachable!("an update lists nothing")
+        }
+    }
 
     fn raise(place: &Place, to: u8, stall: impl Fn()) {
         let change = |found: Option<Bytes>| {
@@ -295,8 +328,8 @@ mod tests {
     #[test]
     fn a_writer_that_stalls_after_its_test_neither_blocks_nor_undoes_another() {
         let folder = tempfile::tempdir().unwrap();
-        let store = Box::new(InMemory::new());
-        let storage = Storage::Prefix(Prefix::new("s3".into(), store).unwrap());
+        let store = (InMemory::new(), Unlisted);
+        let storage = Storage::Prefix(Prefix::new("s3".into(), store, "prefix".into()).unwrap());
         let bucket = Place { name: "s3".into(), storage, width: Width::default() };
         for place in [Place::open(folder.path()).unwrap(), bucket] {
             raise(&place, 1, || {});
