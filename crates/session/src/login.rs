@@ -169,8 +169,12 @@ pub(crate) async fn roles_in_force(shared: &Shared) -> Result<Snapshot> {
 pub(crate) fn check_serving(shared: &Shared) -> Result<()> {
     let status = shared.projection.status();
     let message = match (status.state, status.rebuild) {
-        (State::Serving, _) if shared.is_upgraded() => return Ok(()),
-        (State::Serving, _) => "this projection is waiting for the log to take the upgrade".into(),
+        (State::Serving, _) if shared.has_seen_upgrade() => return Ok(()),
+        (State::Serving, _) => match shared.read_version() {
+            Ok(_) if shared.is_upgraded() => return Ok(()),
+            Ok(_) => "this projection is waiting for the log to take the upgrade".into(),
+            Err(error) => error.to_string(),
+        },
         (State::Failed(failure), _) => format!("this projection has stopped: {failure}"),
         (State::Recovering, Some(copy)) => format!(
             "this projection is recovering: it has copied {} of {} bytes from a peer",

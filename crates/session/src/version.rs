@@ -32,13 +32,18 @@ impl Shared {
         self.has_version(ClusterVersion::OLDEST)
     }
 
+    /// It never waits for the disk.
+    pub(crate) fn has_seen_upgrade(&self) -> bool {
+        self.seen_version.load(Relaxed) >= ClusterVersion::OLDEST.0
+    }
+
     /// Whether this projection has applied the entry that switches a version on.
     pub fn has_version(&self, least: ClusterVersion) -> bool {
         self.seen_version.load(Relaxed) >= least.0
             || self.read_version().is_ok_and(|version| version >= least)
     }
 
-    fn read_version(&self) -> Result<ClusterVersion> {
+    pub(crate) fn read_version(&self) -> Result<ClusterVersion> {
         let version = version_at(&self.projection.view().latest())?;
         self.seen_version.fetch_max(version.0, Relaxed);
         Ok(version)

@@ -76,10 +76,10 @@ impl<R: Reach> Shelf<R> {
     }
 
     /// The store's manifest.
-    pub fn layout(self: &Arc<Self>) -> Result<Vec<u8>, String> {
+    pub fn layout(self: &Arc<Self>) -> Result<Vec<u8>, Failure> {
         let layout = |it: &Excerpts<_>| Ok(it.manifest().layout.clone());
         let outcome = self.reach.patiently(|patience| self.visit((patience, None), layout));
-        outcome.unwrap_or_else(|| self.silence()).map_err(|it| it.why)
+        outcome.unwrap_or_else(|| self.silence())
     }
 
     fn try_read(

@@ -22,7 +22,8 @@ const FIRST_GAP: Duration = Duration::from_millis(50);
 const LOOK_GAP: Duration = Duration::from_millis(500);
 /// It takes an advance in place of a replay that is longer.
 const LONGEST_REPLAY: Duration = Duration::from_secs(2);
-/// With no lender for this long, it stops serving, and replays from a snapshot after all.
+/// With no lender for this long, it stops serving, and replays from a snapshot after all. So it does
+/// if it cannot read the rows by which it would ask for a newer one.
 const LONGEST_UNLENT: Duration = Duration::from_secs(10);
 
 pub struct Tenant<R: Reach> {
@@ -33,7 +34,10 @@ pub struct Tenant<R: Reach> {
     /// When it last looked, and the entries that it lacked, if it was out of touch.
     behind: Option<(Duration, u64)>,
     unlent_since: Option<Duration>,
-    /// The last snapshot that it has called damaged.
+    unread_since: Option<Duration>,
+    /// A snapshot whose manifest this step has found damaged.
+    spoiled: Option<Loan>,
+    /// The snapshot that it has called damaged, until it no longer meets damage.
     doubted: Option<Named>,
     /// The labels that this step has tried. A manifest that was slow to come is there for the next.
     tried: Vec<Vec<u8>>,
@@ -52,6 +56,8 @@ impl<R: Reach> Tenant<R> {
             known,
             behind,
             unlent_since,
+            unread_since: None,
+            spoiled: None,
             doubted,
             tried,
             offered,
@@ -88,6 +94,9 @@ impl<R: Reach> Tenant<R> {
         // While the log is away no peer lends, and nothing could be replayed.
         let is_stranded = is_unlent && commit_in_touch(&self.projection).is_some();
         self.unlent_since = is_stranded.then(|| self.unlent_since.unwrap_or(now()));
+        let is_unread =
+            is_failing && !is_unlent && namings(&self.projection.view().latest()).is_err();
+        self.unread_since = is_unread.then(|| self.unread_since.unwrap_or(now()));
 
         let (loan, learned) = (shelf.as_ref().map(|it| &it.loan), self.learn().await);
         let moved = self.adopt_first(self.successors(loan, is_failing));
@@ -96,8 +105,18 @@ impl<R: Reach> Tenant<R> {
             return Ok(());
         }
         let Some(loan) = loan else {
+            if self.adopt_first(self.before_spoiled().into_iter().collect())? {
+                return Ok(());
+            }
             return learned.and(moved).and(Err("no archive has a snapshot yet".into()));
         };
+        if self.unread_since.is_some_and(|since| now() - since >= LONGEST_UNLENT) {
+            let mut others = self.successors(None, true);
+            others.retain(|it| it.place != loan.place);
+            if self.go_back(&others).is_ok() {
+                return Ok(());
+            }
+        }
         if is_slow || is_unlent {
             let snapshot = Loan { advance: None, ..loan.clone() };
             let mut snapshots = self.successors(Some(&snapshot), true);
@@ -146,6 +165,13 @@ impl<R: Reach> Tenant<R> {
         archives.map(|it| Loan::successors(loan, is_failing, &it.0, &it.1)).unwrap_or_default()
     }
 
+    fn before_spoiled(&self) -> Option<Loan> {
+        let (spoiled, (settings, registers)) =
+            (self.spoiled.clone()?, self.known.archives(self.cluster)?);
+        let register = &registers[settings.places.iter().position(|it| *it == spoiled.place)?];
+        Some(Loan { named: register.kept().rfind(|it| *it != spoiled.named)?, ..spoiled })
+    }
+
     /// Returns whether there was any.
     fn adopt_first(&mut self, loans: Vec<Loan>) -> Result<bool, Cause> {
         let mut outcome = Ok(false);
@@ -160,7 +186,13 @@ impl<R: Reach> Tenant<R> {
 
     fn manifest(&mut self, snapshot: &Loan) -> Result<Vec<u8>, String> {
         self.tried.push(snapshot.encode());
-        self.supply.shelf(&snapshot.encode()).expect("it has just been encoded").layout()
+        let shelf = self.supply.shelf(&snapshot.encode()).expect("it has just been encoded");
+        shelf.layout().map_err(|failure| {
+            if failure.is_damage {
+                self.spoiled.get_or_insert_with(|| snapshot.clone());
+            }
+            failure.why
+        })
     }
 
     /// Starts again from the first of these that can be read.
@@ -219,16 +251,20 @@ impl<R: Reach> Tenant<R> {
 
     /// Has the full projections make what it could move to, if it cannot stay as it is.
     async fn ask_for_successor<G: Registry>(&mut self, registry: impl Fn(&str) -> Option<G>) {
+        let spoiled = self.spoiled.take();
         let Some(loan) = current(self.projection.store()) else { return };
         let failure = self.supply.shelf(&loan.encode()).and_then(|it| it.failure());
+        let own = failure.as_ref().is_some_and(|it| it.is_damage).then(|| loan.clone());
+        let damaged = own.or(spoiled);
+        self.doubted.take_if(|_| damaged.is_none() && failure.is_none());
         // Only once, since the fault may be in this machine's way to the archive.
-        if failure.as_ref().is_some_and(|it| it.is_damage)
-            && self.doubted != Some(loan.named)
-            && let Some(registry) = registry(&loan.place)
-            && registry.change(|it, _| it.doubt(loan.named)).await.is_ok()
+        if let Some(Loan { place, named, .. }) = damaged
+            && self.doubted != Some(named)
+            && let Some(registry) = registry(&place)
+            && registry.change(|it, _| it.doubt(named)).await.is_ok()
         {
             reached("cache-doubts-snapshot");
-            self.doubted = Some(loan.named);
+            self.doubted = Some(named);
         }
         let Some((settings, registers)) = self.known.archives(self.cluster) else { return };
         let must_leave = failure.is_some() || !settings.places.contains(&loan.place);
