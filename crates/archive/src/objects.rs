@@ -109,18 +109,26 @@ pub(crate) async fn read<T>(
     name: &str,
     decode: impl Fn(File) -> Result<T, ArchiveError>,
 ) -> Result<T, ArchiveError> {
-    let (mut last, mut times) = (None, 0);
+    let mut last = None;
     for _ in 0..MOST_READS {
         let answer = objects.get(name).await?;
-        times = if answer == last { times + 1 } else { 1 };
-        last.clone_from(&answer);
-        let file =
-            answer.ok_or_else(|| Damage::Missing.of(name)).and_then(|it| File::check(name, it));
-        let is_sound = file.as_ref().is_ok_and(|file| !file.is_decayed);
-        let outcome = file.and_then(&decode);
-        if is_sound && outcome.is_ok() || times == READ_TRIES {
+        let (outcome, times) = match last.take() {
+            // Parity takes far longer than a read, and a cache's client is waiting.
+            Some((same, outcome, times)) if same == answer => (outcome, times + 1),
+            _ => {
+                let found = answer.clone().ok_or_else(|| Damage::Missing.of(name));
+                let file = found.and_then(|it| File::check(name, it));
+                let is_sound = file.as_ref().is_ok_and(|file| !file.is_decayed);
+                match file.and_then(&decode) {
+                    Ok(decoded) if is_sound => return Ok(decoded),
+                    outcome => (outcome, 1),
+                }
+            }
+        };
+        if times == READ_TRIES {
             return outcome;
         }
+        last = Some((answer, outcome, times));
         objects.pause(READ_GAP).await;
     }
     Err(differing(objects, name))
