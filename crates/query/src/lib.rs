@@ -33,6 +33,7 @@ mod parse;
 mod plan;
 mod policy;
 mod reach;
+mod rewrites;
 mod scratch;
 mod statement;
 mod target;
@@ -56,6 +57,7 @@ pub use parse::{
     parse_query, parse_tokens, tokenize,
 };
 pub use policy::{Guards, Occasion, RowTest, Viewer};
+pub use rewrites::Rewrite;
 pub use scratch::{Scratch, ScratchLimits};
 pub use sqlparser::{self, ast};
 pub use statement::{OutputColumn, Pack, Plan, Sink};

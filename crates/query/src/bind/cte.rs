@@ -19,7 +19,7 @@ use super::scope::{Column, rename};
 use super::{Binder, Part, Purpose, Query, refuse};
 use crate::expr::SubqueryKind;
 use crate::tree::{Generator, Node, Source, Twin};
-use crate::{Expr, Slot, identifier};
+use crate::{Expr, Rewrite, Slot, identifier};
 
 pub(super) struct Cte {
     name: String,
@@ -138,7 +138,7 @@ impl Binder<'_> {
             Meaning::Query { unused: unused @ Some(_), .. } => {
                 Ok(unused.take().map(|query| *query))
             }
-            Meaning::Query { shared: Some(shared), .. } => {
+            Meaning::Query { shared: Some(shared), .. } if Rewrite::SharedRows.take() => {
                 let (array, like) = shared.clone();
                 self.repeated_uses += 1;
                 self.rows_in(array, &like).map(Some)

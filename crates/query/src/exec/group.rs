@@ -12,7 +12,7 @@ use super::running_totals::{self, Totals};
 use super::sort::{Order, sorted};
 use super::{Halt, Row, Stream, hash_group};
 use crate::tree::{Grouping, SortKey};
-use crate::{Env, Expr, Slot};
+use crate::{Env, Expr, Rewrite, Slot};
 
 pub(super) fn open<'a>(
     input: Stream,
@@ -117,7 +117,8 @@ fn by_sort<'a>(
     let keys: Vec<_> =
         grouping.keys.iter().copied().map(Expr::Slot).map(SortKey::ascending).collect();
     let order = Order { keys: &keys, group_keys: keys.len(), first: None };
-    let (totals, rows) = match grouping.calls.iter().all(|(_, call)| running_totals::suit(call)) {
+    let are_suited = grouping.calls.iter().all(|(_, call)| running_totals::suit(call));
+    let (totals, rows) = match are_suited && Rewrite::RunningTotals.take() {
         true => Totals::gather(input, grouping, carried, row, env)?,
         false => (Totals::default(), sorted(input, order, carried, row, env)?),
     };

@@ -16,8 +16,8 @@ use super::records::{Records, head_of, values_in};
 use super::sorted::Sorted;
 use super::spill::{Pace, Spill};
 use super::{Row, Stream, parallel};
-use crate::Env;
 use crate::tree::{Grouping, Twin};
+use crate::{Env, Rewrite};
 
 /// Each thread's groups, and their accumulators.
 type Sums = (Vec<Records>, Vec<Vec<Accumulator>>);
@@ -45,7 +45,7 @@ impl GroupCache {
 /// The groups, if a twin has found them already.
 pub(super) fn of_twin<'a>(grouping: &'a Grouping, env: &'a Env) -> Option<Result<Stream<'a>>> {
     let (.., sums) = env.groups.all().find(|it| Some(&it.0) == grouping.twin.as_ref())?;
-    Some(from_memory(sums.clone(), grouping, env))
+    Rewrite::SharedGroups.take().then(|| from_memory(sums.clone(), grouping, env))
 }
 
 pub(super) fn open<'a>(

@@ -19,7 +19,7 @@ use super::{Flow, Out, Row, ScanPlan, parallel};
 use crate::expr::slots_of;
 use crate::scratch::is_for_want_of_room;
 use crate::tree::Versions;
-use crate::{Comparison, Env, Expr, Slots};
+use crate::{Comparison, Env, Expr, Rewrite, Slots};
 
 /// Building the table costs about as much as this many runs.
 const PLAIN_RUNS: usize = 3;
@@ -97,7 +97,8 @@ impl Rescan {
         });
         let (own, outer): (Vec<_>, _) = sides.unzip();
         let (runs, table) = Default::default();
-        (!own.is_empty()).then(|| Box::new(Self { own, outer, fixed, cost, runs, table }))
+        (!own.is_empty() && Rewrite::HashedRescan.take())
+            .then(|| Box::new(Self { own, outer, fixed, cost, runs, table }))
     }
 
     /// The versions that can pass for the outer values in `row`. `None` if the scan must be run.

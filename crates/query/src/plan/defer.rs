@@ -1,9 +1,9 @@
 //! Putting off the decoding of a join's first table until most of its rows have been dropped.
 
 use super::join_order::{Access, Choice, Graph};
-use crate::Slots;
 use crate::expr::slots_of;
 use crate::tree::JoinKind;
+use crate::{Rewrite, Slots};
 
 /// Holding a version costs a copy, so it must be likely to save some decoding.
 const MOST_SURVIVORS: f64 = 0.75;
@@ -24,7 +24,11 @@ pub(super) fn deferred(graph: &Graph, choices: &[Choice], wanted: &Slots) -> Vec
             .and_then(|choice| reads(graph, choice))
             .map_or_else(|| left.clone(), |read| &left & &read);
         left = &left - &needed;
-        if turn > 1 && choices[turn - 1].rows <= MOST_SURVIVORS * choices[0].rows {
+        if turn > 1
+            && choices[turn - 1].rows <= MOST_SURVIVORS * choices[0].rows
+            && !needed.is_empty()
+            && Rewrite::DeferredDecoding.take()
+        {
             later[turn - 1] = needed;
         }
     }

@@ -1,6 +1,6 @@
 //! Keys and filters for a join that its conditions hold without showing them.
 
-use crate::{Comparison, Expr};
+use crate::{Comparison, Expr, Rewrite};
 
 /// Comparing each arm's terms with the first's takes the square of their number.
 const MOST_TERMS: usize = 32;
@@ -16,7 +16,7 @@ pub(super) fn bring_out_keys(conditions: &mut Vec<Expr>, is_key: impl Fn(&Expr) 
             Expr::Compare { op: Comparison::Eq, .. } => condition.clone(),
             _ => return None,
         };
-        is_key(&key).then_some(key)
+        (is_key(&key) && Rewrite::ImpliedKey.take()).then_some(key)
     };
     let mut implied = Vec::new();
     for condition in conditions.iter_mut() {
@@ -37,7 +37,11 @@ pub(super) fn asked_of_one(condition: &Expr, is_own: impl Fn(&Expr) -> bool) -> 
         let own: Vec<_> = arm.clone().conjuncts().into_iter().filter(&is_own).collect();
         (!own.is_empty()).then_some(Expr::And(own))
     };
-    arms.iter().map(own_part).collect::<Option<_>>().map(Expr::Or)
+    arms.iter()
+        .map(own_part)
+        .collect::<Option<_>>()
+        .map(Expr::Or)
+        .filter(|_| Rewrite::ImpliedFilter.take())
 }
 
 /// The equalities that hold in every arm. `a = b` and `a IS NULL AND b IS NULL` have `Same` in common.

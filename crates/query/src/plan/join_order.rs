@@ -9,7 +9,7 @@ use super::step::selectivity;
 use super::{Path, Step, Tail, cost};
 use crate::expr::slots_of;
 use crate::tree::{JoinKind, Node, Scan, Versions};
-use crate::{Comparison, Expr, Slot, Slots};
+use crate::{Comparison, Expr, Rewrite, Slot, Slots};
 
 /// How many members are weighed against each other at each turn.
 const CONTENDERS: usize = 8;
@@ -124,10 +124,11 @@ impl Graph {
             self.relations[a].alone.rows.total_cmp(&self.relations[b].alone.rows)
         });
         firsts.truncate(CONTENDERS);
+        let most = if Rewrite::ReorderedJoin.is_on() { usize::MAX } else { 1 };
         let tries = [(0, 1), (0, CONTENDERS)]
             .into_iter()
             .chain(firsts.into_iter().map(|first| (first, CONTENDERS)));
-        let weighed = tries.map(|(first, contenders)| {
+        let weighed = tries.take(most).map(|(first, contenders)| {
             let Progress { choices, rows, .. } = self.grow(first, contenders);
             let in_order = !ordered || self.keeps_order(&choices);
             // A sort also holds back the first row, and holds all of them in memory.
@@ -136,6 +137,14 @@ impl Graph {
         });
         let (_, choices, in_order) =
             weighed.min_by(|a, b| a.0.total_cmp(&b.0)).expect("there is always a try");
+        Rewrite::ReorderedJoin.note_if(!choices.is_sorted_by_key(|choice| choice.member));
+        for Choice { access, .. } in &choices {
+            Rewrite::HashJoin.note_if(
+                matches!(access, Access::Hash { outer_keys, .. } if !outer_keys.is_empty()),
+            );
+            Rewrite::MergeJoin.note_if(matches!(access, Access::Keyed { merges: true, .. }));
+            Rewrite::DrivenMember.note_if(matches!(access, Access::Driven));
+        }
         (choices, in_order)
     }
 
@@ -308,6 +317,7 @@ fn access(
     if !(relation.is_lateral || progress.choices.is_empty()) {
         // If the outer rows are more than they seem, repeating a whole member has no bound.
         options.retain(|_| keys.is_empty());
+        let keys = if Rewrite::HashJoin.is_on() { keys } else { &[] };
         let (outer_keys, inner_keys) =
             keys.iter().map(|key| (key.outer.clone(), key.inner.clone())).unzip();
         // Large tables miss the caches, and may not fit the memory limit.
@@ -332,6 +342,7 @@ fn access(
         .driven
         .as_ref()
         .filter(|(step, after)| step.cost < alone.cost / 2.0 && progress.has(after))
+        && Rewrite::DrivenMember.is_on()
     {
         options.push((Access::Driven, Vec::new(), outer_rows * (step.cost + cost::SEEK)));
     }
@@ -366,7 +377,8 @@ fn access(
             let each = path_cost(scan, &path, versions, 1.0);
             let first_varying =
                 path.equal.iter().find(|part| part.as_const().is_none()).and_then(Expr::as_slot);
-            let can_merge = path.index.is_none()
+            let can_merge = Rewrite::MergeJoin.is_on()
+                && path.index.is_none()
                 && matches!(path.tail, Tail::Any)
                 && versions < LARGEST_MERGED_GROUP
                 && first_varying.is_some_and(|slot| progress.leading.contains(&slot));

@@ -12,7 +12,7 @@ use super::{Planner, Wanted};
 use crate::exec::{self, Halt, Row};
 use crate::expr::sorted_set;
 use crate::tree::{JoinKind, Node};
-use crate::{Comparison, Expr};
+use crate::{Comparison, Expr, Rewrite};
 
 const LEAST_COST: f64 = 10e6;
 /// The small member must seem this many times cheaper, since it is run once more.
@@ -38,11 +38,13 @@ impl Planner<'_> {
             let pays = large.alone.cost > LEAST_COST.max(LEAST_GAIN * small.alone.cost)
                 && !matches!(large.node, Node::Scan(_))
                 && [large, small].iter().all(|it| it.kind == JoinKind::Inner && !it.draws)
-                && !own.reads_any(&small.filled);
+                && !own.reads_any(&small.filled)
+                && Rewrite::NarrowedMember.is_on();
             let Some(list) = pays.then(|| self.list_of(small, theirs)).transpose()?.flatten()
             else {
                 continue;
             };
+            Rewrite::NarrowedMember.note_if(true);
             let large = &mut relations[early];
             large.local.insert(0, Expr::In { input: own.clone(), set: list });
             let wanted = Wanted { filter: large.local.clone(), ..wanted.clone() };

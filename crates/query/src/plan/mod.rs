@@ -34,7 +34,7 @@ use crate::expr::slots_of;
 use crate::tree::{
     AggregateCall, Branch, Generator, Grouping, Node, SortKey, Source, Twin, Window,
 };
-use crate::{Env, Expr, Slot, Slots, with_stack};
+use crate::{Env, Expr, Rewrite, Slot, Slots, with_stack};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Planner<'a> {
@@ -68,7 +68,9 @@ impl Wanted {
     fn hold_back(&mut self, can_pass: impl Fn(&Expr) -> bool) -> Vec<Expr> {
         let held: Vec<_> = self
             .filter
-            .extract_if(.., |condition| condition.is_volatile() || !can_pass(condition))
+            .extract_if(.., |condition| {
+                condition.is_volatile() || !(can_pass(condition) && Rewrite::PushedFilter.take())
+            })
             .collect();
         self.slots.extend(slots_of(&held));
         if !held.is_empty() {
@@ -302,7 +304,7 @@ impl<'a> Planner<'a> {
         let top = wanted.top.take().filter(|_| distinct_on.is_none());
         let top = top.and_then(|top| top.sorted(&keys, &input.filled()));
         let input = self.plan(input, Wanted { ordered: true, first: None, top, ..wanted })?;
-        if distinct_on.is_none() && input.is_sorted_by(&keys) {
+        if distinct_on.is_none() && input.is_sorted_by(&keys) && Rewrite::SkippedSort.take() {
             return Ok(input.filtered(held));
         }
         Ok(input.sorted(keys, distinct_on, carried, first).filtered(held))
@@ -334,6 +336,7 @@ impl<'a> Planner<'a> {
         let mut input = self.plan(input, wanted)?;
         if let Some((rows, node, wanted)) = page
             && let Some(quick) = self.first_page(node, wanted, &input)?
+            && Rewrite::FirstPage.take()
         {
             let (quick, carried) = (Box::new(quick), carried.clone());
             input = input.then(0.0, |whole| Op::FirstPage { quick, whole, rows, carried });

@@ -10,7 +10,7 @@ use super::computed::Restated;
 use super::loose::LooseBound;
 use crate::expr::{slots_of, sorted_set};
 use crate::tree::{Scan, Versions};
-use crate::{Comparison, Constant, Env, Expr, Slot, Slots, Test};
+use crate::{Comparison, Constant, Env, Expr, Rewrite, Slot, Slots, Test};
 
 /// An OR of more arms than this is not looked up arm by arm.
 pub(super) const MOST_ARMS: usize = 32;
@@ -124,7 +124,7 @@ impl Path {
     ) -> Self {
         let is_of_past = index.is_some() && scan.versions != Versions::Live;
         let (mut equal, mut nulls, mut ensured, mut tail) = (Vec::new(), 0, Vec::new(), Tail::Any);
-        for &slot in parts {
+        for &slot in parts.iter().filter(|_| Rewrite::NarrowedPath.is_on()) {
             let bounds = conditions
                 .iter()
                 .enumerate()

@@ -9,7 +9,7 @@ use super::{Op, Path, Planner, Span, Step, Tail, Wanted, cost};
 use crate::exec::{Rescan, ScanPlan};
 use crate::expr::slots_of;
 use crate::tree::{Scan, Versions};
-use crate::{Comparison, Env, Expr, Slots};
+use crate::{Comparison, Env, Expr, Rewrite, Slots};
 
 /// The versions that a table is taken to have when there is no store to ask.
 const BLIND_VERSIONS: f64 = 1e6;
@@ -89,8 +89,9 @@ impl<'a> Planner<'a> {
         let (cost, versions, path) = best.expect("the table's own key is always a path");
         let top = wanted.top.map(|top| (top, wanted.filter.clone()));
         let mut step = scan_step(scan, path, wanted.filter, &wanted.slots, versions, cost);
-        if let Some((top, filter)) = top {
+        if let Some((top, filter)) = top.filter(|_| Rewrite::TopWalk.is_on()) {
             self.add_shortcut(&mut step, top, &filter)?;
+            Rewrite::TopWalk.note_if(step.as_scan().is_some_and(|it| it.shortcut.is_some()));
         }
         if let (Some(env), Op::Scan(scan)) = (self.env, &mut step.op) {
             scan.check_question(env)?;
@@ -228,6 +229,7 @@ pub(super) fn scan_step(
     versions: f64,
     cost: f64,
 ) -> Step {
+    Rewrite::NarrowedPath.note_if(path.narrows());
     // Whether a sort is needed must not depend on the path: it decides which rows are tested.
     let own = scan.slots.all().collect();
     let is_fixed = |&&place: &&usize| {

@@ -5,7 +5,7 @@ use daybook_value::Result;
 use super::Planner;
 use crate::expr::SubqueryKind;
 use crate::tree::{Join, JoinKind, Member, Node};
-use crate::{Comparison, Expr, Slot, Subquery};
+use crate::{Comparison, Expr, Rewrite, Slot, Subquery};
 
 /// An IN over a subquery that seems no larger than this is worked out first, so that its values
 /// can be looked up by key.
@@ -67,7 +67,9 @@ impl Planner<'_> {
         };
         match tested {
             Expr::Subquery { query, .. }
-                if query.kind == SubqueryKind::Exists && !query.free.is_empty() =>
+                if query.kind == SubqueryKind::Exists
+                    && !query.free.is_empty()
+                    && Rewrite::UnnestedSubquery.take() =>
             {
                 self.add_member(member_of(query, kind, Vec::new()), flat)
             }
@@ -75,7 +77,8 @@ impl Planner<'_> {
                 if query.kind == SubqueryKind::Any(Comparison::Eq)
                     && kind == JoinKind::Semi
                     && !operands.iter().chain(&query.outputs).any(Expr::is_volatile)
-                    && !(query.draws && query.free.is_empty() && self.env.is_none()) =>
+                    && !(query.draws && query.free.is_empty() && self.env.is_none())
+                    && Rewrite::UnnestedSubquery.take() =>
             {
                 // One that draws has one answer in the statement, however often this join runs.
                 if let Some(env) = self.env.filter(|_| query.free.is_empty())

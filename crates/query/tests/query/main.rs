@@ -10,6 +10,7 @@ mod plans;
 mod postgres;
 mod random;
 mod refusals;
+mod rewrites;
 mod same_rows;
 mod select1;
 mod shortcuts;

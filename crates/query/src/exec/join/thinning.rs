@@ -7,7 +7,7 @@ use crate::env::Mode;
 use crate::exec::records::Records;
 use crate::exec::{Halt, Row, open};
 use crate::plan::{JoinStep, cost};
-use crate::{Env, Expr};
+use crate::{Env, Expr, Rewrite};
 
 /// Fewer inner rows than this are not worth any trouble.
 const MANY_ROWS: usize = 4_096;
@@ -34,7 +34,7 @@ pub(super) fn outer_hashes(
         rows_left = rows_left.checked_sub(1).ok_or(Halt::Enough)?;
         Ok(())
     });
-    flow.is_ok().then_some(hashes)
+    (flow.is_ok() && Rewrite::ThinnedJoin.take()).then_some(hashes)
 }
 
 /// Some of one thread's records, by hash, for a join that asks only whether a key is there.
