@@ -172,7 +172,7 @@ impl Rows {
         self.values.len() * size_of::<Value>() + self.heap_bytes + self.count
     }
 
-    fn is_identical(&self, other: &Self) -> bool {
+    pub(crate) fn is_identical(&self, other: &Self) -> bool {
         self.count == other.count
             && self.values.iter().zip(&other.values).all(|(ours, theirs)| ours.is_identical(theirs))
     }

@@ -19,6 +19,7 @@ mod revocation;
 mod run;
 mod schema_errors;
 mod script;
+mod shadow;
 mod stage;
 mod streaming;
 mod transcript;

@@ -121,6 +121,9 @@ impl Script for Work {
             self.caller.witness(Event::Commit { at });
             self.witness_speculative_reads(at);
             self.witness_mended_reads();
+            if super::shadow::is_on() {
+                Box::pin(self.shadow(at)).await;
+            }
         }
         Ok(finish)
     }

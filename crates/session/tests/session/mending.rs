@@ -67,6 +67,29 @@ const SMALL: [&str; 12] = [
     "INSERT INTO fill VALUES (100 + ? * 100 + ?, ?, ?)",
 ];
 
+/// Transactions whose entries lack some of what they wrote.
+const PASSING: [&str; 6] = [
+    "INSERT INTO old VALUES (#, #), (10, 0); UPDATE rx SET n = coalesce((SELECT n FROM old \
+     WHERE id = rx.kind), n) + 1 WHERE id < 70; DELETE FROM old",
+    "UPDATE rx SET code = -id - 100 * n WHERE id < 70; UPDATE rx SET code = id WHERE id < 70",
+    "UPDATE rx SET kind = 10 + n % 10 WHERE id < 70; SELECT count(*) FROM rx WHERE kind = 1#; \
+     UPDATE rx SET kind = id % 10 WHERE id < 70",
+    "INSERT INTO shop VALUES (1#, 1); UPDATE rx SET n = n + (SELECT count(*) FROM shop \
+     WHERE id = 10 + rx.n % 10) WHERE id < 70; DELETE FROM shop WHERE id > 9",
+    "SAVEPOINT s; INSERT INTO old VALUES (#, 1); ROLLBACK TO s; \
+     UPDATE rx SET n = n + 1 WHERE kind NOT IN (SELECT id FROM old) AND id < 70",
+    "UPDATE rx SET n = n + 1 WHERE id < 70; UPDATE rx SET n = n % 50 WHERE id < 70",
+];
+/// Writes to a few busy rows, which the leader merges, or which speculate.
+const BUSY: [&str; 3] = [
+    "UPDATE rx SET n = n + 1 WHERE id = # % 2",
+    "UPDATE rx SET n = (n * 3 + #) % 50 WHERE id = # % 2 RETURNING n",
+    "UPDATE rx SET n = # WHERE id = ?",
+];
+
+/// The forms of the large transactions, and of the small ones.
+type Forms = [&'static [&'static str]; 2];
+
 fn draw(forms: &[&str]) -> String {
     let fill = |c| match c {
         '#' => Random.random_range(0..10).to_string(),
@@ -78,8 +101,13 @@ fn draw(forms: &[&str]) -> String {
 
 type Told = (Position, String, Vec<String>);
 
-async fn client(mut session: Session, number: usize, told: mpsc::UnboundedSender<Told>) {
-    let (forms, most, count) = if number < 2 { (&BULK[..], 3, 20) } else { (&SMALL[..], 1, 60) };
+async fn client(
+    mut session: Session,
+    number: usize,
+    [bulk, small]: Forms,
+    told: mpsc::UnboundedSender<Told>,
+) {
+    let (forms, most, count) = if number < 2 { (bulk, 3, 20) } else { (small, 1, 60) };
     for turn in 0..count {
         let statements: Vec<_> = (0..Random.random_range(1..=most)).map(|_| draw(forms)).collect();
         // The last insert gives it an entry, even if it changes no other row.
@@ -109,7 +137,7 @@ async fn stored(cluster: &Cluster, session: &mut Session, at: Position) -> Vec<[
     all
 }
 
-async fn race_and_replay(seed: u64) {
+async fn race_and_replay(seed: u64, forms: Forms) {
     let raced = Cluster::with_delay(Options::default(), Duration::from_micros(200));
     let serial = Cluster::start();
     let (mut admin, mut alone) =
@@ -118,7 +146,7 @@ async fn race_and_replay(seed: u64) {
     alone.query(SCHEMA).await.unwrap();
     let (told, mut answers) = mpsc::unbounded_channel();
     for number in 0..5 {
-        spawn(client(raced.session(number, "admin").await, number, told.clone()));
+        spawn(client(raced.session(number, "admin").await, number, forms, told.clone()));
     }
     drop(told);
     let mut commits = Vec::new();
@@ -135,10 +163,20 @@ async fn race_and_replay(seed: u64) {
 #[test]
 fn racing_writes_store_what_they_would_one_after_another() {
     let seeds = std::env::var("SEEDS").map_or(10, |seeds| seeds.parse().unwrap());
-    (0..seeds).for_each(|seed| Simulated::run(seed, race_and_replay(seed)));
+    (0..seeds).for_each(|seed| Simulated::run(seed, race_and_replay(seed, [&BULK, &SMALL])));
     let mended = take_reached().get("run-mended").copied().unwrap_or_default();
     println!("{mended} runs were mended");
     assert!(mended > 4 * seeds);
+}
+
+#[test]
+fn each_shortcut_of_a_commit_is_shadowed_beside_writes_that_come_and_go() {
+    (0..10).for_each(|seed| Simulated::run(seed, race_and_replay(seed, [&PASSING, &BUSY])));
+    let reached = take_reached();
+    println!("{reached:?}");
+    for shortcut in ["mended-run-shadowed", "merged-run-shadowed", "speculative-run-shadowed"] {
+        assert!(reached.get(shortcut) >= Some(&10), "{shortcut}: {reached:?}");
+    }
 }
 
 /// What `COMMIT` gives after `first`, if `meanwhile` has come between, and whether it was mended.

@@ -7,6 +7,7 @@ mod proposal;
 mod put_back;
 mod reading;
 mod savepoints;
+mod shadow;
 mod speculative;
 mod staleness;
 mod superseded;
