@@ -12,8 +12,8 @@ import psycopg
 from rig import Cluster, run
 
 CODE = "0" if os.environ.get("CONTROL") == "1" else "n/a"
-QUERY = """SELECT top FROM patient p
-    JOIN (SELECT patient, max(code::int) top FROM rx GROUP BY patient) r ON r.patient = p.id"""
+QUERY = """SELECT most FROM patient p
+    JOIN (SELECT patient, max(code::int) most FROM rx GROUP BY patient) r ON r.patient = p.id"""
 
 
 def outcome(db: psycopg.Connection) -> object:
