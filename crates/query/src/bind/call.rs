@@ -256,7 +256,7 @@ impl Binder<'_> {
     }
 
     fn null_if(&mut self, left: &Typed, right: &Typed) -> Result<Typed> {
-        let left = &self.hold(left.clone())?;
+        let left = &self.hold(left.clone());
         let (_, [ty, _]) = super::compare::resolve_test("=", left.ty, right.ty)?;
         // The result has the type that `=` gives its left side. PostgreSQL has an `=` for any two
         // integers, floats, or dates and timestamps, so those keep their own.
@@ -289,23 +289,33 @@ impl Binder<'_> {
             args.iter().try_for_each(|arg| check_ordered(arg.ty))?;
         }
         let plain: Vec<_> = args.iter().map(|arg| arg.expr.clone()).collect();
-        let args = self.coerce_all(args, function.args.iter().copied())?;
+        let mut args = self.coerce_all(args, function.args.iter().copied())?;
         let filter = arguments.filter.map(|filter| self.boolean(filter, "FILTER")).transpose()?;
-        let order = self.sort_keys(arguments.order, Self::bind_expr)?;
+        let mut order = self.sort_keys(arguments.order, Self::bind_expr)?;
         if arguments.distinct && !order.iter().all(|key| plain.contains(&key.expr)) {
             let message =
                 "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        for (arg, written) in args.iter_mut().zip(plain) {
+            if let Some(slot) = self.share_with_order(&written, &mut order)? {
+                arg.replace(&mut |term| (*term == written).then_some(Expr::Slot(slot)));
+            }
         }
         Ok(AggregateCall { function, args, distinct: arguments.distinct, filter, order })
     }
 
     fn aggregate(&mut self, name: &str, arguments: &Arguments) -> Result<Typed> {
         let clause = self.level().clause;
+        let earlier = self.level().aggregate_inputs.len();
         let call = self.in_clause(Clause::plain("an aggregate's arguments"), |b| {
             b.resolve_aggregate(name, arguments)
         })?;
-        let read = slots_of(call.exprs());
+        let mut read = slots_of(call.exprs());
+        for (slot, input) in &self.level().aggregate_inputs[earlier..] {
+            read.remove(slot);
+            read.extend(input.slots());
+        }
         if !read.is_empty() && read.is_disjoint(&self.own_slots()) {
             return Err(SqlError::unsupported("an aggregate of only an outer query's columns"));
         }
@@ -314,7 +324,7 @@ impl Binder<'_> {
             return Err(SqlError::new(SqlState::GROUPING_ERROR, message));
         }
         let ty = call.function.result;
-        let draws = call.exprs().any(|expr| self.draws(expr));
+        let draws = call.exprs().any(|expr| self.draws_anew(expr));
         let mut known = self.level().aggregates.iter();
         let slot = match known.find(|(_, known)| !draws && *known == call) {
             Some((slot, _)) => *slot,

@@ -122,8 +122,8 @@ impl Binder<'_> {
             Comparison::Lt | Comparison::LtEq => Comparison::Lt,
             Comparison::Gt | Comparison::GtEq => Comparison::Gt,
         };
-        let held = pairs.into_iter().map(|(left, right)| Ok((self.hold(left)?, self.hold(right)?)));
-        let pairs: Vec<_> = held.collect::<Result<_>>()?;
+        let held = pairs.into_iter().map(|(left, right)| (self.hold(left), self.hold(right)));
+        let pairs: Vec<_> = held.collect();
         // The first field that differs decides. The bound on the first field lets a key be used.
         let (left, right) = (self.copy(&pairs[0].0)?, self.copy(&pairs[0].1)?);
         let bound = self.compare(strict.flipped().negated(), left, right)?;
@@ -158,7 +158,7 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let (input, low, high) =
             (self.bind_expr(input)?, self.bind_expr(low)?, self.bind_expr(high)?);
-        let input = self.hold(input)?;
+        let input = self.hold(input);
         let again = self.copy(&input)?;
         Ok(Expr::And(vec![
             self.compare(Comparison::GtEq, input, low)?,
@@ -171,7 +171,7 @@ impl Binder<'_> {
             let parts = list.iter().map(|item| self.comparison(Comparison::Eq, input, item));
             return parts.collect::<Result<_>>().map(Expr::Or);
         }
-        let input = self.bind_expr(input).and_then(|input| self.hold(input))?;
+        let input = self.bind_expr(input).map(|input| self.hold(input))?;
         let mut items = list.iter().map(|item| self.bind_expr(item)).collect::<Result<Vec<_>>>()?;
         // The items that read no column of their own query share a type.
         let is_mixed = items.iter().any(|item| item.ty != input.ty);

@@ -4,19 +4,21 @@
 //! one place, and its other uses read the value from there.
 
 use daybook_value::Result;
+use sqlparser::ast;
 
 use super::scope::Column;
 use super::{Binder, Typed};
-use crate::Expr;
+use crate::tree::SortKey;
+use crate::{Expr, Slot};
 
 impl Binder<'_> {
     /// A value that may be copied within the expression that is being bound.
-    pub(super) fn hold(&mut self, mut value: Typed) -> Result<Typed> {
+    pub(super) fn hold(&mut self, mut value: Typed) -> Typed {
         if self.draws(&value.expr) {
-            let name = self.new_slot(value.expr.show(&self.names))?;
-            self.held.push((name, std::mem::replace(&mut value.expr, Expr::Held(name))));
+            let stand_in = Expr::Held(usize::MAX - self.held.len());
+            self.held.push((stand_in.clone(), std::mem::replace(&mut value.expr, stand_in)));
         }
-        Ok(value)
+        value
     }
 
     /// Binds an expression, which first works out the values that `bind` holds.
@@ -28,10 +30,11 @@ impl Binder<'_> {
         let bound = bind(self);
         let own = self.held.drain(outer..).rev();
         let Typed { expr, ty } = bound?;
-        let expr = own.fold(expr, |body, (name, value)| Expr::Let {
-            name,
-            value: Box::new(value),
-            body: Box::new(body),
+        let expr = own.fold(expr, |mut body, (stand_in, value)| {
+            // So one text always gives one expression, and no name hides an outer one.
+            let name = body.terms().filter(|term| matches!(term, Expr::Let { .. })).count();
+            body.replace(&mut |term| (*term == stand_in).then_some(Expr::Held(name)));
+            Expr::Let { name, value: Box::new(value), body: Box::new(body) }
         });
         Ok(Typed { expr, ty })
     }
@@ -45,7 +48,10 @@ impl Binder<'_> {
 
     /// A key to sort by that is written out. As in PostgreSQL, it means an output or an earlier key
     /// that is written the same.
-    pub(super) fn written_key(&mut self, mut key: Typed, outputs: &mut [Column]) -> Result<Typed> {
+    pub(super) fn written_key(&mut self, key: &ast::Expr, outputs: &mut [Column]) -> Result<Typed> {
+        self.level().is_in_sort_key = true;
+        let mut key = self.bind_expr(key)?;
+        self.level().is_in_sort_key = false;
         if !self.draws(&key.expr) {
             return Ok(key);
         }
@@ -56,6 +62,26 @@ impl Binder<'_> {
             Some(output) => self.key_of(output),
             None => self.draw_ahead(&mut key.expr).map(|()| key),
         }
+    }
+
+    /// If an aggregate's argument draws and is also a key of its `ORDER BY`, the slot for them both.
+    pub(super) fn share_with_order(
+        &mut self,
+        arg: &Expr,
+        order: &mut [SortKey],
+    ) -> Result<Option<Slot>> {
+        if !(self.draws(arg) && order.iter().any(|key| key.expr == *arg)) {
+            return Ok(None);
+        }
+        let slot = self.new_slot(arg.show(&self.names))?;
+        order.iter_mut().filter(|key| key.expr == *arg).for_each(|key| key.expr = Expr::Slot(slot));
+        self.level().aggregate_inputs.push((slot, arg.clone()));
+        Ok(Some(slot))
+    }
+
+    /// Whether an aggregate or a window with this input must be kept apart from an equal one.
+    pub(super) fn draws_anew(&mut self, input: &Expr) -> bool {
+        self.draws(input) && !self.level().is_in_sort_key
     }
 
     fn draw_ahead(&mut self, expr: &mut Expr) -> Result<()> {

@@ -316,7 +316,7 @@ impl Binder<'_> {
         let operand = operand
             .map(|operand| self.bind_expr(operand).and_then(|value| self.settle(value)))
             .transpose()?;
-        let operand = operand.map(|operand| self.hold(operand)).transpose()?;
+        let operand = operand.map(|operand| self.hold(operand));
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for ast::CaseWhen { condition, result } in branches {
             conditions.push(match &operand {

@@ -142,6 +142,7 @@ impl Binder<'_> {
             self.note_key_meant(table);
             grouping.keys.push(slot);
         }
+        assignments.append(&mut self.level().aggregate_inputs);
         Ok(Node::Group { input: Box::new(compute(input, assignments)), grouping })
     }
 

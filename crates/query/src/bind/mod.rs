@@ -93,7 +93,7 @@ pub struct Binder<'a> {
     is_volatile: bool,
     has_steps_that_draw: bool,
     /// See [`Binder::hold`].
-    held: Vec<(Slot, Expr)>,
+    held: Vec<(Expr, Expr)>,
     uses_clock: bool,
     uses_names: bool,
     uses_type_names: bool,

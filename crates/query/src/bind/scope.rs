@@ -184,6 +184,9 @@ pub(super) struct Level {
     pub sets: Vec<(Slot, SetFunction, Vec<Expr>)>,
     /// The keys that draw values, to be worked out before the rows are grouped or sorted by them.
     pub drawn: Vec<(Slot, Expr)>,
+    /// The same for the keys of aggregates' own `ORDER BY`.
+    pub aggregate_inputs: Vec<(Slot, Expr)>,
+    pub is_in_sort_key: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -205,6 +208,8 @@ impl Level {
             window_inputs: Vec::new(),
             sets: Vec::new(),
             drawn: Vec::new(),
+            aggregate_inputs: Vec::new(),
+            is_in_sort_key: false,
         }
     }
 }

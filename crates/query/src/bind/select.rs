@@ -249,7 +249,7 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         match output_named(expr, outputs, clause)? {
             Some(place) => self.key_of(&mut outputs[place]),
-            None => self.bind_expr(expr).and_then(|key| self.written_key(key, outputs)),
+            None => self.written_key(expr, outputs),
         }
     }
 

@@ -126,7 +126,7 @@ impl Binder<'_> {
 
     /// Equal windows share their keys, but each call draws its own arguments.
     fn window_argument(&mut self, expr: Expr) -> Result<Expr> {
-        if self.draws(&expr) { self.new_window_input(expr) } else { self.window_input(expr) }
+        if self.draws_anew(&expr) { self.new_window_input(expr) } else { self.window_input(expr) }
     }
 
     /// Has an expression worked out before the windows, unless it is the same for every row.

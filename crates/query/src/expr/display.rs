@@ -14,7 +14,11 @@ impl Expr {
         let show = |expr: &Self| crate::with_stack(|| expr.show(names));
         let list = |exprs: &[Self], between| exprs.iter().map(show).join(between);
         match self {
-            Self::Slot(slot) | Self::Held(slot) => names[slot.0].to_string(),
+            Self::Held(name) => format!("held{name}"),
+            Self::Let { name, value, body } => {
+                format!("({} WITH held{name} = {})", show(body), show(value))
+            }
+            Self::Slot(slot) => names[slot.0].to_string(),
             Self::Param(index) => format!("${}", index + 1),
             Self::Const(Constant(value)) => literal(value),
             Self::Compare { op, left, right } => {
@@ -74,9 +78,7 @@ impl Expr {
                     format!("({} {} ANY (subquery))", list(operands, ", "), op.symbol())
                 }
             },
-            Self::Tentative(inner) | Self::Failing(inner) | Self::Let { body: inner, .. } => {
-                show(inner)
-            }
+            Self::Tentative(inner) | Self::Failing(inner) => show(inner),
             Self::Horizon => "daybook.horizon()".to_owned(),
         }
     }

@@ -87,13 +87,13 @@ pub enum Expr {
     Failing(Box<Expr>),
     /// `daybook.horizon()`.
     Horizon,
-    /// Works out `value` once, for each [`Expr::Held`] of that name in `body`. No row has the slot.
+    /// Works out `value` once, for each [`Expr::Held`] of that name in `body`.
     Let {
-        name: Slot,
+        name: usize,
         value: Box<Expr>,
         body: Box<Expr>,
     },
-    Held(Slot),
+    Held(usize),
 }
 
 /// A value in an expression. Unlike values, `1.0` and `1.00` are different constants.
