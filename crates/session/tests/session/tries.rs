@@ -90,7 +90,7 @@ impl Seen {
 enum End {
     Committed,
     Failed,
-    /// By `40001` or `YD004`, or by a mishap.
+    /// By `40001`, `YD004` or another try's outcome, or by a mishap.
     Cut,
 }
 
@@ -207,6 +207,14 @@ impl Request<'_> {
                 }
                 "error YD004".into()
             }
+            // Its projection had applied another try's reservation, and not yet that one's end.
+            Err(error)
+                if error.message.starts_with("another try under this request id has just") =>
+            {
+                let has_ended = self.committed.is_some() || self.failed.contains(&it.id);
+                self.check(has_ended && self.reserved.contains(&it.id), "nothing has overtaken it");
+                format!("error {} overtaken", error.code)
+            }
             Err(error) => format!("error {}", error.code),
         };
         self.story.push(format!("{}> {sql}: {answer}", it.session.cancel_key().session % 1000));
@@ -220,7 +228,7 @@ impl Request<'_> {
         }
         let answer = self.ask(it, sql).await;
         match answer.strip_prefix("error ") {
-            Some("40001" | "YD004") => return Err(End::Cut),
+            Some("40001" | "YD004" | "40003 overtaken") => return Err(End::Cut),
             None | Some("22012") => {}
             Some(code) => {
                 self.check(sql == LOCK_EXTRA && code == "55P03", "an error that is not its own");
