@@ -8,6 +8,8 @@
 
 **Fix.** Two versions are compared only if the first ends where the second begins. Otherwise the timeline and its CSV say that the row left the role's sight, or came into it.
 
+**What the first fix broke.** A row that gave the key up before it was added is followed only until then, so its next version seemed hidden. The `filefix` tester, a model, found that (`history/timeline_invents_left_sight`).
+
 **Cost.** The CSV has two more words for `op`.
 
 **Test.** "a timeline blames nobody for a change that a policy hides" in `tests/console/meanings.test.js`, in Chromium. It failed without the fix.

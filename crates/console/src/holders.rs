@@ -55,6 +55,12 @@ impl Holders {
         self.0.iter().filter(|span| span.has_changed).map(|span| &*span.row)
     }
 
+    /// Whether `row` had the key, but no longer when that became valid, at `since`.
+    pub fn has_given_up(&self, row: &str, since: Position) -> bool {
+        let ends = self.0.iter().filter(|span| span.row == row).map(|span| span.until);
+        ends.max().is_some_and(|end| end <= since)
+    }
+
     /// Whether the record was another stored row when `row` was written at `at`.
     pub fn is_another(&self, row: &str, at: Position) -> bool {
         let own = self.0.iter().find(|it| it.row == row && (it.from..=it.until).contains(&at));

@@ -187,7 +187,11 @@ impl<'a> Record<'a> {
     /// Where a version ends, if none of `versions` follows it there.
     fn hidden_from(&self, version: &Version, versions: &[Version]) -> Option<Position> {
         let until = version.until.filter(|_| self.is_guarded && version.op() != "delete")?;
-        versions.iter().all(|next| !self.follows(next, version)).then_some(until)
+        // The later versions of such a row are another record's.
+        let has_given_up = |row| self.holders.has_given_up(row, self.key_since);
+        let is_followed =
+            until <= self.key_since || !version.stored_row().is_some_and(has_given_up);
+        (is_followed && versions.iter().all(|next| !self.follows(next, version))).then_some(until)
     }
 
     /// Whether `next` took the place of `version`, with none between them.
