@@ -8,6 +8,9 @@
 
 **Fix.** Each statement's draws keep the end of their block, and `last_reserved` takes the greater of the two.
 
+**What the first fix missed.** A counter that the transaction has made or restarted has no blocks, and is only among its own writes. The `sqlfix` tester, a model, found that (`schema/own_counter_missing_from_sequence`).
+Those counts are now read from the writes before each statement that asks about the catalog, so `ROLLBACK TO` undoes them too.
+
 **Cost.** None.
 
 **Test.** `schema/own_draws_missing_from_sequence`.

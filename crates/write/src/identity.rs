@@ -48,6 +48,8 @@ pub struct Drawn {
 struct Statements {
     /// By counter and statement, since a later run may leave a statement out, or draw less in it.
     all: BTreeMap<(Space, u64), Draws>,
+    /// The counts that the run itself has written, as of [`Drawn::note_own_counts`].
+    own_counts: BTreeMap<Space, u64>,
     current: u64,
     is_brief: bool,
 }
@@ -70,7 +72,19 @@ impl Drawn {
     pub fn reserved(&self, counter: Space) -> u64 {
         let draws = self.draws.lock();
         let own = draws.all.range((counter, 0)..=(counter, u64::MAX)).map(|(_, draws)| draws);
-        own.filter(|draws| draws.used > 0).map(|draws| draws.reserved).max().unwrap_or(0)
+        let shared = own.filter(|draws| draws.used > 0).map(|draws| draws.reserved);
+        shared.chain(draws.own_counts.get(&counter).copied()).max().unwrap_or(0)
+    }
+
+    /// Call before a statement that may ask for a sequence's state. A counter that the transaction
+    /// has made is only among its writes.
+    pub fn note_own_counts(&self, txn: &Transaction) -> Result<()> {
+        let written = txn.own_keys(&spaces::IDENTITIES.range());
+        let live = written.iter().filter(|(_, is_live)| *is_live);
+        let counters = live.filter_map(|(key, _)| Space::of(&key[Space::PREFIX_BYTES..]));
+        let counts = counters.map(|it| Ok((it, read(txn, it)?))).collect::<Result<_>>()?;
+        self.draws.lock().own_counts = counts;
+        Ok(())
     }
 
     /// Call before a statement runs. One that `is_brief` fails if it needs more than it has drawn.
@@ -151,7 +165,7 @@ fn value_of(identity: Identity, ordinal: u64) -> Option<i64> {
 /// [`Drawn::reserved`], for a reader that is a transaction's.
 pub fn last_reserved(reader: &dyn Reader, identity: Identity, own: u64) -> Result<Option<i64>> {
     let is_made = reader.get(&key(identity.counter))?.is_some();
-    Ok(match if is_made { read(reader, identity.counter)?.max(own) } else { 0 } {
+    Ok(match if is_made { read(reader, identity.counter)?.max(own) } else { own } {
         0 => identity.restart.and_then(|next| next.checked_sub(identity.increment)),
         count => value_of(identity, count - 1),
     })

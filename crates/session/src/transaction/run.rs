@@ -212,6 +212,7 @@ impl Attempt {
         match job.call.action() {
             Action::Planned(source) => {
                 let Some(planned) = self.plan(order, source, pace)? else { return Ok(None) };
+                self.show_counters(&planned)?;
                 if order.fingerprint.is_some() {
                     self.needs.insert(job.number, Arc::clone(&planned.needs));
                 }
@@ -329,6 +330,7 @@ impl Attempt {
     pub fn stream(&self, job: &Job, is_resumed: bool, sink: &mut Sink<'_>) -> Result<()> {
         let (source, planned) = self.query(job)?;
         let Plan::Read(plan) = &planned.plan else { unreachable!("only queries stream") };
+        self.show_counters(&planned)?;
         let sight = Sight { is_recorded_apart: is_resumed, ..self.sight() };
         job.read((source, &planned, plan), &sight, Pace::Patient, sink).map(drop)
     }
@@ -340,6 +342,10 @@ impl Attempt {
         let planned =
             job.plan_by_rules(source, (&self.catalog, self.sight().today), Pace::Patient)?;
         Ok((source, planned.expect("a patient job always plans")))
+    }
+
+    fn show_counters(&self, planned: &Planned) -> Result<()> {
+        planned.catalog.as_ref().map_or(Ok(()), |_| self.drawn.note_own_counts(&self.txn))
     }
 
     fn sight(&self) -> Sight<'_> {
