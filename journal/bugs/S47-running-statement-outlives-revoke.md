@@ -9,13 +9,16 @@ Reading the code gave one more: a quick query's result, held behind a slow state
 
 **Fix.** `transaction/revocation.rs`. Once results have been held for a second, the transaction asks whether any of its roles has lost anything.
 
-- If so, a writer runs again on a fresh snapshot, and so does a reader that has answered nothing. Each statement then gets exactly what it would get today.
-- A reader that has answered keeps its snapshot. Its held statements are checked one by one, as a cursor is.
+- If so, its held statements are checked one by one, as a cursor is. A write's error fails that check after any loss.
+- If one fails, a writer runs again on a fresh snapshot, once, and so does a reader that has answered nothing. Each statement then gets exactly what it would get today.
+- Any other gets `42501`.
 
 A stream's error passes its permit like a batch, and so does a deferred key's error.
 
 **What was rejected.** Putting `42501` in the place of a writer's result. Its id would have stayed free behind an error that says otherwise, and what a constraint's error may quote is not known from the plan.
 
-**Cost.** A long write runs twice if its role loses any privilege meanwhile. Its commit would have made it do so anyway. A result that takes under a second still leaves under the privileges that it began with, as a query's first rows do.
+**What the first fix broke.** It ran again after any loss at all, as often as one came. The `sqlfix` tester, a model, kept a query of 2 s from ever ending by replacing an unrelated view each second (`access/unrelated_loss_restarts_reader`).
+
+**Cost.** A long write may run twice if its role loses a privilege meanwhile. Its commit would have made it do so anyway. A result that takes under a second still leaves under the privileges that it began with, as a query's first rows do.
 
 **Tests.** `access/running_write_outlives_revoke`, and `no_result_or_error_of_a_running_statement_outlasts_its_access` in `crates/session/tests/session/revocations.rs`.

@@ -284,7 +284,7 @@ pub(crate) fn check_nothing_lost(
     Ok(())
 }
 
-fn lost_privilege() -> SqlError {
+pub(crate) fn lost_privilege() -> SqlError {
     let message = "permission denied: the role has lost a privilege since this query began";
     SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Run the query again.")
 }

@@ -12,14 +12,17 @@ use daybook_value::Result;
 
 use super::{Step, Work};
 use crate::errors::unless_final;
-use crate::permit::{Beyond, Needs, PROMPT_ANSWER, check_nothing_lost};
+use crate::permit::{Beyond, Needs, PROMPT_ANSWER, check_nothing_lost, lost_privilege};
 use crate::statement::Action;
+use crate::witness::may_quote_value;
 
 /// When the first of the held statements began.
 pub struct HeldSince {
     time: Instant,
     /// The catalog whose privileges applied, if that was newer than the snapshot's.
     today: Option<Arc<Catalog>>,
+    /// A loss has made them run again, which happens only once.
+    has_run_again: bool,
 }
 
 /// Two catalogs, between which a role has lost something.
@@ -33,7 +36,7 @@ impl Work {
     pub(super) fn note_start(&mut self) {
         if self.steps.held().is_empty() {
             let today = self.run.get().today.clone();
-            self.held_since = Some(HeldSince { time: Instant::now(), today });
+            self.held_since = Some(HeldSince { time: Instant::now(), today, has_run_again: false });
         }
     }
 
@@ -44,11 +47,14 @@ impl Work {
 
     /// Whether another run should find what the held statements give today. A reader that has
     /// answered keeps its snapshot, and so do rows that are being streamed.
-    pub(super) async fn must_run_under_today(&self) -> Result<bool> {
+    pub(super) async fn must_run_under_today(&mut self) -> Result<bool> {
         let is_streamed = |step: &Step| step.result.as_ref().is_ok_and(|it| it.streamed.is_some());
         let may_move = (self.intent.writes() || !self.has_answered())
             && !self.steps.held().iter().any(is_streamed);
-        Ok(may_move && self.loss_for(self.steps.held()).await?.is_some())
+        let is_first = self.held_since.as_ref().is_some_and(|since| !since.has_run_again);
+        let must = may_move && is_first && unless_final(self.check_held().await)?.is_none();
+        self.held_since.iter_mut().for_each(|since| since.has_run_again |= must);
+        Ok(must)
     }
 
     /// Refuses the held results if any of their statements would be refused today.
@@ -58,6 +64,13 @@ impl Work {
         };
         for step in self.steps.held() {
             let (role, catalogs) = (step.order.job.role(), (&*then, &*today));
+            if step.order.job.call.is_write() && step.result.as_ref().is_err_and(may_quote_value) {
+                // A constraint or a cascade can quote a row that the plan does not read.
+                check_nothing_lost(catalogs, role, Beyond::Anything)?;
+                if then.has_row_security() && !today.keeps_roles(&then, role) {
+                    return Err(lost_privilege());
+                }
+            }
             let Some(needs) = self.needs_of(step).await? else { continue };
             self.caller.check_acting_as(role, &today)?;
             check_nothing_lost(catalogs, role, needs.beyond)?;
