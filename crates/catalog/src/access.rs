@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_format::Space;
-use daybook_value::SqlError;
+use daybook_value::{SqlError, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, ClusterKey, DefaultGrants, Grants, Relation, Verifier, View, spaces};
@@ -232,7 +232,17 @@ impl Catalog {
 
     /// `pg_has_role`, whose list of `kinds` has `MEMBER`, `SET` or `USAGE`.
     pub fn has_role(&self, role: RoleId, group: &str, kinds: &str) -> Result<bool, SqlError> {
-        let Some(group) = self.role_named(group) else { return Ok(false) };
+        /// PostgreSQL 15 always has these, so tools ask about them.
+        const PREDEFINED: &str = "pg_checkpoint pg_database_owner pg_execute_server_program \
+            pg_monitor pg_read_all_data pg_read_all_settings pg_read_all_stats pg_read_server_files \
+            pg_signal_backend pg_stat_scan_tables pg_write_all_data pg_write_server_files";
+        let Some(group) = self.role_named(group) else {
+            if PREDEFINED.split(' ').any(|it| it == group) {
+                return Ok(false);
+            }
+            let message = format!("role \"{group}\" does not exist");
+            return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
+        };
         kinds.split(',').try_fold(self.is_superuser(role), |has, kind| {
             match &*kind.trim().to_ascii_lowercase() {
                 "member" | "set" => Ok(has || self.is_member(role, group.id)),

@@ -244,7 +244,7 @@ impl Editor<'_, '_> {
     }
 
     fn join(&mut self, member: RoleId, group: RoleId) -> Result<()> {
-        if self.catalog.inherits(group, member) {
+        if self.catalog.is_member(group, member) {
             let message = "a role cannot be a member of itself, directly or through others";
             return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message));
         }
