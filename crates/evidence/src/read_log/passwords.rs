@@ -226,7 +226,7 @@ fn cut(sql: &str, sets_password: bool) -> Cow<'_, str> {
     let options = around_role(sql).filter_map(|(before, rest)| {
         let before = before.trim_end_matches([' ', '\t']);
         let starts_statement = before.is_empty() || before.ends_with([';', '\n']);
-        Some(sql.len() - rest.len() + starts_statement.then(|| end_of_unknown_option(rest))??)
+        Some(sql.len() - rest.len() + starts_statement.then(|| password_among_options(rest))??)
     });
     let curly = after_word(sql).find(|rest| rest.starts_with(['‘', '“']));
     let curly = curly.map(|rest| sql.len() - rest.len());
@@ -263,9 +263,16 @@ fn first_string_or_comment(sql: &str) -> Option<usize> {
     }
 }
 
-/// In a role's name and options, the end of what may be `PASSWORD` misspelt, unless its value has
-/// been blanked.
-fn end_of_unknown_option(role: &str) -> Option<usize> {
+/// Whether a word is `PASSWORD` with letters left out or swapped, or another database's word for it.
+fn may_be_keyword(word: &str) -> bool {
+    let word = word.to_ascii_lowercase();
+    let fits = |letter: char| word.matches(letter).count() <= WORD.matches(letter).count();
+    word == "identified" || word.chars().all(fits)
+}
+
+/// In a role's name and options, where a password may start that has not been blanked: at the first
+/// word that is no option, or after it if it may be the keyword.
+fn password_among_options(role: &str) -> Option<usize> {
     const FLAGS: &str = "login superuser createdb createrole inherit replication bypassrls";
     const FILLERS: &str = "with encrypted unencrypted valid until connection limit by";
     /// Names and settings follow these.
@@ -277,7 +284,6 @@ fn end_of_unknown_option(role: &str) -> Option<usize> {
         is_among(strip(word, "no").unwrap_or(word), FLAGS)
             || is_among(word, FILLERS)
             || [BLANK, CUT.trim_start()].contains(&word)
-            || word.parse::<i16>().is_ok()
     };
     let near = role[..role.floor_char_boundary(ROLE_BYTES)].trim_start();
     let options = match near.strip_prefix('"') {
@@ -293,11 +299,18 @@ fn end_of_unknown_option(role: &str) -> Option<usize> {
         wants_name = is_in_list && (starts_list || is_quoted || word.ends_with(','));
         !is_in_list
     });
-    let mut words = words.skip_while(|it| is_known(it));
+    let mut last = "";
+    let mut words = words.skip_while(|it| {
+        let is_limit = is_among(std::mem::replace(&mut last, it), "limit");
+        is_known(it) || is_limit && it.parse::<i16>().is_ok()
+    });
     let unknown = words.next()?;
     let value = strip(unknown, WORD).unwrap_or_else(|| unknown.trim_start_matches(is_in_name));
+    if !may_be_keyword(&unknown[..unknown.len() - value.len()]) {
+        return Some(unknown.as_ptr().addr() - role.as_ptr().addr());
+    }
     let has_value = value.replace(BLANK, "").contains(|it| is_in_name(it) || "'\"‘“".contains(it))
-        || words.any(|it| !is_among(it, "by") && (!is_known(it) || it.parse::<i16>().is_ok()));
+        || words.any(|it| !is_known(it));
     has_value.then(|| value.as_ptr().addr() - role.as_ptr().addr())
 }
 
@@ -391,6 +404,10 @@ mod tests {
             ("CRATE ROLE a LOGIN PASSWORD", "“hunter2”"),
             ("CREATE ROLE a LOGIN PASSWORD", "hunter2"),
             ("CREATE ROLE a PASWORD", "=hunter2"),
+            ("CREATE USER a", " hunter2"),
+            ("CREATE USER a", " 1234"),
+            ("CREATE USER a", " correct horse"),
+            ("ALTER USER a WITH CONNECTION LIMIT 5", " hunter2! LOGIN"),
             ("CREATE ROLE a IN ROLE b PASWORD", " \"hunter2\""),
             ("CREATE ROLE a IN ROLE b, \"c d\" , e ADMIN f LOGIN PASWORD", " hunter2"),
         ] {
