@@ -1,6 +1,8 @@
 //! Adding constraints. Unless it is `NOT VALID`, each is tested against the rows already there, in
 //! the same transaction, so it holds for every live row at every position that has it.
 
+use std::fmt::Arguments;
+
 use daybook_catalog::{Action, Check, Constraint, ForeignKey, Index, Privileges, Table, Timing};
 use daybook_format::Space;
 use daybook_query::identifier;
@@ -10,7 +12,7 @@ use sqlparser::ast::{self, TableConstraint};
 use super::indexes::Wanted;
 use super::validate::{self, Rule};
 use super::{Editor, checks};
-use crate::dml::{bind_check, no_parent, parent_key};
+use crate::dml::{bind_check, no_parent, parent_key, without_values};
 use crate::errors::refuse_if;
 use crate::limits::{self, MAX_INDEXES};
 use crate::names;
@@ -184,6 +186,14 @@ impl Editor<'_, '_> {
             );
             SqlError::new(SqlState::CHECK_VIOLATION, message).with_constraint(name)
         })
+        .map_err(|error| self.failure(table, error, format_args!("check \"{}\"", check.name)))
+    }
+
+    /// The error of an expression that was tried on every row, as this role may see it.
+    pub(super) fn failure(&self, table: &Table, error: SqlError, what: Arguments<'_>) -> SqlError {
+        let may_show = !matches!(&error.code.as_str()[..2], "22" | "42" | "3F" | "0A")
+            || self.catalog.reads_whole(self.run.role, table.id);
+        if may_show { error } else { without_values(error, what) }
     }
 
     pub(super) fn checks_reading(&self, table: &Table, place: usize) -> Result<Vec<Check>> {

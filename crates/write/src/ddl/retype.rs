@@ -131,7 +131,9 @@ impl Editor<'_, '_> {
             check_room(&table)?;
             // Dates reach further than timestamps, and an array's text may be too long.
             if from.element().is_some() || from == Type::Date && !to.is_string() {
-                self.require_convertible(&table, place, to)?;
+                self.require_convertible(&table, place, to).map_err(|error| {
+                    self.failure(&table, error, format_args!("the cast to {to}"))
+                })?;
             }
             // An unused cell makes every later row longer than every earlier one.
             table.columns[place].earlier.push(EarlierType { width: table.width, ty: from });
