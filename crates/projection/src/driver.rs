@@ -339,6 +339,11 @@ impl Projection {
         self.0.desk.lock().view().clone()
     }
 
+    /// The same, unless it is recovering or has failed.
+    pub fn serving_view(&self) -> Option<View> {
+        self.0.desk.lock().serving(Position::ORIGIN).cloned()
+    }
+
     /// How far it has applied the log. While it copies a peer, this may be far past its view.
     /// It waits for a stretch that is being applied.
     pub fn followed(&self) -> Position {

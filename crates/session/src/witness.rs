@@ -18,7 +18,7 @@ use daybook_evidence::read_log::{Kind, MAX_REFUSED_BYTES, Record, put_parameter,
 use daybook_format::{Actor, ClusterVersion, Position};
 use daybook_read_log::{Outlive, Provisional, ReadLog, Room, Ticket};
 use daybook_runtime::{block_on, timeout};
-use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
+use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, quote_identifier, text};
 
 pub(crate) use self::allowance::KnownAllowance;
 pub(crate) use self::unsent::Unsent;
@@ -118,7 +118,8 @@ impl Refused {
                 (fit_to_record(&source.sql), parameters.unwrap_or_default())
             }
             Action::Load { copy, .. } => {
-                (format!("COPY {} FROM STDIN", copy.table.join(".")).into(), Vec::new())
+                let name = Vec::from_iter(copy.table.iter().map(|it| quote_identifier(it)));
+                (format!("COPY {} FROM STDIN", name.join(".")).into(), Vec::new())
             }
             Action::Command(_) => Default::default(),
         }
@@ -228,8 +229,10 @@ impl Caller {
         }
     }
 
+    /// A store that is being repaired may have a role's former mode, so then the strongest holds.
     fn local_read_log_mode(&self) -> ReadLogMode {
-        let today = self.engine.0.local_catalog();
+        let Shared { projection, catalogs, .. } = &*self.engine.0;
+        let today = projection.serving_view().and_then(|it| catalogs.of(&it.latest()).ok());
         today.map_or(self.usual_read_log_mode(), |today| self.read_log_mode(&today))
     }
 

@@ -1,7 +1,7 @@
 //! A value that the record holds, and whether a read asked for it.
 
 use daybook_catalog::{Catalog, Column};
-use daybook_value::{Context, Result, Type, Value, key, text};
+use daybook_value::{Cast, Coercion, Context, Result, Type, Value, key, text};
 
 use super::blocks::{Filter, Groups};
 use super::reach::Operand;
@@ -70,11 +70,27 @@ impl Held {
             }
             // A label has one spelling.
             Type::Enum(_) => true,
-            Type::Numeric(_) => is_equal || given.parse::<f64>().ok() != self.text.parse().ok(),
+            Type::Numeric(_) => is_equal || !self.may_be_float(given),
             Type::Date | Type::Timestamp(_) => text::to_string(ty, &value, &context) == given,
             _ => false,
         };
         is_sure.then_some(is_equal)
+    }
+
+    /// Whether a float that is written so could find this number: as a float, or once a cast has
+    /// rounded it.
+    fn may_be_float(&self, given: &str) -> bool {
+        let (context, own) = (&Context::default(), self.text.parse().ok());
+        let finds = |ty| -> Result<bool> {
+            let float = text::parse(ty, given, context)?;
+            let cast =
+                |to| Cast::resolve(ty, to, Coercion::Explicit)?.apply(float.clone(), context);
+            Ok(text::to_string(ty, &float, context) == given
+                && (encoded(&cast(self.column.ty.base())?) == self.encoded
+                    || Some(cast(Type::Float8)?) == own.map(Value::Float8)))
+        };
+        given.parse().ok() == own
+            || [Type::Float4, Type::Float8].into_iter().any(|ty| finds(ty) == Ok(true))
     }
 }
 

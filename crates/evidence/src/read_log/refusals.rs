@@ -43,7 +43,43 @@ pub fn may_have_shown(refusal: &Record<'_>, names: &BTreeSet<String>) -> bool {
         Token::SingleQuotedString(text) => Some(table_in(text)),
         word => name_in(word),
     };
+    // Up to 0.5.0, the record of a `COPY` had its table's name without quotes.
+    let copied = sql.strip_prefix("COPY ").and_then(|it| it.strip_suffix(" FROM STDIN"));
+    let is_named = |table: &str| {
+        let mut schemas = names.iter().filter_map(|name| table.strip_suffix(name));
+        schemas.any(|it| it.is_empty() || it.ends_with('.'))
+    };
     sql.len() + char::MAX_LEN_UTF8 > MAX_REFUSED_BYTES
         || (sql.ends_with(CUT) && !is_about_schema)
+        || copied.is_some_and(is_named)
         || tokens.iter().filter_map(name).any(|name| names.contains(&name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::read_log::Kind;
+
+    #[test]
+    fn a_copy_that_was_recorded_without_quotes_names_its_table() {
+        let names = BTreeSet::from(["Patient".into(), "old patients".into()]);
+        for (table, is_listed) in
+            [("Patient", true), ("north.old patients", true), ("OutPatient", false)]
+        {
+            let (actor, address, time_zone, types, parameters) = Default::default();
+            let refusal = Record {
+                kind: Kind::Refusal,
+                actor,
+                address,
+                session: 0,
+                statement: &format!("COPY {table} FROM STDIN"),
+                parameters,
+                position: None,
+                sqlstate: "23505",
+                time_zone,
+                types,
+            };
+            assert_eq!(may_have_shown(&refusal, &names), is_listed, "{table}");
+        }
+    }
 }

@@ -14,7 +14,7 @@ use super::meaning::Names;
 use crate::words::{name_in, tokens, views_in};
 
 /// Constants, and calls that the binder makes by itself.
-const PLAIN: &str = "true false null default current_catalog current_database current_schema \
+const PLAIN: &str = "true false null default current_catalog current_database \
     array row grouping coalesce greatest least nullif pg_typeof date text int2 int4 int8 float8 bool";
 
 /// That goes for every view beneath it too. Once there is a horizon, `history()` may have lost rows.

@@ -22,9 +22,11 @@ pub struct Matched {
 /// Whether a write shows rows, or takes values from others than its target's.
 pub fn is_read(plan: &Plan) -> bool {
     let bound = plan.bound();
+    shows_rows(plan) || !bound.relations.is_empty() || !bound.virtual_tables.is_empty()
+}
+
+fn shows_rows(plan: &Plan) -> bool {
     plan.columns().len() > plan.stamps().len()
-        || !bound.relations.is_empty()
-        || !bound.virtual_tables.is_empty()
 }
 
 /// Empty unless it writes the rows of one table.
@@ -59,7 +61,9 @@ impl Job {
         (at, is_of_own_schema): (Position, bool),
     ) -> Option<Matched> {
         let Action::Planned(source) = self.call.action() else { return None };
-        let is_recorded = is_read(plan);
+        // A record at a past position does not account for the rows that its target has today.
+        let is_of_past = source.names_past() && !shows_rows(plan);
+        let is_recorded = is_read(plan) && !is_of_past;
         let record = |is_unexplained| {
             self.witness_late_as(Some(at), is_unexplained, &meaning_of_write(plan, None))
         };
@@ -69,6 +73,7 @@ impl Job {
             Ok(done) if (done.moved == Moved::Own || skips_some(done)) && !is_recorded => {
                 record(is_of_own_schema);
             }
+            Ok(_) if plan.counts_stored_rows() && is_of_past => record(is_of_own_schema),
             Ok(done) if plan.counts_stored_rows() && !is_recorded => {
                 let table = plan.target()?.table.id;
                 return done.count.map(|rows| Matched { rows, table, is_of_own_schema });

@@ -1,0 +1,17 @@
+# S49: `readers()` omitted or cleared someone who saw the record
+
+**Found by** the `names` and `access` testers, both models. The swap in the last row came from reading the code.
+
+| How it showed | Cause | Fix | Script in `read_log/` |
+|---|---|---|---|
+| An upsert from the past met today's rows, unlisted | It was recorded only at the past position, which lacked its target | Such a record no longer stands for what the write learns of its target | `past_insert_hides_reader` |
+| `dose = $1::numeric` found 0.3 by the float `0.1 * 3` | The sieve looked through the cast, which rounds | A number clears nobody if a float of that text would be cast or widened to the record's value | `float_cast_hides_reader` |
+| Settling `shop = current_schema` gave no row once the schema had gone | The word counted as plain, though it depends on the role and on today's schemas | Such a read has no position | `settling_forgets_current_schema` |
+| A refused `COPY "Patient"` was listed for `patient` | Its record lost the quotes | It keeps them, and an old record's name is also matched as it stands | `copy_refusal_loses_quotes` |
+| A repeat gave rows under a name that meant another table at its commit | Its names were judged at that position | A repeat of an insert from the past, or of a request that changed the schema, is recorded as unexplained | `repeat_under_old_name_unlisted`, `repeat_after_own_swap_unlisted` |
+
+**Weighed.** The float's type could be taken from the record, but early records have none. Trying the real cast serves them all.
+
+**Cost.** Such a repeat is `possible` for every record of every table. A request's record would need its targets' ids to narrow that. An upsert from the past has two records.
+
+**Left.** What 0.5.0 recorded of the first and last rows' cases still goes unlisted. `current_schema` at a past position still skips an empty schema that has since gone, unless the query needs the whole catalog.
