@@ -124,8 +124,7 @@ fn receipt(record: &Record) -> Result<Option<String>> {
     let Some(step) = record.steps.first().filter(|_| record.has_succeeded()) else {
         return Ok(None);
     };
-    let (Ok(effect), true) = (&step.result, step.relations.as_ref().is_none_or(Vec::is_empty))
-    else {
+    let (Ok(effect), true) = (&step.result, step.has_read_nothing()) else {
         return Ok(None);
     };
     if !matches!(effect.columns(), [only] if only.name == "digest") {

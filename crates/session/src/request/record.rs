@@ -155,6 +155,11 @@ impl Recorded {
         Self { shape: Some(text), ..Self::bare(text, Part::Aside, Err(error), VERSION) }
     }
 
+    /// Whether its result can hold no stored row. Versions 1 and 2 did not say what a step read.
+    pub fn has_read_nothing(&self) -> bool {
+        self.relations.as_ref().map_or(self.version < VERSION, Vec::is_empty)
+    }
+
     pub fn is_unprepared(&self, text: Fingerprint) -> bool {
         self.result.is_err() && self.shape == Some(text)
     }

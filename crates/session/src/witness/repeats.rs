@@ -1,8 +1,9 @@
 //! A repeat under a request id is given its first try's results. That is another read.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, RoleId};
 use daybook_evidence::read_log::{may_quote_rows, meaning};
 use daybook_format::probe::planted;
 use daybook_format::{Position, Space};
@@ -86,11 +87,10 @@ impl Job {
             let read = repeat.relations().filter(|_| is_whole).map(|all| {
                 meaning(all.iter().map(|it| Space(it.id)), repeat.policies().is_some(), None)
             });
-            self.witness_late_as(
-                Some(at),
-                self.has_several_positions(source),
-                &read.unwrap_or_default(),
-            );
+            let has_other_names = self.has_several_positions(source)
+                || has_past_names(source)
+                || changes_schema(repeat);
+            self.witness_late_as(Some(at), has_other_names, &read.unwrap_or_default());
         }
         answer
     }
@@ -190,8 +190,13 @@ impl Job {
         if let Err(denial) = self.caller.check_acting_as(role, &today) {
             return Ok(Some(denial));
         }
-        if !has_same_lookups(repeat, &latest)? {
+        if !has_same_lookups(repeat, &latest, &today)? {
             let message = "permission denied: a policy may no longer admit the first try's rows";
+            return Ok(Some(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)));
+        }
+        // Until that position expires, the role can ask the view for the same rows.
+        if at < latest.horizon() && is_picked_by_other_rows(repeat, role, &today) {
+            let message = "permission denied: a view may no longer show the first try's rows";
             return Ok(Some(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)));
         }
         let allowed_since = if is_apart { at.next() } else { entry };
@@ -227,9 +232,8 @@ impl Job {
         let unknown = (has_several && first.is_none()).then(Needs::unknown);
         // On a longer path, even a new table or a grant may give a name another meaning.
         let may_shadow = then.version() == entry && then.schemas().nth(1).is_some();
-        // The record lacks the position whose names an insert from the past used.
-        let has_past_names = source.is_write && source.names_past();
-        let is_clear = first.is_some() && !changes_schema(repeat) && !may_shadow && !has_past_names;
+        let is_clear =
+            first.is_some() && !changes_schema(repeat) && !may_shadow && !has_past_names(source);
         // Its own transaction may have made the table.
         let planned = first.or_else(|| source.plan(&then, &self.path(&then, &then)).ok());
         let needs = unknown.as_ref().or(planned.as_ref().map(|planned| &planned.needs));
@@ -262,15 +266,35 @@ impl Job {
     }
 }
 
+/// The record lacks the position whose names an insert from the past used.
+fn has_past_names(source: &Source) -> bool {
+    source.is_write && source.names_past()
+}
+
+/// Whether the step's views read several tables, so that one may have decided what the role saw of
+/// another, as a policy's lookup does.
+fn is_picked_by_other_rows(repeat: &Repeat, role: RoleId, today: &Catalog) -> bool {
+    let beneath = repeat.relations().into_iter().flatten().filter(|it| it.through.is_some());
+    let is_view = |id| today.relation_by_id(id).is_some_and(|it| it.as_view().is_some());
+    let tables = BTreeSet::from_iter(beneath.map(|it| Space(it.id)).filter(|&id| !is_view(id)));
+    tables.len() > 1
+        && !today.is_superuser(role)
+        && !tables.iter().all(|&id| today.reads_whole(role, id))
+}
+
 /// Whether all that the step's policies asked, besides the settings, would get the same answers now.
-fn has_same_lookups(repeat: &Repeat, latest: &Snapshot) -> Result<bool> {
+fn has_same_lookups(repeat: &Repeat, latest: &Snapshot, today: &Catalog) -> Result<bool> {
     let Some(used) = repeat.policies() else { return Ok(true) };
     let since = match repeat.part() {
         Some(Part::Past(_) | Part::Aside) => used.looked_at,
         _ => repeat.true_at(),
     };
+    // Nothing is written to a space that a reload or a dropped index has left behind.
+    let is_kept_up =
+        |space| today.tables().any(|it| it.space() == space || it.index(space).is_some());
     for range in &used.lookups {
         if since < latest.horizon()
+            || !Space::of(&range.start).is_none_or(is_kept_up)
             || latest
                 .diff(range, since.min(latest.position()), latest.position())?
                 .next()?
