@@ -164,11 +164,11 @@ def _tally(query: str) -> Statement:
     )
 
 
-def _history(table: str, column: str) -> Statement:
+def _history(table: str, column: str, start: str = ", daybook.horizon()") -> Statement:
     columns = f"id, {column}, _position, _until, _op, _reason"
     op = "CASE WHEN _position <= horizon() THEN 'initial' ELSE _op END"
     return Statement(
-        f"SELECT {columns} FROM history('{table}', daybook.horizon()) {{at}} WHERE id = $1",
+        f"SELECT {columns} FROM history('{table}'{start}) {{at}} WHERE id = $1",
         f"SELECT {columns.replace('_op', op)} FROM {table}_history WHERE id = $1"
         " AND _position >= coalesce((SELECT max(_position) FROM"
         f" {table}_history WHERE id = $1 AND _position <= horizon()), 0)"
@@ -270,6 +270,8 @@ STATEMENTS = {
     ),
     "account_history": _history("accounts", "balance"),
     "note_history": _history("notes", "body"),
+    "plain_account_history": _history("accounts", "balance", start=""),
+    "plain_note_history": _history("notes", "body", start=""),
     "diff": Statement(
         "SELECT id, balance, _op FROM diff('accounts', $1, $2)",
         f"SELECT id, {_balance_at('$2')}, 'update' FROM accounts a"

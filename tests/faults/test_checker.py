@@ -193,6 +193,11 @@ def history_lacks_versions(record: Record) -> None:
 
 
 @caught_by(Rule.ANSWER)
+def plain_listing_lacks_versions(record: Record) -> None:
+    find(record, "plain_account_history").results = ["0:"]
+
+
+@caught_by(Rule.ANSWER)
 def lost_update(record: Record) -> None:
     write = find(record, "increment")
     write.steps = [Step("increment", [write.steps[0].params[0], 100_000])]

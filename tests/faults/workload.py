@@ -194,14 +194,20 @@ class Client:
             after = self._past()
             self._perform(Operation([Step("changes", [after, after + 50])]))
         elif chance < 0.06:
-            self._perform(self._placed(Step("account_history", [6 + pick(ACCOUNTS - 6)])))
+            self._read_history("account_history", 6 + pick(ACCOUNTS - 6))
         elif chance < 0.11:
-            self._perform(self._placed(Step("note_history", [pick(NOTES)])))
+            self._read_history("note_history", pick(NOTES))
         elif chance < 0.15:
             step = Step("increment_where", [pick(COUNTERS), 1])
             self._perform(Operation([step], tag=next(self._tags)))
         else:
             self._perform(self._placed(self._query()))
+
+    def _read_history(self, name: str, key: int) -> None:
+        """With a start, and then as a plain listing, which AS OF would not be."""
+        asked = self._perform(self._placed(Step(name, [key])))
+        if asked.mode in ("fresh", "token"):
+            self._perform(Operation([Step(f"plain_{name}", [key])], mode=asked.mode, at=asked.at))
 
     def _read_everywhere(self) -> None:
         step, at = self.random.choice((Step("unordered"), self._query())), self._past()
