@@ -61,8 +61,9 @@ def check_closed_ids(c: Case, tries: dict[str, list[Event]]) -> set[str]:
         refused = [e for e in sent if e.code == "YD004"]
         has_outcome = any(not e.code or is_about_data(e.code) for e in sent)
         for e in refused:
-            cause = any(it is not e and it.t0 < e.t1 and _may_have_reserved(it) for it in sent)
-            c.check("YD004-is-true", e.args[3] and (cause or _may_have_reserved(e)), e)
+            rivals = [it for it in sent if it is not e and it.t0 < e.t1]
+            cause = bool(rivals) and any(map(_may_have_reserved, (e, *rivals)))
+            c.check("YD004-is-true", e.args[3] and cause, e)
             c.check("next-id", e.args[5] == next_id(name), e)
             c.check("closed-id", entries[name] == [False] and not has_outcome, e, entries[name])
             c.checked["  of those, at a stalled COMMIT"] += len(e.out) == len(e.args[4])

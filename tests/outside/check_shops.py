@@ -83,7 +83,9 @@ def _read(c: Case, e: Event, past: Past, begun: Highest) -> None:
         c.check("column-grant", e.code == DENIED, e)
     elif c.check("known-error", not e.code, e):
         [rows] = today = past.between(e.pos, e.pos)
-        if at:  # The policy looks up the staff of the present.
+        if at:
+            c.check("horizon", at >= c.horizon_done.before(e.t0), e)
+            # The policy looks up the staff of the present.
             today = past.between(c.shown.before(e.t0), begun.before(e.t1))
         possible = {rows.read(shape, key, it.staff[who]) for it in today}
         placed = e.pos == at if at else e.pos >= c.shown.before(e.t0)
