@@ -11,12 +11,14 @@
 | Keeping a lost mount listed filled the local disk | `set` claimed every place | A listed place is begun again only with `--start-again` |
 | An emptied archive reported its snapshot for ten minutes | Only the sweep listed it | Manifests are listed every 5 s |
 
-`status`, `set` and `snapshot` also look at the place themselves, since a report is up to 5 s old. Small parts that no uploader owns are listed while idle.
+`status`, `set` and `snapshot` also look at the place themselves, since a report is up to 5 s old. Small parts that no uploader owns are read while idle.
+
+The `storefix` tester, a model, found two gaps in the first fix. Small parts counted by their names, so an emptied one passed. And a projection that was cut off from the log stopped looking, while its report stood.
 
 **What was weighed.** A handle that is kept open would make `umount` fail, so none outlives its call. Failing for good once a name leads elsewhere would stop caches, which check every byte by hash, so they follow the name.
 Beginning a listed place again when the list is unchanged needs no option, but then repeating a command would fill the disk.
 
-**Cost.** `stop` reads each archive for up to 15 s. `archive status` makes about five small requests to each, or waits up to 7 s where it cannot. Each projection asks the log for one hash a second for each archive.
+**Cost.** `stop` reads each archive for up to 15 s. `archive status` reads the small parts of each, at most about 32 MiB, or waits up to 7 s where it cannot. Each projection asks the log for one hash a second for each archive.
 
 **Tests.** `archives/claims_are_restorable` follows every claim with a restore. It found that `status` still gave an emptied archive's position if another thread than the uploader had failed first.
-Also `archives/relinked_archive_splits`, `stop_after_restart_skips_wait`, `stop_vouches_for_lost_archive`, `archive_healthy_after_rollback`, `mount_lost_at_write` and `lost_archive_restarts_locally`.
+Also `cut_off_projection_vouches`, `status_vouches_for_emptied_small_part`, `relinked_archive_splits`, `stop_after_restart_skips_wait`, `stop_vouches_for_lost_archive`, `archive_healthy_after_rollback`, `mount_lost_at_write` and `lost_archive_restarts_locally`.

@@ -12,6 +12,8 @@
 Deriving gives nothing away: whoever has `checkpoint.key` is a log replica or the operator, and both were given the archive's key.
 `rotate-key` is now the only step that makes a key, and it writes the copy first.
 
+A cluster that 0.5.0 restored has not inherited the file, as the `storefix` tester, a model, found. So `archive set` writes none where it may be a restored cluster, and log replicas derive the key too.
+
 **What stays.** A key that 0.5.0 made is only in `archive.key`. No node can see the off-site copy, so the changelog asks for one `verify` with it.
 
-**Tests.** `archives/offsite_keys_lack_archive_key`, `disaster_steps_lose_old_key` and `new_archives_inside_old`.
+**Tests.** `archives/offsite_keys_lack_archive_key`, `disaster_steps_lose_old_key`, `upgraded_heir_loses_old_key` and `new_archives_inside_old`.

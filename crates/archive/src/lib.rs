@@ -49,5 +49,5 @@ pub use settings::Settings;
 pub use stored::Header;
 pub use tail::{ReadBack, Unsafe};
 pub use upkeep::Upkeep;
-pub use upload::Uploader;
+pub use upload::{IDLE_GAP, Uploader};
 pub use write::{End, Log, PART_BYTES, Writer};

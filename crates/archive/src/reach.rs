@@ -1,10 +1,12 @@
-//! A quick look at how far an archive goes now. It takes a few small reads, and no key.
+//! A quick look at how far an archive goes now. It reads at most about one part's worth, with no key.
+
+use std::collections::BTreeSet;
 
 use daybook_format::{ClusterId, Position};
 
 use crate::file::part_name;
 use crate::head::Head;
-use crate::overlap::HEADER_BYTES;
+use crate::overlap::{HEADER_BYTES, HEADERS_AT_ONCE};
 use crate::small::Small;
 use crate::stored::Stored;
 use crate::{ArchiveError, Header, Objects};
@@ -29,23 +31,41 @@ pub async fn reached(objects: &impl Objects, cluster: ClusterId) -> Result<Posit
             }
         }
     }
-    match small_parts_end(objects, &head).await? {
+    match small_parts_end(objects, &head, &mut Sound::new()).await? {
         end if end < head.reached.position => Err(Small::missing(end.next())),
         _ => Ok(head.reached.position),
     }
 }
 
-/// How far the listed small parts go on from the last part, with no gap.
+/// The names and stamps of small parts that have been read.
+pub(crate) type Sound = BTreeSet<(String, u64)>;
+
+/// How far sound small parts go on from the last part, with no gap. It reads those that are not `known`.
 pub(crate) async fn small_parts_end(
     objects: &impl Objects,
     head: &Head,
+    known: &mut Sound,
 ) -> Result<Position, ArchiveError> {
     if !head.has_small_parts() {
         return Ok(head.joined);
     }
-    let mut listed = Small::list(objects, head.joined, usize::MAX).await?;
-    listed.sort_by_key(|it| it.after);
-    Ok(listed
-        .iter()
-        .fold(head.joined, |end, it| if it.after <= end { end.max(it.last) } else { end }))
+    let mut listed = Small::list_stamped(objects, head.joined, usize::MAX).await?;
+    listed.sort_by_key(|it| it.0.after);
+    let key = |(small, stamp): &(Small, u64)| (small.name.clone(), *stamp);
+    *known = listed.iter().map(key).filter(|it| known.contains(it)).collect();
+    let (unread, cluster) =
+        (Vec::from_iter(listed.iter().filter(|it| !known.contains(&key(it)))), head.cluster);
+    for group in unread.chunks(HEADERS_AT_ONCE) {
+        let reading =
+            objects.at_once(group, async |objects, it| it.0.read(objects, cluster).await.map(drop));
+        for (small, outcome) in group.iter().zip(reading.await) {
+            match outcome {
+                Ok(()) => _ = known.insert(key(small)),
+                Err(ArchiveError::Damaged { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+    let sound = listed.iter().filter(|it| known.contains(&key(it)));
+    Ok(sound.fold(head.joined, |end, (it, _)| if it.after <= end { end.max(it.last) } else { end }))
 }

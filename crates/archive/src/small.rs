@@ -65,9 +65,21 @@ impl Small {
         position: Position,
         limit: usize,
     ) -> Result<Vec<Self>, ArchiveError> {
+        Ok(Self::list_stamped(objects, position, limit).await?.into_iter().map(|it| it.0).collect())
+    }
+
+    /// The same, each with its [stamp](crate::Listed::stamp).
+    pub async fn list_stamped(
+        objects: &impl Objects,
+        position: Position,
+        limit: usize,
+    ) -> Result<Vec<(Self, u64)>, ArchiveError> {
         let after = format!("{PREFIX}{:020}", position.next().get());
         let listed = objects.list(PREFIX, &after, limit).await?;
-        Ok(listed.into_iter().filter_map(|file| Self::parse(file.name)).collect())
+        Ok(listed
+            .into_iter()
+            .filter_map(|file| Some((Self::parse(file.name)?, file.stamp)))
+            .collect())
     }
 
     pub fn missing(position: Position) -> ArchiveError {

@@ -11,14 +11,14 @@ use daybook_format::{Position, Tip};
 
 use crate::file::{HEAD, Kind};
 use crate::head::Head;
-use crate::reach::small_parts_end;
+use crate::reach::{Sound, small_parts_end};
 use crate::small::Small;
 use crate::{ArchiveError, Damage, End, Log, Objects, Part, Writer, objects};
 
 /// Between small parts, and so about what the loss of the whole site loses.
 const UPLOAD_GAP: Duration = Duration::from_secs(1);
 /// Between looks at the head, while there is nothing to add.
-const IDLE_GAP: Duration = Duration::from_secs(5);
+pub const IDLE_GAP: Duration = Duration::from_secs(5);
 /// How long the head may stand still before the first in line steps in, and then each other.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_BY_RANK: Duration = Duration::from_secs(1);
@@ -56,6 +56,8 @@ pub struct Uploader {
     /// The last end of the archive that was found in this log. It is forgotten once the place is
     /// found to hold less, or something else.
     vouched: Option<Tip>,
+    /// Of other uploaders.
+    sound: Sound,
     /// An end that the log has yet to reach, and since when.
     ahead: Option<(Position, Duration)>,
     looked_at: Option<Duration>,
@@ -148,7 +150,10 @@ impl Uploader {
         }
         // Whoever wrote the small parts may be gone, and then nobody reads them again.
         let is_unwatched = own.is_none() && is_level && (was_idle || self.vouched.is_none());
-        if is_unwatched && small_parts_end(writer.objects, &head).await? < head.reached.position {
+        if is_unwatched
+            && small_parts_end(writer.objects, &head, &mut self.sound).await?
+                < head.reached.position
+        {
             self.vouched = None;
             own = Self::take_over(writer, commit).await?;
         } else {

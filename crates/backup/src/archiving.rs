@@ -66,7 +66,9 @@ impl Archiving {
             return Err(BackupError::KeyElsewhere(home.key_path(Peer::Operator, KeyFile::Archive)));
         }
         let (names, chosen) = self.choose((urls, starts_again), old.as_ref(), &keys)?;
-        if !is_saved {
+        // A restored cluster has retired members. If 0.5.0 restored it, its parent's key is only in
+        // the off-site copy of this file, which a new one would replace.
+        if !is_saved && self.operator.roster().retired.is_empty() {
             home.save_key(Peer::Operator, KeyFile::Archive, &own.expose())?;
         }
         let new = wrapped_for(&self.operator, names, keep_bytes, &keys);

@@ -54,7 +54,8 @@ impl Places {
         let (signing, checkpoint) = (seed(KeyFile::Signing)?, seed(KeyFile::Checkpoint)?);
         // Most replicas have no such file. One that needs it says so.
         let saved = home.key_text(me, KeyFile::Archive).ok().and_then(|it| Keyring::parse(&it));
-        let issued = saved.unwrap_or_default().and(Keyring::of_backups(checkpoint));
+        let derived = Keyring::of_backups(checkpoint).and(Keyring::of_archives(checkpoint));
+        let issued = saved.unwrap_or_default().and(derived);
         Ok(Self { seeds: [signing, checkpoint], issued })
     }
 }

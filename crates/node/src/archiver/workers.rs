@@ -6,8 +6,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use daybook_archive::snapshot::{PIECE_BYTES, Registry, Seat, Snapshotter, TERM};
 use daybook_archive::{
-    Archive, ArchiveError, Copies, Keyring, Log, PART_BYTES, Place, Upkeep, Uploader, Writer,
-    blocking,
+    Archive, ArchiveError, Copies, IDLE_GAP, Keyring, Log, PART_BYTES, Place, Upkeep, Uploader,
+    Writer, blocking, reached,
 };
 use daybook_cluster::{Member, Membership, Network, Peer};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
@@ -207,13 +207,17 @@ impl Worker {
 
     fn upload(&self) {
         let (mut uploader, started) = (Uploader::default(), Instant::now());
+        let mut looked_at = started;
         self.run(UPLOADER, |place, gauges| {
             let Some(commit) = self.around.commit() else {
                 // Or the others would wait for it.
                 gauges.change(|state| state.report.is_uploading = false);
-                return None;
+                (looked_at.elapsed() >= IDLE_GAP).then_some(())?;
+                looked_at = Instant::now();
+                return Some(self.look_without_log(place, gauges));
             };
             let now = Some(started.elapsed()).filter(|&now| uploader.is_due(now, commit))?;
+            looked_at = Instant::now();
             uploader.rivals =
                 if uploader.is_waiting(now) { self.around.rivals(&self.url) } else { 0 };
             let writer = self.writer(place, &*self.around);
@@ -225,6 +229,18 @@ impl Worker {
             });
             Some(outcome)
         });
+    }
+
+    /// Its report is believed even while it is out of touch, so it takes back what no longer holds.
+    fn look_without_log(&self, place: &Place, gauges: &Gauges) -> Result<(), ArchiveError> {
+        let outcome = blocking(reached(place, self.around.cluster()));
+        if !matches!(outcome, Err(ArchiveError::Storage { .. })) {
+            let found = outcome.as_ref().copied().unwrap_or_default();
+            gauges.change(|it| {
+                it.note_archived(found.min(Position::new(it.report.archived_position)))
+            });
+        }
+        outcome.map(drop)
     }
 
     fn take_snapshots(&self) {
