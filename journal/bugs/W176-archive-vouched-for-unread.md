@@ -14,6 +14,7 @@
 `status`, `set` and `snapshot` also look at the place themselves, since a report is up to 5 s old. Small parts that no uploader owns are read while idle.
 
 The `storefix` tester, a model, found two gaps in the first fix. Small parts counted by their names, so an emptied one passed. And a projection that was cut off from the log stopped looking, while its report stood.
+Having it look on was not enough, since it may first wait a minute for the log. So if the command and any projection find nothing, another's word counts only if it shows progress.
 
 **What was weighed.** A handle that is kept open would make `umount` fail, so none outlives its call. Failing for good once a name leads elsewhere would stop caches, which check every byte by hash, so they follow the name.
 Beginning a listed place again when the list is unchanged needs no option, but then repeating a command would fill the disk.

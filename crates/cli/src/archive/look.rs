@@ -71,7 +71,12 @@ pub fn checked_survey(home: &Home) -> anyhow::Result<Survey> {
         std::thread::sleep(POLL_GAP);
         seen = block_on(survey(home))?;
     }
-    let is_lost = |it: &ArchiveState| it.working.is_empty() && absent.contains(&it.whole.url);
+    // One that reports neither a problem nor progress may be held up, and not have looked.
+    let is_lost = |it: &ArchiveState| {
+        absent.contains(&it.whole.url)
+            && !it.failing.is_empty()
+            && (it.working.is_empty() || is_stale(it))
+    };
     let lost = seen.archives().into_iter().filter(is_lost);
     known.extend(lost.map(|it| (it.whole.url, Found::default(), None)));
     for (url, found, damage) in known {
