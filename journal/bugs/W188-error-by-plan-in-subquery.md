@@ -16,3 +16,4 @@ Nothing can be moved above those steps. Running such a member whole in every pla
 The better way, not tried, is an error that travels as a value, through aggregates and spills, and is raised only for a finished row.
 
 **Tests.** `queries/error_by_replica_in_subquery`, and `a_subquerys_column_or_an_outer_joins_test_fails_only_for_rows_that_the_others_keep`. `queries/index_hides_error_in_grouping` shows what is left.
+The new order also makes `access/view_error_tells_hidden_row` pass.

@@ -6,8 +6,10 @@
 
 **Cause.** The test of what a statement reads looked at its tables, and not at its functions.
 
-**Fix.** Every such function reaches the snapshot through one view, which notes it. A part that has used that view gets `0A000`, and writes nothing. So there is no list of functions to keep.
+**Fix.** The plan lists its calls, and is refused with `0A000` before any part runs. A function of the schema `daybook` is refused unless it is known to read only the catalog.
 
-**Cost.** Such a function is refused even if it asks about another table. One that only a later part's rows reach stops the work there.
+My first fix needed no list: it refused a part that had used its snapshot. The `sqlfix` tester, a model, showed that a call which only a late row reached then left the work half done for good.
 
-**Tests.** `schema/parts_read_target_by_function`.
+**Cost.** Such a function is refused even if it asks about another table.
+
+**Tests.** `schema/parts_read_target_by_function` and `schema/parts_refused_half_way`.

@@ -40,8 +40,9 @@ mod target;
 mod tree;
 
 pub use bind::{
-    Aim, Binder, Bound, ColumnUse, NamedType, Portable, Purpose, RelationUse, Typed, bind_policy,
-    implied_name, is_catalog_name, is_value_word, qualified_name, shown_definition, type_from,
+    Aim, Binder, Bound, ColumnUse, HostCall, NamedType, Portable, Purpose, RelationUse, Typed,
+    bind_policy, implied_name, is_catalog_name, is_value_word, qualified_name, shown_definition,
+    type_from,
 };
 pub use earlier::{Earlier, EarlierPoints};
 pub use edition::Edition;

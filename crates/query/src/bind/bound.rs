@@ -61,10 +61,21 @@ pub struct Bound {
     pub is_volatile: bool,
     /// Whether a subquery does so, or what picks the rows to write.
     pub(crate) has_steps_that_draw: bool,
+    /// Those of the statement and its views, and not of its policies.
+    pub host_calls: BTreeSet<HostCall>,
     /// A table's id for each time that it was put in scope.
     scans: Vec<Space>,
     /// The views whose own queries may depend on their time zone.
     zoned_views: BTreeSet<Space>,
+}
+
+/// A call of one of the host's functions.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HostCall {
+    pub schema: Option<String>,
+    pub name: String,
+    /// Its first argument, if that is constant text.
+    pub about: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -187,6 +198,7 @@ impl Binder<'_> {
             guards: self.guards,
             is_volatile: self.is_volatile,
             has_steps_that_draw: self.has_steps_that_draw,
+            host_calls: self.host_calls,
             scans: self.scanned.iter().map(|(_, table, _)| table.id).collect(),
             zoned_views: self.zoned_views,
         })

@@ -7,7 +7,7 @@ use sqlparser::ast;
 
 use super::coerce::{check_ordered, types_of};
 use super::scope::Clause;
-use super::{Binder, Purpose, Typed, qualified_name, refuse, unsupported};
+use super::{Binder, HostCall, Purpose, Typed, qualified_name, refuse, unsupported};
 use crate::expr::{SubqueryKind, slots_of};
 use crate::tree::AggregateCall;
 use crate::{Comparison, Expr, identifier};
@@ -193,6 +193,11 @@ impl Binder<'_> {
             }
             self.refuse_earlier_call(name)?;
             self.is_volatile |= function.volatile;
+            if self.open_policies.is_empty() {
+                let about = args.first().and_then(|it| it.expr.as_const()?.as_str());
+                let [schema, about] = [schema, about].map(|it| it.map(str::to_owned));
+                self.host_calls.insert(HostCall { schema, name: name.to_owned(), about });
+            }
             self.guards.asks_roles |= name == "pg_has_role" && !self.open_policies.is_empty();
             let args = self.coerce_all(args, function.parameters.iter().copied())?;
             return Ok(Typed {

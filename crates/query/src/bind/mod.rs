@@ -41,7 +41,7 @@ use daybook_format::Space;
 use daybook_value::{Cast, Coercion, Reading, Result, SqlError, SqlState, Text, TimeZone, Type};
 use sqlparser::ast;
 
-pub use self::bound::{Bound, ColumnUse, RelationUse};
+pub use self::bound::{Bound, ColumnUse, HostCall, RelationUse};
 pub use self::call::is_value_word;
 use self::cte::Cte;
 use self::locks::Locked;
@@ -92,6 +92,7 @@ pub struct Binder<'a> {
     terms: usize,
     is_volatile: bool,
     has_steps_that_draw: bool,
+    host_calls: BTreeSet<HostCall>,
     /// See [`Binder::hold`].
     held: Vec<(Expr, Expr)>,
     uses_clock: bool,
@@ -200,6 +201,7 @@ impl<'a> Binder<'a> {
             terms: 0,
             is_volatile: false,
             has_steps_that_draw: false,
+            host_calls: BTreeSet::new(),
             held: Vec::new(),
             uses_clock: false,
             uses_names: false,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_projection::{CommitError, Portion, Transaction};
 use daybook_query::Env;
-use daybook_value::{Result, SqlError, Value};
+use daybook_value::{Result, Value};
 use daybook_write::{Execution, Outcome, Plan, commit_error};
 
 use super::Order;
@@ -57,12 +57,6 @@ impl Attempt {
         let portion = Portion { rows, range: range.clone(), keys: None };
         let done =
             job.write(self.target(order), &[], |run| execute_on(portion, order, plan, run))?;
-        if self.host_reads.has_used_snapshot() {
-            let what = "a function that reads a table, the log or its position, in parts,";
-            return Err(SqlError::unsupported(what).with_hint(
-                "Later parts would get other results. Call it first, and write in its value.",
-            ));
-        }
         parts.check_size(self.txn.written_bytes())?;
         let (count, meaning) = (done.count.unwrap_or_default(), Meaning::of(job, plan, &catalog)?);
         progress.after((rows, &range.end), count, meaning).store(&parts.name, &mut self.txn)?;

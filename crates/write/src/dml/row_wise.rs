@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Action, Catalog, Table};
 use daybook_format::Space;
-use daybook_query::Bound;
+use daybook_query::{Bound, HostCall};
 use daybook_value::{Result, SqlError};
 
 use super::insert::Source;
@@ -78,6 +78,11 @@ impl Dml {
         if !bound.virtual_tables.is_empty() {
             return refuse("reading a system table", STAGE);
         }
+        if let Some(call) = bound.host_calls.iter().find(|call| may_see_earlier_parts(call)) {
+            let hint =
+                "Later parts could get other results. Call it first, and write in its value.";
+            return refuse(&format!("this call of {}()", call.name), hint);
+        }
         // Nothing that it reads may be in a table that it changes, but for the row in hand.
         let mut changed =
             if may_cascade { reached_from(catalog, target.id) } else { BTreeSet::new() };
@@ -109,6 +114,16 @@ impl Dml {
 
     fn reads_past(&self) -> bool {
         matches!(&self.verb, Verb::Insert(insert) if insert.is_from_past)
+    }
+}
+
+fn may_see_earlier_parts(HostCall { schema, name, about }: &HostCall) -> bool {
+    match (schema.as_deref(), name.as_str()) {
+        (Some("daybook"), name) => !["cluster_version", "table_id", "table_name"].contains(&name),
+        (_, "current_setting") => {
+            about.as_ref().is_none_or(|it| it.eq_ignore_ascii_case("daybook.position"))
+        }
+        (_, name) => ["pg_export_snapshot", "pg_sequence_last_value"].contains(&name),
     }
 }
 
