@@ -154,7 +154,7 @@ pub struct ProjectionReport {
     pub rebuild: Option<Rebuild>,
     /// Whether it sends its clients elsewhere, because it cannot answer in time and others can.
     pub sheds_clients: bool,
-    /// Whether its folder keeps the files of an earlier store, whose manifest was lost.
+    /// Whether its folder keeps the files of an earlier store, which it could not compare with the log.
     #[serde(default)]
     pub has_store_aside: bool,
     /// Of its rows with its peers'.

@@ -1,6 +1,8 @@
-//! Keeping the files of a store that has lost its manifest.
+//! Keeping the files of a store whose tip is unknown, or cannot be compared with the log.
 //!
-//! Its tip is then unknown, so nothing can show that the log still has what it holds.
+//! Nothing can then show that the log still has what it holds.
+
+use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_disk::{ASIDE, Disk};
 use daybook_format::probe;
@@ -17,6 +19,10 @@ fn list(disk: &dyn Disk) -> Result<Vec<String>> {
 
 fn is_table(name: &str) -> bool {
     FileId::parse(name).is_some()
+}
+
+pub(crate) fn is_table_aside(name: &str) -> bool {
+    name.strip_suffix(ASIDE).is_some_and(is_table)
 }
 
 impl Store {
@@ -38,8 +44,20 @@ impl Store {
         set_aside(MANIFEST)
     }
 
-    /// Whether the folder still has tables that were set aside.
-    pub fn has_files_aside(disk: &dyn Disk) -> Result<bool> {
-        Ok(list(disk)?.iter().any(|name| name.strip_suffix(ASIDE).is_some_and(is_table)))
+    /// Keeps an open store's tables under other names. Call [`Store::reset`] next.
+    pub fn set_tables_aside(&self) -> Result<()> {
+        let folder = &self.0.folder;
+        folder.had_aside.store(true, Relaxed);
+        for id in self.0.layout().files().keys() {
+            folder.disk.set_aside(&id.to_string()).map_err(|cause| io_error(id, cause))?;
+        }
+        folder.sync()
+    }
+
+    /// Whether the folder still has tables that were set aside. If it had none, this does no I/O.
+    pub fn has_files_aside(&self) -> bool {
+        let folder = &self.0.folder;
+        let has_none = |names: Vec<String>| !names.iter().any(|name| is_table_aside(name));
+        folder.had_aside.load(Relaxed) && !list(&*folder.disk).is_ok_and(has_none)
     }
 }

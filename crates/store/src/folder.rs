@@ -5,7 +5,7 @@
 //! no I/O. It only queues the file for [`Folder::sweep`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::{fmt, io};
 
@@ -82,7 +82,9 @@ enum Litter {
 }
 
 pub struct Folder {
-    disk: Arc<dyn Disk>,
+    pub disk: Arc<dyn Disk>,
+    /// Whether it has had tables aside since it was opened.
+    pub had_aside: AtomicBool,
     /// Locked while a file is removed, so that nobody starts to hold it meanwhile.
     held: Mutex<BTreeMap<FileId, Weak<StoredFile>>>,
     litter: Mutex<Vec<Litter>>,
@@ -120,8 +122,9 @@ pub fn remove(disk: &dyn Disk, name: &str) -> Result<()> {
 impl Folder {
     /// Every file starts as litter. Sweeping spares those that are held by then.
     pub fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Arc<Self>> {
-        let (mut litter, mut next_draft) = (Vec::new(), 0);
+        let (mut litter, mut next_draft, mut had_aside) = (Vec::new(), 0, false);
         for name in disk.list().map_err(|cause| io_error("the folder", cause))? {
+            had_aside |= crate::aside::is_table_aside(&name);
             let draft = name.strip_suffix(UNFINISHED).and_then(|stem| stem.parse::<u64>().ok());
             if let Some(number) = draft {
                 next_draft = number.saturating_add(1).max(next_draft);
@@ -132,6 +135,7 @@ impl Folder {
         }
         let folder = Arc::new(Self {
             disk,
+            had_aside: had_aside.into(),
             held: Mutex::default(),
             litter: Mutex::new(litter),
             handles: PromptCache::new(options.max_open_files, options.max_open_files, UnitWeighter),

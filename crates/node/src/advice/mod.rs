@@ -394,7 +394,7 @@ fn links(name: Peer, process: &Process, survey: &Survey) -> Vec<Advice> {
 fn store_aside(node: &Report) -> Option<Advice> {
     node.projection()?.has_store_aside.then(|| {
         advice(
-            format!("{} lost its store's manifest, and has set that store aside.", node.name),
+            format!("{} has set aside a store that it could not compare with the log.", node.name),
             "Check its disk. Unless the log has lost writes that only that store may hold, delete \
              the files in its folder whose names end in .aside. It need not be stopped.",
         )

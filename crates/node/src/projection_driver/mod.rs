@@ -66,8 +66,6 @@ pub(crate) struct ProjectionHandle {
     pub archiver: Archiver,
     pub cache: Option<Cache>,
     threads: Arc<ClientThreads>,
-    /// Its folder, if that had a store set aside at the start.
-    aside: Option<Arc<dyn Disk>>,
 }
 
 struct Waker(Notify, Arc<Membership>);
@@ -108,8 +106,6 @@ impl ProjectionHandle {
         let caching = cache.as_ref().map(Cache::for_store);
         let store =
             open_store(disk.clone(), settings, caching, &health).map_err(NodeError::Store)?;
-        let has_aside = Store::has_files_aside(&*disk).map_err(NodeError::Store)?;
-        let aside = has_aside.then(|| disk.clone());
         let logs = roster.logs().count() as u8;
         let config = Config {
             own_freshness: Duration::from_millis(settings.stale_after_ms),
@@ -179,7 +175,6 @@ impl ProjectionHandle {
                 archiver,
                 cache,
                 threads,
-                aside,
             },
             tokio::spawn(driver.run(events, waker)),
         ))
@@ -217,10 +212,7 @@ impl ProjectionHandle {
             archives_unread: !self.archiver.has_read_settings(),
             archives: self.archiver.reports(),
             sheds_clients: self.shedding.strain().is_shedding,
-            has_store_aside: self
-                .aside
-                .as_deref()
-                .is_some_and(|disk| Store::has_files_aside(disk).unwrap_or(true)),
+            has_store_aside: self.projection.store().has_files_aside(),
             rebuild: status.rebuild.map(|copy| Rebuild {
                 donor: Peer::Projection(copy.donor),
                 copied_bytes: copy.copied_bytes,

@@ -1,4 +1,4 @@
-//! Whether the store that a projection started on is of the log's history.
+//! Whether the store that a projection started on, or has found damaged, is of the log's history.
 //!
 //! One that is not may hold the last copy of writes that the log has lost. So it is neither emptied
 //! nor replaced until the log has shown the hash of its tip. The feed or a commit point usually does.
@@ -12,6 +12,8 @@ use daybook_format::{LogId, Time, Tip};
 use crate::Effect;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
+/// After this many, the tip is taken to be in archives that are away.
+const MOST_REFUSALS: u32 = 20;
 
 /// A store whose tip has not been compared yet.
 pub(super) struct Uncompared {
@@ -20,11 +22,16 @@ pub(super) struct Uncompared {
     pub ask: u64,
     due: Option<Time>,
     turn: u8,
+    pub refusals: u32,
 }
 
 impl Uncompared {
     pub fn new(tip: Tip, ask: u64) -> Option<Self> {
-        (tip != Tip::ORIGIN).then_some(Self { tip, ask, due: None, turn: 0 })
+        (tip != Tip::ORIGIN).then_some(Self { tip, ask, due: None, turn: 0, refusals: 0 })
+    }
+
+    pub fn is_out_of_reach(&self) -> bool {
+        self.refusals >= MOST_REFUSALS
     }
 
     pub fn question(&mut self, now: Time, logs: u8) -> Option<Effect> {

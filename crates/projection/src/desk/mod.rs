@@ -399,10 +399,15 @@ impl Desk {
     pub fn answered(&mut self, ask: u64, answer: Answer) {
         if let Some(waiter) = self.queries.remove(&ask) {
             waiter.answer(answer);
-        } else if let Some(ours) = self.uncompared.as_ref().filter(|it| it.ask == ask)
-            && let Answer::Entries(stretch) = answer
-        {
-            self.compare(ours.tip, stretch.after).unwrap_or_else(|failure| self.fail(failure));
+        } else if let Some(store) = self.uncompared.as_mut().filter(|it| it.ask == ask) {
+            let ours = store.tip;
+            match answer {
+                // It has no entries, so two tips that differ have been garbled.
+                Answer::Entries(it) if it.before == it.after => {
+                    self.compare(ours, it.after).unwrap_or_else(|failure| self.fail(failure))
+                }
+                _ => store.refusals += u32::from(self.has_met_log),
+            }
         }
     }
 
@@ -489,7 +494,7 @@ impl Desk {
         if view.tip().position < self.view.tip().position {
             self.stop_serving();
         }
-        self.view = view;
+        (self.view, self.uncompared) = (view, None);
         self.link.skipped_entries();
         self.take_stock(now);
     }
@@ -507,6 +512,19 @@ impl Desk {
     /// Whether the log has shown, by its hash, that it has all that the store holds.
     pub fn is_of_log(&self) -> bool {
         self.uncompared.is_none() && !matches!(self.state, State::Failed(_))
+    }
+
+    /// Whether the log is as long as the store, and cannot give its hash there.
+    pub fn cannot_compare(&self) -> bool {
+        self.uncompared.as_ref().is_some_and(Uncompared::is_out_of_reach)
+            && !matches!(self.state, State::Failed(_))
+    }
+
+    /// The log may have lost entries since it last showed them.
+    pub fn compare_again(&mut self) {
+        self.has_met_log = false;
+        self.uncompared = Uncompared::new(self.view.tip(), self.number());
+        self.stop_serving();
     }
 
     pub fn is_repairing(&self) -> bool {

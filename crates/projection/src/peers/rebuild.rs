@@ -99,6 +99,9 @@ impl Rebuild {
         let now = shared.host.now();
         if shared.store.damage().is_some() {
             reached("store-damage-found");
+            if !shared.desk.lock().is_repairing() {
+                shared.desk.lock().compare_again();
+            }
             if !self.empty(shared, effects)? {
                 return Ok(());
             }
@@ -127,8 +130,7 @@ impl Rebuild {
         }
         // A source with nothing more is about to be replaced, which is the quicker cure.
         let is_source_spent = shared.gauges.lock().source_commit.is_some_and(|it| it <= applied);
-        let must_wait = now < self.replay_until || !shared.desk.lock().is_of_log();
-        if must_wait || is_source_spent || !self.survey(shared, effects) {
+        if now < self.replay_until || is_source_spent || !self.survey(shared, effects) {
             return Ok(());
         }
         let helps = |peer: &PeerStatus| {
@@ -137,7 +139,10 @@ impl Rebuild {
                 saved >= config.rebuild_backlog / 2 && peer.disk_bytes / BYTES_PER_ENTRY < saved;
             saved > 0 && (is_worthwhile || self.emptied.is_some())
         };
-        if let Some(donor) = self.choose_donor(shared, helps) {
+        if let Some(donor) = self.choose_donor(shared, helps)
+            && self.make_way(shared, effects)?
+        {
+            let backlog = self::backlog(shared).1;
             self.begin_transfer(shared, donor, Race::Trial(Duration::ZERO, backlog));
         }
         self.advance(shared, Ok(()), effects)
@@ -155,14 +160,26 @@ impl Rebuild {
             self.lost = Some(shared.store.durable().position);
         }
         // A store that is ahead of the log or of another history could never be filled again.
-        if !desk.has_met_log() || !desk.is_of_log() {
+        let must_keep = desk.cannot_compare();
+        if !desk.has_met_log() || !(desk.is_of_log() || must_keep) {
             return Ok(false);
         }
         drop(desk);
         self.end_transfer(shared, false, effects);
+        if must_keep {
+            shared.store.set_tables_aside()?;
+        }
         replace_store(shared, &self.feed, effects, || shared.store.reset().map(|()| true))?;
         (self.emptied, self.replay_until, self.jam) = (Some(now), now, Jam::default());
         Ok(true)
+    }
+
+    /// Returns whether a later state may replace the store. One that cannot be compared is set aside.
+    fn make_way(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<bool, StoreError> {
+        if shared.desk.lock().cannot_compare() {
+            return self.empty(shared, effects);
+        }
+        Ok(shared.desk.lock().is_of_log())
     }
 
     /// A store that has not got as far skips the entries between. Otherwise no client notices.
@@ -172,7 +189,7 @@ impl Rebuild {
         published: Published,
         effects: &mut Vec<Effect>,
     ) -> Result<(), StoreError> {
-        if !shared.desk.lock().is_of_log() {
+        if !self.make_way(shared, effects)? {
             return Ok(());
         }
         let (store, position) = (&shared.store, published.tip().position);

@@ -95,7 +95,7 @@ fn the_tables_of_a_store_that_lost_its_manifest_outlast_its_refill() {
         node.reopen();
         node.settle(&mut model);
         check_all(&node.store.view(), &model).unwrap();
-        assert!(Store::has_files_aside(&node.disk).unwrap());
+        assert!(node.store.has_files_aside());
         let kept = tables.iter().map(|name| node.disk.read(&format!("{name}.aside")).unwrap());
         assert!(kept.eq(contents));
     }
