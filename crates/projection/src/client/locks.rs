@@ -52,8 +52,10 @@ impl Attempts {
     /// Takes the locks that a fresh run has asked for. Returns false if their rows have been
     /// written since, and the transaction must run again.
     pub async fn lock(&mut self, run: &Transaction) -> Result<bool, CommitError> {
-        // Nobody has been shown a row that the transaction no longer finds.
-        if !run.locks().iter().any(|lock| self.queueing.locked.contains(&lock.span)) {
+        // Locks that results have relied on stay, so that their loss is noticed even if this run
+        // finds its rows under other keys.
+        let is_held = |lock: &Lock| self.queueing.locked.contains(&lock.span);
+        if !self.queueing.is_relied_on && !run.locks().iter().any(is_held) {
             self.unlock();
         }
         while let Some(claim) = self.next_claim(run) {
