@@ -34,6 +34,7 @@ def check() -> list[str]:
             a.execute("UPDATE t SET n = 1 WHERE id = 1")
             a.execute("COMMIT")
         except psycopg.errors.SerializationFailure:
+            a.execute("ROLLBACK")
             return []
         at = [it.info.parameter_status("daybook.position") for it in (b, a)]
         return [
