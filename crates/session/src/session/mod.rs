@@ -427,11 +427,13 @@ impl Session {
 
     /// Makes the results that are held final, because the client is waiting for them.
     pub async fn release(&mut self) -> Result<()> {
+        let earlier = self.released.len();
         if let Some(work) = &mut self.work {
             work.release(&mut self.released).await?;
         }
         self.take_position();
-        if self.is_last_held {
+        // That wait was the held statements', even if another has ended since.
+        if self.is_last_held || self.released.len() > earlier {
             self.renew_wait_limit();
         }
         Ok(())
