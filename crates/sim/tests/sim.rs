@@ -6,31 +6,63 @@ use daybook_sim::{
     run_script,
 };
 
-const FIXED_SEEDS: std::ops::Range<u64> = 0..600;
+const FIXED_SEEDS: u64 = 600;
 
 const SQL_SEEDS: u64 = 200;
 
 /// Each scenario runs on seeds 1 to this.
 const SCENARIO_SEEDS: u64 = 5;
 
-/// Paths that those seeds are too few to reach. Larger campaigns do.
-const MOST_UNREACHED: usize = 8;
+/// Paths that those seeds never reach.
+const UNREACHED: &[&str] = &[
+    "log-hole-left-to-peers",
+    "log-obstacle-redrawn",
+    "reads-dropped-from-table",
+    "run-mended",
+    "store-survey-paused",
+    "tree-tile-mended",
+];
+
+/// At most one seed in 60 reaches each of these, so any change to the code may leave some out.
+/// Further seeds then run until at most [`MOST_LEFT_OUT`] are left.
+const SELDOM_REACHED: &[&str] = &[
+    "donor-cannot-read",
+    "donor-has-another-history",
+    "donor-silent",
+    "log-copy-does-not-chain",
+    "log-hole-never-committed",
+    "log-leader-cannot-vouch",
+    "log-refill-disk-full",
+    "log-repair-postponed",
+    "log-replaced-while-writing",
+    "log-slow-machine-shown",
+    "log-slowness-put-down-to-load",
+    "log-torn-write",
+    "rebuild-has-no-room",
+    "rebuild-stalled",
+];
+const MOST_LEFT_OUT: usize = 2;
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    let mut tally = Tally::default();
+    let (mut tally, mut never) = (Tally::default(), Vec::new());
     campaign(
-        FIXED_SEEDS,
+        0..5 * FIXED_SEEDS,
         |seed| run(seed, false),
         |seed, report| {
             assert_eq!(report.violation, None, "replay: daybook sim --seed {seed} --verbose");
             tally.add(&report.tally);
-            true
+            never = tally.never_reached();
+            never.retain(|path| {
+                !["witness-", "trim-", "cache-"].iter().any(|it| path.starts_with(it))
+            });
+            never.retain(|path| !UNREACHED.contains(path));
+            let are_seldom = never.iter().all(|path| SELDOM_REACHED.contains(path));
+            assert!(seed + 1 < FIXED_SEEDS || are_seldom, "the faults no longer reach {never:?}");
+            seed + 1 < FIXED_SEEDS || never.len() > MOST_LEFT_OUT
         },
     );
-    let mut never = tally.never_reached();
-    never.retain(|path| !["witness-", "trim-", "cache-"].iter().any(|it| path.starts_with(it)));
-    assert!(never.len() <= MOST_UNREACHED, "the faults no longer reach {never:?}");
+    assert!(never.len() <= MOST_LEFT_OUT, "the faults no longer reach {never:?}");
 }
 
 #[test]
@@ -135,10 +167,18 @@ fn every_scenario_prints_what_its_script_says() {
         0..SCENARIOS.len() as u64 * SCENARIO_SEEDS,
         |number| run_script(scenario(number).1, seed(number), false),
         |number, report| {
-            let (name, seed) = (scenario(number).0, seed(number));
-            assert_eq!(
-                report.violation, None,
-                "replay: daybook sim --scenario {name} --seed {seed}"
+            let ((name, script), seed, violation) =
+                (scenario(number), seed(number), report.violation);
+            // The scenario of an open bug must fail, and in just the way that it says.
+            let shows = script.lines().find_map(|line| line.strip_prefix("# Shows: "));
+            assert_eq!(shows.is_some(), name.starts_with("open-"), "{name}");
+            let is_as_expected = match shows {
+                Some(shows) => violation.as_ref().is_some_and(|it| it.contains(shows)),
+                None => violation.is_none(),
+            };
+            assert!(
+                is_as_expected,
+                "{violation:?}; replay: daybook sim --scenario {name} --seed {seed}"
             );
             true
         },
