@@ -43,6 +43,7 @@ pub struct Contents {
     pub random: ChaCha8Rng,
     /// The share of requests that go wrong.
     pub faults: f64,
+    pub faults_so_far: u64,
     pub is_locked: bool,
     /// Over a faulty link, every read of these fails.
     pub unreadable: BTreeSet<String>,
@@ -84,7 +85,9 @@ impl Contents {
 
     /// Which of `kinds` of fault strikes, if any.
     fn fault(&mut self, kinds: u32) -> Option<u32> {
-        self.random.random_bool(self.faults).then(|| self.random.random_range(0..kinds))
+        let strikes = self.random.random_bool(self.faults);
+        self.faults_so_far += u64::from(strikes);
+        strikes.then(|| self.random.random_range(0..kinds))
     }
 }
 
@@ -111,6 +114,7 @@ impl Bucket {
             late: Vec::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
             faults: 0.0,
+            faults_so_far: 0,
             is_locked: false,
             unreadable: BTreeSet::new(),
             listed_names: 0,

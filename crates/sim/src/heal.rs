@@ -15,8 +15,8 @@ const LOG_RECOVERY: Duration = Duration::from_secs(10);
 /// `A - w` in the catch-up bound, in entries a second. Tiny windows and files, the slowest
 /// simulated disk and the longest round trip set it.
 const CATCH_UP_RATE: f64 = 500.0;
-/// A damaged store is outside the bound: it must first be found and replaced. So is a cache, which
-/// may first need a snapshot.
+/// A damaged store is outside the bound: it must first be found and replaced. So is a cache, for
+/// as much of this time as it needs a snapshot or a lender.
 const REPAIR: Duration = Duration::from_secs(10);
 /// How long a replacement that its old process displaced waits, to be sure that it is alone.
 const REJOIN: Duration = Duration::from_secs(3);
@@ -30,6 +30,8 @@ pub struct Deadline {
     commit: Position,
     from: Time,
     bound: Duration,
+    /// How much longer the bound has grown, while it was a cache with nothing to rest on.
+    baseless: Duration,
 }
 
 impl World {
@@ -96,6 +98,10 @@ impl World {
         let core = sound.get(..=replicas.len() / 2).filter(|_| self.rng.random_bool(0.7));
         // Writes are refused until a majority of the clocks in touch agrees. The others stay wrong.
         let mut in_touch = core.map_or_else(|| replicas.iter().collect(), <[_]>::to_vec);
+        // A stream that is still being opened may need every witness, so none may stay broken.
+        for &index in replicas.iter().filter(|_| core.is_none()) {
+            self.logs[index].witness.unsound_since = self.profile.witnessing.map(|_| self.now);
+        }
         in_touch.shuffle(&mut self.rng);
         in_touch.sort_by_key(|&&index| !self.logs[index].machine.has_right_clock());
         for &index in in_touch.into_iter().take(replicas.len() / 2 + 1) {
@@ -150,10 +156,10 @@ impl World {
     pub fn catch_up_deadlines(&self, from: Time, rate: f64) -> Vec<Deadline> {
         let commit = self.checker.borrow().commit();
         let deadline = |index: usize| {
-            let is_repaired = self.projections[index].needs_repair || self.profile.caches(index);
+            let is_repaired = self.projections[index].needs_repair;
             let repair = if is_repaired { REPAIR } else { Duration::ZERO };
             let bound = repair + Duration::from_secs_f64(1.0 + self.backlog(index) as f64 / rate);
-            Deadline { index, commit, from, bound }
+            Deadline { index, commit, from, bound, baseless: Duration::ZERO }
         };
         self.members().into_iter().map(deadline).collect()
     }
@@ -166,11 +172,15 @@ impl World {
 
     /// Runs for a moment, drops the deadlines that are met, and asserts that none has passed.
     fn watch(&mut self, deadlines: &mut Vec<Deadline>) {
-        self.run_for(Duration::from_millis(2));
+        let moment = Duration::from_millis(2);
+        self.run_for(moment);
         let lately = Time(self.now.0.saturating_sub(CURRENT_WITHIN.as_micros() as u64));
         let recent = self.checker.borrow().commit_at(lately);
         deadlines.retain(|due| !self.has_applied(due.index, recent.max(due.commit)));
-        for Deadline { index, from, bound, .. } in deadlines {
+        for Deadline { index, from, bound, baseless, .. } in deadlines {
+            if *baseless < REPAIR && self.needs_base(*index) {
+                (*baseless, *bound) = (*baseless + moment, *bound + moment);
+            }
             let in_time = self.now.since(*from) < *bound;
             assert!(in_time, "proj{} was not current {bound:?} after healing", *index + 1);
         }

@@ -82,6 +82,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         world.run_for(world.profile.duration);
         world.heal_and_check();
         world.check_records_commit();
+        world.check_witnesses_recover();
         world.check_signs(world.members()[0]);
         world.count_deleted_snapshots();
         world.end_archived_run();

@@ -108,6 +108,11 @@ impl SimDisk {
         self.0.lock().next_write_fault = Some(fault);
     }
 
+    /// The files whose writes have been spoiled since the last call.
+    pub fn take_spoiled_writes(&self) -> Vec<String> {
+        std::mem::take(&mut self.0.lock().spoiled_writes)
+    }
+
     /// Cancels the crash, failed sync and spoiled write that have not happened yet.
     pub fn disarm(&self) {
         let mut state = self.0.lock();
@@ -252,6 +257,9 @@ impl File for SimFile {
             contents.write(offset as usize, bytes);
             return Ok(());
         };
+        let named = state.names.iter().find(|(_, inode)| Arc::ptr_eq(inode, &self.inode));
+        let name = named.map(|(name, _)| name.clone());
+        state.spoiled_writes.extend(name);
         let size = contents.cached.len().max(end as usize);
         contents.resize(size);
         if fault == WriteFault::Misdirected {

@@ -49,6 +49,8 @@ pub(super) struct State {
     /// Names that cannot be removed.
     pub locked: std::collections::BTreeSet<String>,
     pub next_write_fault: Option<WriteFault>,
+    /// The file of each write that such a fault has struck.
+    pub spoiled_writes: Vec<String>,
     pub capacity_bytes: Option<u64>,
 }
 
@@ -69,6 +71,7 @@ impl State {
             spoiled: Vec::new(),
             locked: Default::default(),
             next_write_fault: None,
+            spoiled_writes: Vec::new(),
             capacity_bytes: None,
         }
     }

@@ -30,7 +30,16 @@ pub enum Outage {
 pub struct Spell {
     until: Time,
     /// What was there before it was swapped.
-    files: Option<BTreeMap<String, (Bytes, u64)>>,
+    files: Option<Files>,
+}
+
+type Files = BTreeMap<String, (Bytes, u64)>;
+
+/// Replaces all but the snapshots, and returns what was there.
+fn swap_log(files: &mut Files, mut log: Files) -> Files {
+    let is_of_snapshot = |name: &str| name.starts_with("snapshots/") || name.starts_with("store/");
+    log.extend(files.extract_if(.., |name, _| is_of_snapshot(name)));
+    std::mem::replace(files, log)
 }
 
 /// Each entry, with the tip after it.
@@ -79,7 +88,7 @@ impl World {
             contents.faults = bad_replies;
             if let Some(spell) = site.spell.take_if(|spell| is_healed || now >= spell.until) {
                 site.outage.store(0, Relaxed);
-                spell.files.into_iter().for_each(|files| contents.files = files);
+                spell.files.into_iter().for_each(|files| _ = swap_log(&mut contents.files, files));
             }
         }
     }
@@ -106,8 +115,7 @@ impl World {
     /// As if a copy of the cluster had run on from a position that no replica has trimmed.
     fn swap_for_a_fork(&mut self, place: usize, until: Time) -> bool {
         let (trimmed, commit) = (self.archives().trimmed, self.checker.borrow().commit());
-        // What snapshots had added meanwhile would be lost as the old files came back.
-        if trimmed >= commit || self.profile.has_caches {
+        if trimmed >= commit {
             return false;
         }
         let (mut fork, mut tip) = (Fork(Vec::new()), Tip::ORIGIN);
@@ -133,7 +141,7 @@ impl World {
         blocking(writer.publish(&mut end)).expect("nothing fails there");
         let (site, files) =
             (&mut self.archives_mut().sites[place], objects.contents.lock().files.clone());
-        let files = Some(std::mem::replace(&mut site.bucket.contents.lock().files, files));
+        let files = Some(swap_log(&mut site.bucket.contents.lock().files, files));
         site.bucket.contents.lock().written.clear();
         site.spell = Some(Spell { until, files });
         true

@@ -33,11 +33,17 @@ pub struct Links(Vec<Link>);
 /// A replica's or a cache's way to a bucket, which is only to read.
 pub struct Link(Bucket, Arc<AtomicU8>);
 
+impl Links {
+    pub fn to(&self, url: &str) -> &Link {
+        &self.0[url.parse::<usize>().expect("it is a number")]
+    }
+}
+
 impl Access for Links {
     type Objects = Link;
 
     fn open(&self, url: &str) -> Result<Link, ArchiveError> {
-        let Link(bucket, outage) = &self.0[url.parse::<usize>().expect("it is a number")];
+        let Link(bucket, outage) = self.to(url);
         Ok(Link(bucket.link(false, true), outage.clone()))
     }
 
@@ -51,6 +57,18 @@ impl Access for Links {
 }
 
 impl Link {
+    pub fn is_out(&self) -> bool {
+        self.outage::<()>().is_some()
+    }
+
+    pub fn faults_so_far(&self) -> u64 {
+        self.0.contents.lock().faults_so_far
+    }
+
+    pub fn faultless(&self) -> Bucket {
+        self.0.link(false, false)
+    }
+
     fn outage<T: Default>(&self) -> Option<Result<T, ArchiveError>> {
         match self.1.load(Relaxed) {
             0 => None,

@@ -72,6 +72,25 @@ impl World {
         }
     }
 
+    /// Whether it is a cache that has no snapshot, has lost that or its lender, or has no room for more runs.
+    pub fn needs_base(&self, index: usize) -> bool {
+        let projection = self.projections[index].projection();
+        let Some(store) = projection.map(|it| it.store()).filter(|it| it.is_caching()) else {
+            return false;
+        };
+        let Some(loan) = store.label().and_then(|it| Loan::decode(&it)) else { return true };
+        store.is_full()
+            || self.projections[index].snapshots.has_lost_lender(&loan)
+            || !self.is_whole(loan.place.parse().expect("it is a number"), loan.named)
+    }
+
+    fn is_whole(&self, place: usize, named: Named) -> bool {
+        let bucket = self.bucket(place, false);
+        let present = &bucket.contents.lock().files;
+        let mut files = self.snapshots.files.get(&named.file_name()).into_iter().flatten();
+        present.contains_key(&named.file_name()) && files.all(|it| present.contains_key(it))
+    }
+
     fn lost_file(&mut self, place: usize, named: Named) -> Option<String> {
         let (bucket, name) = (self.bucket(place, false), named.file_name());
         let version = bucket.contents.lock().version;

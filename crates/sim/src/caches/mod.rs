@@ -1,9 +1,10 @@
 //! Archived runs in which three projections take snapshots and delete them, and the others cache.
 //!
 //! - `node` drives each process's production code, and `reach` is a cache's way to the others.
-//! - `check` knows which snapshots must be whole.
+//! - `check` knows which snapshots must be whole, and `fetches` which fetches may fail.
 
 mod check;
+mod fetches;
 mod node;
 mod reach;
 
@@ -17,6 +18,7 @@ use daybook_snapshots::InLog;
 use rand::Rng;
 
 pub use check::Contents;
+pub use fetches::FailedFetches;
 pub use node::SnapshotNode;
 
 use crate::faults::FaultKind;

@@ -19,6 +19,7 @@ use daybook_store::Caching;
 use rand::Rng;
 
 use super::check::Owed;
+use super::fetches::Judged;
 use super::reach::{Outside, Peer};
 use super::{FULL, HASTE};
 use crate::archives::{PLACES, Signing, keys, signers};
@@ -56,6 +57,13 @@ pub struct SnapshotNode {
     cache: Option<Cache>,
     pub(super) owed: Rc<RefCell<Owed>>,
     pub effects: Rc<RefCell<Vec<Effect>>>,
+}
+
+impl SnapshotNode {
+    pub(super) fn has_lost_lender(&self, loan: &Loan) -> bool {
+        let lent = self.cache.as_ref().zip(loan.advance);
+        lent.is_some_and(|(cache, it)| cache.outside.routes().unrenewed.contains(&it.manifest.0))
+    }
 }
 
 #[derive(Clone)]
@@ -112,9 +120,13 @@ impl World {
                 Arc::new(Outside::new(self.links(), node.clock.clone(), self.rng.random()));
             let supply = Arc::new(Supply::new(outside.clone()));
             let (tenant, renewing) = (Slot::default(), slot(()));
-            node.cache = Some(Cache { outside, supply: supply.clone(), tenant, renewing });
+            node.cache =
+                Some(Cache { outside: outside.clone(), supply: supply.clone(), tenant, renewing });
             let bytes = pick(&mut self.rng, &[2 << 10, 64 << 10]);
-            Caching { bytes, page_bytes: 256, supplier: supply }
+            let checker = self.checker.borrow();
+            let (failed, may_fail) = (checker.failed_fetches.clone(), checker.may_fail_fetches);
+            let supplier = Arc::new(Judged { supply, outside, failed, may_fail });
+            Caching { bytes, page_bytes: 256, supplier }
         });
         self.projections[index].snapshots = node;
         caching
@@ -166,6 +178,7 @@ impl World {
                 lender: Arc::downgrade(lender),
                 store,
                 disk,
+                is_damaged: node.machine.damaged,
             })
         })
     }

@@ -1,6 +1,6 @@
 //! A cache's way to its peers and the archives. A fetch is answered or fails at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use bytes::Bytes;
@@ -21,7 +21,7 @@ use crate::archives::{Link, Links};
 use crate::world::Weather;
 
 pub struct Outside {
-    links: Links,
+    pub links: Links,
     clock: Arc<Clock>,
     routes: Mutex<Routes>,
     /// The files of each advance, by its manifest's hash.
@@ -34,24 +34,46 @@ pub struct Peer {
     pub lender: Weak<Lender>,
     pub store: Store,
     pub disk: SimDisk,
+    /// It lends bytes unchecked.
+    pub is_damaged: bool,
 }
 
 /// As they were at the cache's last tick.
 pub struct Routes {
     pub lenders: Vec<Peer>,
     pub weather: Weather,
+    /// The peers that have given no answer, or a garbled one, since this was last cleared.
+    pub let_down_by: BTreeSet<ProjectionId>,
+    /// The advances that were not renewed when it last asked, by their manifests' hashes.
+    pub unrenewed: BTreeSet<[u8; 32]>,
     rng: ChaCha8Rng,
 }
 
 impl Outside {
     pub fn new(links: Links, clock: Arc<Clock>, seed: u64) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        let routes = Mutex::new(Routes { lenders: Vec::new(), weather: Weather::CALM, rng });
+        let (lenders, let_down_by, unrenewed) = Default::default();
+        let routes =
+            Mutex::new(Routes { lenders, let_down_by, unrenewed, weather: Weather::CALM, rng });
         Self { links, clock, routes, advances: Mutex::default() }
     }
 
     pub fn routes(&self) -> MutexGuard<'_, Routes> {
         self.routes.lock().expect("one thread")
+    }
+
+    fn answer_of(&self, peer: ProjectionId, wanted: Wanted) -> Option<Bytes> {
+        let peer = self.routes().lenders.iter().find(|it| it.id == peer)?.clone();
+        let mut answer = peer.lender.upgrade()?.answer(wanted, self.clock.now())?.to_vec();
+        self.check(&peer, wanted, &answer);
+        let Routes { weather, rng, let_down_by, .. } = &mut *self.routes();
+        let_down_by.extend(peer.is_damaged.then_some(peer.id));
+        if !answer.is_empty() && rng.random_bool(weather.garbling) {
+            let at = rng.random_range(0..answer.len());
+            answer[at] ^= 1;
+            let_down_by.insert(peer.id);
+        }
+        (!rng.random_bool(weather.loss)).then(|| answer.into())
     }
 
     /// A lender that renews an advance has all of its files.
@@ -106,15 +128,16 @@ impl Reach for Outside {
     }
 
     fn ask(&self, peer: ProjectionId, wanted: Wanted, (): &()) -> Option<Bytes> {
-        let peer = self.routes().lenders.iter().find(|it| it.id == peer)?.clone();
-        let mut answer = peer.lender.upgrade()?.answer(wanted, self.clock.now())?.to_vec();
-        self.check(&peer, wanted, &answer);
-        let Routes { weather, rng, .. } = &mut *self.routes();
-        if !answer.is_empty() && rng.random_bool(weather.garbling) {
-            let at = rng.random_range(0..answer.len());
-            answer[at] ^= 1;
+        let (answer, mut routes) = (self.answer_of(peer, wanted), self.routes());
+        routes.let_down_by.extend(answer.is_none().then_some(peer));
+        match wanted {
+            Wanted::Renewal(manifest) if answer.is_none() => {
+                _ = routes.unrenewed.insert(manifest.0)
+            }
+            Wanted::Renewal(manifest) => _ = routes.unrenewed.remove(&manifest.0),
+            _ => {}
         }
-        (!rng.random_bool(weather.loss)).then(|| answer.into())
+        answer
     }
 
     fn visit<T>(&self, _: &str, _: Limits<'_, Self>, work: impl FnOnce() -> T) -> Option<T> {

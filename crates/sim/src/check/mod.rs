@@ -16,6 +16,7 @@ use daybook_format::{Entry, Kind, LogId, Position, Time, Timestamp};
 use daybook_log::Replica;
 use daybook_projection::Status;
 
+use crate::caches::FailedFetches;
 use crate::profile::Profile;
 pub use log::expect_on_disk;
 pub use model::{Model, Row};
@@ -46,6 +47,7 @@ pub struct Checker {
     pub horizon_everywhere: Position,
     /// Whether there are caches, and faults that may fail their fetches.
     pub may_fail_fetches: bool,
+    pub failed_fetches: FailedFetches,
     /// How many requests ended in each way.
     pub outcomes: BTreeMap<&'static str, u64>,
     /// When each position committed, from position 1.
@@ -69,6 +71,7 @@ impl Checker {
                 .map(|it| sql::Ledger::new(!profile.faults.is_empty(), it.is_clerk_synced)),
             horizon_everywhere: Position::ORIGIN,
             may_fail_fetches: profile.has_caches && !profile.faults.is_empty(),
+            failed_fetches: FailedFetches::default(),
             outcomes: BTreeMap::new(),
             committed_at: Vec::new(),
         }
@@ -99,8 +102,9 @@ impl Checker {
             if let Some(ledger) = &mut self.sql {
                 ledger.committed(&entry);
                 if is_of_records {
-                    self.records.follow_streams(&entry);
-                    ledger.reads.committed(&entry, self.records.open.values());
+                    let sealed = self.records.follow_streams(&entry);
+                    let is_lost = sealed.iter().any(|it| self.records.born_lost.contains(it));
+                    ledger.reads.committed(&entry, self.records.open.values(), is_lost);
                 }
             } else if is_of_records {
                 self.records.committed(&entry);

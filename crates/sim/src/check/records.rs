@@ -20,7 +20,7 @@ pub struct Records {
     /// Streams that had lost a majority before their opening committed. Each replica had left the
     /// minority by then, since no open stream named it. Only these may end in a gap, and only if no
     /// answer has relied on them.
-    born_lost: BTreeSet<Epoch>,
+    pub(super) born_lost: BTreeSet<Epoch>,
 }
 
 impl Records {

@@ -4,6 +4,7 @@ use daybook_disk::{Disk, SimDisk};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::check::sql::Loss;
 use crate::profile::pick;
 use crate::world::{Node, World};
 
@@ -103,7 +104,7 @@ impl World {
             }
             Node::Projection(index) => {
                 self.checker.borrow_mut().projections.disk_replaced(index);
-                self.lose_records(index, disk.used_bytes() > 0);
+                self.lose_records(index, Loss::Folder, disk.used_bytes() > 0);
             }
         }
     }

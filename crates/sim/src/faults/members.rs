@@ -7,6 +7,7 @@ use daybook_projection::PeerInput;
 use rand::Rng;
 
 use super::Undo;
+use crate::check::sql::Loss;
 use crate::world::{Event, LogNode, Node, ProjectionNode, Work, World};
 
 /// Random faults stop adding projections once there have been this many more than at the start.
@@ -29,7 +30,7 @@ impl World {
         (self.projections[index].removed, self.machine(node).kept_down) = (true, true);
         self.stop(node, false);
         self.announce_members();
-        self.lose_records(index, false);
+        self.lose_records(index, Loss::Removal, false);
         self.members().into_iter().for_each(|member| self.account_for(member, index));
     }
 

@@ -219,7 +219,6 @@ impl World {
             FaultKind::SpoiledWrite => {
                 let fault = pick(&mut self.rng, &[WriteFault::Lost, WriteFault::Misdirected]);
                 disk.spoil_next_write(fault);
-                self.machine(node).has_lost_write = true;
                 self.mark_damaged(node);
             }
             FaultKind::EmptyDisk => self.come_back_with(node, &SimDisk::new(0)),

@@ -13,7 +13,7 @@ pub struct Block<'a> {
     pub expected: Vec<&'a str>,
 }
 
-/// `name target key=value ...`
+/// `name target key=value ... : text`
 pub struct Command<'a> {
     pub line: &'a str,
     pub name: &'a str,
@@ -44,10 +44,14 @@ pub fn blocks(script: &str) -> Vec<Block<'_>> {
 }
 
 impl<'a> Command<'a> {
+    /// The key of all that follows it.
+    pub const TEXT: &'static str = " : ";
+
     fn parse(line: &'a str) -> Self {
-        let mut words = line.split_whitespace();
+        let (words, text) = line.split_once(Self::TEXT).unzip();
+        let mut words = words.unwrap_or(line).split_whitespace();
         let name = words.next().unwrap_or_default();
-        let mut arguments = BTreeMap::new();
+        let mut arguments = BTreeMap::from_iter(text.map(|text| (Self::TEXT, text)));
         for (key, value) in words.map(|word| word.split_once('=').unwrap_or(("", word))) {
             assert!(arguments.insert(key, value).is_none(), "`{line}` repeats an argument");
         }

@@ -9,6 +9,7 @@ mod crashes;
 mod faults;
 mod forgery;
 mod inspect;
+mod sessions;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use daybook_format::{LogId, Position, Term};
 use crate::Report;
 use crate::profile::Profile;
 use crate::run::observe;
+use crate::sql::ScriptedLine;
 use crate::workload::Receipt;
 use crate::world::{Node, World};
 use command::{Command, blocks};
@@ -49,6 +51,7 @@ pub fn run_script(script: &str, seed: u64, verbose: bool) -> Report {
 
 fn profile(cluster: &Command<'_>) -> Profile {
     let calm = Profile::calm(cluster.number("projections").unwrap_or(1));
+    let calm = if cluster.text("sql") == Some("yes") { calm.with_scripted_sql() } else { calm };
     Profile {
         logs: cluster.number("logs").unwrap_or(calm.logs),
         tiny: cluster.text("sizes") == Some("tiny"),
@@ -67,6 +70,7 @@ struct Story<'w> {
     /// Positions and disks that the script has named.
     positions: BTreeMap<String, Position>,
     disks: BTreeMap<String, SimDisk>,
+    sessions: BTreeMap<String, ScriptedLine>,
     /// Requests whose outcomes have not been printed yet.
     pending: Vec<Receipt>,
     /// How many rows `bulk` has used.
@@ -83,6 +87,7 @@ impl<'w> Story<'w> {
             world,
             positions,
             disks,
+            sessions: BTreeMap::new(),
             pending: Vec::new(),
             bulk_rows: 0,
             term: Term::default(),
@@ -93,7 +98,10 @@ impl<'w> Story<'w> {
     fn run(&mut self, command: &Command<'_>) -> Vec<String> {
         self.world.note(|| format!("SCRIPT {}", command.line));
         let started = self.world.now;
-        let known = self.run_client(command) || self.run_fault(command) || self.inspect(command);
+        let known = self.run_client(command)
+            || self.run_session(command)
+            || self.run_fault(command)
+            || self.inspect(command);
         assert!(known, "`{}` is not a command", command.line);
         let (took, limit) = (self.world.now.since(started), command.duration("within"));
         self.world.note(|| format!("SCRIPT took {took:?}"));

@@ -3,6 +3,7 @@
 mod client;
 mod connection;
 mod draw;
+mod scripted;
 mod server;
 pub mod step;
 
@@ -17,6 +18,7 @@ use rand_chacha::ChaCha8Rng;
 use client::{Client, Doors, Ending};
 pub use connection::{INVITED, LONG, Lines, NULL, Response};
 use draw::Theme;
+pub use scripted::ScriptedLine;
 pub use server::{GENESIS, Server, name_of};
 use step::{Query, Role, Step, TABLES, When};
 
@@ -32,7 +34,7 @@ pub const OLD_READS_SEEDS: Range<u64> = 2 * FIRST_SQL_SEED..3 * FIRST_SQL_SEED;
 const FINISH: Duration = Duration::from_secs(120);
 
 /// What the clients of one run are like.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Sql {
     clients: usize,
     keys: i64,
@@ -136,6 +138,7 @@ impl World {
         let owed = |world: &Self| world.checker.borrow().sql.as_ref()?.reads.first_owed();
         self.run_until(RECOVERY, |world| owed(world).is_none());
         assert_eq!(owed(self), None, "an answer's record never committed");
+        self.check_witnesses_recover();
     }
 
     /// Every projection shows both tables, and all their retained history.

@@ -19,6 +19,7 @@ use tokio::sync::mpsc::unbounded_channel;
 
 use super::connection::serve;
 use super::step::Role;
+use crate::check::sql::Loss;
 use crate::planted::planted_here;
 use crate::profile::up_to;
 use crate::world::{Node, Work, World};
@@ -64,9 +65,7 @@ impl World {
         if self.profile.sql.is_none() {
             return;
         }
-        if self.projections[index].machine.damaged {
-            self.lose_records(index, self.projections[index].machine.has_lost_write);
-        }
+        self.note_losses(index);
         let (node, bug) = (&self.projections[index], planted_here());
         let ((link, to_witnesses), (door, mut openings)) = (mpsc::channel(), unbounded_channel());
         let window = self.profile.sql.as_ref().and_then(|sql| sql.read_window_bytes);
@@ -114,10 +113,26 @@ impl World {
         }
     }
 
-    /// A lost write, like a recent copy of the folder, may leave no sign.
-    pub fn lose_records(&mut self, index: usize, may_pass_unnoticed: bool) {
+    /// A recent copy of the folder may leave no sign.
+    pub fn lose_records(&mut self, index: usize, loss: Loss, may_pass_unnoticed: bool) {
         if let Some(ledger) = &mut self.checker.borrow_mut().sql {
+            ledger.reads.gaps.allow(index, loss);
             ledger.reads.lose_disk(index, may_pass_unnoticed);
+        }
+    }
+
+    /// What a process that starts now may find.
+    fn note_losses(&mut self, index: usize) {
+        if self.projections[index].machine.damaged {
+            self.lose_records(index, Loss::Damage, false);
+        }
+        let (machine, mut checker) = (&self.projections[index].machine, self.checker.borrow_mut());
+        let ledger = checker.sql.as_mut().expect("the run has SQL");
+        if machine.boot > 1 {
+            ledger.reads.gaps.allow(index, Loss::Power);
+        }
+        if machine.may_fail_io || ledger.troubles.of(index).has_failing_disk {
+            ledger.reads.gaps.allow(index, Loss::Writes);
         }
     }
 
@@ -174,6 +189,9 @@ impl World {
         }
         trouble.is_damaged = node.machine.damaged;
         trouble.has_failing_disk |= node.machine.may_fail_io || node.machine.full;
+        if node.machine.disk.take_spoiled_writes().iter().any(|it| it.starts_with("read-log")) {
+            ledger.reads.spoiled_writes.insert((index, self.now));
+        }
     }
 
     /// A projection that lacks a `REVOKE` or a horizon that has returned must refuse even a read

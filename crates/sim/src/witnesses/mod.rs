@@ -33,6 +33,13 @@ pub struct Witnessing {
     barriers: f64,
 }
 
+impl Witnessing {
+    pub fn usual() -> Self {
+        let (timing, second) = (Timing::default(), Duration::from_secs(1));
+        Self { timing, file_bytes: 32 << 10, silence: second, linger: second, barriers: 0.0 }
+    }
+}
+
 impl Profile {
     pub fn witnessed(rng: &mut impl Rng) -> Self {
         use FaultKind::*;
@@ -60,6 +67,14 @@ impl Profile {
 }
 
 impl World {
+    /// Unless healing left a replica broken, every witness became sound within [`RECOVERY`].
+    pub fn check_witnesses_recover(&mut self) {
+        let late =
+            |world: &Self| world.logs.iter().position(|it| it.witness.unsound_since.is_some());
+        self.run_until(RECOVERY, |world| late(world).is_none());
+        assert_eq!(late(self), None, "a witness was not sound {RECOVERY:?} after healing");
+    }
+
     /// Call once the load has ended.
     pub fn check_records_commit(&mut self) {
         let is_done = |world: &Self| world.checker.borrow().records.owed().is_empty();

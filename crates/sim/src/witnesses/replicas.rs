@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use daybook_format::protocol::FromLog;
 use daybook_format::witness::{FromWitness, Life, ToWitness};
-use daybook_format::{Position, ProjectionId};
+use daybook_format::{Position, ProjectionId, Time};
 use daybook_witness::{Config, Done, Witness};
 use rand::Rng;
 
+use super::RECOVERY;
 use crate::world::{CLUSTER, Node, Work, World};
 
 #[derive(Default)]
@@ -17,6 +18,8 @@ pub struct WitnessNode {
     since: Position,
     /// The lives whose acknowledgements this disk truly has.
     pub remembered: BTreeSet<Life>,
+    /// When the faults healed, until it is sound. `None` too if some replica stays broken.
+    pub unsound_since: Option<Time>,
 }
 
 impl World {
@@ -70,6 +73,10 @@ impl World {
         index: usize,
         replies: impl IntoIterator<Item = (ProjectionId, FromWitness)>,
     ) {
+        if self.is_sound_witness(index) {
+            let unsound_since = &mut self.logs[index].witness.unsound_since;
+            unsound_since.take_if(|healed| self.now.since(*healed) <= RECOVERY);
+        }
         let (node, from) = (Node::Log(index), self.logs[index].id);
         for (to, reply) in replies {
             let input =

@@ -67,9 +67,7 @@ impl Outcome {
             // The projections' checker decides whether it had cause to stop.
             ReadError::Failed(_) => Self::Unable,
             ReadError::Store(StoreError::Damaged { .. }) if was_damaged => Self::Unable,
-            ReadError::Store(StoreError::Unfetched { .. }) if checker.may_fail_fetches => {
-                Self::Unfetched
-            }
+            ReadError::Store(error) if checker.failed_fetches.explain(error) => Self::Unfetched,
             // A cache's reads write pages, so its process may have died in this very request.
             ReadError::Store(error)
                 if projection.store().is_caching()

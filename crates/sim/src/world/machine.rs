@@ -37,8 +37,6 @@ pub struct Machine {
     pub may_fail_io: bool,
     /// The disk has been given wrong bytes at some time.
     pub damaged: bool,
-    /// One of its writes has been lost or misdirected, which may leave no sign.
-    pub has_lost_write: bool,
     /// The files of another cluster that it has been given.
     pub foreign_files: Vec<(String, Vec<u8>)>,
     /// Whether one of those was on its disk when its process started.
@@ -70,7 +68,6 @@ impl Machine {
             flaky: false,
             may_fail_io: false,
             damaged: false,
-            has_lost_write: false,
             foreign_files: Vec::new(),
             has_foreign_file: false,
             crash_cuts_power: false,

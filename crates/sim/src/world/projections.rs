@@ -149,8 +149,8 @@ impl World {
         });
         if !node.machine.damaged {
             let read = check_whole_state(&recovered, &self.checker.borrow());
-            let is_excused = self.checker.borrow().may_fail_fetches
-                && matches!(read, Err(StoreError::Unfetched { .. }));
+            let is_excused =
+                read.as_ref().is_err_and(|it| self.checker.borrow().failed_fetches.explain(it));
             assert!(read.is_ok() || is_excused, "a recovered store does not read: {read:?}");
         }
         self.start_snapshots(index, &projection);

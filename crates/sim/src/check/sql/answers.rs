@@ -41,7 +41,7 @@ impl Ledger {
         let had_ended = self.has_ended(attempt);
         let checked = self.note_answers(exchange, seen).and_then(|()| match error {
             Some(error) => self
-                .check_error(&error.code.to_string(), exchange, seen)
+                .check_error(&error.code.to_string(), exchange)
                 .map_err(|it| format!("{it}: {error}")),
             None => self.check_position(attempt, earlier, seen),
         });
@@ -82,18 +82,13 @@ impl Ledger {
                     Step::Select(..) | Step::CopyOut(_) if is_alone => seen.position,
                     _ => None,
                 };
-                self.reads.answered((request, role), seen.projection, Kind::Read, at);
+                self.reads.answered((request, role), exchange.wait, Kind::Read, at);
             }
         }
         Ok(())
     }
 
-    fn check_error(
-        &mut self,
-        code: &str,
-        exchange: &Exchange<'_>,
-        seen: &Seen,
-    ) -> Result<(), String> {
+    fn check_error(&mut self, code: &str, exchange: &Exchange<'_>) -> Result<(), String> {
         let (attempt, now) = (exchange.attempt, self.known.commit);
         let (known, sent) = (self.known, &mut self.transcript_mut(attempt).sent);
         let place = sent.iter().take_while(|sent| sent.told.is_some()).count();
@@ -106,7 +101,7 @@ impl Ledger {
         }
         if !is_transient(code) && code != "YD002" {
             let reader = (attempt.request, self.transcript(attempt).role);
-            self.reads.answered(reader, seen.projection, Kind::Refusal, None);
+            self.reads.answered(reader, exchange.wait, Kind::Refusal, None);
         }
         self.count(match code {
             "40001" => "sql-conflict",

@@ -2,6 +2,7 @@
 //! runs them alone in that order gives every answer.
 
 mod answers;
+mod gaps;
 mod outcomes;
 mod reads;
 mod refusals;
@@ -19,6 +20,7 @@ use daybook_format::{Actor, Entry, Position, key};
 use daybook_store::View;
 
 pub use answers::{Exchange, Seen};
+pub use gaps::Loss;
 pub use refusals::is_transient;
 use timeline::Timeline;
 use transcript::{Known, Sent, Transcript};
@@ -62,6 +64,7 @@ pub struct Ledger {
     first: Position,
     /// As it has committed.
     horizon: Position,
+    schema_changed: Position,
     pub reads: reads::Reads,
     pub troubles: troubles::Troubles,
     pub counts: BTreeMap<&'static str, u64>,
@@ -78,6 +81,7 @@ impl Ledger {
             known: Known::default(),
             first: Position::ORIGIN,
             horizon: Position::ORIGIN,
+            schema_changed: Position::ORIGIN,
             reads: reads::Reads::new(is_clerk_synced),
             troubles: troubles::Troubles::default(),
             counts: BTreeMap::new(),
@@ -202,6 +206,9 @@ impl Ledger {
 
     fn apply(&mut self, attempt: TryId, position: Position) -> Result<(), String> {
         self.dialogue.push(format!("{attempt} has committed at {position}"));
+        if self.transcript(attempt).has(|step| matches!(step, Step::Alter(..))) {
+            self.schema_changed = position;
+        }
         let (request, transcript) = (&self.requests[attempt.request], self.transcript(attempt));
         let is_given_up =
             request.tries.iter().any(|it| it.has_failed && it.id() == transcript.id());

@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_evidence::read_log::{Kind, Scratch, Stored, keys_before};
 use daybook_format::witness::Epoch;
-use daybook_format::{Actor, Entry, Position, Timestamp, reads};
+use daybook_format::{Actor, Entry, Position, Time, Timestamp, reads};
 use daybook_witness::Stream;
 
+use super::Wait;
+use super::gaps::Gaps;
 use crate::sql::name_of;
 use crate::sql::step::Role;
 
@@ -26,6 +28,9 @@ pub struct Reads {
     open_streams: BTreeMap<Epoch, String>,
     /// The last request whose read a barrier must show.
     pub last_reader: Option<usize>,
+    pub gaps: Gaps,
+    /// When a projection's write to a file of records was lost or misdirected.
+    pub spoiled_writes: BTreeSet<(usize, Time)>,
 }
 
 /// The answers of one kind that one projection has given to one request.
@@ -44,6 +49,8 @@ struct Owed {
     /// The position that the record must name, if that is known.
     at: Option<Position>,
     keeper: Keeper,
+    /// Such a write came while its client waited, and so may have been this record's.
+    may_be_unwritten: bool,
 }
 
 /// Where a record may be until it commits.
@@ -60,7 +67,12 @@ impl Reads {
         Self { is_clerk_synced, ..Self::default() }
     }
 
-    pub fn committed<'a>(&mut self, entry: &Entry<'_>, open: impl Iterator<Item = &'a Stream>) {
+    pub fn committed<'a>(
+        &mut self,
+        entry: &Entry<'_>,
+        open: impl Iterator<Item = &'a Stream>,
+        has_lost_stream: bool,
+    ) {
         let (batches, mut scratch) = (keys_before(Timestamp(i64::MAX)), Scratch::default());
         for write in entry.body.writes().filter(|write| batches.contains(write.key)) {
             let is_new = !reads::may_leave(write.key) || self.batches.insert(write.key.to_vec());
@@ -69,8 +81,11 @@ impl Reads {
             let mut records = batch.unpack(&mut scratch).expect("a batch unpacks");
             while let Some((_, record)) = records.next().expect("a record decodes") {
                 let (projection, kind) = (batch.projection.to_owned(), record.kind.name());
+                if matches!(record.kind, Kind::Gap | Kind::GapInLogins) {
+                    self.gaps.check(&projection, record.statement, has_lost_stream);
+                }
                 if record.kind == Kind::Gap {
-                    self.excuse(&projection);
+                    self.excuse(&projection, |_| true);
                 } else if let Ok(request) = Actor::decode(record.actor).person.parse() {
                     let series = Series { request, projection, kind };
                     self.logged.entry(series).or_default().push(record.position);
@@ -87,7 +102,7 @@ impl Reads {
     pub fn answered(
         &mut self,
         (request, role): (usize, Role),
-        projection: usize,
+        Wait { projection, began, .. }: Wait,
         kind: Kind,
         at: Option<Position>,
     ) {
@@ -102,25 +117,26 @@ impl Reads {
         if kind == Kind::Read && keeper != Keeper::Disk {
             self.last_reader = Some(request);
         }
-        self.owed.push(Owed { series, count: *count, at, keeper });
+        let may_be_unwritten =
+            self.spoiled_writes.iter().any(|&(of, when)| of == projection && when >= began);
+        self.owed.push(Owed { series, count: *count, at, keeper, may_be_unwritten });
         self.check();
     }
 
     /// What this projection has kept so far may never be read again. A copy of its own folder that
-    /// is only seconds old passes for that, and so leaves no gap.
+    /// is only seconds old passes for that, and so leaves no gap. Nor need a lost write.
     pub fn lose_disk(&mut self, projection: usize, may_pass_unnoticed: bool) {
         let name = name_of(projection);
         let is_lost = |it: &&mut Owed| it.keeper == Keeper::Disk && it.series.projection == name;
         self.owed.iter_mut().filter(is_lost).for_each(|owed| owed.keeper = Keeper::LostDisk);
-        if may_pass_unnoticed {
-            self.excuse(&name);
-        }
+        self.excuse(&name, |owed| may_pass_unnoticed || owed.may_be_unwritten);
     }
 
     /// The records of this projection's lost disks count as logged, so that later ones still can be.
-    fn excuse(&mut self, projection: &str) {
-        let is_lost =
-            |it: &mut Owed| it.keeper == Keeper::LostDisk && it.series.projection == projection;
+    fn excuse(&mut self, projection: &str, is_meant: impl Fn(&Owed) -> bool) {
+        let is_lost = |it: &mut Owed| {
+            it.keeper == Keeper::LostDisk && it.series.projection == projection && is_meant(it)
+        };
         for Owed { series, .. } in self.owed.extract_if(.., is_lost) {
             self.logged.entry(series).or_default().push(None);
         }
@@ -131,7 +147,7 @@ impl Reads {
     }
 
     fn check(&mut self) {
-        self.owed.retain(|owed @ Owed { series, count, at, keeper }| {
+        self.owed.retain(|owed @ Owed { series, count, at, keeper, .. }| {
             let logged = self.logged.get(series).map_or(&[][..], Vec::as_slice);
             let is_logged = logged.len() >= *count && (at.is_none() || logged.contains(at));
             if let (Keeper::Streams(streams), false) = (keeper, is_logged) {

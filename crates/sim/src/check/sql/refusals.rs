@@ -31,11 +31,16 @@ impl Ledger {
     pub(super) fn has_cause(&self, code: &str, step: &Step, attempt: TryId, wait: Wait) -> bool {
         let transcript = self.transcript(attempt);
         let may_be_withheld = !transcript.is_first
-            && self.timeline.has_revoked(transcript.began.access, self.known.commit);
+            && self.timeline.has_lacked_select(
+                transcript.role,
+                transcript.began.commit,
+                self.known.commit,
+            );
         let has_expired = transcript.began.commit < self.horizon;
         let was_cut_short =
             self.has_faults && self.troubles.may_have_stopped(wait) || transcript.is_canceled;
-        let has_savepoint = transcript.has(|step| *step == Step::Savepoint);
+        let mut waiting = transcript.sent.iter().filter(|sent| sent.told.is_none());
+        let loses_savepoint = waiting.any(|sent| is_about_savepoint(&sent.step));
         let has_id = transcript.id().is_some();
         // Another try may have held the id when this one began, and have let go of it since.
         let (request, start) = (&self.requests[attempt.request], transcript.sent[0].known.commit);
@@ -51,11 +56,12 @@ impl Ledger {
             "23503" | "23505" | "23514" | "42501" => true,
             "57014" => transcript.is_canceled,
             // It also stands for any error that takes a command about a savepoint with it,
-            // and for another try's reservation that could not be closed.
+            // or hides the error that reserved its id, and for another try's reservation that could not be closed.
             "40001" => {
-                may_conflict(transcript)
-                    || has_savepoint && (was_cut_short || has_expired)
-                    || self.has_faults && has_lost_command(transcript)
+                may_conflict(transcript) && self.has_lost_ground(transcript)
+                    || (loses_savepoint || has_id && may_reserve(transcript))
+                        && (was_cut_short || has_expired)
+                    || has_lost_command(transcript, self.has_faults)
                     || has_rival && (was_cut_short || request.last_mark > start)
             }
             "40003" if transcript.is_first => {
@@ -75,12 +81,29 @@ impl Ledger {
             }
             // Beside a foreign key, or an index that is being built.
             "0A000" => matches!(step, Step::Write(_, Write::Truncate)),
-            "YD004" => !transcript.is_first,
+            "YD004" => has_rival,
             "55000" => {
                 matches!(*step, Step::Select(name, Query::Diff(from, _), _) if self.is_redefined_since(name, from))
             }
             _ => self.has_faults && self.troubles.explain(code, wait),
         }
+    }
+
+    /// Whether a result that it was given has changed since, or it had a lock to lose. A cursor's
+    /// rows are one result.
+    fn has_lost_ground(&self, transcript: &Transcript) -> bool {
+        let (timeline, oldest) = (&self.timeline, transcript.began.commit);
+        let cursor = transcript.cursor_at(timeline, oldest);
+        let quoted = |at| transcript.quoted_at(timeline, at);
+        let is_changed = |at| {
+            quoted(at) != quoted(oldest)
+                || transcript.is_changed_at(timeline, at)
+                || transcript.cursor_at(timeline, at) != cursor
+        };
+        transcript.has_answered(Step::locks)
+            // Only a change to what its names mean should count: see `open-unrelated-change-conflicts`.
+            || transcript.has_answered(Step::writes) && self.schema_changed > oldest
+            || timeline.span(oldest, self.known.commit).iter().any(|it| is_changed(oldest.max(it.0)))
     }
 
     /// Whether a name has stood for another table, or other columns, since then.
@@ -92,13 +115,18 @@ impl Ledger {
     }
 }
 
-/// Whether its last answer was a transient error that took a savepoint's command, or `COMMIT`, with it.
-fn has_lost_command(transcript: &Transcript) -> bool {
+fn is_about_savepoint(step: &Step) -> bool {
+    matches!(step, Step::Savepoint | Step::Release | Step::RollbackTo)
+}
+
+/// Whether its last answer was an error that took a savepoint's command with it, or a writer's `COMMIT`.
+fn has_lost_command(transcript: &Transcript, has_faults: bool) -> bool {
     let Some(last) = transcript.sent.iter().rfind(|sent| sent.told.is_some()) else { return false };
-    let is_command =
-        |it: &Step| matches!(it, Step::Savepoint | Step::Release | Step::RollbackTo | Step::Commit);
+    let mut lost = transcript.unanswered.iter().chain([&last.step]);
+    let writes = |step: &Step| step.writes() || step.locks();
+    let may_lose_commit = has_faults && (transcript.has(writes) || lost.clone().any(writes));
     matches!(&last.told, Some((Err(code), _)) if is_transient(code))
-        && transcript.unanswered.iter().chain([&last.step]).any(is_command)
+        && lost.any(|it| is_about_savepoint(it) || may_lose_commit && *it == Step::Commit)
 }
 
 /// A reader never conflicts, and nor does a writer that has been shown nothing.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use daybook_format::Position;
 
 use super::tables::{Row, Table, TableId, Tables};
-use crate::sql::step::{Name, PADDED_KEYS, Query, other};
+use crate::sql::step::{Name, PADDED_KEYS, Query, Role, other};
 use crate::sql::{LONG, Lines, NULL};
 
 /// The tables after each client's entry, from the origin.
@@ -125,10 +125,11 @@ impl Timeline {
         lines
     }
 
-    /// Whether the clerk could not read some table, at any time between these.
-    pub fn has_revoked(&self, from: Position, to: Position) -> bool {
+    /// Whether the role could not read some table, at any time between these.
+    pub fn has_lacked_select(&self, role: Role, from: Position, to: Position) -> bool {
         let mut states = self.span(from, to).iter();
-        states.any(|(_, tables)| (0..2).any(|id| !tables.with_id(id).clerk_may_read))
+        role == Role::Clerk
+            && states.any(|(_, tables)| (0..2).any(|id| !tables.with_id(id).clerk_may_read))
     }
 }
 

@@ -4,9 +4,9 @@ use daybook_format::Position;
 
 use super::refusals::is_modelled;
 use super::replay::Replay;
-use super::tables::{Answer, TableId, Tables};
+use super::tables::{Answer, Table, TableId, Tables};
 use super::timeline::Timeline;
-use crate::sql::step::{Change, Query, Role, Step, When, Write};
+use crate::sql::step::{Change, Query, Role, Step, TABLES, When, Write};
 
 /// What all clients together know at one moment.
 #[derive(Clone, Copy, Default)]
@@ -108,6 +108,54 @@ impl Transcript {
         Ok(replay.tables)
     }
 
+    /// Whether something that it has been told would be otherwise if it ran at `at`.
+    pub fn is_changed_at(&self, timeline: &Timeline, at: Position) -> bool {
+        let (mut replay, tables) = (Replay::new(timeline, at), timeline.at(at));
+        let is_changed = |Sent { step, told, .. }: &Sent| {
+            let is_denied = self.role == Role::Clerk
+                && replay.reads(step).iter().any(|&id| !tables.with_id(id).clerk_may_read);
+            match told.as_ref().map(|(answer, _)| answer) {
+                None => false,
+                Some(Err(code)) if !is_modelled(code) => code == "42501" && !is_denied,
+                Some(told) => is_denied || *told != replay.run(step),
+            }
+        };
+        self.sent.iter().any(is_changed)
+    }
+
+    /// The tables whose rows its errors quote. The model knows only an error's code. A write's
+    /// `YD003` may stand for such an error, whose record was late.
+    pub fn quoted_at<'a>(&self, timeline: &'a Timeline, at: Position) -> Vec<&'a Table> {
+        let failed = self.sent.iter().filter_map(|sent| match &sent.told {
+            Some((Err(code), _)) if is_modelled(code) || code == "YD003" && sent.step.writes() => {
+                Some((&sent.step, code))
+            }
+            _ => None,
+        });
+        let names = failed.flat_map(|(step, code)| match *step {
+            _ if code == "23503" || code == "YD003" => TABLES.into(),
+            Step::Write(name, _)
+            | Step::Alter(name, _)
+            | Step::Restore(name, _)
+            | Step::CopyData(name, _) => vec![name],
+            _ => Vec::new(),
+        });
+        names.map(|name| timeline.at(at).named(name)).collect()
+    }
+
+    /// The rows of the cursor that it has opened, if it ran at `at`.
+    pub fn cursor_at(&self, timeline: &Timeline, at: Position) -> Option<Answer> {
+        let is_opened = |it: &Sent| matches!(it.step, Step::Declare { .. }) && it.told.is_some();
+        let (place, mut replay) =
+            (self.sent.iter().position(is_opened)?, Replay::new(timeline, at));
+        self.sent[..=place].iter().for_each(|sent| _ = replay.run(&sent.step));
+        Some(replay.run(&Step::Fetch(usize::MAX)))
+    }
+
+    pub fn has_answered(&self, test: impl Fn(&Step) -> bool) -> bool {
+        self.sent.iter().any(|sent| test(&sent.step) && sent.told.is_some())
+    }
+
     /// A statement goes by privileges that were in force at some time while it ran.
     fn check_access(
         &self,
@@ -126,7 +174,7 @@ impl Transcript {
         let is_withheld = |now| {
             !self.is_first
                 && matches!(step, Step::Select(_, Query::Feed(..), _))
-                && timeline.has_revoked(self.began.access, now)
+                && timeline.has_lacked_select(self.role, self.began.commit, now)
         };
         match told {
             None if !matches!(step, Step::Select(_, _, When::AsOf(_)))
