@@ -16,6 +16,9 @@ pub enum Slowness {
 
 impl World {
     pub fn slow_down(&mut self, node: Node, how: Slowness) {
+        if let (Node::Log(index), &Slowness::Delay(delay)) = (node, &how) {
+            self.checker.borrow_mut().clocks.note_delay(self.logs[index].id, delay);
+        }
         match how {
             Slowness::Delay(delay) => drop(self.network.delays.insert(node, delay)),
             Slowness::Bandwidth(rate) => self.network.set_bandwidth(node, Some(rate)),
