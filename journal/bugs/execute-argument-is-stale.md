@@ -12,4 +12,4 @@
 
 **Cost.** A thread and a round trip, also for a function that reads only the session.
 
-**What is left.** Inside `BEGIN`, that snapshot may be later than the transaction's.
+**Since replaced** by the fix of [W183](W183-numbers-saved-for-names.md).

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{PUBLIC, QualifiedName, Relation, SearchPath, Table, name_in_text};
 
+const AS_TYPE: &str = "::regtype";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     /// Holds no keys. Names the view in grants.
@@ -29,7 +31,7 @@ pub struct View {
     /// Where its bare names are looked for, among those.
     #[serde(default, skip_serializing_if = "SearchPath::is_public")]
     pub path: SearchPath,
-    /// For each `regclass` constant in `sql` whose object has been renamed, or was found outside
+    /// For each `regclass` constant or [`View::type_constant`] whose object has been renamed, or was found outside
     /// `public` by a bare name, what to write today.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub renamed: BTreeMap<String, String>,
@@ -82,9 +84,20 @@ impl View {
         self.path.iter().find_map(within).map(|source| source.id)
     }
 
-    /// What a `regclass` constant in its query stands for today. `None` if it is an OID, or no name.
+    /// What is written for a `regtype` constant that has this name, since a relation may have it too.
+    pub fn type_constant(name: &str) -> String {
+        format!("{name}{AS_TYPE}")
+    }
+
+    /// The name that [`View::type_constant`] was given.
+    pub fn type_in(written: &str) -> Option<&str> {
+        written.strip_suffix(AS_TYPE)
+    }
+
+    /// What such a constant, or a `regclass` one, stands for today. `None` if it is an OID, or no name.
     pub fn class(&self, written: &str) -> Option<QualifiedName> {
-        let text = self.renamed.get(written).map_or(written, String::as_str);
+        let plain = Self::type_in(written).unwrap_or(written);
+        let text = self.renamed.get(written).map_or(plain, String::as_str);
         let is_oid = text == "-" || text.trim().parse::<u32>().is_ok();
         let (schema, name) = name_in_text(text).filter(|_| !is_oid)?;
         Some(QualifiedName::new(schema.as_deref().unwrap_or(PUBLIC), name))

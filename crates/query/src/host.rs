@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use daybook_catalog::SearchPath;
 use daybook_format::Position;
+use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, Type, Value};
 
 use crate::{Edition, Occasion};
@@ -101,6 +102,11 @@ pub trait Host: Sync {
     /// The same throughout one execution. It may read the store, so it is not for every row.
     fn edition(&self) -> Result<Edition> {
         Ok(Edition::Current)
+    }
+
+    /// The path by which `AS OF` would read an earlier snapshot, unless it is the statement's own.
+    fn path_at(&self, _then: &Snapshot) -> Result<Option<SearchPath>> {
+        Ok(None)
     }
 
     /// Without one, a statement that is under a policy is refused.

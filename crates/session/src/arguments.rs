@@ -209,9 +209,12 @@ impl Arguments {
     /// The values for a plan that can take them, and wants `types`.
     pub fn read(&self, types: &[Type], context: &Context) -> Result<Cow<'_, [Value]>> {
         let latest = self.latest();
+        // The next run may find another object by a name, or the same one under another OID.
+        let is_name =
+            |ty: &Type| ty.is_object_name() || ty.element().unwrap_or(*ty) == Type::RegType;
         let values = match self.convert(types, context)? {
             // A literal counts as its text, whether or not it was lifted out of its statement.
-            Cow::Owned(values) if !self.are_literals() => values,
+            Cow::Owned(values) if !self.are_literals() && !types.iter().any(is_name) => values,
             values => return Ok(values),
         };
         let mut reading = Some(Box::new(Reading::new(types.to_vec(), values)));
@@ -251,7 +254,7 @@ impl Arguments {
     }
 }
 
-fn assign(value: &Value, (from, to): (Type, Type), context: &Context) -> Result<Value> {
+pub(crate) fn assign(value: &Value, (from, to): (Type, Type), context: &Context) -> Result<Value> {
     if from == to {
         return Ok(value.clone());
     }

@@ -84,14 +84,17 @@ impl Job {
 
     /// [`Job::context`], with the names in the catalog if the statement asks about it.
     fn context_with(&self, catalog: Option<&Arc<Catalog>>) -> Result<Context> {
-        let Some(catalog) = catalog.cloned() else { return Ok(self.context()) };
-        let (shared, role) = (self.shared(), self.role());
-        let today = match catalog.version() {
-            Position::UNCOMMITTED => Arc::clone(&catalog),
-            _ => shared.catalogs.of(&shared.projection.view().latest())?,
-        };
-        let names = Names { path: self.path(&catalog, &today), catalog, today, role };
-        Ok(Context { names: Some(Arc::new(names)), ..self.context() })
+        let Some(catalog) = catalog else { return Ok(self.context()) };
+        Ok(match catalog.version() {
+            Position::UNCOMMITTED => self.context_in(catalog, catalog),
+            _ => self.context_in(catalog, &self.shared().local_catalog()?),
+        })
+    }
+
+    fn context_in(&self, catalog: &Arc<Catalog>, today: &Arc<Catalog>) -> Context {
+        let (path, role) = (self.path(catalog, today), self.role());
+        let names = Names { catalog: Arc::clone(catalog), today: Arc::clone(today), role, path };
+        Context { names: Some(Arc::new(names)), ..self.context() }
     }
 
     /// The path in effect for a statement that reads `catalog`.
@@ -251,6 +254,14 @@ impl Job {
     ) -> Result<Option<Cow<'_, [Value]>>> {
         let (arguments, types) = (&self.call.arguments, &planned.parameters);
         let read = || {
+            let named;
+            let context = match &planned.catalog {
+                Some(catalog) if context.names.is_none() => {
+                    named = self.context_in(catalog, catalog);
+                    &named
+                }
+                _ => context,
+            };
             let values = arguments.read(types, context)?;
             planned.plan.bound().check_labels(&values, context).map(|()| values)
         };
@@ -270,27 +281,28 @@ impl Job {
         today: &Catalog,
         work: impl FnOnce(&daybook_query::Context<'_>) -> Result<T>,
     ) -> Result<T> {
-        self.within_budget(&Budget::new(self, Pace::Patient), (snapshot, today), None, work)
+        let (budget, view) =
+            (Budget::new(self, Pace::Patient), HostView::new(snapshot, None, None));
+        self.within_budget(&budget, (view, today), (today, &self.context()), work)
     }
 
-    /// [`Job::within`], at any pace, and for a plan that may have `kept` its catalog.
-    pub fn within_budget<'v, T>(
+    /// [`Job::within`], at any pace, and with the names of `catalog`.
+    pub fn within_budget<T>(
         &self,
         budget: &Budget<'_>,
-        (view, today): (impl Into<HostView<'v>>, &Catalog),
-        kept: Option<&Arc<Catalog>>,
+        (view, today): (HostView<'_>, &Catalog),
+        (catalog, settings): (&Catalog, &Context),
         work: impl FnOnce(&daybook_query::Context<'_>) -> Result<T>,
     ) -> Result<T> {
-        let catalog = kept.map_or(today, Arc::as_ref);
         budget.watch(|| {
             work(&daybook_query::Context {
-                settings: &self.context_with(kept)?,
+                settings,
                 limits: budget.limits,
                 scratch: self.shared().scratch.as_ref(),
                 of_policies: None,
                 host: &SessionHost {
                     job: self,
-                    view: view.into(),
+                    view,
                     today,
                     catalog,
                     budget,
@@ -343,7 +355,8 @@ impl Job {
         }
         let (budget, kept) = (&Budget::new(self, pace), planned.catalog.as_ref());
         let view = HostView::new(sight.snapshot, sight.host_reads, self.barrier.as_deref());
-        self.within_budget(budget, (view, sight.today), kept, |context| {
+        let names = (kept.map_or(sight.today, Arc::as_ref), &self.context_with(kept)?);
+        self.within_budget(budget, (view, sight.today), names, |context| {
             let Some(arguments) = &self.arguments(planned, context.settings, pace)? else {
                 return Ok(false);
             };
@@ -353,7 +366,7 @@ impl Job {
             let env = if plan.bound.guards.is_empty() {
                 &own
             } else {
-                settings = Context { now: self.began, ..self.context() };
+                settings = Context { now: self.began, ..context.settings.clone() };
                 of_policies = daybook_query::Context { settings: &settings, ..*context };
                 lookups = Env::new(present.map_or(sight.reader, |it| it), &[], &of_policies);
                 guarded = own.beside(&lookups);
@@ -424,8 +437,8 @@ impl Job {
         };
         self.within_budget(
             budget,
-            (&past.snapshot, target.catalog),
-            Some(&past.catalog),
+            (HostView::new(&past.snapshot, None, None), target.catalog),
+            (&past.catalog, &self.context_in(&past.catalog, target.catalog)),
             |context| {
                 let past = Env::new(&past.snapshot, params, context);
                 self.write_with(budget, target, params, Some(&past), work)
@@ -445,13 +458,13 @@ impl Job {
         self.within_budget(
             budget,
             (HostView::new(&snapshot, Some(host_reads), self.barrier.as_deref()), catalog),
-            None,
+            (catalog, &self.context_in(catalog, catalog)),
             |context| {
                 let (settings, of_policies, both);
                 let context = if self.began == self.now {
                     context
                 } else {
-                    settings = Context { now: self.began, ..self.context() };
+                    settings = Context { now: self.began, ..context.settings.clone() };
                     of_policies = daybook_query::Context { settings: &settings, ..*context };
                     both = daybook_query::Context { of_policies: Some(&of_policies), ..*context };
                     &both
@@ -478,7 +491,7 @@ impl Job {
 /// What a writing statement works on.
 pub struct Target<'a> {
     pub txn: &'a mut Transaction,
-    pub catalog: &'a Catalog,
+    pub catalog: &'a Arc<Catalog>,
     pub drawn: &'a Drawn,
     pub host_reads: &'a HostReads,
     pub is_alone: bool,

@@ -28,6 +28,8 @@ pub struct Cast {
     pub zone: crate::OwnZone,
     /// Those of `to`, if it is an enum or an array of one. Without them, text stays text.
     pub labels: Option<Arc<Labels>>,
+    /// False for a stored constant that is tied to no object, which each session would read its own way.
+    pub finds_names: bool,
     coercion: Coercion,
 }
 
@@ -97,7 +99,7 @@ impl Cast {
         // Only an explicit cast to a string differs, by truncating. Others should compare equal.
         let coercion =
             if to.is_string() { coercion.max(Coercion::Assignment) } else { Coercion::Assignment };
-        Ok(Self { from, to, zone: None, labels: None, coercion })
+        Ok(Self { from, to, zone: None, labels: None, finds_names: true, coercion })
     }
 
     pub fn exists(from: Type, to: Type, coercion: Coercion) -> bool {
@@ -136,7 +138,10 @@ impl Cast {
     /// NULL stays NULL.
     #[inline]
     pub fn apply(&self, value: Value, context: &Context) -> Result<Value> {
-        let context = &context.in_zone(&self.zone);
+        let context = &mut context.in_zone(&self.zone);
+        if !self.finds_names {
+            context.to_mut().names = None;
+        }
         guarded(value.own_bytes(), || {
             let value = convert(value, self.from, self.to, context)?;
             match &self.labels {

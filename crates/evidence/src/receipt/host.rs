@@ -29,6 +29,8 @@ pub(super) struct ReceiptHost<'a> {
     pub reads: ReadLogRows<'a>,
     pub edition: Edition,
     pub occasion: Option<&'a dyn Occasion>,
+    /// That of the statement which asks for the receipt.
+    pub asker: &'a dyn Host,
 }
 
 impl Host for ReceiptHost<'_> {
@@ -48,6 +50,10 @@ impl Host for ReceiptHost<'_> {
 
     fn entries(&self, positions: &[Position]) -> Result<Vec<Vec<u8>>> {
         (self.reads.entries)(positions)
+    }
+
+    fn path_at(&self, then: &daybook_store::Snapshot) -> Result<Option<SearchPath>> {
+        self.asker.path_at(then)
     }
 
     fn edition(&self) -> Result<Edition> {

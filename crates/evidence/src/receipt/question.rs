@@ -172,7 +172,7 @@ impl Question {
 }
 
 impl Prepared<'_> {
-    /// Only the limits, the disk, the deadline, the way to cancel and the log are taken from `within`.
+    /// Only the limits, the disk, the deadline, the way to cancel, the log and earlier paths are taken from `within`.
     pub fn answer(&self, within: &Context<'_>, present: Option<Present>) -> Result<Answer> {
         self.answer_from(&|positions| within.host.entries(positions), within, present)
     }
@@ -187,8 +187,12 @@ impl Prepared<'_> {
         let check = &|| watch.check();
         let reads =
             ReadLogRows { snapshot: self.snapshot, catalogs, path: &self.path, entries, check };
-        let host =
-            &ReceiptHost { reads, edition: self.edition, occasion: present.map(|it| it.occasion) };
+        let host = &ReceiptHost {
+            reads,
+            edition: self.edition,
+            occasion: present.map(|it| it.occasion),
+            asker: within.host,
+        };
         let context = Context { settings: &self.settings, host, ..*within };
         let (columns, mut rows, mut bytes) = (self.plan.columns(), Vec::new(), 0);
         let (snapshot, now) =

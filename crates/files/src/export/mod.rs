@@ -93,7 +93,7 @@ pub async fn export(
     if columns.is_empty() {
         return Err(ExportError::NotAQuery);
     }
-    if let Some(column) = columns.iter().find(|column| is_name_of_oid(column.ty)) {
+    if let Some(column) = columns.iter().find(|column| column.ty.is_object_name()) {
         return Err(ExportError::Unspelt(column.name.clone(), column.ty));
     }
     let stream = client.query_raw(&statement, [0; 0]).await.map_err(ClientError::from)?;
@@ -103,7 +103,11 @@ pub async fn export(
         values.clear();
         for (place, column) in columns.iter().enumerate() {
             let raw: Option<Raw<'_>> = row.try_get(place).map_err(ClientError::from)?;
-            values.push(raw.map_or(Ok(Value::Null), |raw| read(column, raw))?);
+            let value = raw.map_or(Ok(Value::Null), |raw| read(column, raw))?;
+            if is_name_of_oid(column.ty) && names_own_type(&value) {
+                return Err(ExportError::Unspelt(column.name.clone(), column.ty));
+            }
+            values.push(value);
         }
         sink.row(&values)?;
         rows += 1;
@@ -119,10 +123,17 @@ fn read(column: &Column, raw: Raw<'_>) -> Result<Value, SqlError> {
     binary::parse_stored(column.ty.base(), raw.0)
 }
 
-/// Such a value travels as its number, and only the catalog has its name.
+/// Such a value travels as its number, and it may be that only the catalog has its name.
 pub fn is_name_of_oid(ty: Type) -> bool {
-    let ty = ty.element().unwrap_or(ty);
-    matches!(ty, Type::RegClass | Type::RegNamespace | Type::RegProc)
+    ty.is_object_name() || ty.element().unwrap_or(ty) == Type::RegType
+}
+
+/// Whether a `regtype`, or an array of them, has one that is not built in.
+fn names_own_type(value: &Value) -> bool {
+    match value {
+        Value::Int(oid) => *oid != 0 && Type::built_in(*oid as u32).is_none(),
+        _ => value.as_array().is_some_and(|items| items.iter().any(names_own_type)),
+    }
 }
 
 fn open<'a>(

@@ -1,6 +1,7 @@
 //! Giving operands the types that their uses want.
 
-use daybook_catalog::PUBLIC;
+mod names;
+
 use daybook_value::{
     Cast, Coercion, Context, Dependence, Function, Result, SqlError, SqlState, Type, Value,
     common_type,
@@ -8,7 +9,7 @@ use daybook_value::{
 use sqlparser::ast;
 
 use super::scope::Column;
-use super::{Binder, Purpose, Query, Typed, is_catalog_name};
+use super::{Binder, Purpose, Query, Typed};
 use crate::Expr;
 
 impl Typed {
@@ -82,9 +83,13 @@ impl Binder<'_> {
         if from == to {
             return Ok(expr);
         }
-        let expr =
-            if (from, to) == (Type::Unknown, Type::RegClass) { self.class(expr) } else { expr };
         let mut cast = Cast::resolve(from, to, coercion)?;
+        if from == Type::Unknown
+            && let Some(Value::Text(written)) = expr.as_const()
+            && let Some(tied) = self.tie_names(written, &mut cast)?
+        {
+            expr = Expr::constant(tied);
+        }
         cast.zone = self.own_zone(cast.dependence());
         if cast.is_noop() {
             return Ok(expr);
@@ -118,20 +123,6 @@ impl Binder<'_> {
         let dependence = expr.as_const().map_or(cast.dependence(), |it| cast.dependence_for(it));
         self.uses_clock |= dependence == Dependence::Clock;
         Ok(Expr::Cast { cast, input: Box::new(expr) })
-    }
-
-    /// In a stored view, a `regclass` constant follows its object through renames and moves.
-    fn class(&mut self, name: Expr) -> Expr {
-        let (Some(view), Some(Value::Text(written))) = (self.stored_view(), name.as_const()) else {
-            return name;
-        };
-        let written = written.to_string();
-        let today = view
-            .class(&written)
-            .filter(|it| it.schema != PUBLIC || !is_catalog_name(self.extensions, &it.name));
-        let today = today.map(|today| Expr::constant(today.quoted()));
-        self.classes.insert((view.id, written));
-        today.unwrap_or(name)
     }
 
     /// Inside a view, its author's zone, for whatever may depend on one.

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use daybook_catalog::{Column, Lineage, SearchPath, Table, bearers, namesakes};
 use daybook_format::probe::planted;
 use daybook_format::{KeyRange, Position, Space};
-use daybook_store::{Cursor, Snapshot, StoreError, VersionRef};
+use daybook_store::{Cursor, Reader, Snapshot, StoreError, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
 use super::added::Added;
@@ -31,14 +31,14 @@ pub(crate) struct Past {
     pub(super) index_age: IndexAge,
     /// For the statement's name of it, and for its own.
     namesakes: [OnceLock<Result<Vec<Range<Position>>>>; 2],
-    /// All that have had its name on the statement's path, in the path's order.
-    on_path: OnceLock<Result<Vec<Bearer>>>,
+    /// For each schema that has been asked about.
+    bearers: boxcar::Vec<Bearers>,
 }
 
-struct Bearer {
+/// All that have had a table's name in one schema.
+struct Bearers {
     schema: String,
-    id: Space,
-    span: Range<Position>,
+    spans: Vec<(Space, Range<Position>)>,
 }
 
 /// What is read through this is no part of a transaction's reads.
@@ -57,8 +57,8 @@ impl Past {
         let columns = table.columns.iter().enumerate();
         let defaulted = columns.filter(|(_, column)| column.missing.is_some());
         let defaulted = defaulted.map(|(place, column)| Added::new(place, added(column))).collect();
-        let (table, (index_age, namesakes, on_path)) = (Arc::clone(table), Default::default());
-        Ok(&all[all.push(Self { table, lineage, defaulted, index_age, namesakes, on_path })])
+        let (table, (index_age, namesakes, bearers)) = (Arc::clone(table), Default::default());
+        Ok(&all[all.push(Self { table, lineage, defaulted, index_age, namesakes, bearers })])
     }
 
     /// Those that have begun by `through`, each with a definition that has committed: the reading
@@ -95,23 +95,30 @@ impl Past {
     }
 
     /// Refuses a bare name by which `AS OF` would find another schema's table at `end`.
-    fn check_path(&self, path: &SearchPath, end: Position, env: &Env) -> Result<()> {
+    fn check_path(&self, own: &SearchPath, end: Position, env: &Env) -> Result<()> {
+        // A schema may have left the path since, by a rename or a drop.
+        let then = env.context.host.path_at(&committed(env)?.snapshot_at(end)?)?;
         let table = &self.table;
-        if path.iter().all(|it| it == table.schema) {
-            return Ok(());
-        }
-        let all = self.on_path.get_or_init(|| {
-            let mut all = Vec::new();
-            for schema in path.iter() {
-                for (id, span) in bearers(&committed(env)?, Some(schema), &table.name)? {
-                    all.push(Bearer { schema: schema.to_owned(), id, span });
-                }
+        for schema in then.as_ref().unwrap_or(own).iter() {
+            match self.bearer(schema, end, env)? {
+                None => {}
+                Some(id) if id == table.id || schema == table.schema => break,
+                Some(_) => return Err(table.qualified_name().rivalled_in(schema)),
             }
-            Ok(all)
-        });
-        let first = all.as_ref().map_err(Clone::clone)?.iter().find(|it| it.span.contains(&end));
-        let rival = first.filter(|it| it.id != table.id && it.schema != table.schema);
-        rival.map_or(Ok(()), |it| Err(table.qualified_name().rivalled_in(&it.schema)))
+        }
+        Ok(())
+    }
+
+    /// What had its name in a schema.
+    fn bearer(&self, schema: &str, at: Position, env: &Env) -> Result<Option<Space>> {
+        let place = match self.bearers.iter().find(|(_, known)| known.schema == schema) {
+            Some((place, _)) => place,
+            None => {
+                let spans = bearers(&committed(env)?, Some(schema), &self.table.name)?;
+                self.bearers.push(Bearers { schema: schema.to_owned(), spans })
+            }
+        };
+        Ok(self.bearers[place].spans.iter().find(|(_, span)| span.contains(&at)).map(|it| it.0))
     }
 
     /// Refuses a diff whose rows, in the columns read, could not tell the two states apart.

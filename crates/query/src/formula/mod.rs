@@ -122,7 +122,10 @@ fn reads_postgres_settings(term: &Expr) -> bool {
             .iter()
             .any(|&(one, other)| other.is_string() && (is_styled(one) || one.element().is_some())),
         Expr::Call { function, .. } => match function.name {
-            "||" => function.result.is_string() && function.args.iter().copied().any(is_styled),
+            "||" => {
+                let is_spelt = |ty: Type| is_styled(ty) || ty.is_oid() && ty != Type::Oid;
+                function.result.is_string() && function.args.iter().copied().any(is_spelt)
+            }
             "quote_literal" | "quote_nullable" => !function.args[0].is_string(),
             "date_trunc" => function.args.len() == 3,
             name => FUNCTIONS.split(' ').any(|it| it == name),

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use daybook_query::Expr;
 use daybook_runtime::{Instant, block_for};
 use daybook_value::{Result, SqlError, Type, Value};
 
@@ -100,8 +101,22 @@ pub(super) const KEYWORDS: SessionTable = SessionTable {
     },
 };
 
+/// Whether one term of an expression has its value whatever the database holds.
+pub fn asks_only_session(term: &Expr) -> bool {
+    let Expr::Host { name, args, .. } = term else { return *term != Expr::Horizon };
+    match &**name {
+        "current_setting" => {
+            let setting = args[0].as_const().and_then(Value::as_str);
+            setting.is_some_and(|it| !it.eq_ignore_ascii_case(POSITION))
+        }
+        "current_user" | "current_role" | "user" | "session_user" | "current_database"
+        | "current_catalog" | "version" | "pg_backend_pid" | "pg_sleep" => true,
+        other => other == daybook_write::RANDOM_UUID,
+    }
+}
+
 fn role(host: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
-    Ok(Value::text(host.today.role(host.job.role()).map_or(&host.job.caller.name, |it| &it.name)))
+    Ok(Value::text(host.job.settings.role_name().unwrap_or(&host.job.caller.name)))
 }
 
 /// A number that no other table of the cluster has had, or will. NULL if there is no such table.

@@ -24,6 +24,7 @@ use daybook_system::{System, SystemNames};
 use daybook_value::{Result, Type, Value, interrupt};
 
 use self::functions::FUNCTIONS;
+pub use self::functions::asks_only_session;
 pub use self::reads::{HostReads, HostView};
 use crate::budget::Budget;
 use crate::job::Job;
@@ -307,6 +308,12 @@ impl Host for SessionHost<'_> {
 
     fn entries(&self, positions: &[Position]) -> Result<Vec<Vec<u8>>> {
         self.with_log(|log| log.entries(positions))
+    }
+
+    fn path_at(&self, then: &Snapshot) -> Result<Option<SearchPath>> {
+        let (job, catalogs) = (self.job, &self.job.shared().catalogs);
+        let catalog = catalogs.definitions_under(then, &job.settings.search_path, job.role())?;
+        Ok(Some(job.path(&catalog, self.today)))
     }
 
     fn occasion(&self) -> Option<&dyn Occasion> {

@@ -50,12 +50,6 @@ pub struct HostView<'a> {
     pub(super) barrier: Option<&'a Barrier>,
 }
 
-impl<'a> From<&'a Snapshot> for HostView<'a> {
-    fn from(snapshot: &'a Snapshot) -> Self {
-        Self::new(snapshot, None, None)
-    }
-}
-
 impl<'a> HostView<'a> {
     pub fn new(
         snapshot: &'a Snapshot,

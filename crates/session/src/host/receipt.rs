@@ -1,5 +1,9 @@
 //! `daybook.receipt`: a query's answer, signed.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use daybook_catalog::{Catalog, SearchPath};
 use daybook_evidence::read_log::meaning_of_query;
 use daybook_evidence::receipt::{Present, Question, Receipt, Recording, Testimony};
@@ -8,7 +12,7 @@ use daybook_projection::ReadAt;
 use daybook_query::{Edition, ReadPoint, Viewer};
 use daybook_store::{Reader, Snapshot};
 use daybook_system::position_from;
-use daybook_value::{Result, SqlError, Timestamp, Type, Value};
+use daybook_value::{ObjectNames, Result, SqlError, Timestamp, Type, Value};
 
 use super::{SessionFunction, SessionHost};
 use crate::witness::Asked;
@@ -57,13 +61,15 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let names_no_position = wanted.is_none() && question.read_point()?.is_none();
     let first = snapshot_for(host, &question, wanted)?;
     let whole;
-    let (snapshot, prepared, today) = match prepare(&first)? {
+    let (snapshot, mut prepared, today) = match prepare(&first)? {
         (true, _) if names_no_position => {
             whole = host.snapshot_of_records()?;
             prepare(&whole)?.1
         }
         (_, ready) => ready,
     };
+    let missing = Arc::new(MissingNames::default());
+    prepared.settings.names = Some(missing.clone());
     let (at, guards) = (snapshot.position(), &prepared.bound.guards);
     let types = &vec![Type::Unknown; parameters.len()];
     let asked = Asked {
@@ -87,6 +93,9 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         let policies = || occasion.finish((at, latest), guards.uses_clock.then_some(now), hash_at);
         Ok((answer, (!guards.is_empty()).then(policies).transpose()?))
     })?;
+    if missing.0.load(Relaxed) {
+        return Err(MissingNames::refusal());
+    }
 
     let (tip, checkpoint) =
         host.with_log(|log| Ok((log.fetch(at, at)?.after, log.signed_checkpoint(at)?)))?;
@@ -101,6 +110,30 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     };
     let json = serde_json::to_string(&Receipt::sign(testimony, key));
     Ok(json.expect("a receipt encodes").into())
+}
+
+/// Which objects have names depends on the reader, and a replay has none. This notes whether an
+/// answer has had to do without one.
+#[derive(Default)]
+struct MissingNames(AtomicBool);
+
+impl MissingNames {
+    fn refusal() -> SqlError {
+        SqlError::unsupported("a receipt that converts between an object's name and its OID")
+            .with_hint("Cast the value to OID.")
+    }
+}
+
+impl ObjectNames for MissingNames {
+    fn oid_of(&self, _: Type, _: &str) -> Result<u32> {
+        Err(Self::refusal())
+    }
+
+    fn name_of(&self, ty: Type, oid: u32) -> Option<String> {
+        let is_built_in = oid == 0 || ty == Type::RegType && Type::built_in(oid).is_some();
+        self.0.fetch_or(!is_built_in, Relaxed);
+        None
+    }
 }
 
 /// At `wanted`, or where the question itself says, or else where the calling statement reads.

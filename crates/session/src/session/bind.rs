@@ -1,20 +1,13 @@
-//! From a statement and its arguments to a call: by a Bind message, or by `EXECUTE`.
+//! From a statement and the arguments of a Bind message to a call.
 
 use std::sync::Arc;
 
-use daybook_catalog::SearchPath;
-use daybook_projection::ReadAt;
-use daybook_query::{Binder, Env, Expr, ReadPoint, ast};
-use daybook_runtime::block_on;
-use daybook_value::{Context, Dependence, Result, SqlError, SqlState, Type, Value, binary, text};
+use daybook_query::ReadPoint;
+use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, binary, text};
 
 use super::{Freshness, Session, Then};
 use crate::arguments::{Argument, Arguments, Origin, about_parameter, read_briefly};
-use crate::budget::Budget;
 use crate::errors::is_transient;
-use crate::host::HostNames;
-use crate::job::{Job, Pace};
-use crate::plans::LONG_SQL_BYTES;
 use crate::settings::Settings;
 use crate::statement::Action;
 use crate::syntax::Command;
@@ -160,38 +153,6 @@ impl Session {
         let person = &self.settings().person;
         Ok(Err(Box::pin(self.caller().witness_refusal(error, refused, (context, person))).await))
     }
-
-    /// The call that `EXECUTE name (arguments)` stands for.
-    pub(super) async fn bind_expressions(
-        &mut self,
-        outer: &Call,
-        name: &str,
-        texts: &[String],
-    ) -> Result<Call> {
-        let statement = self.statement(name)?;
-        // Parse can name any statement, so two could execute each other without end.
-        if matches!(statement.0.action, Action::Command(Command::Execute { .. })) {
-            return Err(SqlError::unsupported("EXECUTE of a statement that is itself an EXECUTE"));
-        }
-        if texts.len() != statement.parameters().len() {
-            let message = format!("wrong number of parameters for prepared statement \"{name}\"");
-            return Err(SqlError::syntax(message));
-        }
-        let settings = outer.settings.clone().filter(|_| statement.is_query());
-        let blank = Call::new(statement.clone(), vec![Value::Null; texts.len()]);
-        let job = self.job(Call { settings: settings.clone(), ..blank });
-        let is_short = texts.iter().map(String::len).sum::<usize>() <= LONG_SQL_BYTES;
-        let arguments = match is_short.then(|| evaluate(&job, texts, Pace::Brief)).flatten() {
-            Some(arguments) => arguments,
-            None => {
-                let (job, texts) = (job.clone(), texts.to_vec());
-                let work = self.caller().on_thread(move || evaluate(&job, &texts, Pace::Patient));
-                work.await?.expect("a patient job always runs")
-            }
-        };
-        let call = Call::with(statement, arguments?).continuing(&job);
-        Ok(Call { settings, expected: outer.expected.clone(), ..call })
-    }
 }
 
 fn is_undeclared_binary(statement: &Statement, arguments: &[Argument<'_>], place: usize) -> bool {
@@ -247,57 +208,4 @@ fn decode(
         types.push(ty);
     }
     Ok((types, values))
-}
-
-/// `None` if the arguments may take too long for this pace.
-fn evaluate(job: &Job, texts: &[String], pace: Pace) -> Option<Result<Arguments>> {
-    // With an empty catalog, an argument cannot read a table.
-    let nothing = Default::default();
-    let bind = |(place, text): (usize, &String)| {
-        let names = HostNames(SearchPath::default());
-        let mut binder = Binder::new(&nothing, &names, Vec::new());
-        let tree = daybook_query::parse_expr(text)?;
-        let (ty, expr) = match job.call.statement.declared_type(place) {
-            Type::Unknown if is_untyped(&tree) => (Type::Unknown, binder.expr(&tree)?.expr),
-            Type::Unknown => binder.expr(&tree).map(|typed| (typed.ty.base(), typed.expr))?,
-            declared => (declared, binder.expr_as(&tree, declared)?),
-        };
-        if expr.has_subquery() || !binder.finish()?.parameters.is_empty() {
-            return Err(SqlError::unsupported("a subquery or parameter as an argument of EXECUTE"));
-        }
-        Ok((ty, expr))
-    };
-    let budget = Budget::new(job, pace);
-    budget.attempt(|| {
-        let (types, exprs): (_, Vec<_>) =
-            texts.iter().enumerate().map(bind).collect::<Result<_>>()?;
-        if exprs.iter().any(|expr| expr.may_be_slow() || expr.is_volatile()) {
-            budget.may_block()?;
-        }
-        // A function of the host's may read the database, and so must see every acknowledged write.
-        let is_of_host = |term: &Expr| matches!(term, Expr::Host { .. } | Expr::Horizon);
-        let snapshot = if exprs.iter().any(|expr| expr.any(is_of_host)) {
-            budget.may_block()?;
-            block_on(job.caller.snapshot(ReadAt::Fresh))?
-        } else {
-            job.shared().projection.view().latest()
-        };
-        let values = job.within_budget(&budget, (&snapshot, &nothing), None, |context| {
-            Expr::eval_all(&exprs, &[], &Env::new(&snapshot, &[], context))
-        })?;
-        let clocked = (0..exprs.len()).filter(|&it| exprs[it].dependence() == Dependence::Clock);
-        let clocked = clocked.map(|place| (place, Value::text(&texts[place]))).collect();
-        Ok(Arguments::new(Origin::Execute(job.context()), types, values).with_clock_texts(clocked))
-    })
-}
-
-/// Whether it is a quoted literal or NULL, whose type comes from its use.
-fn is_untyped(expr: &ast::Expr) -> bool {
-    match expr {
-        ast::Expr::Nested(inner) => is_untyped(inner),
-        ast::Expr::Value(literal) => {
-            !matches!(literal.value, ast::Value::Number(..) | ast::Value::Boolean(_))
-        }
-        _ => false,
-    }
 }

@@ -368,7 +368,7 @@ impl Session {
     }
 
     /// Does work whose cost grows with the length of `sql`, where it delays no other session.
-    async fn with_text<T: Send + 'static>(
+    pub(super) async fn with_text<T: Send + 'static>(
         &self,
         sql: &str,
         work: impl FnOnce(&Shared, &str) -> Result<T> + Send + 'static,

@@ -116,6 +116,11 @@ impl Settings {
         Arc::new(Self { role: Some(ActingRole::new(role.id())), ..Self::clone(self) })
     }
 
+    /// That of the role which has been taken, if any.
+    pub fn role_name(&self) -> Option<&str> {
+        self.role.as_ref().and_then(|_| Some(self.get(ROLE).ok()?.1))
+    }
+
     pub fn taken(&self) -> Taken {
         let text = |name| self.get(name).map_or("", |(_, value)| value);
         Taken {

@@ -113,7 +113,11 @@ fn bound(
         Binder::new(catalog, extensions, Vec::new()).with_purpose(purpose).with_reading(reading);
     binder.add_table(&Arc::new(table.clone()), &table.name)?;
     binder.condition(test)?;
-    Ok(binder.parameter_types().to_vec())
+    let types = binder.parameter_types().to_vec();
+    if purpose == Purpose::NewDefinition {
+        binder.finish()?.check_names_nothing("a check")?;
+    }
+    Ok(types)
 }
 
 fn is_constant(expr: &Expr) -> bool {

@@ -1,4 +1,4 @@
-//! Views with a constant such as `'rx'::regclass`, which follows a rename and prevents a drop.
+//! Views with a constant such as `'rx'::regclass` or `'state'::regtype`, which follows a rename and prevents a drop.
 //!
 //! Such a name is looked up when the view is read, so no statement may let it come to mean
 //! another object.
@@ -21,9 +21,14 @@ impl Editor<'_, '_> {
             return Ok(());
         }
         for (id, written) in self.read(&self.catalog, view)?.classes {
+            let of_type = View::type_in(&written);
+            let locate = |name| match of_type {
+                Some(text) => self.catalog.type_named(path, text).map(|it| it.schema.as_str()),
+                None => self.catalog.locate(path, name),
+            };
             if id == view.id
-                && let Some((None, name)) = name_in_text(&written)
-                && let Some(schema) = self.catalog.locate(path, &name).filter(|&it| it != PUBLIC)
+                && let Some((None, name)) = name_in_text(of_type.unwrap_or(&written))
+                && let Some(schema) = locate(&name).filter(|&it| it != PUBLIC)
             {
                 view.renamed.insert(written, QualifiedName::new(schema, name).quoted());
             }
@@ -65,6 +70,22 @@ impl Editor<'_, '_> {
         }
     }
 
+    /// A `regnamespace` constant cannot follow a rename, so it prevents that too.
+    pub(super) fn keep_named_schemas(&mut self, statement: &Statement) -> Result<()> {
+        for old in self.before.schemas().map(|it| &it.name) {
+            if self.catalog.schema(old).is_some() {
+                continue;
+            }
+            let mut views = Vec::from_iter(self.catalog.views().cloned());
+            views.retain(|it| {
+                may_name(it, old) && self.breakage(&Relation::View(it.clone())).is_err()
+            });
+            let verb = if matches!(statement, Statement::Drop { .. }) { "drop" } else { "rename" };
+            self.drop_views(views, &format!("{verb} schema {old}"), cascades(statement))?;
+        }
+        Ok(())
+    }
+
     /// The names that the statement has taken from their objects, each with any new name.
     fn freed_names(&self) -> BTreeMap<QualifiedName, Option<QualifiedName>> {
         let mut freed = BTreeMap::new();
@@ -83,7 +104,10 @@ impl Editor<'_, '_> {
 }
 
 fn qualified_classes(relation: &Relation) -> impl Iterator<Item = (i64, QualifiedName)> {
-    classes_of(relation).map(|(oid, name)| (oid, QualifiedName::new(relation.schema(), name)))
+    let of_type = relation.as_type().map(|it| (it.id.0.into(), it.name.clone()));
+    classes_of(relation)
+        .chain(of_type)
+        .map(|(oid, name)| (oid, QualifiedName::new(relation.schema(), name)))
 }
 
 /// Spares most views their binding. Quotes and escapes can hide only a name with other characters.

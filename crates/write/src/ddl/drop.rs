@@ -2,6 +2,8 @@
 //!
 //! Only the definition goes. Earlier positions still have it, and the rows that it described.
 
+use std::collections::BTreeSet;
+
 use daybook_catalog::{ForeignKey, Index, Relation};
 use daybook_format::Space;
 use daybook_value::{Result, SqlError, SqlState};
@@ -22,18 +24,41 @@ impl Editor<'_, '_> {
             ObjectType::Table | ObjectType::View => {
                 self.drop_relations(kind, written, if_exists, cascade)
             }
-            ObjectType::Sequence => {
-                written.iter().try_for_each(|name| self.drop_sequence(name, if_exists, cascade))
-            }
+            ObjectType::Sequence => self
+                .resolved(written, if_exists)?
+                .iter()
+                .try_for_each(|name| self.drop_sequence(name, if_exists, cascade)),
             ObjectType::Schema => {
                 written.iter().try_for_each(|name| self.drop_schema(name, if_exists, cascade))
             }
-            ObjectType::Index => {
-                written.iter().try_for_each(|name| self.drop_index(name, if_exists, cascade))
-            }
+            ObjectType::Index => self
+                .resolved(written, if_exists)?
+                .iter()
+                .try_for_each(|name| self.drop_index(name, if_exists, cascade)),
             _ if cascade => Err(SqlError::unsupported("DROP ROLE ... CASCADE")),
             _ => written.iter().try_for_each(|name| self.drop_role(name, if_exists)),
         }
+    }
+
+    /// A list's names, each with the schema that it means before any is dropped, and without repeats.
+    fn resolved(
+        &self,
+        written: &[ast::ObjectName],
+        if_exists: bool,
+    ) -> Result<Vec<ast::ObjectName>> {
+        let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
+        for written in written {
+            let found = self.existing(written, if_exists)?;
+            if !self.is_taken(&found) {
+                names.push(written.clone());
+            } else if seen.insert(found.clone()) {
+                names.push(
+                    Vec::from([found.schema, found.name].map(|it| ast::Ident::with_quote('"', it)))
+                        .into(),
+                );
+            }
+        }
+        Ok(names)
     }
 
     fn drop_relations(

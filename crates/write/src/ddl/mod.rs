@@ -96,9 +96,12 @@ pub(crate) fn execute(
         let mut qualified = statement.clone();
         editor.qualify_types(&mut qualified)?;
         editor.edit(&qualified)?;
+        editor.keep_named_schemas(statement)?;
         editor.check_users_of_types()?;
         // Even if it changed nothing: an earlier try may have, and may still be waiting.
-        if matches!(command, "REVOKE" | "REVOKE ROLE" | "ALTER ROLE" | "DROP ROLE") {
+        if matches!(command, "REVOKE" | "REVOKE ROLE" | "ALTER ROLE" | "DROP ROLE")
+            || changes_paths(statement, command)
+        {
             editor.follow_up().everywhere = true;
         }
         editor.catalog.name_clashing_sequences();
@@ -106,6 +109,16 @@ pub(crate) fn execute(
         editor.check_definitions()?;
         editor.drop_broken_policies("make this change", false)
     })
+}
+
+/// Whether it can change which schemas are on some role's path. That is judged by today's grants, so
+/// it changes what a bare name means at every position.
+fn changes_paths(statement: &Statement, command: &str) -> bool {
+    match statement {
+        Statement::Grant(grant) => matches!(grant.objects, Some(ast::GrantObjects::Schemas(_))),
+        Statement::CreateRole(create) => !(create.role.is_empty() && create.user.is_empty()),
+        _ => matches!(command, "GRANT ROLE" | "CREATE SCHEMA" | "DROP SCHEMA"),
+    }
 }
 
 pub(crate) fn set_sequence(

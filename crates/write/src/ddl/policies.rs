@@ -162,6 +162,7 @@ impl Editor<'_, '_> {
         refuse_if(!bound.parameters.is_empty(), "a parameter in a policy")?;
         refuse_if(bound.reads_versions, "history() or diff() in a policy")?;
         refuse_if(bound.uses_names, "an object's name as a value in a policy")?;
+        bound.check_names_nothing("a policy")?;
         let named = bound.relations.iter().filter(|used| used.through.is_none());
         for schema in named.clone().filter_map(|used| self.catalog.schema_of(used.id)) {
             self.catalog.check_schema(self.run.role, schema, Privileges::USAGE)?;

@@ -200,8 +200,9 @@ impl Editor<'_, '_> {
                 parser.parse_one_of_keywords(&[Keyword::CASCADE, Keyword::RESTRICT]),
             ))
         })?;
-        for name in &names {
-            match self.existing_type(name, statement.tag == "DROP DOMAIN") {
+        let find = |name| self.existing_type(name, statement.tag == "DROP DOMAIN");
+        for found in Vec::from_iter(names.iter().map(find)) {
+            match found {
                 Ok(found) => {
                     self.require_right_to_drop(found.id, &found.name)?;
                     self.catalog.remove_relation(found.id);

@@ -19,7 +19,7 @@ use sqlparser::ast;
 
 pub(super) use self::meanings::Meanings;
 pub use self::portable::Portable;
-use self::respell::{Naming, Respelling, name_outputs, spell_out_tables};
+use self::respell::{Naming, Respelling, Strings, name_outputs, spell_out_tables};
 use super::cte::copy_syntax;
 use super::{Binder, OpenView};
 use crate::{Extensions, lineage, parse_query};
@@ -53,9 +53,11 @@ pub fn shown_definition(
         return Ok(Some(view.sql.clone()));
     };
     let (syntax, own) = (parse_query(&stored)?, view.columns.iter().map(|it| &it.name));
-    for naming in [Naming::Todays, Naming::ByAlias] {
+    for way in
+        itertools::iproduct!([Naming::Todays, Naming::ByAlias], [Strings::All, Strings::OnlyCast])
+    {
         let mut query = copy_syntax(&syntax);
-        Respelling::new(view, (catalog, extensions.search_path()), &then.meanings, naming)
+        Respelling::new(view, (catalog, extensions.search_path()), &then.meanings, way)
             .apply(&mut query);
         let plain = query.to_string();
         name_outputs(&mut query, then.names.iter().zip(own.clone()));

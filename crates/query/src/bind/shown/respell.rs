@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use daybook_catalog::{Catalog, PUBLIC, Relation, SearchPath, Source, View};
 use daybook_format::Space;
-use daybook_value::{Result, SqlError, quote_identifier};
+use daybook_value::{Result, SqlError, Type, quote_identifier};
 use sqlparser::ast::{
     self, Expr, Ident, JoinConstraint, JoinOperator, SelectItem, SetExpr, Spanned, TableFactor,
     VisitMut, VisitorMut,
@@ -29,6 +29,13 @@ pub(super) enum Naming {
     ByAlias,
 }
 
+/// Which of the strings that have an object's old name are taken to name it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Strings {
+    All,
+    OnlyCast,
+}
+
 pub(super) struct Respelling<'a> {
     view: &'a View,
     catalog: &'a Catalog,
@@ -38,6 +45,7 @@ pub(super) struct Respelling<'a> {
     path: &'a SearchPath,
     meanings: &'a Meanings,
     naming: Naming,
+    strings: Strings,
     /// The names that the sources' columns have got since.
     newly_taken: BTreeSet<&'a str>,
     /// For each SELECT being visited, the names that its items had without an alias.
@@ -74,18 +82,48 @@ fn columns<'a>(source: &'a Source, catalog: &'a Catalog) -> Vec<(&'a str, Option
 }
 
 impl<'a> Respelling<'a> {
+    /// The text that a constant needs to name its object, if it would name another.
+    fn constant(&self, text: &str, ty: &ast::DataType) -> Option<String> {
+        let is_type = match Type::parse(&ty.to_string()).ok()? {
+            Type::RegClass => false,
+            Type::RegType if Type::parse(text).is_err() => true,
+            _ => return None,
+        };
+        let (name, brackets) = text.split_at(text.strip_suffix("[]").unwrap_or(text).len());
+        let written = if is_type { View::type_constant(name) } else { name.to_owned() };
+        let today = self.view.class(&written)?;
+        let is_public_on = |path| match is_type {
+            true => self.catalog.type_named(path, name).is_some_and(|it| it.schema == PUBLIC),
+            false => self.catalog.locate(path, &today.name) == Some(PUBLIC),
+        };
+        let is_hidden =
+            today.schema == PUBLIC && is_public_on(SearchPath::PUBLIC) && !is_public_on(self.path);
+        let is_old = self.strings == Strings::OnlyCast && self.view.renamed.contains_key(&written);
+        (is_hidden || is_old).then(|| today.quoted() + brackets)
+    }
+
     pub fn new(
         view: &'a View,
         (catalog, path): (&'a Catalog, &'a SearchPath),
         meanings: &'a Meanings,
-        naming: Naming,
+        (naming, strings): (Naming, Strings),
     ) -> Self {
         let all = view.sources.iter().flat_map(|source| columns(source, catalog));
         let changed =
             all.filter(|&(today, known)| naming == Naming::Todays && known != Some(today));
         let newly_taken = changed.map(|(today, _)| today).collect();
         let seen = catalog.seen_by(view);
-        Self { view, catalog, seen, path, meanings, naming, newly_taken, implied: Vec::new() }
+        Self {
+            view,
+            catalog,
+            seen,
+            path,
+            meanings,
+            naming,
+            strings,
+            newly_taken,
+            implied: Vec::new(),
+        }
     }
 
     pub fn apply(mut self, query: &mut ast::Query) {
@@ -327,14 +365,12 @@ impl VisitorMut for Respelling<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> Done {
-        if let Expr::Cast { expr, data_type: ast::DataType::Regclass, .. } = expr
+        if let Expr::Cast { expr, data_type, .. } = expr
             && let Expr::Value(literal) = &mut **expr
             && let ast::Value::SingleQuotedString(text) = &mut literal.value
-            && let Some(today) = self.view.class(text).filter(|it| it.schema == PUBLIC)
-            && self.catalog.is_taken(PUBLIC, &today.name)
-            && self.catalog.locate(self.path, &today.name) != Some(PUBLIC)
+            && let Some(today) = self.constant(text, data_type)
         {
-            *text = today.quoted();
+            *text = today;
         }
         let is_whole = matches!(expr, Expr::CompoundIdentifier(_));
         let last = match expr {
@@ -357,10 +393,12 @@ impl VisitorMut for Respelling<'_> {
     }
 
     fn post_visit_value(&mut self, value: &mut ast::ValueWithSpan) -> Done {
-        if let ast::Value::SingleQuotedString(text) = &mut value.value
-            && let Some(today) = self.view.renamed.get(text)
+        let ast::Value::SingleQuotedString(text) = &mut value.value else { return GO_ON };
+        let (renamed, element) = (&self.view.renamed, text.strip_suffix("[]").unwrap_or(text));
+        if self.strings == Strings::All
+            && let Some(today) = renamed.get(element).or(renamed.get(&View::type_constant(element)))
         {
-            text.clone_from(today);
+            text.replace_range(..element.len(), today);
         }
         GO_ON
     }

@@ -1,5 +1,6 @@
 //! Carrying out the statements that are about the session itself.
 
+mod execute;
 mod in_parts;
 
 use std::sync::Arc;

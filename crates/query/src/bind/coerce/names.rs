@@ -1,0 +1,105 @@
+//! Constants that name an object, such as `'rx'::regclass`.
+//!
+//! A statement looks them up as it runs, on its own path. A view ties them to their objects. No
+//! other definition can, so in those they are never looked up.
+
+use daybook_catalog::{View, name_in_text};
+use daybook_format::Space;
+use daybook_value::{Cast, Context, Result, SqlError, SqlState, Type, Value, text};
+
+use crate::Bound;
+use crate::bind::{Binder, Purpose, is_catalog_name};
+
+/// Stands in [`Bound::classes`] for a definition that is no stored view.
+const NO_VIEW: Space = Space(0);
+
+impl Bound {
+    /// For a new definition that is no view.
+    pub fn check_names_nothing(&self, what: &str) -> Result<()> {
+        match self.classes.iter().find(|(view, _)| *view == NO_VIEW) {
+            None => Ok(()),
+            Some((_, name)) => Err(SqlError::unsupported(format_args!(
+                "a constant that names an object, such as '{name}', in {what}"
+            ))
+            .with_hint("Use the name as text, or give the value in each statement.")),
+        }
+    }
+}
+
+impl Binder<'_> {
+    /// What `cast` must be given in place of a quoted constant, if that differs.
+    pub(super) fn tie_names(&mut self, written: &str, cast: &mut Cast) -> Result<Option<String>> {
+        let kind = cast.to.element().unwrap_or(cast.to);
+        if !matches!(kind, Type::RegClass | Type::RegType | Type::RegNamespace) {
+            return Ok(None);
+        }
+        if kind == cast.to {
+            return self.tie_name(written, kind, cast);
+        }
+        let list = text::parse(Type::TEXT_ARRAY, written, &Context::default())?;
+        let mut items = list.as_array().unwrap_or_default().to_vec();
+        for item in &mut items {
+            let Some(name) = item.as_str() else { continue };
+            self.refuse_new(
+                self.purpose == Purpose::NewDefinition && !self.is_built_in(name, kind),
+                "an array constant of objects' names in a definition",
+                "Write ARRAY['rx'::regclass, ...].",
+            )?;
+            if let Some(tied) = self.tie_name(name, kind, cast)? {
+                *item = tied.into();
+            }
+        }
+        Ok(Some(text::to_string(
+            Type::TEXT_ARRAY,
+            &Value::Array(items.into()),
+            &Context::default(),
+        )))
+    }
+
+    fn tie_name(&mut self, name: &str, kind: Type, cast: &mut Cast) -> Result<Option<String>> {
+        if self.is_built_in(name, kind) {
+            return Ok(None);
+        }
+        let Some(view) = self.stored_view() else {
+            let is_defining = self.purpose != Purpose::Statement && self.views.is_empty();
+            if is_defining || !self.open_policies.is_empty() {
+                cast.finds_names = false;
+                self.classes.insert((NO_VIEW, name.to_owned()));
+            }
+            return Ok(None);
+        };
+        let (written, brackets) = match (kind, name.strip_suffix("[]")) {
+            (Type::RegClass, _) => (name.to_owned(), ""),
+            (Type::RegType, None) => (View::type_constant(name), ""),
+            (Type::RegType, Some(element)) => (View::type_constant(element), "[]"),
+            _ => return self.check_schema_exists(name).map(|()| None),
+        };
+        let today = view.class(&written).map(|today| today.quoted() + brackets);
+        self.classes.insert((view.id, written));
+        Ok(today)
+    }
+
+    /// Whether a constant means the same under any path, and after any change of schema.
+    fn is_built_in(&self, text: &str, kind: Type) -> bool {
+        let is_systems = |schema: &str| matches!(schema, "pg_catalog" | "information_schema");
+        match (kind, name_in_text(text)) {
+            _ if text == "-" || text.trim().parse::<u32>().is_ok() => true,
+            (Type::RegType, _) => Type::parse(text).is_ok(),
+            (Type::RegClass, Some((None, name))) => is_catalog_name(self.extensions, &name),
+            (_, Some((Some(schema), _) | (None, schema))) => is_systems(&schema),
+            (_, None) => false,
+        }
+    }
+
+    /// A view does not bind without its schema, so no statement can take that name away.
+    fn check_schema_exists(&self, text: &str) -> Result<()> {
+        let exists = |(_, name): (_, String)| self.catalog.schema(&name).is_some();
+        if !self.catalog.is_whole() || name_in_text(text).is_some_and(exists) {
+            return Ok(());
+        }
+        Err(SqlError::new(
+            SqlState::INVALID_SCHEMA_NAME,
+            format!("schema \"{text}\" does not exist"),
+        ))
+    }
+}

@@ -1,0 +1,19 @@
+# W183: a write saved an OID for a name, and an argument of `EXECUTE` was wrong or stale
+
+**Found by** the `reports`, `names` and `stress` testers, models.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `CREATE TABLE AS` saved `66048` and `???` for `rx` and `state` | Writes had a context without names | Every write has its catalog's names, whatever its plan says, since a default or a check may need them | `statements/write_saves_numbers_for_names` |
+| `EXECUTE ins(current_user)` saved the login under `SET ROLE` | Arguments were computed with an empty catalog | `current_user` comes from the settings. An argument that may need the database runs as a `SELECT` of the transaction | `statements/execute_argument_has_no_role` |
+| `EXECUTE p(daybook.request_succeeded('r'))` committed a stale NULL (also K3) | Their snapshot noted no reads | The same `SELECT`, which later runs repeat | `statements/execute_argument_commits_stale` |
+| `export` wrote an enum's `regtype` as a number | Only other `reg` types were refused | A `regtype` is refused at its first value that is not built in | `files/export_writes_numbers_for_types` |
+| A receipt of `pg_typeof(s)::text = 'state'` signed no rows | Receipts have no names | A new receipt that missed a name gets `0A000` | `statements/names_in_every_place` |
+
+**Not taken.**
+
+- Refusing arguments that read the database would have broken `EXECUTE p (daybook.checkpoint())`.
+- Writing the argument into the statement would compute it for each row, and at the position of any `AS OF`.
+- Receipts cannot simply be given names. Which objects have one depends on the reader's grants, and a replay has no reader.
+
+**Cost.** One allocation for each write. An `EXECUTE` whose argument reads the database can get `40001` outside `BEGIN`, if that value changes before it commits.
