@@ -62,6 +62,7 @@ async fn every_disk_is_destroyed_under_load_and_each_archive_gives_the_same_answ
     assert_eq!([&none["archived_position"], &none["snapshot_position"]], [0, 0]);
     cluster.run("archive set one two").await;
     keep_keys(&cluster, "old");
+    cluster.run("archive rotate-key --keys old").await;
 
     // The leader dies, and so does each projection in turn, whichever was uploading.
     let ledger = Ledger::start(&cluster, &PROJECTIONS).await;
@@ -169,11 +170,16 @@ async fn lost_files_are_mended_and_a_swapped_one_is_reported_until_it_is_moved()
     let other = files(&folder).into_iter().rfind(|it| it.0.to_string_lossy().contains("/part-"));
     fs::write(folder.join(first), other.unwrap().1).unwrap();
     await_advice(&cluster, "renamed or swapped").await;
-    assert_eq!(cluster.counter("proj1", "daybook_archive_damaged").await, 1);
+    let is_told = async || cluster.counter("proj1", "daybook_archive_damaged").await == 1;
+    until("the projection to find it too", async || is_told().await.then_some(())).await;
     cluster.sql("proj1", "INSERT INTO rx VALUES (1)").await;
-    await_archived(&cluster).await;
+    let commit = cluster.survey().await.commit_position().unwrap();
+    let is_added = async || cluster.counter("proj1", "daybook_archive_position").await >= commit;
+    until("the write to be added", async || is_added().await.then_some(())).await;
+    assert_eq!(status(&cluster).await["archived_position"], 0, "no restore would get that far");
     fs::remove_file(folder.join(first)).unwrap();
     await_mended(4).await;
+    await_archived(&cluster).await;
 }
 
 #[tokio::test]
@@ -233,10 +239,15 @@ async fn slips_are_refused_and_a_lost_key_has_a_way_on() {
     assert!(cluster.run("archive status").await.contains("has no archive"));
 
     cluster.run("archive set one").await;
+    keep_keys(&cluster, "safe");
+    cluster.run("archive rotate-key --keys safe").await;
+    cluster.run("archive set one rotated").await;
     fs::remove_file(cluster.dir().join("keys/operator/archive.key")).unwrap();
-    cluster.expect_refusal("archive set one", "not among those given").await;
-    cluster.expect_refusal("archive set two", "daybook archive stop").await;
+    for place in ["one", "two"] {
+        cluster.expect_refusal(&format!("archive set {place}"), "daybook archive stop").await;
+    }
     cluster.run("archive stop").await;
+    cluster.expect_refusal("archive set rotated", "not among those given").await;
     cluster.run("archive set two").await;
     let left = files(&cluster.scratch().join("one"));
     cluster.sql("proj1", "CREATE TABLE rx (id INT)").await;
