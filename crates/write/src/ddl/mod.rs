@@ -96,8 +96,8 @@ pub(crate) fn execute(
         let mut qualified = statement.clone();
         editor.qualify_types(&mut qualified)?;
         editor.edit(&qualified)?;
-        editor.keep_named_schemas(statement)?;
         editor.check_users_of_types()?;
+        editor.keep_named_schemas(statement)?;
         // Even if it changed nothing: an earlier try may have, and may still be waiting.
         if matches!(command, "REVOKE" | "REVOKE ROLE" | "ALTER ROLE" | "DROP ROLE")
             || changes_paths(statement, command)

@@ -24,7 +24,7 @@ VALUES = [
     "'a'::state < 'b'",
     *(f"'{name}'::regclass::oid" for name in ("rx", "north.rx", "by_id", "counter")),
     *(f"'{name}'::regtype::oid" for name in ("state", "north.state", "state[]")),
-    "(SELECT count(*) FROM pg_type WHERE oid::regtype = 'state'::regtype AND typname = 'state')",
+    "(SELECT count(*) FROM pg_type WHERE oid::regtype = 'state'::regtype AND typtype::text <> 'state')",
     "'north'::regnamespace::oid",
     "(ARRAY['rx'::regclass])[1]::oid",
 ]

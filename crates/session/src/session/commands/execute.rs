@@ -127,7 +127,8 @@ fn compute(job: &Job, budget: &Budget<'_>, place: usize, text: &str) -> Result<C
     if expr.may_be_slow() || expr.is_volatile() {
         budget.may_block()?;
     }
-    let (unread, reads) = (&job.shared().projection.view().latest(), HostReads::default());
+    let (unread, reads) =
+        (&job.shared().projection.view().latest(), HostReads::new(&Arc::default()));
     let view = HostView::new(unread, Some(&reads), None);
     let value =
         job.within_budget(budget, (view, nothing), (nothing, &job.context()), |context| {
