@@ -74,7 +74,8 @@ impl Binder<'_> {
                 }
                 upper.columns.extend(keys);
             }
-            let (mut node, mut sets) = binder.stack(Node::Join(join), keys, &mut upper)?;
+            let rows = binder.postpone_failures(Node::Join(join))?;
+            let (mut node, mut sets) = binder.stack(rows, keys, &mut upper)?;
             if let Some(sets) = sets.take_if(|sets| !upper.picks_rows_before(sets)) {
                 node = binder.expand(node, sets)?;
             }
@@ -248,7 +249,7 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         match output_named(expr, outputs, clause)? {
             Some(place) => self.key_of(&mut outputs[place]),
-            None => self.bind_expr(expr).and_then(|key| self.written_key(key, outputs)),
+            None => self.written_key(expr, outputs),
         }
     }
 
