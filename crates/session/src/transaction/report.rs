@@ -10,7 +10,10 @@ pub struct Report {
     /// Where its entry, or the record of its error, landed.
     pub landed: Option<Position>,
     /// Where the latest result that was handed over is true, and its statement's number.
-    last_read: Option<(TrueAt, u64)>,
+    /// `None` stands for the commit.
+    last_read: Option<(TrueAt, Option<u64>)>,
+    /// Where the first was true, but for a driver's own.
+    first_read: Option<Position>,
     debt: Debt,
 }
 
@@ -28,7 +31,7 @@ enum Debt {
 impl Report {
     /// A read's comes with the number of its statement.
     pub fn take(&mut self) -> Option<(TrueAt, Option<u64>)> {
-        let read = self.last_read.take().map(|(at, statement)| (at, Some(statement)));
+        let read = self.last_read.take();
         self.landed.take().map(|position| (TrueAt::present(position), None)).or(read)
     }
 
@@ -37,10 +40,11 @@ impl Report {
         let is_drivers = at.basis == Basis::Catalog;
         // A driver's own query does not hide the position of the result before it.
         if !is_drivers || self.last_read.is_none() {
-            self.last_read = Some((at, statement));
+            self.last_read = Some((at, Some(statement)));
         }
         if !is_drivers && has_succeeded {
             self.debt = Debt::Paid;
+            self.first_read.get_or_insert(at.position);
         }
     }
 
@@ -53,8 +57,11 @@ impl Report {
 
     /// Call at the commit of a transaction that only read, with its last statement.
     pub fn pay(&mut self, position: Position, statement: u64) {
-        if self.debt == Debt::Owed {
-            self.last_read = Some((TrueAt::present(position), statement));
+        if self.first_read.is_some_and(|first| first < position) {
+            // It has moved, and a cursor's later rows may have brought the old position again.
+            self.last_read = Some((TrueAt::present(position), None));
+        } else if self.debt == Debt::Owed {
+            self.last_read = Some((TrueAt::present(position), Some(statement)));
         }
     }
 }
