@@ -13,7 +13,7 @@
 | Any wait beside a slow `/health`; the ledger and patients untimed | Only where the rig paused that node or narrowed its link. Both are timed | **Fails**, with most `timing:` rules |
 | Any `55000` from a `diff()` of `form` | `diff-refusal-is-true`: a column was dropped, or added with a default, between its two positions | **Fails** |
 | A shop's answer below the horizon | `horizon`. The ledger's `AS OF`, `diff()` and feed had the same hole | Passes |
-| A rule that judged nothing | `judged-something`, for the rules that the run's flags and faults call for | **Fails** once: no import ended |
+| A rule that judged nothing | `judged-something`, for the rules that the run's flags and faults call for | **Fails**: in one no import ended, and in the other no snapshot was made |
 | `YD004` for a lone try | Another try began before the error | Passes |
 | An unrestorable backup beside an archive; late shop requests | Both are restored, under `restore-backup` and `restore-archive`. All but reports are timed | The restores pass. Some requests are late |
 | No plain listing of `history()` in `tests/faults` | Each such read that has no `AS OF` is followed by the plain listing. The random draws are unchanged | Passes, in one run with CI's flags |

@@ -6,6 +6,7 @@ import socket
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from rig import Cluster
@@ -20,6 +21,9 @@ class Link:
     delay: float = 0
     is_held: bool = False
     carried_bytes: int = 0
+    #: Is asked before each piece is carried, and may take its time.
+    #: If it is true, that piece waits until this is replaced.
+    holds_at: Callable[[bytes], bool] | None = None
 
     async def carry(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         flying: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue()
@@ -34,6 +38,10 @@ class Link:
         delivering, free = asyncio.create_task(deliver()), 0.0
         with contextlib.suppress(OSError):
             while data := await reader.read(1 << 13 if self.bytes_a_second else 1 << 18):
+                if test := self.holds_at:
+                    holds = await asyncio.to_thread(test, data)
+                    while holds and self.holds_at is test:
+                        await asyncio.sleep(0.01)
                 while self.is_held:
                     await asyncio.sleep(0.01)
                 if rate := self.bytes_a_second:
