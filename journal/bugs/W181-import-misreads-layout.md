@@ -17,3 +17,19 @@
 
 **Tests.** In `files/`: `headerless_file_split_at_comma`, `year_in_header_picks_other_separator`, `rows_above_later_header_dropped`, `other_column_settles_year_first_date` and `null_rows_passed_over`.
 In `crates/files/src/import/tests`: `layouts.rs`, and the last three of `ambiguities.rs`. Each fails with 0.5.0's reader.
+
+## What that fix missed
+
+**Found by** the `filefix` tester, a model.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `1,250` loaded as 1250 beside `1.234E-05`. 0.5.0 refused it | The fix above made that point a decimal mark, which then counted as proof | A point before an exponent settles only its own column |
+| Under `--create`, the header `,result` was dropped, and the first row named the columns | Any row of one word was a title | A title starts where the table does, and stops short of its last column |
+| `ana,` and `cy,` were dropped above the header of a sorted file | The same | [Three signs](../layouts.md) tell such a row from a title |
+
+The generated check had no exponents and no blank names, and excused every row of one word as a title's twin. It now has all three.
+
+**Cost.** `1.5e3` no longer settles another column's `1.250`. A padded title needs `--header-line` if it shows two of the signs.
+
+**Tests.** In `files/`: `exponent_settles_other_column`, `header_with_blank_name_dropped` and `sparse_rows_above_header_dropped`.

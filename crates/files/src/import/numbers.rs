@@ -70,6 +70,12 @@ impl<'a> Spelling<'a> {
         self.needs.filter(|&mark| mark == Decimal::Point || self.body.contains(','))
     }
 
+    /// Whether it shows the mark of other columns too. Programs write a point before an exponent
+    /// whatever mark the amounts have.
+    pub fn speaks_for_file(&self) -> bool {
+        self.proves().is_some_and(|mark| mark == Decimal::Comma || self.exponent.is_empty())
+    }
+
     /// Whether its value depends on the decimal mark.
     pub fn has_mark(&self) -> bool {
         self.body.bytes().any(|byte| byte == b'.' || byte == b',')

@@ -100,6 +100,8 @@ struct Facts {
     is_interval: bool,
     /// It neither follows other columns' decimal mark nor settles it.
     stands_apart: bool,
+    /// One of its values shows how other columns are spelt, and not only this one.
+    speaks_for_file: bool,
     /// The table or `--type` says that it holds dates.
     is_date: bool,
     /// The first `""`, and the first word of `--null` in quotes.
@@ -131,6 +133,7 @@ impl Facts {
             self.has_offset |= date.offset.is_some();
             self.has_sure_offset |= date.offset.is_some() && !date.may_be_span;
             date.proves().inspect(|&order| self.order.0[order as usize].see(line, text));
+            self.speaks_for_file |= date.proves().is_some();
             self.year_last_marks.extend(date.proves_year_last());
             Kind::Date
         } else if let Some(number) = numbers::Spelling::of(text) {
@@ -155,6 +158,7 @@ impl Facts {
 
     fn see_number(&mut self, number: numbers::Spelling<'_>, text: &str) {
         self.has_code |= number.may_be_code();
+        self.speaks_for_file |= number.speaks_for_file();
         for mark in [Decimal::Point, Decimal::Comma] {
             self.has_fraction[mark as usize] |= !number.is_whole(mark);
             self.padding[mark as usize].see(number.fraction(mark));
@@ -521,7 +525,8 @@ impl Survey<'_> {
             let columns = columns().enumerate().filter(|(_, (_, facts))| !facts.stands_apart);
             columns.filter_map(|(index, (way, _))| Some((index, way?)))
         };
-        let declared = proofs().find(|&(index, _)| self.is_declared(index)).map(|(_, way)| way);
+        let may_settle = |index| self.is_declared(index) && self.facts[index].speaks_for_file;
+        let declared = proofs().find(|&(index, _)| may_settle(index)).map(|(_, way)| way);
         let common = declared.filter(|&way| proofs().all(|(_, other)| other == way));
         let settled = columns().map(|(way, facts)| way.or(common.filter(|_| !facts.stands_apart)));
         Ok(settled.map(|way| way.map(|way| ways[way])).collect())

@@ -6,7 +6,7 @@ use super::sample::Sample;
 use crate::NULL_MARK;
 use crate::import::error::{ImportError, LineProblem};
 use crate::import::mapping::simplified;
-use crate::import::records::{Field, Record};
+use crate::import::records::Record;
 use crate::import::survey::{is_bool, is_uuid};
 use crate::import::{dates, numbers};
 
@@ -77,6 +77,10 @@ pub fn check(
     if known.is_header(header) {
         return Ok(());
     }
+    if let Some(row) = header_with_blanks(sample, place) {
+        let (line, next) = (row.line, header.line);
+        return Err(LineProblem::TitleOrHeader { start: start(row), line, next }.at(line));
+    }
     let next = sample.rows.get(place + 1).filter(|_| may_be_title(sample, place));
     let problem = match (data_in(header), next) {
         (Some(text), _) => LineProblem::HeaderIsData(text.into()),
@@ -90,6 +94,28 @@ pub fn check(
         _ => return Ok(()),
     };
     Err(problem.at(top.line))
+}
+
+/// A row above `place` that may be the header, with some names left blank, as pandas and R leave
+/// those of an index. A title starts where the table does, and stops short of its last column.
+fn header_with_blanks(sample: &Sample, place: usize) -> Option<&Record> {
+    let header = &sample.rows[place];
+    let first = header.fields().position(|it| !it.text.is_empty())?;
+    sample.rows[below_gap(sample, place)..place].iter().find(|row| {
+        let is_placed_as_title =
+            !row.field(first).text.is_empty() && row.extent() < header.extent();
+        row.width() >= header.extent() && !is_placed_as_title && !has_label(row)
+    })
+}
+
+/// The first of the rows that no empty line parts from the one at `place`.
+fn below_gap(sample: &Sample, place: usize) -> usize {
+    (1..=place).rfind(|&at| sample.is_set_apart(at)).unwrap_or(0)
+}
+
+/// As in `Exported:,2024-03-01`.
+fn has_label(row: &Record) -> bool {
+    row.field(0).text.ends_with(':')
 }
 
 /// Whether the next row could be the header, and is parted from this one or written another way.
@@ -124,17 +150,16 @@ fn may_be_one_column(sample: &Sample, place: usize, others: &[Sample]) -> bool {
 fn data_above<'a>(sample: &'a Sample, place: usize, others: &'a [Sample]) -> Option<&'a Record> {
     let (above, header) = (&sample.rows[..place], &sample.rows[place]);
     let below = &sample.rows[place + 1..];
-    // As in `Exported:,2024-03-01`.
-    let has_label = |row: &Record| row.field(0).text.ends_with(':');
     let unlabelled = || above.iter().filter(|row| !has_label(row) || below.iter().any(has_label));
     let names = Known::new(header.filled());
     let earlier_header = || above.iter().skip_while(|row| !names.is_header(row)).nth(1);
     let split_otherwise = |other: &'a Sample| {
         first_of_table(other.rows.iter().filter(|row| row.line < header.line && !row.is_prose()))
     };
-    let gap = (1..=place).rfind(|&at| sample.is_set_apart(at)).map_or(0, |at| sample.rows[at].line);
+    let gap = sample.rows[below_gap(sample, place)].line;
     unlabelled()
         .find(|row| may_be_data(row, row.line < gap, (header, below)))
+        .or_else(|| sparse_row(unlabelled(), gap, (header, below)))
         .or_else(earlier_header)
         .or_else(|| first_of_table(unlabelled()))
         .or_else(|| others.iter().find_map(split_otherwise))
@@ -142,12 +167,6 @@ fn data_above<'a>(sample: &'a Sample, place: usize, others: &'a [Sample]) -> Opt
 
 /// Whether it is as wide as the data and mostly filled, or has values like those of its columns.
 fn may_be_data(row: &Record, is_past_gap: bool, (header, below): (&Record, &[Record])) -> bool {
-    let fits = |(column, field): (usize, Field<'_>)| {
-        let is_null = |text: &str| ["", NULL_MARK].contains(&text);
-        let values = || below.iter().map(|it| it.field(column).text).filter(|it| !is_null(it));
-        let is_alike = |text| Spelling::of(text) == Spelling::of(field.text);
-        is_null(field.text) || values().next().is_none() || values().any(is_alike)
-    };
     let (filled, is_as_wide) = (row.filled().count(), row.width() >= header.extent());
     let is_prose = row.is_prose() && !header.is_prose() && (is_past_gap || !is_as_wide);
     if (filled == 1 || is_prose) && row.filled().next().and_then(Spelling::of).is_none() {
@@ -155,8 +174,39 @@ fn may_be_data(row: &Record, is_past_gap: bool, (header, below): (&Record, &[Rec
     }
     // As in `Exported by,Jane,,,`.
     let is_detail = is_past_gap && data_in(row).is_none();
-    (is_as_wide && filled * 2 > header.extent())
-        || (!is_detail && row.fields().enumerate().all(fits))
+    (is_as_wide && filled * 2 > header.extent()) || (!is_detail && fits(row, below))
+}
+
+/// A row of one value and NULLs, which is also how a spreadsheet pads a title. It may be data if it
+/// fits its column, and shows two of three signs: no empty line parts it from the header, there is
+/// another like it, and a row of data has the same NULLs. `gap` is the first line below the last
+/// empty one.
+fn sparse_row<'a>(
+    above: impl Iterator<Item = &'a Record>,
+    gap: u64,
+    (header, below): (&Record, &[Record]),
+) -> Option<&'a Record> {
+    let is_sparse = |row: &&Record| row.filled().count() == 1 && row.width() >= header.extent();
+    let rows = Vec::from_iter(above.filter(is_sparse).filter(|row| fits(row, below)));
+    rows.iter().copied().find(|row| {
+        let empty = (0..header.extent()).filter(|&it| row.field(it).text.is_empty());
+        let has_its_nulls = |it: &Record| empty.clone().all(|at| is_null(it.field(at).text));
+        let signs = [row.line >= gap, rows.len() > 1, below.iter().any(has_its_nulls)];
+        signs.into_iter().filter(|&it| it).count() >= 2
+    })
+}
+
+/// Whether each of its values is spelt like one of that column's.
+fn fits(row: &Record, below: &[Record]) -> bool {
+    row.fields().enumerate().all(|(column, field)| {
+        let values = || below.iter().map(|it| it.field(column).text).filter(|it| !is_null(it));
+        let is_alike = |text| Spelling::of(text) == Spelling::of(field.text);
+        is_null(field.text) || values().next().is_none() || values().any(is_alike)
+    })
+}
+
+fn is_null(text: &str) -> bool {
+    ["", NULL_MARK].contains(&text)
 }
 
 /// The first of two rows that have several fields, and as many as each other.
