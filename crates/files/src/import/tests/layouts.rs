@@ -28,6 +28,8 @@ const TITLES: [&str; 4] = ["Refills", "Refills, March", "Ward 3; all patients", 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Top {
     Header,
+    /// So many of its first names are blank, as pandas and R leave those of an index.
+    Indexed(usize),
     NoHeader,
     Title(&'static str),
     /// Some rows come before the header: with so many columns, and perhaps a header of their own.
@@ -38,7 +40,7 @@ enum Top {
     },
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Case {
     names: Vec<&'static str>,
     types: Vec<&'static str>,
@@ -95,6 +97,17 @@ impl Case {
         }
     }
 
+    /// The same table with blank names, and a last column whose first value alone is a word.
+    fn indexed(&self, random: &mut ChaCha8Rng) -> Option<Self> {
+        let last = self.names.len() - 1;
+        let mut case = (self.top == Top::Header && last > 0).then(|| self.clone())?;
+        (case.top, case.types[last]) = (Top::Indexed(random.random_range(1..=last)), "text");
+        for (place, row) in case.rows.iter_mut().enumerate() {
+            row[last] = Some(if place == 0 { "negative" } else { "6" });
+        }
+        Some(case)
+    }
+
     fn field(&self, text: &str, ty: &str) -> String {
         if ty == "numeric" && self.has_decimal_comma {
             text.replace('.', ",")
@@ -134,6 +147,10 @@ impl Case {
         let (top, rest) = match self.top {
             Top::NoHeader => (String::new(), 0),
             Top::Header => (self.header(width), 0),
+            Top::Indexed(blanks) => {
+                let name = |at| self.field(if at < blanks { "" } else { self.names[at] }, "text");
+                (self.line((0..width).map(name).collect()), 0)
+            }
             Top::Title(text) => {
                 let title = if self.is_padded { self.field(text, "text") } else { text.into() };
                 (self.line(vec![title]) + &gap + &self.header(width), 0)
@@ -157,6 +174,9 @@ impl Case {
         let table = Vec::from_iter(columns.filter(|_| !self.is_new)).join(", ");
         let flags = match self.top {
             Top::NoHeader => format!("{flags} --columns {}", names.join(",")),
+            Top::Indexed(blanks) => (0..blanks).fold(flags.into(), |flags, at| {
+                format!("{flags} --rename {}={}", at + 1, names[at])
+            }),
             _ => flags.into(),
         };
         let lines = try_read(self.file(), &table, &flags).map_err(|error| error.to_string())?;
@@ -168,7 +188,11 @@ impl Case {
         let header = match self.top {
             Top::Joined { .. } => return None,
             Top::NoHeader => String::new(),
-            Top::Header => "--header-line 1".into(),
+            Top::Indexed(_) if self.is_new => {
+                let last = crate::import::mapping::simplified(self.names.last().unwrap());
+                format!("--header-line 1 --type {last}=text")
+            }
+            Top::Header | Top::Indexed(_) => "--header-line 1".into(),
             Top::Title(_) => format!("--header-line {}", 2 + u8::from(self.has_gap)),
         };
         let separator = self.separator.to_string().replace('\t', "tab");
@@ -199,6 +223,7 @@ impl Case {
             Top::Joined { has_header: false, .. } if self.is_new && self.starts_with_words() => {
                 true
             }
+            Top::Joined { rows, columns, .. } if self.has_sparse_data(rows, columns) => false,
             // Each early row is empty or one phrase, so together they are a title.
             Top::Joined { rows, columns, has_header } => self.rows[..rows].iter().all(|row| {
                 match Vec::from_iter((0..columns).filter(|&place| row[place].is_some()))[..] {
@@ -213,11 +238,23 @@ impl Case {
                     }
                 }
             }),
+            Top::Indexed(_) => false,
             // It is blank.
             Top::NoHeader => self.rows.iter().flatten().all(Option::is_none),
             // A NULL parts its one name from values that have a separator, so the name is a title.
             Top::Header => self.is_new && self.rows[0] == [None] && self.types[0] == "text",
         }
+    }
+
+    /// Whether the rows before the header are as wide as it, with no empty one among them or after
+    /// them, and are several or have their NULLs where a later row does.
+    fn has_sparse_data(&self, rows: usize, columns: usize) -> bool {
+        let (early, late) = self.rows.split_at(rows);
+        let nulls = |row: &[Option<&str>]| Vec::from_iter(row.iter().map(Option::is_none));
+        columns == self.names.len()
+            && !self.has_gap
+            && early.iter().all(|row| row.iter().any(Option::is_some))
+            && (rows > 1 || late.iter().any(|row| nulls(row) == nulls(&early[0])))
     }
 
     fn starts_with_words(&self) -> bool {
@@ -233,10 +270,16 @@ impl Case {
             Top::Header => has_plain_names || !self.is_new,
             Top::NoHeader => has_plain_values && !self.has_decimal_comma && !self.quotes_text,
             Top::Title(text) => {
+                // Then it has the very bytes of a file that was sorted with its header.
+                let is_like_row = (self.is_padded && !self.has_gap)
+                    && (self.types[0] == "text" || self.rows.iter().all(|row| row[0].is_none()))
+                    && self.rows.iter().any(|row| row[1..].iter().all(Option::is_none));
                 has_plain_names
+                    && !is_like_row
                     && self.names.len() > 2
                     && (!self.is_new || (self.has_gap && text == TITLES[0]))
             }
+            Top::Indexed(_) => has_plain_names && has_plain_values && !self.is_new,
             Top::Joined { .. } => false,
         };
         is_plain
@@ -248,9 +291,13 @@ impl Case {
 #[test]
 fn a_table_in_any_layout_loads_exactly_or_is_refused() {
     let (mut ordinary, mut wrong) = (0, Vec::new());
-    for seed in 0..SEEDS {
-        let case = Case::generate(&mut ChaCha8Rng::seed_from_u64(seed));
-        ordinary += u64::from(case.is_ordinary());
+    let cases = |seed| {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let case = Case::generate(random);
+        case.indexed(random).into_iter().chain([case]).map(move |case| (seed, case))
+    };
+    for (seed, case) in (0..SEEDS).flat_map(cases) {
+        ordinary += u64::from(case.is_ordinary() && !matches!(case.top, Top::Indexed(_)));
         let untold = (!case.has_ordinary_twin()).then(|| (String::new(), case.is_ordinary()));
         for (flags, must_load) in untold.into_iter().chain(case.options().map(|it| (it, true))) {
             let read = case.read(&flags);
@@ -267,4 +314,28 @@ fn a_table_in_any_layout_loads_exactly_or_is_refused() {
         wrong[..wrong.len().min(30)].join("\n")
     );
     assert!(ordinary * 4 > SEEDS, "only {ordinary} files had to load");
+}
+
+#[test]
+fn an_amount_beside_any_other_number_loads_exactly_or_is_refused() {
+    // Programs write these with a point in a file of either mark.
+    let fixed = [
+        ("float8", "1.234E-05"),
+        ("float8", "1.5e3"),
+        ("numeric", "-0.25E+02"),
+        ("numeric[]", "{1.5}"),
+        ("interval", "1.5 days"),
+    ];
+    for (mark, wanted) in [(",", ["1.250", "1250"]), (".", ["1250", "1.250"])] {
+        let local = ["12.5", "1.234E-05"].map(|it| ("float8", it.replace('.', mark)));
+        for (ty, other) in fixed.map(|(ty, it)| (ty, it.to_owned())).into_iter().chain(local) {
+            for (amount, wanted) in ["1,250", "1.250"].into_iter().zip(wanted) {
+                let file = format!("a;b\n{amount};{other}\n");
+                match try_read(&file, &format!("a numeric, b {ty}"), "") {
+                    Ok(rows) => assert_eq!(rows[1].split('|').next(), Some(wanted), "{file}"),
+                    Err(error) => assert!(!other.starts_with("12"), "{file}: {error}"),
+                }
+            }
+        }
+    }
 }
