@@ -36,11 +36,19 @@ impl Session {
             return Ok(());
         }
         // Only with `--enable-row-security` has it asked for policies, beside its other settings.
-        let keeps_policies = self.has_set_row_security && self.settings().is_dumping;
+        let keeps_policies =
+            self.has_set_row_security && self.settings().is_dumping && self.is_one_clients()?;
         self.scopes.change(true, |settings| {
             settings.set("synchronize_seqscans", "off")?;
             settings.set("search_path", "")?;
             if keeps_policies { Ok(()) } else { settings.set("row_security", "off") }
         })
+    }
+
+    /// Whether the connection still has the application's name that it logged in with. A pooler
+    /// sets each client's afterwards, and there an earlier `SET` may have been another dump's.
+    fn is_one_clients(&self) -> Result<bool> {
+        let (_, at_login) = self.baseline.get("application_name")?;
+        Ok(!at_login.is_empty() && self.settings().get("application_name")?.1 == at_login)
     }
 }
