@@ -33,6 +33,8 @@ pub struct Server {
     client: Client,
     /// Statements for each new connection.
     settings: Vec<Piece>,
+    /// Those that follow them, to take the role that it now acts as.
+    role: Vec<Piece>,
     /// Stored with each entry.
     reason: String,
 }
@@ -73,6 +75,7 @@ pub struct Shipment<'a> {
 }
 
 /// One statement of a part.
+#[derive(PartialEq)]
 pub struct Piece {
     pub sql: String,
     /// For a `COPY`.
@@ -89,10 +92,27 @@ impl Server {
     ) -> Result<Self, ImportError> {
         let (client, mut line) = (target.connect().await?, None);
         stage(&client, &settings, &mut line).await.map_err(|cause| refusal(cause, line))?;
-        let mut server = Self { target: target.clone(), client, settings, reason: reason.into() };
+        let mut server = Self {
+            target: target.clone(),
+            client,
+            settings,
+            role: Vec::new(),
+            reason: reason.into(),
+        };
         // An earlier release fails here, before anything is written.
         server.ask("SELECT daybook.load_receipt('')").await?;
         Ok(server)
+    }
+
+    /// Takes a role for all that follows, on later connections too.
+    pub async fn act_as(&mut self, role: Vec<Piece>) -> Result<(), ImportError> {
+        if role != self.role {
+            let mut line = None;
+            let taken = self.persist(async |client| stage(client, &role, &mut line).await).await;
+            taken.map_err(|cause| refusal(cause, line))?;
+            self.role = role;
+        }
+        Ok(())
     }
 
     /// `None` if there is no such table.
@@ -366,6 +386,7 @@ impl Server {
             tokio::time::sleep(PAUSE).await;
             if let Ok(client) = self.target.connect().await
                 && stage(&client, &self.settings, &mut None).await.is_ok()
+                && stage(&client, &self.role, &mut None).await.is_ok()
             {
                 self.client = client;
                 outcome = work(&self.client).await;

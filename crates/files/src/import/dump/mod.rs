@@ -6,6 +6,9 @@
 //! in that place. The first part is named by its first item too, as all are in a load that a
 //! release before 0.4.0 began. Such a release can go on with those loads, and refuses any other.
 //! Under `--append`, the name leads to the first part. A part with no rows ends the load.
+//!
+//! The hash covers the settings that give the items their meaning, unless a release before 0.6.0
+//! began the load. All that is asked or noted about a table is done as the role that fills it.
 
 mod earlier;
 mod outline;
@@ -32,6 +35,8 @@ use super::{Event, Loaded, Options, Stage, Watcher};
 /// `INSERT`s in one part. Each takes far more memory in the server than a row of a `COPY`.
 const MAX_INSERTS: usize = 1000;
 const CHAINED: &str = " chained";
+/// Before a receipt's count, where earlier releases read it as the number's sign.
+const WITH_SETTINGS: &str = "+";
 
 /// What a part's receipt says of it.
 struct Mark<'a> {
@@ -40,17 +45,30 @@ struct Mark<'a> {
     digest: &'a str,
     /// The next part is named by `digest` alone.
     is_chained: bool,
+    /// `digest` covers the items' settings.
+    has_settings: bool,
 }
 
 impl<'a> Mark<'a> {
     fn read(text: &'a str) -> Self {
         let plain = text.strip_suffix(CHAINED);
         let (count, digest) = plain.unwrap_or(text).split_once(' ').unwrap_or_default();
-        Self { count: count.parse().unwrap_or(1), digest, is_chained: plain.is_some() }
+        Self {
+            count: count.parse().unwrap_or(1),
+            digest,
+            is_chained: plain.is_some(),
+            has_settings: count.starts_with(WITH_SETTINGS),
+        }
     }
 
     fn text(&self) -> String {
-        format!("{} {}{}", self.count, self.digest, if self.is_chained { CHAINED } else { "" })
+        let sign = if self.has_settings { WITH_SETTINGS } else { "" };
+        format!(
+            "{sign}{} {}{}",
+            self.count,
+            self.digest,
+            if self.is_chained { CHAINED } else { "" }
+        )
     }
 }
 
@@ -80,9 +98,11 @@ pub(super) async fn import(
         name: None,
         series: String::new(),
         spare_series: None,
+        older_series: None,
         chain: String::new(),
         is_first: true,
         is_chained: true,
+        has_settings: true,
         reached: BTreeMap::new(),
         part_rows: options.part_rows.get() as usize,
         loaded,
@@ -151,12 +171,16 @@ struct Loader<'a> {
     /// For when `series` is that of another dump, which only opens alike. It is of the statements up
     /// to the first that makes something, and so could not run in both.
     spare_series: Option<String>,
+    /// What a release before 0.6.0 had for `series`, if that differs.
+    older_series: Option<String>,
     /// A hash of all that has been loaded.
     chain: String,
     /// No part has been passed or sent.
     is_first: bool,
     /// No release before 0.4.0 began this load.
     is_chained: bool,
+    /// No release before 0.6.0 has sent a part of it, so its digests cover the settings.
+    has_settings: bool,
     /// The tables that the load has begun to fill.
     reached: BTreeMap<String, First>,
     part_rows: usize,
@@ -169,11 +193,13 @@ impl Loader<'_> {
         self.reader = Reader::new(self.file)?;
         self.queue = self.outline.schema.iter().cloned().collect();
         (self.chain, self.is_first, self.is_chained) = (seed.into(), true, true);
+        self.has_settings = true;
         (self.reached, *self.loaded) = Default::default();
         if self.item(0)?.is_none() {
             return Ok(false);
         }
         self.series = self.digest(1);
+        self.older_series = Some(self.digest_with(1, false)).filter(|it| *it != self.series);
         let own = self.outline.schema.iter().position(|it| outline::makes_object(&it.text));
         self.spare_series = own.filter(|&place| place > 0).map(|place| self.digest(place + 1));
         Ok(true)
@@ -199,11 +225,17 @@ impl Loader<'_> {
     }
 
     async fn first_slot(&mut self) -> Result<Slot, ImportError> {
-        let slot = self.server.slot(&self.series, 0).await?;
+        let mut slot = self.server.slot(&self.series, 0).await?;
+        if let (Slot::Free(_), Some(older)) = (&slot, &self.older_series)
+            && let Some(receipt) = self.server.receipt(older, 0).await?
+            && !Mark::read(&receipt.digest).has_settings
+        {
+            (self.series, slot) = (older.clone(), Slot::Taken(receipt));
+        }
         let Slot::Taken(receipt) = &slot else { return Ok(slot) };
-        let Mark { count, digest, .. } = Mark::read(&receipt.digest);
+        let Mark { count, digest, has_settings, .. } = Mark::read(&receipt.digest);
         self.item(count)?;
-        let is_anothers = self.digest(count) != digest;
+        let is_anothers = self.digest_with(count, has_settings) != digest;
         let Some(spare) = self.spare_series.take_if(|_| is_anothers) else { return Ok(slot) };
         self.series = spare;
         Ok(self.server.slot(&self.series, 0).await?)
@@ -213,7 +245,7 @@ impl Loader<'_> {
     async fn check_rest(&mut self, is_dry_run: bool) -> Result<(), ImportError> {
         let is_schema_next = self.queue[0].kind == Kind::Schema;
         let made = BTreeSet::from_iter(self.outline.created().filter(|_| is_schema_next));
-        for table in self.outline.filled.difference(&made) {
+        for table in self.outline.filled.keys().filter(|it| !made.contains(*it)) {
             match self.check_admitted(table).await {
                 Err(ImportError::Dump(DumpProblem::NoTable(_))) if is_schema_next => {}
                 checked => checked?,
@@ -230,10 +262,17 @@ impl Loader<'_> {
         }
     }
 
+    /// Takes the role under which the dump fills a table.
+    async fn act_for(&mut self, table: &str) -> Result<(), ImportError> {
+        let settings = self.outline.filled.get(table).ok_or(ImportError::Altered)?;
+        self.server.act_as(self.outline.role(settings)).await
+    }
+
     async fn check_admitted(&mut self, table: &str) -> Result<(), ImportError> {
         if self.reached.contains_key(table) {
             return Ok(());
         }
+        self.act_for(table).await?;
         self.server.identity(table).await?.ok_or_else(|| DumpProblem::NoTable(table.into()))?;
         self.server.check(&Condition::Admitted(&self.rules, table)).await
     }
@@ -266,8 +305,17 @@ impl Loader<'_> {
 
     /// Of the file, up to the end of the next `count` items.
     fn digest(&self, count: usize) -> String {
+        self.digest_with(count, self.has_settings)
+    }
+
+    fn digest_with(&self, count: usize, has_settings: bool) -> String {
         let copy = if let Kind::Row(copy) = &self.queue[0].kind { copy } else { "" };
-        let items = self.queue.iter().take(count).map(|item| item.text.as_str());
+        let mut in_force = "";
+        let items = self.queue.iter().take(count).flat_map(|item| {
+            let meaning = item.settings.meaning();
+            let is_new = has_settings && std::mem::replace(&mut in_force, meaning) != meaning;
+            is_new.then_some(meaning).into_iter().chain([item.text.as_str()])
+        });
         digest([&self.chain, copy].into_iter().chain(items).map(str::as_bytes))
     }
 
@@ -276,11 +324,13 @@ impl Loader<'_> {
         if receipt.digest == END {
             return Err(ImportError::Longer(self.queue[0].line));
         }
-        let Mark { count, digest, is_chained } = Mark::read(&receipt.digest);
+        let Mark { count, digest, is_chained, has_settings } = Mark::read(&receipt.digest);
+        self.has_settings = has_settings;
         self.recognize(count, digest)?;
         self.is_chained = is_chained;
         if self.queue[0].kind == Kind::Schema {
             for table in self.outline.created().filter(|_| count == self.outline.schema.len()) {
+                self.server.act_as(self.outline.role_of_maker(&table)).await?;
                 self.server.identity(&table).await?.ok_or(ImportError::Gone(table))?;
             }
         }
@@ -289,6 +339,7 @@ impl Loader<'_> {
         }
         let is_proved = |table: &String| self.reached.get(table).is_some_and(|it| it.has_rows);
         for table in Vec::from_iter(self.tables(count).into_iter().filter(|it| !is_proved(it))) {
+            self.act_for(&table).await?;
             if !self.server.holds(&Condition::Stands(&receipt, &table)).await?
                 && !self.has_nothing_to_add(count, &table).await?
             {
@@ -376,10 +427,12 @@ impl Loader<'_> {
             let tables = self.tables(count);
             for table in &tables {
                 self.check_admitted(table).await?;
+                self.server.act_as(self.outline.role(&self.queue[0].settings)).await?;
                 self.claim_name(table).await?;
             }
+            let Self { is_chained, has_settings, .. } = *self;
             let digest =
-                Mark { count, digest: &self.digest(count), is_chained: self.is_chained }.text();
+                Mark { count, digest: &self.digest(count), is_chained, has_settings }.text();
             for table in self.unreached(count) {
                 let first = (vacancy.place.as_str(), digest.as_str());
                 self.rules.note(&mut self.server, &table, first, State::Open).await?;
@@ -418,13 +471,15 @@ impl Loader<'_> {
 
     /// A dump with no rows is left open, so that the same one with its rows goes on from it.
     async fn finish(&mut self) -> Result<(), ImportError> {
-        let Some(table) = self.outline.filled.first() else { return Ok(()) };
+        let Some(table) = self.outline.filled.keys().next() else { return Ok(()) };
+        self.act_for(table).await?;
         self.claim_name(table).await?;
         if self.server.put((&self.chain, 1), END, table, &[]).await?.digest != END {
             return Err(ImportError::Shorter);
         }
-        for (table, first) in &self.reached {
-            self.rules.note_whole(&mut self.server, table, &first.receipt).await?;
+        for (table, first) in std::mem::take(&mut self.reached) {
+            self.act_for(&table).await?;
+            self.rules.note_whole(&mut self.server, &table, &first.receipt).await?;
         }
         Ok(())
     }

@@ -3,12 +3,12 @@
 //! A dump makes keys and indexes after the rows. Here they come first: a primary key that is part
 //! of `CREATE TABLE` names each row's history, and no index has to be built in one transaction.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use sha2::{Digest, Sha256};
 
 use super::reader::{Item, Kind};
-use super::settings::Settings;
+use super::settings::{ROLE, Settings};
 use crate::import::error::DumpProblem;
 use crate::import::server::Piece;
 
@@ -27,8 +27,10 @@ pub struct Outline {
     pub rows: u64,
     /// Of the rows, each with its `COPY`. Two dumps of the same rows differ in their comments.
     content: Sha256,
-    /// The tables that it has rows for.
-    pub filled: BTreeSet<String>,
+    /// The tables that it has rows for, each with the settings of its first row.
+    pub filled: BTreeMap<String, Settings>,
+    /// One of `changes` takes another role, so a connection's may not be the opening one.
+    changes_role: bool,
     /// The first row of the last `COPY`.
     filling: Option<Item>,
     /// Each new table's place in `schema`.
@@ -39,7 +41,7 @@ impl Outline {
     pub fn add(&mut self, item: Item) -> Result<(), DumpProblem> {
         match item.kind {
             Kind::Setting if self.rows == 0 && self.schema.is_empty() => self.opening.push(item),
-            Kind::Setting => self.changes.push(item),
+            Kind::Setting => self.add_change(item),
             Kind::Row(_) | Kind::Insert => {
                 self.rows += item.rows();
                 self.add_rows(&item)?;
@@ -50,18 +52,39 @@ impl Outline {
         Ok(())
     }
 
+    fn add_change(&mut self, item: Item) {
+        self.changes_role |= !self.opening_settings().agree_on(ROLE, &item.settings);
+        self.changes.push(item);
+    }
+
+    /// What gives a session the role of these settings, whichever of the dump's it has.
+    pub fn role(&self, settings: &Settings) -> Vec<Piece> {
+        Vec::from_iter(self.changes_role.then(|| settings.lasting(ROLE)))
+    }
+
+    /// The same, for the statement that makes one of [`Self::created`].
+    pub fn role_of_maker(&self, table: &str) -> Vec<Piece> {
+        self.role(&self.schema[self.tables[table]].settings)
+    }
+
+    /// What gives a transaction the opening settings, whichever role its session has.
+    fn reopening(&self) -> Vec<Piece> {
+        Vec::from_iter(self.changes_role.then(|| self.opening_settings().local(ROLE)))
+    }
+
     fn opening_settings(&self) -> Settings {
         self.opening.last().map(|it| it.settings.clone()).unwrap_or_default()
     }
 
     /// What a transaction must set before it runs this.
     pub fn prelude(&self, item: &Item) -> Vec<Piece> {
-        self.opening_settings().changes_to(&item.settings)
+        let changes = self.opening_settings().changes_to(&item.settings);
+        self.reopening().into_iter().chain(changes).collect()
     }
 
     /// Statements for one transaction, each under the settings of its own line.
     pub fn pieces<'a>(&self, statements: impl IntoIterator<Item = &'a Item>) -> Vec<Piece> {
-        let (mut pieces, mut in_force) = (Vec::new(), self.opening_settings());
+        let (mut pieces, mut in_force) = (self.reopening(), self.opening_settings());
         for item in statements {
             pieces.extend(in_force.changes_to(&item.settings));
             pieces.extend((item.kind != Kind::Setting).then(|| super::piece(item)));
@@ -90,7 +113,9 @@ impl Outline {
         if !self.filling.as_ref().is_some_and(|first| first.is_like(item)) {
             self.check_name(item)?;
             self.filling = (item.kind != Kind::Insert).then(|| item.clone());
-            self.filled.extend(item.table());
+            if let Some(table) = item.table() {
+                self.filled.entry(table).or_insert_with(|| item.settings.clone());
+            }
             if let Kind::Row(copy) = &item.kind {
                 self.content.update(copy.as_bytes());
             }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Seek};
 use std::sync::Arc;
 
-use super::settings::{Setting, Settings, is_setting};
+use super::settings::{Setting, Settings, is_setting, sets_constraints};
 use crate::END_MARK;
 use crate::import::error::{DumpProblem, ImportError};
 
@@ -125,6 +125,7 @@ impl Reader {
                         self.copy = Some(text.trim_end_matches([';', '\n']).into());
                         continue;
                     }
+                    () if sets_constraints(&text) => continue,
                     () if is_setting(&text) => {
                         self.settings
                             .apply(Setting::read(&text, line).ok_or(DumpProblem::Setting(line))?);

@@ -22,7 +22,7 @@ impl<'a> Loader<'a> {
         };
         self.start(&claim.seed)?;
         self.series.clone_from(&claim.series);
-        self.spare_series = None;
+        (self.spare_series, self.older_series) = (None, None);
         self.name = Some((name, claim));
         Ok(())
     }

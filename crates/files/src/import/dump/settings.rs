@@ -9,8 +9,12 @@ use std::sync::Arc;
 use crate::import::server::Piece;
 
 const SEARCH_PATH: &str = "search_path";
+pub const ROLE: &str = "role";
+/// Those that decide who acts, or what a name or a value stands for.
+const MEANINGFUL: [&str; 5] = [ROLE, SEARCH_PATH, "timezone", "datestyle", "intervalstyle"];
 /// The settings that SQL also spells with no `TO`.
-const PHRASES: [(&str, &str); 4] = [
+const PHRASES: [(&str, &str); 5] = [
+    ("names ", "client_encoding"),
     ("role ", "role"),
     ("time zone ", "timezone"),
     ("schema ", SEARCH_PATH),
@@ -22,8 +26,10 @@ pub struct Setting {
     name: String,
     /// The statement that sets it for one transaction.
     local: String,
-    /// For the search path, its schemas other than `pg_catalog`, as SQL spells them.
-    schemas: Vec<String>,
+    /// The one that sets it for the session.
+    written: String,
+    /// Its value's parts, as SQL spells names. A search path's `pg_catalog` is left out.
+    values: Vec<String>,
     line: u64,
 }
 
@@ -35,14 +41,21 @@ pub fn is_setting(statement: &str) -> bool {
         || (starts("select") && statement.to_ascii_lowercase().contains("set_config"))
 }
 
+/// Whether it is a `SET CONSTRAINTS` alone, which does nothing outside a transaction.
+pub fn sets_constraints(statement: &str) -> bool {
+    after(statement, "set ").and_then(|it| after(it, "constraints ")).is_some()
+        && statement.matches(';').count() == 1
+}
+
 impl Setting {
     /// `None` unless it plainly gives one setting a value for the session.
     pub fn read(statement: &str, line: u64) -> Option<Self> {
         let statement = statement.trim().strip_suffix(';')?;
-        let (name, local, schemas) = if let Some(rest) = after(statement, "select ") {
+        let (name, local, values) = if let Some(rest) = after(statement, "select ") {
             let call = after(after(rest, "pg_catalog.").unwrap_or(rest), "set_config('")?;
-            let (name, value) = call.strip_suffix("', false)")?.split_once("', '")?;
-            if value.replace("''", "").contains('\'') {
+            let (name, rest) = call.split_once('\'')?;
+            let (value, end) = after(rest, ",")?.strip_prefix('\'')?.rsplit_once('\'')?;
+            if value.replace("''", "").contains('\'') || after(after(end, ",")?, "false")? != ")" {
                 return None;
             }
             let local = format!("SELECT pg_catalog.set_config('{name}', '{value}', true)");
@@ -55,51 +68,86 @@ impl Setting {
                 PHRASES.iter().find_map(|(words, name)| Some((*name, after(rest, words)?)));
             let (name, rest) = phrase.or_else(|| Some(rest.split_at(rest.find([' ', '='])?)))?;
             let value = after(rest, "=").or_else(|| after(rest, "to ")).or(phrase.map(|it| it.1))?;
-            (name.to_owned(), format!("SET LOCAL {name} TO {value}"), schemas_in(value))
+            // Only the phrase takes `LOCAL` or an interval.
+            let local = match phrase {
+                Some(("timezone", _)) => format!("SET LOCAL TIME ZONE {value}"),
+                _ => format!("SET LOCAL {name} TO {value}"),
+            };
+            (name.to_owned(), local, schemas_in(value))
         };
         let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "_.".contains(c));
-        is_plain.then(|| Self { name: name.to_ascii_lowercase(), local, schemas, line })
+        // It can name only the role that logged in, so all it does is end a `SET ROLE`.
+        let is_role = name.eq_ignore_ascii_case("session_authorization");
+        let name = if is_role { ROLE.into() } else { name.to_ascii_lowercase() };
+        is_plain.then(|| Self { name, local, written: statement.into(), values, line })
     }
 
-    pub fn piece(&self) -> Piece {
-        Piece { sql: self.local.clone(), data: None, line: Some(self.line) }
+    /// Whether it can change what a statement stores. A column's default may read a dotted name.
+    fn has_meaning(&self) -> bool {
+        (MEANINGFUL.contains(&self.name.as_str()) || self.name.contains('.'))
+            && self.values.iter().any(|it| !it.eq_ignore_ascii_case("default"))
+    }
+
+    fn piece(&self, sql: &str) -> Piece {
+        Piece { sql: sql.into(), data: None, line: Some(self.line) }
     }
 }
 
 /// Those in force at some line.
 #[derive(Clone, Default)]
-pub struct Settings(Arc<BTreeMap<String, Setting>>);
+pub struct Settings {
+    all: Arc<BTreeMap<String, Setting>>,
+    meaning: Arc<str>,
+}
 
 impl Settings {
     pub fn apply(&mut self, setting: Setting) {
-        Arc::make_mut(&mut self.0).insert(setting.name.clone(), setting);
+        Arc::make_mut(&mut self.all).insert(setting.name.clone(), setting);
+        let meant = self.all.values().filter(|it| it.has_meaning());
+        let lines = meant.map(|it| format!("SET {} TO {};", it.name, it.values.join(",")));
+        self.meaning = String::from_iter(lines).into();
+    }
+
+    /// Those that can change what a statement stores, for its digest. Empty for pg_dump's usual ones.
+    pub fn meaning(&self) -> &str {
+        &self.meaning
+    }
+
+    /// Gives one of them to a transaction.
+    pub fn local(&self, name: &str) -> Piece {
+        let reset =
+            || Piece { sql: format!("SET LOCAL {name} TO DEFAULT"), data: None, line: None };
+        self.all.get(name).map_or_else(reset, |it| it.piece(&it.local))
+    }
+
+    /// Gives one of them to a session.
+    pub fn lasting(&self, name: &str) -> Piece {
+        let reset = || Piece { sql: format!("SET {name} TO DEFAULT"), data: None, line: None };
+        self.all.get(name).map_or_else(reset, |it| it.piece(&it.written))
     }
 
     /// What takes a transaction from these to others.
     pub fn changes_to(&self, other: &Self) -> Vec<Piece> {
-        if Arc::ptr_eq(&self.0, &other.0) {
+        if Arc::ptr_eq(&self.all, &other.all) {
             return Vec::new();
         }
-        let change = |name: &String| {
-            let reset =
-                Piece { sql: format!("SET LOCAL {name} TO DEFAULT"), data: None, line: None };
-            other.0.get(name).map_or(reset, Setting::piece)
-        };
-        let names = BTreeSet::from_iter(self.0.keys().chain(other.0.keys()));
+        let change = |name: &String| other.local(name);
+        let names = BTreeSet::from_iter(self.all.keys().chain(other.all.keys()));
         names.into_iter().filter(|name| !self.agree_on(name, other)).map(change).collect()
     }
 
-    fn agree_on(&self, name: &str, other: &Self) -> bool {
-        self.0.get(name).map(|it| &it.local) == other.0.get(name).map(|it| &it.local)
+    pub fn agree_on(&self, name: &str, other: &Self) -> bool {
+        self.all.get(name).map(|it| &it.local) == other.all.get(name).map(|it| &it.local)
     }
 
     pub fn has_path_of(&self, other: &Self) -> bool {
-        self.agree_on(SEARCH_PATH, other)
+        let [own, others] = [self, other].map(|it| it.all.get(SEARCH_PATH).map(|it| &it.values));
+        own == others
     }
 
     /// Where a bare name is, if the search path leaves no choice.
     pub fn only_schema(&self) -> Option<&str> {
-        let [schema] = &self.0.get(SEARCH_PATH)?.schemas[..] else { return None };
+        let [schema] = &self.all.get(SEARCH_PATH)?.values[..] else { return None };
         let is_open = ["\"$user\"", "default"].iter().any(|it| it.eq_ignore_ascii_case(schema));
         (!is_open).then_some(schema)
     }
