@@ -33,14 +33,16 @@ mod parse;
 mod plan;
 mod policy;
 mod reach;
+mod rewrites;
 mod scratch;
 mod statement;
 mod target;
 mod tree;
 
 pub use bind::{
-    Aim, Binder, Bound, ColumnUse, NamedType, Portable, Purpose, RelationUse, Typed, bind_policy,
-    implied_name, is_catalog_name, is_value_word, qualified_name, shown_definition, type_from,
+    Aim, Binder, Bound, ColumnUse, HostCall, NamedType, Portable, Purpose, RelationUse, Typed,
+    bind_policy, implied_name, is_catalog_name, is_value_word, qualified_name, shown_definition,
+    type_from,
 };
 pub use earlier::{Earlier, EarlierPoints};
 pub use edition::Edition;
@@ -56,6 +58,7 @@ pub use parse::{
     parse_query, parse_tokens, tokenize,
 };
 pub use policy::{Guards, Occasion, RowTest, Viewer};
+pub use rewrites::Rewrite;
 pub use scratch::{Scratch, ScratchLimits};
 pub use sqlparser::{self, ast};
 pub use statement::{OutputColumn, Pack, Plan, Sink};
