@@ -32,5 +32,5 @@ Scenarios can now send SQL, so each is kept in a form that no other change can m
 
 ## Seen in fresh seeds, and not traced
 
-- Three of 6,500 missed the catch-up bound of about 1 s on a full projection: 70003362, which 0.5.0 fails too, 5000100001200 and 5000100001288. In the first and last, the log had no leader yet.
+- Four of 6,800 missed the catch-up bound of about 1 s on a full projection: 70003362, which 0.5.0 fails too, 5000100001200, 5000200000152 and 5000100001288. In the first and last, the log had no leader yet.
 - In 5000100001011 the disk crashed while the check read a starting projection's store.

@@ -4,7 +4,7 @@ use daybook_format::Position;
 
 use super::transcript::Transcript;
 use super::{Ledger, TryId, Wait};
-use crate::sql::step::{Name, Query, Step, When, Write};
+use crate::sql::step::{Name, Query, Step, TABLES, When, Write};
 
 /// Whether the tables alone decide that a statement gets it.
 pub fn is_modelled(code: &str) -> bool {
@@ -100,7 +100,12 @@ impl Ledger {
                 || transcript.is_changed_at(timeline, at)
                 || transcript.cursor_at(timeline, at) != cursor
         };
+        // The names of its columns are part of such a result, and the model's answers lack them.
+        let has_star = |step: &Step| {
+            matches!(step, Step::Select(_, Query::All, _) | Step::Declare { query: Query::All, .. })
+        };
         transcript.has_answered(Step::locks)
+            || transcript.has_answered(has_star) && TABLES.iter().any(|name| self.is_redefined_since(name, oldest))
             // Only a change to what its names mean should count: see `open-unrelated-change-conflicts`.
             || transcript.has_answered(Step::writes) && self.schema_changed > oldest
             || timeline.span(oldest, self.known.commit).iter().any(|it| is_changed(oldest.max(it.0)))
