@@ -100,6 +100,8 @@ struct Try {
     seen: Vec<Seen>,
     written: Vec<String>,
     has_lock: bool,
+    /// Its id had an outcome when it began.
+    is_repeat: bool,
 }
 
 struct Request<'a> {
@@ -211,7 +213,7 @@ impl Request<'_> {
             Err(error)
                 if error.message.starts_with("another try under this request id has just") =>
             {
-                let has_ended = self.committed.is_some() || self.failed.contains(&it.id);
+                let has_ended = self.has_outcome(&it.id).await && !it.is_repeat;
                 self.check(has_ended && self.reserved.contains(&it.id), "nothing has overtaken it");
                 format!("error {} overtaken", error.code)
             }
@@ -365,7 +367,12 @@ impl Request<'_> {
         let known = self.ids.len();
         let place = if self.happens(0.2) { self.rng.random_range(0..known) } else { known - 1 };
         let id = self.ids[place].clone();
-        Try { session, id, seen: Vec::new(), written: Vec::new(), has_lock: false }
+        let is_repeat = self.has_outcome(&id).await;
+        Try { session, id, seen: Vec::new(), written: Vec::new(), has_lock: false, is_repeat }
+    }
+
+    async fn has_outcome(&mut self, id: &str) -> bool {
+        say(self.other, &format!("SELECT daybook.request_succeeded('{id}')")).await != ["| NULL"]
     }
 
     async fn attempt(&mut self) -> End {
