@@ -19,4 +19,4 @@ estimates, and the scripts `answer_or_error_by_replica` and `answer_changes_with
 **Cost.** A computed key is evaluated up to three times for each match, and each row whose key fails costs a pass over the other side.
 
 **Left.** An expression that fails inside a subquery or in an outer join's `ON` can still be reached by one plan and not
-by another. docs/sql.md says so. [A constant that fails](W19-constant-error-by-index.md) was mended later, and so were [two more forms](W188-error-by-plan-in-subquery.md).
+by another. docs/sql.md says so. [A constant that fails](W19-constant-error-by-index.md) was mended later.

@@ -9,7 +9,7 @@ use daybook_value::Result;
 use super::group::compute;
 use super::{Binder, Query};
 use crate::expr::slots_of;
-use crate::tree::{Join, JoinKind, Member, Node, STAGE_DEPTH};
+use crate::tree::{Join, JoinKind, Member, Node};
 use crate::{Expr, Slot, Slots};
 
 /// Columns that were taken out of a node, in the order in which they must be computed.
@@ -29,33 +29,6 @@ impl Binder<'_> {
         self.put_up_fences(&mut query.node, false)?;
         self.hides_rows |= query.columns.iter().any(|it| it.value.expr.has_subquery());
         Ok(query)
-    }
-
-    /// Has the columns of a join's members that can fail worked out for the joined rows alone, which
-    /// are the same in every plan. A view's fence does that already.
-    pub(super) fn postpone_failures(&mut self, mut join: Node) -> Result<Node> {
-        // It adds stages, which must not bring a deep statement past its limit.
-        const MOST_STAGES: usize = 32;
-        let is_joined = |node: &Node| matches!(node, Node::Join(join) if join.members.len() > 1);
-        if !self.views.is_empty()
-            || !join.nodes().any(is_joined)
-            || join.depth() > MOST_STAGES * STAGE_DEPTH
-        {
-            return Ok(join);
-        }
-        let (varying, mut risky, mut pinned) = (join.filled(), Slots::new(), Slots::new());
-        for (slot, expr) in
-            Vec::from_iter(join.nodes()).into_iter().rev().flat_map(Node::assignments)
-        {
-            // A subquery could take too long if it ran for each joined row.
-            let waits = !expr.has_subquery() && (expr.can_fail(&varying) || expr.reads_any(&risky));
-            if waits { &mut risky } else { &mut pinned }.insert(slot);
-        }
-        if risky.is_empty() {
-            return Ok(join);
-        }
-        let lifted = self.lift(&mut join, Uses { pinned, ..Uses::default() })?;
-        Ok(lifted.into_iter().fold(join, compute))
     }
 
     /// Fences each join in a view's query that may leave rows out. A join within a join needs no

@@ -74,8 +74,7 @@ impl Binder<'_> {
                 }
                 upper.columns.extend(keys);
             }
-            let rows = binder.postpone_failures(Node::Join(join))?;
-            let (mut node, mut sets) = binder.stack(rows, keys, &mut upper)?;
+            let (mut node, mut sets) = binder.stack(Node::Join(join), keys, &mut upper)?;
             if let Some(sets) = sets.take_if(|sets| !upper.picks_rows_before(sets)) {
                 node = binder.expand(node, sets)?;
             }

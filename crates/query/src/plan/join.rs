@@ -134,7 +134,6 @@ impl Planner<'_> {
                 versions,
             });
         }
-        put_risky_tests_last(&mut relations, &edges, sorter.varying);
         if let Some(env) = self
             .env
             .filter(|_| relations.iter().any(|relation| relation.alone.cost > SAMPLING_COST))
@@ -302,29 +301,6 @@ impl Planner<'_> {
             }
             (_, node) => (whole(node, local), Method::Loop, None),
         })
-    }
-}
-
-/// The condition of an outer join or an `EXISTS` cannot wait for finished rows. If it can fail, its
-/// member comes after all that do not need it, so that it meets the same rows in every plan.
-fn put_risky_tests_last(relations: &mut [Relation], edges: &[Edge], varying: &Slots) {
-    let is_risky = |it: &Relation| it.last.iter().any(|condition| condition.can_fail(varying));
-    for risky in 1..relations.len() {
-        if !is_risky(&relations[risky]) {
-            continue;
-        }
-        relations[risky].after.extend(0..risky);
-        let mut late = vec![risky];
-        for other in risky + 1..relations.len() {
-            let linked = edges.iter().filter(|edge| edge.members.contains(&other));
-            let mut needed = linked.flat_map(|edge| &edge.members).chain(&relations[other].after);
-            if is_risky(&relations[other]) || needed.any(|member| late.contains(member)) {
-                relations[other].after.push(risky);
-                late.push(other);
-            } else {
-                relations[risky].after.push(other);
-            }
-        }
     }
 }
 

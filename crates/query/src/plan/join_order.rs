@@ -137,8 +137,7 @@ impl Graph {
         });
         let (_, choices, in_order) =
             weighed.min_by(|a, b| a.0.total_cmp(&b.0)).expect("there is always a try");
-        Rewrite::ReorderedJoin
-            .note_if(most > 1 && !choices.is_sorted_by_key(|choice| choice.member));
+        Rewrite::ReorderedJoin.note_if(!choices.is_sorted_by_key(|choice| choice.member));
         for Choice { access, .. } in &choices {
             Rewrite::HashJoin.note_if(
                 matches!(access, Access::Hash { outer_keys, .. } if !outer_keys.is_empty()),

@@ -170,35 +170,6 @@ fn a_key_or_a_condition_that_fails_for_some_rows_has_one_outcome_in_every_plan()
 }
 
 #[test]
-fn a_subquerys_column_or_an_outer_joins_test_fails_only_for_rows_that_the_others_keep() {
-    let database = Database::new(ODD_VALUES);
-    let (codes, filled) = ("(SELECT id, code::int v FROM rx) r", "JOIN fill f ON f.rx = rx.id");
-    let same_code = "g.code = rx.code::int";
-    let cases = [
-        (format!("count(v) FROM fill f LEFT JOIN {codes} ON r.id = f.rx"), Ok("298")),
-        (format!("count(v) FROM {codes} JOIN fill f ON r.id = f.rx WHERE v > 1"), Ok("297")),
-        (format!("count(v) FROM fill f LEFT JOIN {codes} ON r.id = f.rx + 1"), Err("22P02")),
-        (format!("count(g.id) FROM rx LEFT JOIN fill g ON {same_code} {filled}"), Ok("298")),
-        (
-            format!(
-                "count(*) FROM rx {filled} WHERE NOT EXISTS (SELECT FROM fill g WHERE {same_code})"
-            ),
-            Ok("1"),
-        ),
-        (
-            format!("count(*) FROM rx WHERE EXISTS (SELECT FROM fill g WHERE {same_code})"),
-            Err("22P02"),
-        ),
-    ];
-    for (rest, expected) in cases {
-        let sql = format!("SELECT {rest}");
-        let outcome = database.run(&sql).map(|answer| answer.rows.concat());
-        assert_eq!(outcome.as_deref().map_err(|error| error.code.as_str()), expected, "{sql}");
-        compare(&database, [sql].into_iter(), 64);
-    }
-}
-
-#[test]
 fn an_index_changes_no_outcome_on_one_table() {
     let database = Database::new(
         r"CREATE TABLE t (shop INT, n INT, status TEXT, days TEXT, pattern TEXT, dose NUMERIC, PRIMARY KEY (shop, n));
