@@ -23,7 +23,9 @@ A review of 0.5.0's tests, by a model, found checks that excused more than a fau
 The rule for `40001` is still wider than the promise in three ways. A cursor's rows count as one result, fetched or not. Any change to a table counts if an error quoted its rows,
 or if a write's `YD003` may have stood for such an error. And the model cannot tell whether a lock was really lost.
 
-One check was narrower than its promise. Entry times may be off by a round trip if that is over 100 ms, and seed 370 came to show that. It now allows the delays of slow links.
+One check was narrower than its promise. Entry times may be off by a round trip if that is over 100 ms, and seed 370 came to show that. My first rule kept the two longest delays for the rest of the run, as a second review found.
+Now a delay counts while it lasts and for the 5 s that a clock is carried, and only between the leader and a majority. That is any majority, not the fastest, since the leader takes any that bears out its own clock.
+So one slow follower counts among three replicas, and not among five.
 
 ## The two seeds
 

@@ -16,31 +16,61 @@ fn drift(now: Time) -> i64 {
     (now.0 as i64).min(CARRIED_MICROS) / 100
 }
 
+/// What a slow link adds to all that a replica sends.
+struct Delay {
+    replica: usize,
+    micros: i64,
+    ended: Option<Time>,
+}
+
 pub struct Clocks {
     /// The furthest ahead of true time that each log replica's clock has ever been.
     ahead: Vec<i64>,
     /// The same behind.
     behind: Vec<i64>,
-    /// The most that a slow link has ever added to what it sends.
-    delays: Vec<i64>,
+    delays: Vec<Delay>,
+    /// The latest time in any entry that has been judged.
+    judged: Timestamp,
 }
 
 impl Clocks {
     pub fn new(logs: u8) -> Self {
         let zeros = vec![0; usize::from(logs)];
-        Self { ahead: zeros.clone(), behind: zeros.clone(), delays: zeros }
+        Self {
+            ahead: zeros.clone(),
+            behind: zeros,
+            delays: Vec::new(),
+            judged: Timestamp::default(),
+        }
     }
 
-    pub fn note_delay(&mut self, id: LogId, delay: Duration) {
-        self.delays[id.index()] = self.delays[id.index()].max(delay.as_micros() as i64);
+    pub fn begin_delay(&mut self, id: LogId, now: Time, delay: Duration) {
+        self.end_delay(id, now);
+        let micros = delay.as_micros() as i64;
+        self.delays.push(Delay { replica: id.index(), micros, ended: None });
     }
 
-    /// The promise allows a round trip between replicas, if that is longer.
-    fn tolerance(&self) -> i64 {
-        let longest =
-            |(first, second): (i64, i64), &it: &i64| (first.max(it), second.max(first.min(it)));
-        let (first, second) = self.delays.iter().fold((0, 0), longest);
-        TOLERANCE_MICROS.max(first + second)
+    pub fn end_delay(&mut self, id: LogId, now: Time) {
+        for delay in self.delays.iter_mut().filter(|it| it.replica == id.index()) {
+            delay.ended.get_or_insert(now);
+        }
+    }
+
+    /// The longest delay under which a clock that still has a say may have been read.
+    fn delay(&self, replica: usize, now: Time) -> i64 {
+        let is_carried = |end: Time| now.0 as i64 - end.0 as i64 <= CARRIED_MICROS;
+        let counts = |it: &&Delay| it.replica == replica && it.ended.is_none_or(is_carried);
+        self.delays.iter().filter(counts).map(|it| it.micros).max().unwrap_or_default()
+    }
+
+    /// The promise allows a round trip to the majority that bears a time out, if that is longer.
+    /// Any majority may do so, but its nearest peer then binds the leader.
+    fn tolerance(&self, leader: LogId, now: Time) -> i64 {
+        let peers = (0..self.ahead.len()).filter(|&it| it != leader.index());
+        let mut delays: Vec<_> = peers.map(|it| self.delay(it, now)).collect();
+        delays.sort_unstable();
+        let nearest = delays.into_iter().rev().take(self.ahead.len() / 2).min();
+        TOLERANCE_MICROS.max(nearest.map_or(0, |it| it + self.delay(leader.index(), now)))
     }
 
     /// `wall` is what the replica's clock shows, and `latest` the latest time in any entry.
@@ -48,7 +78,11 @@ impl Clocks {
         let true_time = EPOCH.0 + now.0 as i64;
         self.ahead[id.index()] = self.ahead[id.index()].max(wall.0 - true_time);
         self.behind[id.index()] = self.behind[id.index()].max(true_time - wall.0);
-        let ahead = latest.0 - true_time - self.tolerance() - drift(now);
+        // A time is first seen at the leader that chose it, and is judged by that one's links.
+        if std::mem::replace(&mut self.judged, latest) == latest {
+            return;
+        }
+        let ahead = latest.0 - true_time - self.tolerance(id, now) - drift(now);
         let witnesses = self.ahead.iter().filter(|&&furthest| furthest >= ahead).count();
         assert!(
             witnesses >= self.ahead.len().min(2),
@@ -64,13 +98,48 @@ impl Clocks {
     }
 
     /// Call it when a leader dates an entry. `latest` is as above.
-    pub fn expect_recent(&self, now: Time, latest: Timestamp) {
+    pub fn expect_recent(&self, leader: LogId, now: Time, latest: Timestamp) {
         let early = EPOCH.0 + now.0 as i64 - drift(now) - latest.0;
         let witnesses = |early| self.behind.iter().filter(|&&furthest| furthest >= early).count();
         assert!(witnesses(early) >= 1, "an entry is dated before any clock, {early} µs early");
         assert!(
-            witnesses(early - self.tolerance()) >= self.behind.len().min(2),
+            witnesses(early - self.tolerance(leader, now)) >= self.behind.len().min(2),
             "one clock put an entry {early} µs in the past"
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn slowed(logs: u8, slow: &[u8]) -> Clocks {
+        let mut clocks = Clocks::new(logs);
+        for &id in slow {
+            clocks.begin_delay(LogId(id), Time(0), Duration::from_millis(150));
+        }
+        clocks
+    }
+
+    #[test]
+    fn a_delay_counts_until_five_seconds_after_its_end() {
+        let mut clocks = slowed(3, &[0, 1]);
+        clocks.end_delay(LogId(1), Time(10_000_000));
+        (0..3).for_each(|id| clocks.end_delay(LogId(id), Time(12_000_000)));
+        let times = [15_000_000, 15_000_001, 17_000_001];
+        assert_eq!(
+            times.map(|it| clocks.tolerance(LogId(0), Time(it))),
+            [300_000, 150_000, 100_000]
+        );
+    }
+
+    #[test]
+    fn a_delay_counts_only_between_the_leader_and_a_majority() {
+        let tolerance = |logs, slow: &[u8]| slowed(logs, slow).tolerance(LogId(0), Time(1));
+        assert_eq!(tolerance(1, &[0]), 100_000);
+        assert_eq!(tolerance(3, &[1, 2]), 150_000);
+        assert_eq!(tolerance(5, &[1]), 100_000);
+        assert_eq!(tolerance(5, &[0, 1]), 150_000);
+        assert_eq!(tolerance(5, &[0, 1, 2]), 300_000);
     }
 }

@@ -17,7 +17,7 @@ pub enum Slowness {
 impl World {
     pub fn slow_down(&mut self, node: Node, how: Slowness) {
         if let (Node::Log(index), &Slowness::Delay(delay)) = (node, &how) {
-            self.checker.borrow_mut().clocks.note_delay(self.logs[index].id, delay);
+            self.checker.borrow_mut().clocks.begin_delay(self.logs[index].id, self.now, delay);
         }
         match how {
             Slowness::Delay(delay) => drop(self.network.delays.insert(node, delay)),
@@ -27,6 +27,9 @@ impl World {
     }
 
     pub fn speed_up(&mut self, node: Node) {
+        if let Node::Log(index) = node {
+            self.checker.borrow_mut().clocks.end_delay(self.logs[index].id, self.now);
+        }
         self.network.delays.remove(&node);
         self.network.history_rates.remove(&node);
         self.network.set_bandwidth(node, None);

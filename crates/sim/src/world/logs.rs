@@ -228,7 +228,7 @@ impl World {
             || !(has_no_time && self.checker.borrow().clocks.have_differed());
         if after.role == Role::Leader && after.last > before.last && has_dated {
             let checker = self.checker.borrow();
-            checker.clocks.expect_recent(self.now, checker.log.latest_time);
+            checker.clocks.expect_recent(from, self.now, checker.log.latest_time);
         }
         self.check_memory(index, &before, &after);
         self.note_who_is_reliable(index, &after);
