@@ -130,8 +130,11 @@ fn has_lost_command(transcript: &Transcript, has_faults: bool) -> bool {
     let mut lost = transcript.unanswered.iter().chain([&last.step]);
     let writes = |step: &Step| step.writes() || step.locks();
     let may_lose_commit = has_faults && (transcript.has(writes) || lost.clone().any(writes));
+    let may_lose_savepoint = has_faults || transcript.is_canceled || may_conflict(transcript);
     matches!(&last.told, Some((Err(code), _)) if is_transient(code))
-        && lost.any(|it| is_about_savepoint(it) || may_lose_commit && *it == Step::Commit)
+        && lost.any(|it| {
+            may_lose_savepoint && is_about_savepoint(it) || may_lose_commit && *it == Step::Commit
+        })
 }
 
 /// A reader never conflicts, and nor does a writer that has been shown nothing.
