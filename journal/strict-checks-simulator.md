@@ -8,7 +8,7 @@ A review of 0.5.0's tests, by a model, found checks that excused more than a fau
 | Failed fetches | Each failure is judged as it happens. The archive must be out, have erred in that fetch or lack the bytes, and the publisher or lender must have failed it too | Nothing. My first rule missed that a damaged lender gives wrong bytes twice |
 | No forks beside caches | Forks strike there too, and leave the snapshots in place | Nothing |
 | Witnesses | Each is sound within 10 s, whenever healing leaves no replica broken | With two of five left dead, a stream that named a third's earlier life needed them all. That is the old-disk rule's price, so such runs are not judged |
-| Unreached paths | Six are named. Fourteen that at most one seed in 60 reaches are named too, and further seeds run while over two are left | By their rates, the old count would fail about one shift of the traces in five |
+| Unreached paths | Six are named. Fourteen that at most one seed in 60 reaches are named too, and the 600 seeds may leave out two of those | Nothing: one is left out. By their rates, about one shift of the traces in five will need pinned seeds. My first rule ran up to 3,000 seeds instead, which let 20 go unreached at 600 |
 | Stream born lost | Unchanged. K19 is open | |
 | False gaps in seeds with SQL | A gap must name a kind of loss that its projection has had in the run, or seal a stream that was born lost | [S57](bugs/S57-power-cut-leaves-gap.md) |
 | Lost write | Only a record whose client was waiting when a write to a file of records was spoiled | Nothing |

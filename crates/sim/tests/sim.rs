@@ -24,7 +24,7 @@ const UNREACHED: &[&str] = &[
 ];
 
 /// At most one seed in 60 reaches each of these, so any change to the code may leave some out.
-/// Further seeds then run until at most [`MOST_LEFT_OUT`] are left.
+/// If over [`MOST_LEFT_OUT`] are, pin further seeds that reach them.
 const SELDOM_REACHED: &[&str] = &[
     "donor-cannot-read",
     "donor-has-another-history",
@@ -45,24 +45,21 @@ const MOST_LEFT_OUT: usize = 2;
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    let (mut tally, mut never) = (Tally::default(), Vec::new());
+    let mut tally = Tally::default();
     campaign(
-        0..5 * FIXED_SEEDS,
+        0..FIXED_SEEDS,
         |seed| run(seed, false),
         |seed, report| {
             assert_eq!(report.violation, None, "replay: daybook sim --seed {seed} --verbose");
             tally.add(&report.tally);
-            never = tally.never_reached();
-            never.retain(|path| {
-                !["witness-", "trim-", "cache-"].iter().any(|it| path.starts_with(it))
-            });
-            never.retain(|path| !UNREACHED.contains(path));
-            let are_seldom = never.iter().all(|path| SELDOM_REACHED.contains(path));
-            assert!(seed + 1 < FIXED_SEEDS || are_seldom, "the faults no longer reach {never:?}");
-            seed + 1 < FIXED_SEEDS || never.len() > MOST_LEFT_OUT
+            true
         },
     );
-    assert!(never.len() <= MOST_LEFT_OUT, "the faults no longer reach {never:?}");
+    let mut never = tally.never_reached();
+    never.retain(|path| !["witness-", "trim-", "cache-"].iter().any(|it| path.starts_with(it)));
+    never.retain(|path| !UNREACHED.contains(path));
+    let are_seldom = never.iter().all(|path| SELDOM_REACHED.contains(path));
+    assert!(are_seldom && never.len() <= MOST_LEFT_OUT, "the faults no longer reach {never:?}");
 }
 
 #[test]
