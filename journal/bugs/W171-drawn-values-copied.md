@@ -15,8 +15,9 @@ Numbering each call, so that no two are equal, was weighed. But PostgreSQL does 
 
 The first fix broke that match all the same, as the `sqlfix` tester, a model, found. It named each held value by a new slot, so `GROUP BY CASE ...` no longer equalled its output, and each group's label was drawn anew.
 The name now follows from the expression alone. A sort key's aggregates and windows merge with an output's again. And an aggregate's own `ORDER BY`, which I had left, shares its argument's value.
+That value was then worked out even for rows that `FILTER` left out, and could fail there, as the `namefix` tester, a model, found. The filter is now worked out first, once, and guards it.
 
 **Cost.** Such a write uses one core, and its hash tables must fit in memory, as a query's must. A plain `SET token = gen_random_uuid()` is as before.
 
 **Tests.** `queries/sampled_delete_passes_not_exists`, `queries/uuid_calls_merged_or_copied` and `queries/drawn_value_used_twice`, ten of whose twelve cases fail on 0.5.0.
-`queries/drawn_case_mislabels_groups` and `queries/drawn_aggregate_order_draws_again` failed after the first fix.
+`queries/drawn_case_mislabels_groups` and `queries/drawn_aggregate_order_draws_again` failed after the first fix, and `queries/drawn_aggregate_ignores_filter` after the second.

@@ -38,6 +38,8 @@ pub struct Source {
     /// See [`Fingerprint::shape_of`].
     pub shape: OnceLock<Fingerprint>,
     pub is_write: bool,
+    /// Set for the query that computes an argument of `EXECUTE`.
+    pub(crate) argument_of: Option<Executed>,
     is_insert: bool,
     /// It is `SET CONSTRAINTS`, which counts as a write since it may test earlier ones.
     pub sets_constraints: bool,
@@ -56,6 +58,13 @@ pub struct Source {
     pub(crate) text_share: CommonShare,
     /// The same for the description that was last given a name with it.
     pub(crate) columns_share: CommonShare,
+}
+
+/// The kind of statement that an `EXECUTE` names.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Executed {
+    Write,
+    Other,
 }
 
 /// A statement bound against one catalog, under one path and one set of policies. It depends on no role
@@ -165,6 +174,13 @@ impl Sources {
         }
         parse(true).inspect(|source| self.0.insert(key, Arc::clone(source)))
     }
+
+    /// The query for an argument of `EXECUTE`. It is kept apart from a client's with the same text.
+    pub(crate) fn argument(&self, sql: &str, of: Executed) -> Result<Arc<Source>> {
+        let mut source = Source::parse(sql, &[], syntax::is_shareable(sql), self)?;
+        source.argument_of = Some(of);
+        Ok(Arc::new(source))
+    }
 }
 
 impl Source {
@@ -210,6 +226,7 @@ impl Source {
             outline: syntax::Outline::of(sql),
             shape: OnceLock::new(),
             is_write: daybook_write::is_write(&statement),
+            argument_of: None,
             is_insert: daybook_write::is_insert(&statement),
             sets_constraints: Carried::of(&statement).is_some_and(|it| it.tag == "SET CONSTRAINTS"),
             is_shared,

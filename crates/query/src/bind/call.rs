@@ -295,7 +295,8 @@ impl Binder<'_> {
         }
         let plain: Vec<_> = args.iter().map(|arg| arg.expr.clone()).collect();
         let mut args = self.coerce_all(args, function.args.iter().copied())?;
-        let filter = arguments.filter.map(|filter| self.boolean(filter, "FILTER")).transpose()?;
+        let mut filter =
+            arguments.filter.map(|filter| self.boolean(filter, "FILTER")).transpose()?;
         let mut order = self.sort_keys(arguments.order, Self::bind_expr)?;
         if arguments.distinct && !order.iter().all(|key| plain.contains(&key.expr)) {
             let message =
@@ -303,7 +304,7 @@ impl Binder<'_> {
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
         for (arg, written) in args.iter_mut().zip(plain) {
-            if let Some(slot) = self.share_with_order(&written, &mut order)? {
+            if let Some(slot) = self.share_with_order(&written, &mut order, filter.as_mut())? {
                 arg.replace(&mut |term| (*term == written).then_some(Expr::Slot(slot)));
             }
         }
@@ -317,7 +318,7 @@ impl Binder<'_> {
             b.resolve_aggregate(name, arguments)
         })?;
         let mut read = slots_of(call.exprs());
-        for (slot, input) in &self.level().aggregate_inputs[earlier..] {
+        for (slot, input) in self.level().aggregate_inputs[earlier..].iter().rev() {
             read.remove(slot);
             read.extend(input.slots());
         }

@@ -65,17 +65,28 @@ impl Binder<'_> {
     }
 
     /// If an aggregate's argument draws and is also a key of its `ORDER BY`, the slot for them both.
+    /// It is worked out only for the rows that pass `filter`, which gets a slot too.
     pub(super) fn share_with_order(
         &mut self,
         arg: &Expr,
         order: &mut [SortKey],
+        filter: Option<&mut Expr>,
     ) -> Result<Option<Slot>> {
         if !(self.draws(arg) && order.iter().any(|key| key.expr == *arg)) {
             return Ok(None);
         }
         let slot = self.new_slot(arg.show(&self.names))?;
         order.iter_mut().filter(|key| key.expr == *arg).for_each(|key| key.expr = Expr::Slot(slot));
-        self.level().aggregate_inputs.push((slot, arg.clone()));
+        let mut value = arg.clone();
+        if let Some(filter) = filter {
+            if filter.as_slot().is_none() {
+                let passes = self.new_slot(filter.show(&self.names))?;
+                let test = std::mem::replace(filter, Expr::Slot(passes));
+                self.level().aggregate_inputs.push((passes, test));
+            }
+            value = Expr::Case(vec![filter.clone(), value, Expr::NULL]);
+        }
+        self.level().aggregate_inputs.push((slot, value));
         Ok(Some(slot))
     }
 

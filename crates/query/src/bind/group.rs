@@ -142,8 +142,13 @@ impl Binder<'_> {
             self.note_key_meant(table);
             grouping.keys.push(slot);
         }
-        assignments.append(&mut self.level().aggregate_inputs);
-        Ok(Node::Group { input: Box::new(compute(input, assignments)), grouping })
+        let inputs = std::mem::take(&mut self.level().aggregate_inputs);
+        let filled: Slots = inputs.iter().map(|(slot, _)| *slot).collect();
+        let (filtered, first): (Vec<_>, Vec<_>) =
+            inputs.into_iter().partition(|(_, expr)| !expr.slots().is_disjoint(&filled));
+        assignments.extend(first);
+        let input = compute(compute(input, assignments), filtered);
+        Ok(Node::Group { input: Box::new(input), grouping })
     }
 
     /// Puts each of a query's columns in a slot that the query itself fills.

@@ -9,7 +9,9 @@ use daybook_value::{Result, SqlError, Type, Value};
 
 use super::{SessionFunction, SessionHost, SessionTable, dump, loads, receipt, requests, sessions};
 use crate::job::Job;
+use crate::plans::Executed;
 use crate::settings::{POSITION, SERVER_VERSION, Settings};
+use crate::statement::Action;
 
 /// How often a sleeping statement looks for a cancel request.
 const SLEEP_STEP: Duration = Duration::from_millis(10);
@@ -151,7 +153,9 @@ fn set_config(_: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
 /// Unpredictable, but the same if the statement runs again: the client may have seen it.
 fn random_uuid(host: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
     let Job { caller, call, number, .. } = host.job;
-    if !call.is_write() {
+    let is_for_write =
+        matches!(call.action(), Action::Planned(it) if it.argument_of == Some(Executed::Write));
+    if !call.is_write() && !is_for_write {
         return Err(SqlError::unsupported("gen_random_uuid() in a query")
             .with_detail("A query gives the same answer each time that it reads one position.")
             .with_hint("Use it in a default, an INSERT or an UPDATE, with RETURNING."));

@@ -519,6 +519,10 @@ impl Attempt {
             && !source.is_write
             && let Ok(planned) = job.plan(source, &self.catalog, pace)
         {
+            // 0.5.0 recorded no such query. Its value is compared in the statement that takes it.
+            if source.argument_of.is_some() {
+                return Ok(true);
+            }
             let Some(planned) = planned else { return Ok(false) };
             is_drivers =
                 matches!(&planned.plan, Plan::Read(plan) if is_drivers_query(source, plan));

@@ -13,7 +13,7 @@ use crate::arguments::{Arguments, Origin, assign};
 use crate::budget::Budget;
 use crate::host::{HostNames, HostReads, HostView, asks_only_session};
 use crate::job::{Job, Pace};
-use crate::plans::LONG_SQL_BYTES;
+use crate::plans::{Executed, LONG_SQL_BYTES};
 use crate::statement::Action;
 use crate::syntax::Command;
 use crate::{Call, Session, Statement, Then};
@@ -78,7 +78,9 @@ impl Session {
         text: &str,
     ) -> Result<(Type, Value)> {
         let sql = format!("SELECT {text}");
-        let source = self.with_text(&sql, |shared, sql| shared.sources.get(sql, &[])).await?;
+        let of = if job.call.is_write() { Executed::Write } else { Executed::Other };
+        let source =
+            self.with_text(&sql, move |shared, sql| shared.sources.argument(sql, of)).await?;
         let query = Statement::new(Action::Planned(source), Vec::new(), Ok(None));
         let settings = job.call.settings.as_ref().map(Arc::clone);
         let call = Call { settings, ..Call::new(query, Vec::new()) };
@@ -87,10 +89,12 @@ impl Session {
             return Err(SqlError::unsupported("a set as an argument of EXECUTE"));
         };
         let (from, value) = (table.layout.columns[0].ty.base(), &table.rows.row(0)[0]);
-        let statement = &job.call.statement;
+        let (statement, item) = (&job.call.statement, |ty: Type| ty.element().unwrap_or(ty));
         let (from, to) = match (statement.declared_type(place), statement.parameters()[place]) {
             // Only the query's context has the name of an OID.
-            (Type::Unknown, prepared) if from.is_oid() && prepared.is_string() => (from, prepared),
+            (Type::Unknown, prepared) if item(from).is_oid() && item(prepared).is_string() => {
+                (from, prepared)
+            }
             (Type::Unknown, _) => (from, from),
             // The query has made text of a quoted literal.
             (declared, _) if from == Type::Text => (Type::Unknown, declared),
