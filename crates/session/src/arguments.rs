@@ -8,7 +8,9 @@ use std::borrow::Cow;
 use std::sync::OnceLock;
 
 use daybook_query::Limits;
-use daybook_value::{Cast, Coercion, Context, Dependence, Result, SqlError, SqlState, Type, Value};
+use daybook_value::{
+    Cast, Coercion, Context, Dependence, Result, SqlError, SqlState, Type, Value, text,
+};
 
 /// One argument of a Bind message.
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +72,9 @@ pub(crate) struct Arguments {
     given: Reading,
     /// The expressions of `EXECUTE` that have read the clock, each with its place.
     clock_texts: Vec<(usize, Value)>,
+    /// The places of a query of the past's binary values whose types its client did not choose.
+    /// Another day's type would choose other operators, so they are read by their text if that fits.
+    undeclared: Vec<usize>,
 }
 
 /// The arguments, in one list of types.
@@ -93,11 +98,30 @@ impl Reading {
 
 impl Arguments {
     pub fn new(origin: Origin, types: Vec<Type>, values: Vec<Value>) -> Self {
-        Self { origin, given: Reading::new(types, values), clock_texts: Vec::new() }
+        Self {
+            origin,
+            given: Reading::new(types, values),
+            clock_texts: Vec::new(),
+            undeclared: Vec::new(),
+        }
     }
 
     pub fn with_clock_texts(self, clock_texts: Vec<(usize, Value)>) -> Self {
         Self { clock_texts, ..self }
+    }
+
+    /// `undeclared` must be in order.
+    pub fn with_undeclared(self, undeclared: Vec<usize>) -> Self {
+        Self { undeclared, ..self }
+    }
+
+    fn by_text(&self, place: usize, to: Type) -> Option<Value> {
+        let (from, value) = (self.given.types[place], &self.given.values[place]);
+        let Origin::Bind(context) = &self.origin else { return None };
+        self.undeclared.binary_search(&place).ok().filter(|_| from != to)?;
+        let read = text::parse(to, &text::to_string(from, value, context), context).ok()?;
+        let back = text::parse(from, &text::to_string(to, &read, context), context).ok()?;
+        (back == *value).then_some(read)
     }
 
     /// A reading, with the text of each expression that gives another value each time.
@@ -191,14 +215,21 @@ impl Arguments {
     }
 
     /// The types to declare, if a plan that inferred `planned` cannot take these arguments.
-    pub fn types_to_declare(&self, prepared: &[Type], planned: &[Type]) -> Option<Vec<Type>> {
+    /// `is_earlier` says that its schema is no newer than the one that gave `prepared`.
+    pub fn types_to_declare(
+        &self,
+        prepared: &[Type],
+        planned: &[Type],
+        is_earlier: bool,
+    ) -> Option<Vec<Type>> {
         if self.given.types == planned {
             return None;
         }
-        let kept = self.given.types.iter().zip(planned).zip(prepared).map(
-            |((&given, &planned), &prepared)| match given {
+        let kept = self.given.types.iter().zip(planned).zip(prepared).enumerate().map(
+            |(place, ((&given, &planned), &prepared))| match given {
                 Type::Unknown => Type::Unknown,
                 _ if self.are_assigned() && planned == prepared => planned,
+                _ if is_earlier && self.by_text(place, planned).is_some() => planned,
                 _ => given,
             },
         );
@@ -237,6 +268,9 @@ impl Arguments {
         let (context, are_literals) = (self.context(context), self.are_literals());
         let convert = |(place, &to): (usize, &Type)| {
             daybook_memory::check()?;
+            if let Some(value) = self.by_text(place, to) {
+                return Ok(value);
+            }
             assign(&values[place], (given[place], to), &context)
                 .map_err(|error| if are_literals { error } else { about_parameter(error, place) })
         };

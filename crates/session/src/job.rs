@@ -215,8 +215,10 @@ impl Job {
     ) -> Result<Option<Arc<Planned>>> {
         let Some(mut planned) = plan(source)? else { return Ok(None) };
         let (arguments, prepared) = (&self.call.arguments, &self.call.statement.0);
-        if let Some(types) = arguments.types_to_declare(&prepared.parameters, &planned.parameters) {
-            let is_misled = prepared.unconfirmed.is_some_and(|seen| seen < planned.made_at);
+        let is_misled = prepared.unconfirmed.is_some_and(|seen| seen < planned.made_at);
+        if let Some(types) =
+            arguments.types_to_declare(&prepared.parameters, &planned.parameters, !is_misled)
+        {
             if is_misled && !arguments.are_assigned() {
                 return Err(stale("A binary argument may have been encoded for an earlier type."));
             }

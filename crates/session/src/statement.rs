@@ -7,6 +7,7 @@ use daybook_copy::CopyOptions;
 use daybook_format::Position;
 use daybook_lock::Mutex;
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
+use ring::digest::{Digest, SHA256, digest};
 
 use crate::arguments::{Arguments, Origin};
 use crate::copy::Invited;
@@ -46,6 +47,24 @@ pub(crate) struct Told {
     /// Another is to come with a result.
     is_promised: bool,
     was_bound: bool,
+}
+
+/// ADBC has a query described, and then runs it inside a binary `COPY`, whose data has no types.
+pub(crate) struct DescribedQuery {
+    /// The text itself may be long.
+    text: Digest,
+    columns: Expected,
+}
+
+impl DescribedQuery {
+    fn digest_of(sql: &str) -> Digest {
+        digest(&SHA256, crate::syntax::split(sql).next().unwrap_or_default().trim().as_bytes())
+    }
+
+    /// What its client will take the rows of `sql` for, if that is the same query.
+    pub fn expected_of(&self, sql: &str) -> Option<Expected> {
+        (Self::digest_of(sql).as_ref() == self.text.as_ref()).then(|| self.columns.clone())
+    }
 }
 
 impl Prepared {
@@ -170,6 +189,13 @@ impl Statement {
             Some(Expected::Columns(columns)) if is_probe => Some((source, Arc::clone(columns))),
             _ => None,
         }
+    }
+
+    pub(crate) fn as_described_query(&self) -> Option<DescribedQuery> {
+        let Action::Planned(source) = &self.0.action else { return None };
+        let told = self.0.told.lock();
+        let columns = told.sent.as_ref().filter(|_| !told.was_bound && !source.is_write)?.clone();
+        Some(DescribedQuery { text: DescribedQuery::digest_of(&source.sql), columns })
     }
 
     /// What a result without a description of its own must have. A client that was sent none may

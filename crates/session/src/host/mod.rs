@@ -139,12 +139,15 @@ impl Extensions for WatchedNames {
     }
 }
 
+/// psqlODBC sends this before it asks `pg_catalog` about a table.
+const SCHEMA_QUERY: &str = "select current_schema()";
+
 /// Whether a query is such as drivers send unasked: of `pg_catalog` alone, and naming no position.
 pub fn is_drivers_query(source: &Source, plan: &ReadPlan) -> bool {
     let (bound, is_catalogs) = (&plan.bound, |id| id >= FIRST_ID || id < TABLES.len() as u32);
     source.at.is_none()
         && bound.relations.is_empty()
-        && !bound.virtual_tables.is_empty()
+        && (!bound.virtual_tables.is_empty() || &*source.sql == SCHEMA_QUERY)
         && bound.virtual_tables.iter().all(|&(id, _)| is_catalogs(id))
 }
 

@@ -330,7 +330,10 @@ impl Session {
         if !call.is_query() {
             return Err(SqlError::unsupported("anything but a query in COPY or DECLARE"));
         }
-        self.start_rows(Call { copy, ..call }, then).await
+        let is_untyped = copy.as_ref().is_some_and(|it| it.format == daybook_copy::Format::Binary);
+        let described = self.statements.described.as_ref().filter(|_| is_untyped);
+        let expected = described.and_then(|it| it.expected_of(sql)).unwrap_or(crate::Expected::Any);
+        self.start_rows(Call { copy, expected, ..call }, then).await
     }
 
     /// Starts a query whose rows are final, and can be set aside.

@@ -11,7 +11,7 @@ use crate::caller::Caller;
 use crate::holdings::ASSURED_BYTES;
 use crate::plans::LONG_SQL_BYTES;
 use crate::pool::{Pool, Share};
-use crate::statement::Action;
+use crate::statement::{Action, DescribedQuery};
 
 const MAX_PREPARED_STATEMENTS: usize = 10_000;
 
@@ -22,6 +22,8 @@ pub(super) struct Named {
     bytes: usize,
     /// The unnamed one that the latest query has dropped, if that may be a `COPY` by its types.
     dropped: Option<Statement>,
+    /// The same, if it is a query that was only described.
+    pub described: Option<DescribedQuery>,
     /// For the calls of the script under way.
     pub script: Share,
     settings: Share,
@@ -99,7 +101,11 @@ impl Session {
         name: &str,
         statement: Option<Statement>,
     ) -> Option<Statement> {
-        let (Named { by_name, bytes, dropped, .. }, caller) = (&mut self.statements, &self.seat.0);
+        let (Named { by_name, bytes, dropped, described, .. }, caller) =
+            (&mut self.statements, &self.seat.0);
+        if name.is_empty() && statement.is_none() {
+            *described = by_name.get(name).and_then(|kept| kept.statement.as_described_query());
+        }
         if name.is_empty() {
             let unnamed = by_name.get(name).filter(|kept| kept.bytes <= LONG_SQL_BYTES);
             *dropped =

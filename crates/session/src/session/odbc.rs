@@ -15,9 +15,6 @@ use crate::plans::Plan;
 use crate::statement::Action;
 use crate::syntax::{Command, Hold};
 
-/// The driver sends this before it asks `pg_catalog` about a table. Its answer never changes.
-const SCHEMA_QUERY: &str = "select current_schema()";
-
 /// The application may have given it another name, with `SQLSetCursorName`.
 pub(super) fn is_drivers_cursor(name: &str, hold: Hold) -> bool {
     name.starts_with("SQL_CUR") || hold == Hold::AsPsqlodbc
@@ -98,9 +95,7 @@ impl Session {
         let (Action::Planned(source), false) = (call.action(), call.is_write()) else {
             return Ok(false);
         };
-        if matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_)))
-            || &*source.sql == SCHEMA_QUERY
-        {
+        if matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_))) {
             return Ok(true);
         }
         let planned = unless_final(self.plan(source, self.catalog(true).await?).await)?;

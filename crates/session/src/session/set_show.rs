@@ -3,12 +3,13 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use daybook_catalog::Catalog;
 use daybook_value::setting::{boolean, invalid};
 use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::{Session, TransactionStatus};
 use crate::errors::needs_block;
-use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, Settings};
+use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, Settings, Taken};
 use crate::syntax::{Command, SettingCall, SettingUse};
 use crate::transaction::Work;
 use crate::{Call, Layout, Notice, Outcome, Rows, Tag};
@@ -51,7 +52,7 @@ impl Session {
         let role = match name {
             None => self.baseline.taken(),
             Some(name) => match self.caller().role_to_take(name, &*self.catalog(true).await?) {
-                Err(_) => self.caller().role_to_take(name, &*self.catalog(false).await?)?,
+                Err(_) => Box::pin(self.role_of_today(name)).await?,
                 Ok(role) => role,
             },
         };
@@ -63,6 +64,19 @@ impl Session {
             work.note_role(role)?;
         }
         Ok(())
+    }
+
+    /// A transaction that has changed the schema has its own catalog, which must first catch up.
+    async fn role_of_today(&mut self, name: &str) -> Result<Taken> {
+        let found = self.caller().role_to_take(name, &*self.catalog(false).await?);
+        let (caller, bytes, name) = (Arc::clone(self.caller()), name.len(), name.to_owned());
+        match self.work.as_mut().filter(|work| found.is_err() && work.own_catalog().is_some()) {
+            Some(work) => {
+                let find = move |own: &Arc<Catalog>, _: &Catalog| caller.role_to_take(&name, own);
+                work.ask_schema(find, (bytes, true)).await
+            }
+            None => found,
+        }
     }
 
     fn change(
