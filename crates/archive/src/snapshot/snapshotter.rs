@@ -201,15 +201,19 @@ impl<R: Rows> Snapshotter<R> {
                 return Err(error);
             }
             Err(error) => {
-                let may_go_on = now().abs_diff(turn.renewed_at) < TERM
-                    && !matches!(error, ArchiveError::Full(_));
+                let is_full = matches!(error, ArchiveError::Full(_));
+                let may_go_on = now().abs_diff(turn.renewed_at) < TERM && !is_full;
                 let (Work::Publishing(publishing), false) = (&turn.work, may_go_on) else {
                     self.turn = Some(turn).filter(|_| may_go_on);
                     return Err(error);
                 };
                 // What this leaves is swept later.
                 _ = publishing.take_back(writer.objects).await;
-                End::Reject(format!("it was not finished: {error}"))
+                match is_full {
+                    // That casts no doubt on the kept files, and a whole copy would need more room.
+                    true => End::Abandon(format!("the last was not finished: {error}")),
+                    false => End::Reject(format!("it was not finished: {error}")),
+                }
             }
             Ok(None) if now().abs_diff(turn.renewed_at) < RENEWAL_GAP => {
                 self.turn = Some(turn);
@@ -231,7 +235,7 @@ impl<R: Rows> Snapshotter<R> {
 enum End {
     Offer(Named),
     Confirm(Named),
-    Abandon(&'static str),
+    Abandon(String),
     Reject(String),
 }
 
@@ -244,7 +248,7 @@ impl End {
             Verdict::Same => Self::Confirm(offer),
             Verdict::Unsound(why) => Self::Reject(why),
             Verdict::Expired => {
-                Self::Abandon("the horizon passed the last before it was confirmed")
+                Self::Abandon("the horizon passed the last before it was confirmed".into())
             }
         }
     }
