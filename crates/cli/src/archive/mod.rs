@@ -220,7 +220,11 @@ fn snapshot(home: &Home) -> anyhow::Result<()> {
     );
     let (wanted, mut well_at) = (Archiving::open(home)?.request_snapshot()?.get(), Instant::now());
     loop {
-        let survey = look::checked_survey(home)?;
+        let mut survey = block_on(survey(home))?;
+        // A look at the places takes the link that the snapshot needs, so only the end is checked.
+        if survey.archives().iter().all(|it| it.whole.snapshot_position >= wanted) {
+            survey = look::checked_survey(home)?;
+        }
         let archives = survey.archives();
         let waiting: Vec<_> =
             archives.iter().filter(|it| it.whole.snapshot_position < wanted).collect();
