@@ -23,6 +23,8 @@ use crate::file::HEAD;
 use crate::snapshot::is_of_snapshot;
 use crate::{ArchiveError, Damage, Listed};
 
+const SECTOR_BYTES: u64 = 4096;
+
 #[derive(Clone)]
 pub struct Folder {
     path: PathBuf,
@@ -104,12 +106,11 @@ impl Folder {
     pub fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, ArchiveError> {
         let own_name = name.to_owned();
         let found = self.call("read", name, move |root, progress| {
-            match read(&root.join(&own_name), range, progress) {
-                // It is then written again, or passed over, like any file that has decayed. A wrong
-                // verdict costs only that, while for a snapshot's file it would cost the snapshot.
-                Err(error) if is_bad_file(&error) && !is_of_snapshot(&own_name) => {
-                    Ok(Some(Ok(Bytes::new())))
-                }
+            // A bad file is written again, or passed over, like any that has decayed. A wrong verdict
+            // costs only that, while for a snapshot's file it would cost the snapshot.
+            let is_decay = |error: &io::Error| is_bad_file(error) && !is_of_snapshot(&own_name);
+            match read(&root.join(&own_name), range, progress, is_decay) {
+                Err(error) if is_decay(&error) => Ok(Some(Ok(Bytes::new()))),
                 outcome => outcome,
             }
         });
@@ -190,10 +191,12 @@ impl Folder {
     }
 }
 
+/// A sector whose error `is_decay` reads as zeros, which the file's parity may make up for.
 fn read(
     path: &Path,
     range: Range<u64>,
     progress: &Progress,
+    is_decay: impl Fn(&io::Error) -> bool,
 ) -> io::Result<Option<Result<Bytes, Damage>>> {
     let mut file = match File::open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -209,9 +212,18 @@ fn read(
     let length = range.end.min(found.len()).saturating_sub(range.start);
     progress.allow(length as usize);
     let mut bytes = Vec::with_capacity(length as usize);
-    file.seek(SeekFrom::Start(range.start))?;
-    file.take(length).read_to_end(&mut bytes)?;
-    Ok(Some(Ok(bytes.into())))
+    // More than parity covers. A failing disk may take seconds over each.
+    let mut spare_sectors = 4 + length / SECTOR_BYTES / 32;
+    loop {
+        let done = bytes.len() as u64;
+        file.seek(SeekFrom::Start(range.start + done))?;
+        match (&file).take(length - done).read_to_end(&mut bytes) {
+            Err(error) if is_decay(&error) && spare_sectors > 0 => spare_sectors -= 1,
+            outcome => return outcome.map(|_| Some(Ok(bytes.into()))),
+        }
+        let next = (range.start + bytes.len() as u64 + 1).next_multiple_of(SECTOR_BYTES);
+        bytes.resize((next - range.start).min(length) as usize, 0);
+    }
 }
 
 /// A bad sector, a failed checksum, or a spoiled inode.
