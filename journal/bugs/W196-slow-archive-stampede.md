@@ -9,7 +9,7 @@
 
 **Cause.** A head that stood still for 2 s was taken for a dead uploader. So during any slow part the others stepped in one by one, and shared its link. In a folder each also displaced the others' drafts of `head`, and tried again sooner than one sync.
 
-**Fix.** Before it steps in, a projection asks the others' `/health` who is uploading. With none it waits 2 s as before. With one it waits 7 s, or twice what the last part took, and four times as long for each more. It says that it is uploading before its first part.
+**Fix.** Before it steps in, a projection asks the others' `/health` who is uploading. With none it waits 2 s as before. With one it waits 7 s, or twice what the last part took, and four times as long for each more (W206 shortened that). It says that it is uploading before its first part.
 Writers that displace each other pause in proportion to what a try takes.
 
 **What was weighed.** A heartbeat in the archive would be as slow as the storage. A lease in the log would add entries to an idle cluster.

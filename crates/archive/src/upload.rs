@@ -22,10 +22,8 @@ pub const IDLE_GAP: Duration = Duration::from_secs(5);
 /// How long the head may stand still before the first in line steps in, and then each other.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_BY_RANK: Duration = Duration::from_secs(1);
-/// The same while one other is at work, or twice what the last part took, within these bounds.
+/// The same for each other that is at work, or twice what the last part took, within these bounds.
 const RIVAL_PATIENCE: [Duration; 2] = [Duration::from_secs(7), Duration::from_secs(120)];
-/// That grows this many times for each more.
-const RIVAL_FACTOR: u32 = 4;
 /// Small parts are joined once they fill a part, or are this old.
 const JOIN_AGE: Duration = Duration::from_secs(300);
 /// Until then, a few of them are read again this often.
@@ -95,12 +93,10 @@ impl Uploader {
 
     fn patience(&self, head: &Head) -> Duration {
         let [least, most] = RIVAL_PATIENCE;
-        match self.rivals.checked_sub(1) {
-            Some(more) => {
-                (2 * self.part_took).clamp(least, most) * RIVAL_FACTOR.saturating_pow(more)
-            }
-            None if head.reached.position == Position::ORIGIN => Duration::ZERO,
-            None => PATIENCE,
+        match self.rivals {
+            0 if head.reached.position == Position::ORIGIN => Duration::ZERO,
+            0 => PATIENCE,
+            rivals => (2 * self.part_took).clamp(least, most) * rivals,
         }
     }
 
