@@ -214,7 +214,7 @@ fn an_uploader_waits_longer_for_each_other_that_is_at_work() {
             uploader.is_uploading()
         })
     });
-    assert_eq!(waits, [2, 7, 28, 112].map(Some));
+    assert_eq!(waits, [2, 7, 14, 21].map(Some));
 }
 
 #[test]
