@@ -18,4 +18,4 @@ A default, a check and a policy have nowhere to keep a tie. A new one with such 
 **What failed.** The shown definition rewrote every string that had the old name, so `typname = 'state'` beside `'state'::regtype` made it NULL. It now also tries rewriting only the casts.
 
 **Cost.** Those grants, `CREATE SCHEMA` and `DROP SCHEMA` take up to ten seconds while a projection is down.
-0.5.0 did not store the author's path for a bare `regtype` or array constant. In its views, such a name now means the one in `public`.
+0.5.0 did not store the author's path for a bare `regtype` or array constant. In its views, such a name still follows the reader's path ([W204](W204-upgrade-changes-views-constants.md)).

@@ -32,7 +32,7 @@ pub struct View {
     #[serde(default, skip_serializing_if = "SearchPath::is_public")]
     pub path: SearchPath,
     /// For each `regclass` constant or [`View::type_constant`] whose object has been renamed, or was found outside
-    /// `public` by a bare name, what to write today.
+    /// `public` by a bare name, what to write today. Since 0.6.0 it has every bare name of a type.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub renamed: BTreeMap<String, String>,
     /// Whether earlier positions have another query under the same id.
@@ -94,13 +94,16 @@ impl View {
         written.strip_suffix(AS_TYPE)
     }
 
-    /// What such a constant, or a `regclass` one, stands for today. `None` if it is an OID, or no name.
+    /// What such a constant, or a `regclass` one, stands for today. `None` if it is an OID, or no name,
+    /// or a type's bare name that was stored without its schema, which the reader's path must find.
     pub fn class(&self, written: &str) -> Option<QualifiedName> {
         let plain = Self::type_in(written).unwrap_or(written);
-        let text = self.renamed.get(written).map_or(plain, String::as_str);
+        let tied = self.renamed.get(written);
+        let text = tied.map_or(plain, String::as_str);
         let is_oid = text == "-" || text.trim().parse::<u32>().is_ok();
         let (schema, name) = name_in_text(text).filter(|_| !is_oid)?;
-        Some(QualifiedName::new(schema.as_deref().unwrap_or(PUBLIC), name))
+        let is_known = schema.is_some() || tied.is_some() || Self::type_in(written).is_none();
+        is_known.then(|| QualifiedName::new(schema.as_deref().unwrap_or(PUBLIC), name))
     }
 
     pub fn qualified_name(&self) -> QualifiedName {

@@ -17,9 +17,6 @@ impl Editor<'_, '_> {
     /// Ties a new view's bare constants to what its author's path finds.
     pub(super) fn fix_classes(&mut self, view: &mut View) -> Result<()> {
         let path = self.run.extensions.search_path();
-        if path.is_public() {
-            return Ok(());
-        }
         for (id, written) in self.read(&self.catalog, view)?.classes {
             let of_type = View::type_in(&written);
             let locate = |name| match of_type {
@@ -28,9 +25,13 @@ impl Editor<'_, '_> {
             };
             if id == view.id
                 && let Some((None, name)) = name_in_text(of_type.unwrap_or(&written))
-                && let Some(schema) = locate(&name).filter(|&it| it != PUBLIC)
             {
-                view.renamed.insert(written, QualifiedName::new(schema, name).quoted());
+                let today = match (locate(&name).filter(|&it| it != PUBLIC), of_type) {
+                    (Some(schema), _) => QualifiedName::new(schema, name).quoted(),
+                    (None, Some(bare)) => bare.to_owned(),
+                    (None, None) => continue,
+                };
+                view.renamed.insert(written, today);
             }
         }
         self.catalog.put_relation(view.clone());

@@ -3,9 +3,9 @@
 //! A statement looks them up as it runs, on its own path. A view ties them to their objects. No
 //! other definition can, so in those they are never looked up.
 
-use daybook_catalog::{View, name_in_text};
+use daybook_catalog::{SYSTEM_SCHEMAS, View, name_in_text};
 use daybook_format::Space;
-use daybook_value::{Cast, Context, Result, SqlError, SqlState, Type, Value, text};
+use daybook_value::{Cast, Context, Result, SqlError, SqlState, Type, text};
 
 use crate::Bound;
 use crate::bind::{Binder, Purpose, is_catalog_name};
@@ -36,24 +36,21 @@ impl Binder<'_> {
         if kind == cast.to {
             return self.tie_name(written, kind, cast);
         }
+        // Only a view from before 0.6.0 has users' names in an array, and not what they meant.
+        if self.stored_view().is_some() {
+            return Ok(None);
+        }
         let list = text::parse(Type::TEXT_ARRAY, written, &Context::default())?;
-        let mut items = list.as_array().unwrap_or_default().to_vec();
-        for item in &mut items {
+        for item in list.as_array().unwrap_or_default() {
             let Some(name) = item.as_str() else { continue };
             self.refuse_new(
                 self.purpose == Purpose::NewDefinition && !self.is_built_in(name, kind),
                 "an array constant of objects' names in a definition",
                 "Write ARRAY['rx'::regclass, ...].",
             )?;
-            if let Some(tied) = self.tie_name(name, kind, cast)? {
-                *item = tied.into();
-            }
+            self.tie_name(name, kind, cast)?;
         }
-        Ok(Some(text::to_string(
-            Type::TEXT_ARRAY,
-            &Value::Array(items.into()),
-            &Context::default(),
-        )))
+        Ok(None)
     }
 
     fn tie_name(&mut self, name: &str, kind: Type, cast: &mut Cast) -> Result<Option<String>> {
@@ -81,12 +78,13 @@ impl Binder<'_> {
 
     /// Whether a constant means the same under any path, and after any change of schema.
     fn is_built_in(&self, text: &str, kind: Type) -> bool {
-        let is_systems = |schema: &str| matches!(schema, "pg_catalog" | "information_schema");
         match (kind, name_in_text(text)) {
             _ if text == "-" || text.trim().parse::<u32>().is_ok() => true,
             (Type::RegType, _) => Type::parse(text).is_ok(),
             (Type::RegClass, Some((None, name))) => is_catalog_name(self.extensions, &name),
-            (_, Some((Some(schema), _) | (None, schema))) => is_systems(&schema),
+            (_, Some((Some(schema), _) | (None, schema))) => {
+                SYSTEM_SCHEMAS.contains(&schema.as_str())
+            }
             (_, None) => false,
         }
     }

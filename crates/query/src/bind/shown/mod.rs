@@ -84,7 +84,8 @@ impl Binder<'_> {
         self.meanings = Some(Box::default());
         let bound =
             parse_query(sql).and_then(|syntax: Box<ast::Query>| self.settled_query(&syntax));
-        let is_misfit = |error: &SqlError| ["42", "0A", "22"].contains(&&error.code.as_str()[..2]);
+        let is_misfit =
+            |error: &SqlError| ["42", "0A", "22", "3F"].contains(&&error.code.as_str()[..2]);
         let query = match bound {
             Err(error) if is_misfit(&error) => return Ok(None),
             bound => bound?,
