@@ -9,6 +9,8 @@
 | W187 | Nothing was built. A stale and a fresh client of a pooler send the same bytes. One idea is to refuse only a text that the projection has described in two shapes |
 | W188 | [A fixed order of joins](W188-error-by-plan-in-subquery.md) broke ordinary queries, and was taken out |
 | W190, a backup beside decay | Reading every byte in each run fixes it, but takes hours: see [W105](W105-backup-misses-damage.md) |
+| W205, S60 | A small fix of the first would bring W183 back for defaults, and of the second would refuse sound policies. Neither was built |
+| W206 | The wait went from 28 s to 14, where 10 is promised |
 | S48, a batch's reason | The rule for local ids would refuse programs that follow the manual, and other clients of a pooler |
 | H42, two full disks and a reboot | [One fix](H14-reboot-beside-full-disks.md) lost more than it gained. What is left changes the rule of quorums |
 | H49, a slow projection's rows | [Making it give way](../slow-projection.md) failed its own inserts and schema changes, and was taken out |
