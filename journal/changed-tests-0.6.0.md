@@ -49,3 +49,4 @@ Two more were looser, and 93d08083 mended both:
 
 These have had no second reader. The entry times, the lost savepoint command and the unreached paths were narrowed: see [the simulator's checks](strict-checks-simulator.md).
 `an_uploader_waits_longer_for_each_other_that_is_at_work`, which is new since 0.5.0, expects shorter waits.
+Three patterns in `open.txt` allow `40003` beside `YD003`. `slow_lockers_fill_the_queue` failed a full run by giving both for its one bug, a wait limit that passes.

@@ -32,6 +32,9 @@ No tester has tried W204, the second fixes of `EXECUTE` and of filtered aggregat
 | Storms | 90411 to 90414 | 531,716 requests, 376 faults | No lost write or wrong row. 90413 had R98, and 15 refusals after healing, of which the three that were read are a cache's documented `YD003` |
 | Serial replays | 90421 to 90423 | | No difference |
 | `tests/outside` at 25,000 a second with the three failures, at a load of 87 | 535331281 | 105,800 requests, 867,275 entries | **Failed.** No lost write or wrong answer. Four timing rules broke, a spared projection shed 64 requests (H44), nine refusals were recorded with another code or not as given (S59), and a login's record went with an emptied disk, under a gap |
+| The same on a quiet machine, with the code of d0703159 | 214887698 | 118,544 requests, 1,379,700 entries | Every rule held, the times too. The log took about 25,800 entries a second through each failure |
+
+The timed scripts of fixed bugs, the controls as a whole, and the planted bugs were not run. Fresh seeds ran before the last fixes: 2,000 with SQL, 600 with witnesses and 300 with caches, of which one missed the bound on catching up.
 
 ## What the fixes of 9 January 2027 cost
 
