@@ -44,7 +44,7 @@ pub use part::Part;
 pub use place::{Place, Site};
 pub use reach::reached;
 pub use read::Archive;
-pub use scrub::{Checked, Scrub};
+pub use scrub::{Checked, Extent, Scrub};
 pub use settings::Settings;
 pub use stored::Header;
 pub use tail::{ReadBack, Unsafe};

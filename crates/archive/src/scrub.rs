@@ -1,7 +1,7 @@
 //! Reading old parts again, and mending those that are lost or have decayed.
 //!
-//! A round reads every part, from the first, a few at a time. It is paced to take [`ROUND`], and
-//! the archive itself notes how far it has got, so any writer can go on with it.
+//! A round reads every part, from the first. One that goes a few at a time is paced to take
+//! [`ROUND`], and the archive itself notes how far it has got, so any writer can go on with it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -64,19 +64,29 @@ pub struct Checked {
     pub mended: Vec<(String, Damage)>,
 }
 
+/// Which parts a step reads, besides the newest that have been touched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    /// None, unless the round is behind its pace.
+    Glance,
+    /// The next few of the round.
+    Share,
+    /// A whole round, whatever earlier steps have read.
+    All,
+}
+
 pub struct Scrub<'a, O, L> {
     writer: &'a Writer<'a, O, L>,
-    /// Whether a step leaves the round where it is, unless that is behind its pace.
-    pub(crate) is_glance: bool,
+    pub(crate) extent: Extent,
     pub checked: Checked,
 }
 
 impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
-    pub fn new(writer: &'a Writer<'a, O, L>) -> Self {
-        Self { writer, is_glance: false, checked: Checked::default() }
+    pub fn new(writer: &'a Writer<'a, O, L>, extent: Extent) -> Self {
+        Self { writer, extent, checked: Checked::default() }
     }
 
-    /// Reads the newest parts that have been touched, and the next few of the round. Damage that
+    /// Reads the newest parts that have been touched, and those of its [`Extent`]. Damage that
     /// cannot be mended leaves the round where it was, so every later step finds it too.
     ///
     /// The caller has itself just read back the parts after `fresh`.
@@ -90,9 +100,16 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
         };
         let mut note = noted.clone().filter(|it| it.goal <= head.joined).unwrap_or_default();
         self.glance(&head, &mut note).await?;
-        self.is_glance &= !note.is_behind(now);
-        if !self.is_glance {
-            self.go_on(&head, &mut note, now, fresh).await?;
+        if self.extent == Extent::Glance && note.is_behind(now) {
+            self.extent = Extent::Share;
+        }
+        match self.extent {
+            Extent::Glance => {}
+            Extent::Share => self.go_on(&head, &mut note, now, fresh).await?,
+            Extent::All => {
+                (note.reached, note.cold[1]) = (Position::ORIGIN, 0);
+                self.go_on(&head, &mut note, now, fresh).await?;
+            }
         }
         if noted.as_ref() != Some(&note) {
             objects.overwrite(CHECKED, file::encode(Kind::Checked, &note, &[])).await?;
@@ -103,7 +120,7 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
         Ok(())
     }
 
-    /// Reads the next few parts of the round.
+    /// Reads the next parts of the round.
     async fn go_on(
         &mut self,
         head: &Head,
@@ -116,10 +133,10 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
         }
         let mut end = (note.reached == Position::ORIGIN).then(End::default);
         let read_before = self.checked.read_bytes;
-        for _ in 0..STEP_PARTS {
-            if note.reached >= note.goal.min(fresh)
-                || self.checked.read_bytes - read_before >= STEP_BYTES
-            {
+        for parts in 0.. {
+            let has_share =
+                parts >= STEP_PARTS || self.checked.read_bytes - read_before >= STEP_BYTES;
+            if note.reached >= note.goal.min(fresh) || has_share && self.extent != Extent::All {
                 break;
             }
             note.reached = match self.check(head, note.reached, &mut end).await {

@@ -8,7 +8,7 @@ use crate::file::CHECKED;
 use crate::head::Head;
 use crate::overlap::HEADERS_AT_ONCE;
 use crate::small::Small;
-use crate::{ArchiveError, Checked, Log, Objects, Scrub, Writer};
+use crate::{ArchiveError, Checked, Extent, Log, Objects, Scrub, Writer};
 
 const STEP_GAP: Duration = Duration::from_secs(5);
 /// Reading is paid for, so a round that is ahead of its pace reads no faster than this.
@@ -46,12 +46,12 @@ impl Upkeep {
     ) -> Result<(), ArchiveError> {
         let is_behind = std::mem::take(&mut self.checked.is_behind);
         self.stepped_at = now;
-        let mut scrub = Scrub::new(writer);
+        let extent = if !is_behind && now < self.paid_at { Extent::Glance } else { Extent::Share };
+        let mut scrub = Scrub::new(writer, extent);
         scrub.checked = Checked { read_bytes: 0, ..self.checked.clone() };
-        scrub.is_glance = !is_behind && now < self.paid_at;
         let outcome = scrub.step(now, Position::UNCOMMITTED).await;
         self.checked = scrub.checked;
-        if outcome.is_ok() && !scrub.is_glance {
+        if outcome.is_ok() && scrub.extent != Extent::Glance {
             self.paid_at =
                 now + Duration::from_secs(self.checked.read_bytes / SPARE_BYTES_A_SECOND);
         }

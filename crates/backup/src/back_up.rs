@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use daybook_archive::{Checked, Log, Place, Scrub, Writer, blocking, claim};
+use daybook_archive::{Checked, Extent, Log, Place, Scrub, Writer, blocking, claim};
 use daybook_format::{Position, Tip};
 
 use crate::BackupError;
@@ -35,9 +35,10 @@ pub struct Added {
 pub fn back_up(
     writer: &Writer<'_, Place, impl Source>,
     now: Duration,
+    old_parts: Extent,
     mut progress: impl FnMut(&Added),
 ) -> Result<Added, BackupError> {
-    let mut scrub = Scrub::new(writer);
+    let mut scrub = Scrub::new(writer, old_parts);
     let head_damage = blocking(claim(writer.objects, writer.log.cluster(), writer.is_plain))?;
     scrub.checked.mended.extend(head_damage.map(|damage| ("head".into(), damage)));
     let (mut end, furthest) = blocking(writer.resume())?;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use daybook_archive::{PART_BYTES, Place, Writer};
+use daybook_archive::{Extent, PART_BYTES, Place, Writer};
 use daybook_backup::{Added, LiveLog, back_up};
 use daybook_format::Position;
 use daybook_node::advice::RENEW_WITHIN_SECONDS;
@@ -19,7 +19,7 @@ AWS_SERVER_SIDE_ENCRYPTION and AWS_SSE_KMS_KEY_ID.";
 
 /// Add what is new in a running cluster's log to a backup
 ///
-/// Recomputes the hash chain, reads back all that it writes, and checks and mends some older parts.
+/// Recomputes the hash chain, reads back all that it writes, and checks and mends every older part.
 /// It is safe to interrupt, and to run twice at once. A backup is encrypted, and holds no key: keep
 /// cluster.toml and keys/operator/ somewhere else, because nothing can be restored without them.
 #[derive(clap::Args)]
@@ -31,6 +31,9 @@ pub struct Args {
     /// A folder or s3://BUCKET/PREFIX: empty, or this cluster's backup
     #[arg(long, value_name = "BACKUP")]
     to: PathBuf,
+    /// Read only a share of the older parts, for frequent runs. Decay may then go unseen for a week
+    #[arg(long)]
+    quick: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -53,14 +56,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?;
+    let old_parts = if args.quick { Extent::Share } else { Extent::All };
     let Added { after, tip, file_bytes, plain_upto, checked, .. } =
-        back_up(&writer, now, progress).with_context(|| format!("cannot back up to {place}"))?;
+        back_up(&writer, now, old_parts, progress)
+            .with_context(|| format!("cannot back up to {place}"))?;
     say!("added {} entries in {file_bytes} bytes", tip.position.since(after));
     say!("{place} reaches position {}\n  chain hash  {}", tip.position, tip.hash);
     if checked.since < now {
         let hours = (now - checked.since).as_secs().div_ceil(3600);
         say!(
-            "some older parts were not read now, but within {hours} h; `daybook verify` reads all"
+            "some older parts were not read now, but within {hours} h; a run without --quick reads all"
         );
     }
     for (file, damage) in checked.mended {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use daybook_archive::{ArchiveError, Damage, Keyring, PART_BYTES};
+use daybook_archive::{ArchiveError, Damage, Extent, Keyring, PART_BYTES};
 use daybook_backup::BackupError::{self, Archive};
 use daybook_format::{ClusterId, Position};
 use daybook_fuzz::{mangle, with_seeds};
@@ -111,7 +111,7 @@ fn any_run_of_lost_parts_is_written_again() {
     }
 }
 
-/// With 250 parts, of which a run reads 100.
+/// With 250 parts, of which a quick run reads 100.
 fn large() -> (Site, MadeLog) {
     let site = Site::new();
     let log = site.log(2600);
@@ -122,9 +122,25 @@ fn large() -> (Site, MadeLog) {
 
 fn mended_on(site: &Site, log: &MadeLog, day: u32) -> Vec<String> {
     let now = TODAY + DAY * day;
-    let checked = site.back_up_with(log, SMALL_PART_BYTES, now, |_| {}).unwrap().checked;
+    let checked =
+        site.back_up_reading(Extent::Share, log, SMALL_PART_BYTES, now, |_| {}).unwrap().checked;
     assert!(now - checked.since <= DAY * 30);
     checked.mended.into_iter().map(|(file, _)| file).collect()
+}
+
+#[test]
+fn a_run_mends_every_part_wherever_quick_runs_have_left_the_round() {
+    // More parts than are watched for changes.
+    let site = Site::new();
+    let log = site.log(1300);
+    site.back_up_with(&log, 1, TODAY, |_| {}).unwrap();
+    mended_on(&site, &log, 0);
+    decay(&site, &part(11), |bytes| bytes.fill(0));
+    fs::remove_file(site.file(&part(251))).unwrap();
+    decay(&site, &part(1201), |bytes| bytes.fill(0));
+    let mended = site.back_up(&log).unwrap().checked.mended;
+    assert_eq!(Vec::from_iter(mended.into_iter().map(|it| it.0)), [11, 251, 1201].map(part));
+    assert_eq!(site.restore("new", None).unwrap().tip, log.tips[1300]);
 }
 
 #[test]

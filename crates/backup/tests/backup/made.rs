@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use daybook_archive::{Keyring, Log, Place, Writer};
+use daybook_archive::{Extent, Keyring, Log, Place, Writer};
 use daybook_backup::{Added, BackupError, Restore, Restored, Saved, Source, back_up};
 use daybook_cluster::{Authority, Home, KeyFile, Layout, Peer, Settings};
 use daybook_format::protocol::Stretch;
@@ -152,8 +152,24 @@ impl Site {
         now: Duration,
         progress: impl FnMut(&Added),
     ) -> Result<Added, BackupError> {
+        self.back_up_reading(Extent::All, log, part_bytes, now, progress)
+    }
+
+    pub fn back_up_reading(
+        &self,
+        old_parts: Extent,
+        log: &MadeLog,
+        part_bytes: usize,
+        now: Duration,
+        progress: impl FnMut(&Added),
+    ) -> Result<Added, BackupError> {
         let (objects, keys) = (&self.place(), &Keyring::of_backups(self.seed));
-        back_up(&Writer { objects, log, keys, part_bytes, is_plain: false }, now, progress)
+        back_up(
+            &Writer { objects, log, keys, part_bytes, is_plain: false },
+            now,
+            old_parts,
+            progress,
+        )
     }
 
     pub fn opened(&self, keys: Keyring) -> Result<Saved, BackupError> {
