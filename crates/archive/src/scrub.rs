@@ -51,6 +51,11 @@ impl Note {
     }
 }
 
+/// Shows that a write to the archive ends. It writes an empty note, unless there is one.
+pub(crate) async fn try_a_write(objects: &impl Objects) -> Result<(), ArchiveError> {
+    objects.create(CHECKED, file::encode(Kind::Checked, &Note::default(), &[])).await.map(drop)
+}
+
 /// What checking has found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Checked {

@@ -2,7 +2,7 @@
 //!
 //! Every projection runs an [`Uploader`]. The one that last raised the head goes on, and the others
 //! step in if the head stands still. Any number may write at once, but they would share one link, and
-//! each make the others slower. So they wait longer while some are known to be at work.
+//! each make the others slower. So they wait while another has the [`Turn`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,18 +12,17 @@ use daybook_format::{Position, Tip};
 use crate::file::{HEAD, Kind};
 use crate::head::Head;
 use crate::reach::{Sound, small_parts_end};
+use crate::scrub::try_a_write;
 use crate::small::Small;
+use crate::turn::{Pace, Turn};
 use crate::{ArchiveError, Damage, End, Log, Objects, Part, Writer, objects};
 
 /// Between small parts, and so about what the loss of the whole site loses.
 const UPLOAD_GAP: Duration = Duration::from_secs(1);
 /// Between looks at the head, while there is nothing to add.
 pub const IDLE_GAP: Duration = Duration::from_secs(5);
-/// How long the head may stand still before the first in line steps in, and then each other.
-const PATIENCE: Duration = Duration::from_secs(2);
-const PATIENCE_BY_RANK: Duration = Duration::from_secs(1);
-/// The same for each other that is at work, or twice what the last part took, within these bounds.
-const RIVAL_PATIENCE: [Duration; 2] = [Duration::from_secs(7), Duration::from_secs(120)];
+/// How long the head may stand still before the first in line asks for the turn, and before all do.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(3)];
 /// Small parts are joined once they fill a part, or are this old.
 const JOIN_AGE: Duration = Duration::from_secs(300);
 /// Until then, a few of them are read again this often.
@@ -41,6 +40,8 @@ struct Own {
     small: VecDeque<Small>,
     /// The size of their entries.
     small_bytes: usize,
+    /// As [`Writer::part_bytes`].
+    part_bytes: usize,
     reread_at: Duration,
     /// Whether to write parts until they reach the commit point.
     is_catching_up: bool,
@@ -62,11 +63,13 @@ pub struct Uploader {
     /// Since when the head has stood still, although there was work.
     still_since: Duration,
     was_level: bool,
-    /// How long it had stood still when a part was last added.
-    part_took: Duration,
-    /// How many others say that they are uploading. Keep it fresh while this one
+    /// Whether it [yields to](Turn::yields_to) another. Keep it fresh while this one
     /// [is waiting](Self::is_waiting).
-    pub rivals: u32,
+    pub yields: bool,
+    is_asking: bool,
+    /// `Some` if the last step had the turn: whether it was to add a part.
+    adding: Option<bool>,
+    pace: Pace,
     /// Since when it has said that there are small parts after the same part.
     unjoined_since: Duration,
     /// `Some` while the head is as this uploader left it.
@@ -88,15 +91,36 @@ impl Uploader {
     /// Whether it may be about to step in.
     pub fn is_waiting(&self, now: Duration) -> bool {
         let is_new = self.head.is_none_or(|it| it.reached.position == Position::ORIGIN);
-        self.own.is_none() && !self.was_level && (is_new || now >= self.still_since + PATIENCE)
+        self.own.is_none() && !self.was_level && (is_new || now >= self.still_since + PATIENCE[0])
     }
 
-    fn patience(&self, head: &Head) -> Duration {
-        let [least, most] = RIVAL_PATIENCE;
-        match self.rivals {
-            0 if head.reached.position == Position::ORIGIN => Duration::ZERO,
-            0 => PATIENCE,
-            rivals => (2 * self.part_took).clamp(least, most) * rivals,
+    fn is_out_of_patience(&self, head: &Head, now: Duration, rank: u32) -> bool {
+        let patience = PATIENCE[usize::from(rank > 0)];
+        let is_new = head.reached.position == Position::ORIGIN;
+        now >= self.still_since + if is_new { patience - PATIENCE[0] } else { patience }
+    }
+
+    fn is_join_due(&self, now: Duration) -> bool {
+        now >= self.unjoined_since + JOIN_AGE
+    }
+
+    /// What to tell the others from the start of the next step, and for how long.
+    pub fn turn(&self, now: Duration, commit: Position) -> (Turn, Duration) {
+        let is_join = self.own.as_ref().is_some_and(|own| own.must_join() || self.is_join_due(now));
+        let turn = match &self.own {
+            Some(own) if is_join || own.reached.tip.position < commit => Turn::Held,
+            None if self.is_asking => Turn::Asked,
+            _ => Turn::None,
+        };
+        (turn, self.pace.turn_length(is_join))
+    }
+
+    /// How long the last step took.
+    pub fn note_took(&mut self, took: Duration) {
+        match (&self.own, self.adding) {
+            (Some(_), Some(is_join)) => self.pace.note(took, is_join),
+            (Some(_), None) => {}
+            (None, _) => self.pace = Pace::default(),
         }
     }
 
@@ -104,6 +128,7 @@ impl Uploader {
     pub fn is_due(&self, now: Duration, commit: Position) -> bool {
         let gap = match &self.own {
             Some(own) if own.is_catching_up => Duration::ZERO,
+            None if self.is_asking => Duration::ZERO,
             _ if self.reached() == Some(commit) => IDLE_GAP,
             _ => UPLOAD_GAP,
         };
@@ -118,7 +143,11 @@ impl Uploader {
         now: Duration,
         (commit, rank): (Position, u32),
     ) -> Result<(), ArchiveError> {
-        let own = self.own.take();
+        let (own, has_asked) = (self.own.take(), std::mem::take(&mut self.is_asking));
+        // One that has failed in its turn gives the others time to take it.
+        if self.adding.take().is_some() && own.is_none() {
+            self.still_since = now;
+        }
         let was_idle = self.looked_at.replace(now).is_none_or(|then| now >= then + IDLE_GAP);
         let opened = Head::open(writer.objects, writer.log.cluster()).await;
         if opened.as_ref().is_err_and(|it| !matches!(it, ArchiveError::Storage { .. })) {
@@ -129,7 +158,7 @@ impl Uploader {
         let is_same = self.head == Some(head);
         self.see(head, now);
 
-        let is_join_due = now >= self.unjoined_since + JOIN_AGE;
+        let is_join_due = self.is_join_due(now);
         let mut own = own.filter(|_| is_same);
         let has_work = commit > head.reached.position || is_join_due;
         let is_level = commit == head.reached.position && !has_work;
@@ -155,20 +184,25 @@ impl Uploader {
         } else {
             self.vouch(writer, head.reached).await?;
         }
-        if own.is_none()
-            && has_work
-            && now >= self.still_since + self.patience(&head) + PATIENCE_BY_RANK * rank
-        {
-            // The others can hear of it before its first part, which may take long.
-            self.own = Self::take_over(writer, commit).await?;
+        if own.is_none() && has_work && !self.yields && self.is_out_of_patience(&head, now, rank) {
+            // The others hear of each stage before the next, which may take long.
+            if has_asked {
+                self.adding = Some(false);
+                self.own = Self::take_over(writer, commit).await?;
+            } else {
+                try_a_write(writer.objects).await?;
+                self.is_asking = true;
+            }
         }
         let Some(mut own) = own else { return Ok(()) };
 
-        if own.is_catching_up || is_join_due || own.small_bytes >= writer.part_bytes {
+        if own.must_join() || is_join_due {
+            self.adding = Some(true);
             own.join(writer, commit).await?;
             // The newest entries have waited for that.
             self.looked_at.take_if(|_| own.reached.tip.position < commit);
         } else if own.reached.tip.position < commit {
+            self.adding = Some(false);
             own.add_small(writer, commit).await?;
         }
         let wanted = writer.head_at(&own.joined, own.reached.tip);
@@ -205,9 +239,6 @@ impl Uploader {
 
     fn see(&mut self, head: Head, now: Duration) {
         let before = self.head.replace(head);
-        if before.is_some_and(|it| it.joined < head.joined) && !self.was_level {
-            self.part_took = now.saturating_sub(self.still_since);
-        }
         if before != Some(head) {
             self.still_since = now;
         }
@@ -233,6 +264,7 @@ impl Uploader {
             reached,
             small,
             small_bytes: 0,
+            part_bytes: writer.part_bytes,
             reread_at: Duration::ZERO,
             is_catching_up: true,
         }))
@@ -266,6 +298,10 @@ impl Uploader {
 }
 
 impl Own {
+    fn must_join(&self) -> bool {
+        self.is_catching_up || self.small_bytes >= self.part_bytes
+    }
+
     async fn add_small(
         &mut self,
         writer: &Writer<'_, impl Objects, impl Log>,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use daybook_archive::snapshot::Seen;
-use daybook_archive::{ArchiveError, Damage};
+use daybook_archive::{ArchiveError, Damage, Turn};
 use daybook_cluster::Peer;
 use daybook_format::Position;
 use daybook_lock::Mutex;
@@ -25,6 +25,9 @@ pub struct ArchiveReport {
     /// How long the oldest entry after that has waited.
     pub lag_ms: u64,
     pub is_uploading: bool,
+    /// 0.5.0 takes no turns, and nobody waits for it.
+    #[serde(default)]
+    pub turn: Turn,
     /// Of the newest snapshot that a restore from it would find, or 0.
     pub snapshot_position: u64,
     /// Why there is no newer one, though one is due.
@@ -51,6 +54,8 @@ pub(crate) struct Gauges(Mutex<State>);
 #[derive(Default)]
 pub(super) struct State {
     pub report: ArchiveReport,
+    /// With when it runs out.
+    pub turn: Option<(Turn, Instant)>,
     /// The last failure of each of its threads, unless it has since succeeded.
     pub failures: [Option<Failure>; 3],
     /// Commit points that are not yet archived, each with when it was first heard of.
@@ -132,6 +137,7 @@ impl Gauges {
         };
         ArchiveReport {
             lag_ms: oldest.map_or(0, |(_, since)| since.elapsed().as_millis() as u64),
+            turn: state.turn.filter(|it| Instant::now() < it.1).map_or(Turn::None, |it| it.0),
             problem: failure(false),
             damage: failure(true),
             ..state.report.clone()

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use daybook_archive::snapshot::{PIECE_BYTES, Registry, Seat, Snapshotter, TERM};
 use daybook_archive::{
-    Archive, ArchiveError, Copies, IDLE_GAP, Keyring, Log, PART_BYTES, Place, Upkeep, Uploader,
-    Writer, blocking, reached,
+    Archive, ArchiveError, Copies, IDLE_GAP, Keyring, Log, PART_BYTES, Place, Turn, Upkeep,
+    Uploader, Writer, blocking, reached,
 };
 use daybook_cluster::{Member, Membership, Network, Peer};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
@@ -68,20 +68,18 @@ impl Surroundings {
         commit_in_touch(&self.projection)
     }
 
-    /// How many other projections answer at once that they are uploading there.
-    fn rivals(&self, url: &str) -> u32 {
+    /// Whether another projection answers at once with a turn there that comes before `own`.
+    fn yields(&self, url: &str, own: Turn) -> bool {
         let (roster, me) = (self.membership.roster(), self.membership.me());
-        let is_uploading = async |member: &Member| {
+        let comes_first = async |member: &Member| {
             let mut alone = (*roster).clone();
             alone.node.retain(|it| it.name == member.name);
             let survey = timeout(RIVAL_LIMIT, Survey::take(self.cluster(), &alone)).await;
-            survey
-                .iter()
-                .flat_map(Survey::archives)
-                .any(|it| it.whole.url == url && it.whole.is_uploading)
+            let mut reports = survey.iter().flat_map(Survey::archives).map(|it| it.whole);
+            reports.any(|it| it.url == url && own.yields_to(it.turn, member.name < me))
         };
         let others = roster.node.iter().filter(|it| !it.name.is_log() && it.name != me);
-        self.runtime.block_on(join_all(others.map(is_uploading))).into_iter().map(u32::from).sum()
+        self.runtime.block_on(join_all(others.map(comes_first))).contains(&true)
     }
 
     fn seat(&self) -> Seat {
@@ -210,18 +208,22 @@ impl Worker {
         let mut looked_at = started;
         self.run(UPLOADER, |place, gauges| {
             let Some(commit) = self.around.commit() else {
-                // Or the others would wait for it.
-                gauges.change(|state| state.report.is_uploading = false);
+                gauges.change(|state| (state.report.is_uploading, state.turn) = (false, None));
                 (looked_at.elapsed() >= IDLE_GAP).then_some(())?;
                 looked_at = Instant::now();
                 return Some(self.look_without_log(place, gauges));
             };
             let now = Some(started.elapsed()).filter(|&now| uploader.is_due(now, commit))?;
             looked_at = Instant::now();
-            uploader.rivals =
-                if uploader.is_waiting(now) { self.around.rivals(&self.url) } else { 0 };
+            let (turn, length) = uploader.turn(now, commit);
+            let tell = |turn| gauges.change(|it| it.turn = Some((turn, Instant::now() + length)));
+            // It tells before it asks, so of two that ask at once, at least one hears the other.
+            tell(turn);
+            uploader.yields = uploader.is_waiting(now) && self.around.yields(&self.url, turn);
+            tell(turn.after_asking(uploader.yields));
             let writer = self.writer(place, &*self.around);
             let outcome = blocking(uploader.step(&writer, now, (commit, self.around.seat().rank)));
+            uploader.note_took(looked_at.elapsed());
             gauges.change(|state| {
                 state.note_archived(uploader.reached().unwrap_or_default());
                 state.report.is_uploading = uploader.is_uploading();

@@ -1,0 +1,58 @@
+//! Whose turn it is to upload. It only saves work, since any number may write at once.
+//!
+//! Nobody waits for a projection whose path to the archive hangs, however many there are. One asks for
+//! the turn only once a write of its own has just succeeded, and all try that side by side. What each
+//! says of its turn runs out by its own clock, unless it begins another step.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A step keeps the turn for twice what its like last took, within these bounds.
+const LENGTH: [Duration; 2] = [Duration::from_secs(6), Duration::from_secs(120)];
+
+/// What a projection tells the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Turn {
+    #[default]
+    None,
+    Asked,
+    Held,
+}
+
+impl Turn {
+    /// Whether to leave the work to another, which `is_earlier` if it has the lower number.
+    pub fn yields_to(self, other: Self, is_earlier: bool) -> bool {
+        other == Self::Held || other == Self::Asked && (self == Self::None || is_earlier)
+    }
+
+    /// What it becomes once the others have answered.
+    pub fn after_asking(self, yields: bool) -> Self {
+        match self {
+            Self::Asked if yields => Self::None,
+            Self::Asked => Self::Held,
+            _ => self,
+        }
+    }
+}
+
+/// How long an uploader's steps took. Only one that nobody overtook shows that the storage is slow
+/// for all.
+#[derive(Default)]
+pub(crate) struct Pace {
+    step: Duration,
+    join: Duration,
+}
+
+impl Pace {
+    pub fn note(&mut self, took: Duration, is_join: bool) {
+        self.step = took;
+        self.join = if is_join { took } else { self.join };
+    }
+
+    pub fn turn_length(&self, is_join: bool) -> Duration {
+        let expected = if is_join { self.join.max(self.step) } else { self.step };
+        (2 * expected).clamp(LENGTH[0], LENGTH[1])
+    }
+}
