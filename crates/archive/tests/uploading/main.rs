@@ -3,16 +3,13 @@
 mod log;
 mod overlaps;
 mod snapshots;
+mod turns;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::pin::pin;
-use std::task::{Context, Waker};
-use std::time::Duration;
 
 use daybook_archive::bucket;
-use daybook_archive::{Archive, ArchiveError, Copies, Damage, Objects, Uploader, blocking};
-use daybook_format::Position;
+use daybook_archive::{Archive, ArchiveError, Copies, Damage, Objects, blocking};
 
 use crate::log::{LENGTH, MadeLog};
 use crate::world::{Process, World, poll};
@@ -193,28 +190,6 @@ fn a_log_that_is_behind_the_archive_or_has_another_history_adds_nothing() {
     world.run(&mut [world.process(0)], 10, || {});
     assert!(matches!(world.errors.borrow().last(), Some(ArchiveError::OtherHistory(_))));
     assert_eq!(world.bucket.contents.lock().version, before);
-}
-
-#[test]
-fn an_uploader_waits_longer_for_each_other_that_is_at_work() {
-    let waits = [0, 1, 2, 3].map(|rivals| {
-        let world = &World::new(0);
-        world.run(&mut [world.process(0)], 3, || {});
-        world.commit(1);
-        let (link, mut uploader) = (world.bucket.link(false, false), Uploader::default());
-        let (writer, commit) =
-            (world.writer(&link, &world.log), Position::new(world.log.commit.get()));
-        uploader.rivals = rivals;
-        (0..1000).find(|&second| {
-            {
-                let mut step =
-                    pin!(uploader.step(&writer, Duration::from_secs(second), (commit, 0)));
-                while step.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {}
-            }
-            uploader.is_uploading()
-        })
-    });
-    assert_eq!(waits, [2, 7, 14, 21].map(Some));
 }
 
 #[test]

@@ -1,16 +1,17 @@
-"""Two projections whose writes to the archive hang keep the healthy ones from stepping in. Needs cc.
+"""Projections whose writes to the archive hang keep the healthy ones from stepping in. Needs cc.
 
 Promises: P147 ("also when the projection that writes it fails") and P229 (a lost site loses at most 10 s).
-Steps: four projections archive five small rows a second. Syncs in the archive hang for the uploader and the next
-in line, as for two on one machine whose mount is stuck. The others reach it well. 25 s later the site is lost.
-Expected: a third steps in within seconds, as on 0.5.0.
-Got: they wait 28 s for two that say that they are at work. All 25 s are lost.
+Steps: seven projections archive five small rows a second. Syncs in the archive hang for the uploader and the next
+four in line, as on one machine whose mount is stuck. The others reach it well. 25 s later the site is lost.
+Expected: another steps in, and `head` never stands still for 10 s.
+Got: they wait 7 s for each that says that it is at work. All 25 s are lost.
 CONTROL=1 hangs only the uploader.
 """
 
 import os
 import subprocess
 import time
+from itertools import pairwise
 
 from rig import Cluster, daybook, run, wait_for
 
@@ -43,10 +44,12 @@ def preload(c: Cluster) -> None:
 
 
 def check() -> list[str]:
-    with Cluster(projections=4, before_start=preload) as c:
+    with Cluster(projections=7, before_start=preload) as c:
         archive, admin, acknowledged = c.scratch / "shared-archive", c.connect(), {}
         admin.execute("CREATE TABLE rx (id INT PRIMARY KEY)")
         daybook("archive", "set", "--config", c.config, archive).check_returncode()
+
+        heads: dict[bytes, float] = {}
 
         def write(seconds: float) -> None:
             end = time.monotonic() + seconds
@@ -54,6 +57,7 @@ def check() -> list[str]:
                 admin.execute("INSERT INTO rx VALUES (%s)", [len(acknowledged)])
                 position = int(admin.info.parameter_status("daybook.position"))
                 acknowledged[position] = time.monotonic()
+                heads.setdefault((archive / "head").read_bytes(), time.monotonic())
                 time.sleep(0.2)
 
         def sole_uploader() -> str | None:
@@ -65,7 +69,7 @@ def check() -> list[str]:
         write(3)
         uploader = wait_for("one uploader", sole_uploader)
         in_line = [uploader, *(it for it in c.projections if it != uploader)]
-        for name in in_line[: 1 if CONTROL else 2]:
+        for name in in_line[: 1 if CONTROL else 5]:
             (c.scratch / str(c.processes[name].pid)).touch()
         write(25)
         now = time.monotonic()
@@ -79,8 +83,10 @@ def check() -> list[str]:
         lost = [at for position, at in acknowledged.items() if position > reached]
         seconds = now - min(lost, default=now)
         line = f"the restore lacks the last {seconds:.0f} s: {len(lost)} acknowledged writes"
+        still = max(b - a for a, b in pairwise([*heads.values(), now]))
+        line += f", and head stood still for {still:.1f} s"
         print(line)
-        return [line] if seconds > 15 else []
+        return [line] if max(seconds, still) > 10 else []
 
 
 run(check)
