@@ -80,6 +80,26 @@ pub trait Disk: Debug + Send + Sync {
         Ok(Some(bytes))
     }
 
+    /// A small file that its owner can do without. It is empty if it is missing, or too damaged to read.
+    fn read_unless_damaged(&self, name: &str) -> io::Result<Vec<u8>> {
+        match self.read(name) {
+            Err(error) if is_damage(&error) => Ok(Vec::new()),
+            bytes => bytes.map(Option::unwrap_or_default),
+        }
+    }
+
+    /// Writes over the start of such a file, which needs no room, and syncs nothing. One that is
+    /// missing is made. So is one that is too damaged to open or write, once it has been set aside.
+    fn overwrite(&self, name: &str, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
+        let write = |file: Arc<dyn File>| file.write_at(0, bytes).map(|()| file);
+        match self.open(name).and_then(write) {
+            Err(error) if is_damage(&error) => self.set_aside(name)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            written => return written,
+        }
+        self.create(name).and_then(write)
+    }
+
     /// Durably replaces a small file. A crash leaves the old contents or the new, and perhaps
     /// a stray `NAME.new`.
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {

@@ -13,7 +13,7 @@ use crate::hard_state::Marker;
 use crate::mend::Mending;
 use crate::quarantine::Quarantine;
 use crate::running::Running;
-use crate::storage::{Scan, Storage};
+use crate::storage::{Scan, Storage, end};
 use crate::{
     Config, Counters, Effect, Floor, Input, LogError, MAX_REPLICAS, Measurements, Role, Status,
     Trouble,
@@ -191,6 +191,22 @@ impl Replica {
     }
 }
 
+/// A lone replica has nobody to mend it, so it must have all that it `had`.
+fn check_lone(scan: &Scan, had: Position) -> Result<(), LogError> {
+    scan.loss().map_or(Ok(()), Err)?;
+    // It never refills, so its log always has its genesis.
+    if !scan.is_founded() && scan.last != Tip::ORIGIN {
+        return Err(LogError::ForeignLog);
+    }
+    // A segment is sealed only once a later one has been written to.
+    let (sealed, open) = (scan.catalog.sealed_end(), &scan.catalog.open);
+    if sealed > Position::ORIGIN && open.iter().all(|segment| segment.used_bytes() == 0) {
+        let file = open.back().map_or("an open segment that is missing".into(), |it| it.name());
+        return Err(LogError::Damaged { position: sealed.next(), file });
+    }
+    (scan.last.position >= had).then_some(()).ok_or(LogError::Forgotten { had })
+}
+
 impl Phase {
     fn first(
         config: &Config,
@@ -206,21 +222,8 @@ impl Phase {
             }
             scan => scan?,
         };
-        // A lone replica has nobody to mend it.
-        if let Some(loss) = scan.loss().filter(|_| config.replicas == 1) {
-            return Err(loss);
-        }
-        // Nor does it ever refill, so its log always has its genesis.
-        if config.replicas == 1 && !scan.is_founded() && scan.last != Tip::ORIGIN {
-            return Err(LogError::ForeignLog);
-        }
-        // A segment is sealed only once a later one has been written to.
-        let sealed = scan.catalog.sealed_end();
-        let open = &scan.catalog.open;
-        let has_frames = open.iter().any(|segment| segment.used_bytes() > 0);
-        if config.replicas == 1 && sealed > Position::ORIGIN && !has_frames {
-            let file = open.back().map_or("an open segment that is missing".into(), |it| it.name());
-            return Err(LogError::Damaged { position: sealed.next(), file });
+        if config.replicas == 1 {
+            check_lone(&scan, end::load(&*data, config.cluster)?)?;
         }
         let marker = Marker::open(&*marker, config)?;
         let mending = Mending::new(config.clone(), scan, ChaCha8Rng::seed_from_u64(config.seed));

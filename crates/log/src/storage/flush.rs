@@ -79,6 +79,7 @@ impl Storage {
             term: vote.term,
             commit: self.commit,
             time,
+            lone: (self.config.replicas == 1).then_some(self.config.cluster),
         }));
     }
 

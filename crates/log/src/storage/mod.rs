@@ -6,6 +6,7 @@
 mod catalog;
 mod catch_up;
 mod chore;
+pub mod end;
 mod floor;
 mod flush;
 pub mod frame;

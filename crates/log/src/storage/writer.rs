@@ -8,10 +8,11 @@ use std::sync::Arc;
 use daybook_disk::{Disk, File};
 use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
-use daybook_format::{Position, Term, Timestamp};
+use daybook_format::{ClusterId, Position, Term, Timestamp};
 
 use super::catalog::Catalog;
 use super::chore::SPARE;
+use super::end;
 use super::frame::{self, HEADER_BYTES, Stamp};
 use super::segment::{Segment, remove_if_present, sync_folder};
 use super::vote::{self, Ballot};
@@ -126,6 +127,8 @@ pub struct WriteJob {
     pub commit: Position,
     /// The time of the last entry.
     pub time: Option<Timestamp>,
+    /// A lone replica's cluster.
+    pub lone: Option<ClusterId>,
 }
 
 #[derive(Debug, Default)]
@@ -189,7 +192,8 @@ impl WriteJob {
         write(written, &bytes)?;
         sync()?;
         done.synced = entries;
-        Ok(())
+        let Some((cluster, last)) = self.lone.zip(done.synced.last()) else { return Ok(()) };
+        end::save(&*self.disk, (cluster, last.after.position), last.entries.is_empty())
     }
 }
 

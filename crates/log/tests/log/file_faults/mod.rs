@@ -90,7 +90,14 @@ fn enumerate(replicas: usize, states: &[State]) {
                 made.cluster.refusals = refusals();
                 attempt(format!("{name} offline"), &mut || check_offline(&made.cluster, &files));
                 if replicas == 1 {
-                    attempt(format!("{name} alone"), &mut || run_alone(again(), &files));
+                    attempt(format!("{name} alone"), &mut || run_alone(again(), &files, true));
+                    // Without a marker, nothing shows a loss that has struck `end` too.
+                    let own = made.files(0);
+                    let harmed = own.iter().filter(|(name, it)| files.get(*name) != Some(it));
+                    if files.get("end") == own.get("end") || harmed.count() == 1 {
+                        let name = format!("{name} rebooted");
+                        attempt(name, &mut || run_alone(again(), &files, false));
+                    }
                     continue;
                 }
                 let harm = |scene: &Scene, victim| {

@@ -161,10 +161,13 @@ fn empty_refused_folders(cluster: &mut Cluster, harmed: &[usize]) {
     cluster.refusals = None;
 }
 
-/// With its marker, a lone replica refuses to start, or goes on from all that it had committed.
+/// A lone replica refuses to start, or goes on from all that it had committed.
 /// It may have damage that nobody can repair, but gives no other entries in its place.
-pub fn run_alone(mut scene: Scene, files: &Files) {
+pub fn run_alone(mut scene: Scene, files: &Files, has_marker: bool) {
     let cluster = &mut scene.cluster;
+    if !has_marker {
+        cluster.machines[0].marker = SimDisk::new(0);
+    }
     let (old, tip) = (files_of(&cluster.machines[0].disk), cluster.history.tip());
     overwrite(&cluster.machines[0].disk, &old, files);
     if let Err(error) = cluster.try_start(0) {
