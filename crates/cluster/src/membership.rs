@@ -1,5 +1,6 @@
 //! One member's live view of the cluster: who it is, and whom it may talk to.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use daybook_format::{ClusterId, ClusterVersion};
@@ -35,10 +36,15 @@ struct Folder {
 
 impl Membership {
     pub fn load(home: &Home, me: Peer) -> Result<Arc<Self>, ClusterError> {
+        Self::load_with(home, me, &home.data_folder(me))
+    }
+
+    /// The same, for a node whose data folder may be elsewhere.
+    pub fn load_with(home: &Home, me: Peer, data: &Path) -> Result<Arc<Self>, ClusterError> {
         let config = home.config()?;
         let mut revoked = Revoked::default();
         if me != Peer::Operator {
-            revoked = Revoked::find(home)?;
+            revoked = Revoked::find(home, data)?;
             home.adopt_new_keys(config.member(me)?)?;
             home.sync_files_of(me);
         }
@@ -54,7 +60,7 @@ impl Membership {
             version: watch::Sender::new(ClusterVersion::OLDEST),
             changing: Mutex::default(),
         };
-        for list in membership.revoked.lists(home) {
+        for list in membership.revoked.lists() {
             if membership.is_news(&list) {
                 // A rival is an error here, and its revocations count all the same.
                 _ = membership.hear(list);
@@ -215,7 +221,7 @@ impl Membership {
     fn keep_revocations(&self, folder: &mut Folder, newest: &Roster) -> bool {
         let (today, rivals) = (self.roster(), self.rivals());
         let lists: Vec<_> = [newest, &today].into_iter().chain(&rivals).collect();
-        let keeping = Revoked::save(&self.home, &self.config, &lists);
+        let keeping = self.revoked.save(&self.home, &self.config, &lists);
         if let Some(error) = keeping.as_ref().err().filter(|_| !folder.is_behind) {
             tracing::warn!(%error, "cannot save a revocation yet");
         }

@@ -3,10 +3,12 @@
 //! Each is a file beside that one, named for the key. The name alone refuses the key, so neither a
 //! disk with no free block nor damage to the contents brings it back. The contents are a signed list
 //! that revokes it, to be passed on. Nodes that share a folder share the files, and none is removed.
+//! A node that cannot write there keeps them in its data folder.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::path::Path;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 
 use daybook_format::ClusterId;
 use ring::digest::{SHA256, digest};
@@ -15,9 +17,12 @@ use crate::{ClusterError, Config, Home, Roster};
 
 const PREFIX: &str = "revoked-";
 
-/// The files that were there at the start.
 #[derive(Default)]
-pub struct Revoked(BTreeSet<String>);
+pub struct Revoked {
+    /// The files that were there at the start.
+    found: BTreeSet<PathBuf>,
+    data: Option<PathBuf>,
+}
 
 /// A restored cluster revokes its original's keys, which still count in the original.
 fn name_of(cluster: ClusterId, tls_key: &[u8]) -> String {
@@ -25,29 +30,47 @@ fn name_of(cluster: ClusterId, tls_key: &[u8]) -> String {
 }
 
 impl Revoked {
-    pub fn find(home: &Home) -> Result<Self, ClusterError> {
-        let list = || fs::read_dir(home.folder())?.map(|file| Ok(file?.file_name())).collect();
-        let names: std::io::Result<Vec<_>> = list();
-        let names = names.map_err(ClusterError::file("list", home.folder()))?.into_iter();
-        let names = names.filter_map(|name| name.into_string().ok());
-        Ok(Self(names.filter(|name| name.starts_with(PREFIX)).collect()))
+    pub fn find(home: &Home, data: &Path) -> Result<Self, ClusterError> {
+        let mut found = BTreeSet::new();
+        for folder in [home.folder(), data] {
+            let files: Vec<_> = match fs::read_dir(folder).and_then(Iterator::collect) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                files => files.map_err(ClusterError::file("list", folder))?,
+            };
+            let is_one = |it: &&fs::DirEntry| it.file_name().to_string_lossy().starts_with(PREFIX);
+            found.extend(files.iter().filter(is_one).map(fs::DirEntry::path));
+        }
+        Ok(Self { found, data: Some(data.into()) })
     }
 
     pub fn has(&self, cluster: ClusterId, tls_key: &[u8]) -> bool {
-        self.0.contains(&name_of(cluster, tls_key))
+        let name = name_of(cluster, tls_key);
+        self.found.iter().any(|path| path.ends_with(&name))
     }
 
     /// Those that can be read. Their signatures are not checked.
-    pub fn lists(&self, home: &Home) -> impl Iterator<Item = Roster> {
-        self.0.iter().filter_map(|name| list_in(&home.folder().join(name)))
+    pub fn lists(&self) -> impl Iterator<Item = Roster> {
+        self.found.iter().filter_map(|path| list_in(path))
     }
 
     /// Keeps each revocation of `lists`, with the first that has it, unless its file is sound.
-    pub fn save(home: &Home, config: &Config, lists: &[&Roster]) -> Result<(), ClusterError> {
+    pub fn save(
+        &self,
+        home: &Home,
+        config: &Config,
+        lists: &[&Roster],
+    ) -> Result<(), ClusterError> {
+        match (Self::save_in(home.folder(), config, lists), &self.data) {
+            (Err(_), Some(data)) => Self::save_in(data, config, lists),
+            (outcome, _) => outcome,
+        }
+    }
+
+    fn save_in(folder: &Path, config: &Config, lists: &[&Roster]) -> Result<(), ClusterError> {
         let mut files = BTreeMap::new();
         for list in lists {
             for member in &list.retired {
-                let path = home.folder().join(name_of(config.cluster, &member.tls_key));
+                let path = folder.join(name_of(config.cluster, &member.tls_key));
                 let is_sound = |kept: Roster| {
                     kept.revokes(&member.tls_key)
                         && kept.is_sealed_by(config.cluster, config.operator_key)
@@ -57,7 +80,7 @@ impl Revoked {
                 }
                 let created = File::options().create(true).append(true).open(&path);
                 created
-                    .and_then(|_| File::open(home.folder())?.sync_all())
+                    .and_then(|_| File::open(folder)?.sync_all())
                     .map_err(ClusterError::file("write", &path))?;
                 files.insert(path, toml::to_string(list).expect("a roster encodes"));
             }

@@ -38,7 +38,7 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
     process::stop_on_panic();
     process::raise_open_file_limit();
     crate::descriptors::grow_table();
-    let membership = Membership::load(&options.home, options.name)?;
+    let membership = Membership::load_with(&options.home, options.name, &options.data)?;
     let runtime = client_threads::runtime("network", Slice::Short)?;
     let outcome = runtime.block_on(live(options, membership));
     // Queries may still be running, and nothing depends on their ending.
