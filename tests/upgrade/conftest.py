@@ -13,9 +13,15 @@ def history() -> None:
         pytest.skip(releases.NO_HISTORY)
 
 
+@pytest.fixture(params=[6, 5])
+def former(request: pytest.FixtureRequest) -> int:
+    """The cluster version before the upgrade."""
+    return int(request.param)
+
+
 @pytest.fixture
-def old() -> Path:
-    return releases.build("0.4.0")
+def old(former: int) -> Path:
+    return releases.build({6: "0.5.0", 5: "0.4.0"}[former])
 
 
 @pytest.fixture
@@ -25,7 +31,7 @@ def new() -> Path:
 
 @pytest.fixture
 def cluster(tmp_path: Path, old: Path, new: Path) -> Iterator[Cluster]:
-    """It runs 0.4.0, and its operator has this build's commands already."""
+    """It runs the old release, and its operator has this build's commands already."""
     with Cluster.created(tmp_path / "db", old) as cluster:
         cluster.start(old, *NODES)
         cluster.tool = new

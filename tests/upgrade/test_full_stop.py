@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import releases
-from nodes import LOGS, NODES, PROJECTIONS, Cluster, refusal, succeed, until
+from nodes import LOGS, NEWEST, NODES, PROJECTIONS, Cluster, refusal, succeed, until
 
 
 def test_a_quorum_commits_the_version_first_and_the_old_release_is_shut_out(
@@ -35,7 +35,7 @@ def test_a_quorum_commits_the_version_first_and_the_old_release_is_shut_out(
         cluster.start(new, "log3", "proj2", "proj3")
         cluster.tool = new
         cluster.wait_until_whole()
-        until(lambda: cluster.version() == 6 and cluster.is_labelled(6, *NODES))
+        until(lambda: cluster.version() == NEWEST and cluster.is_labelled(NEWEST, *NODES))
         for name in PROJECTIONS:
             assert cluster.sql("SELECT id FROM rx", name) == [(1,), (2,)]
 
@@ -47,4 +47,4 @@ def test_a_quorum_commits_the_version_first_and_the_old_release_is_shut_out(
 
         for name in ["proj1", "log1"]:
             cluster.stop(name)
-            assert "cluster version 6" in refusal(old, *cluster.node_arguments(name))
+            assert f"cluster version {NEWEST}" in refusal(old, *cluster.node_arguments(name))

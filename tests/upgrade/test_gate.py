@@ -1,11 +1,11 @@
-"""What keeps 0.4.0 and cluster version 6 apart, and what 0.4.0 can still use until then."""
+"""What keeps an old release and the new cluster version apart, and what it can still use until then."""
 
 import shutil
 from pathlib import Path
 
 import psycopg
 import pytest
-from nodes import LOGS, NODES, PROJECTIONS, Cluster, refusal, succeed, until
+from nodes import LOGS, NEWEST, NODES, PROJECTIONS, Cluster, refusal, succeed, until
 
 ROWS = "SELECT id FROM rx ORDER BY id"
 
@@ -17,11 +17,11 @@ def table(cluster: Cluster) -> None:
 
 def rise(cluster: Cluster, new: Path) -> None:
     cluster.replace(new, *NODES)
-    until(lambda: cluster.version() == 6 and cluster.is_labelled(6, *NODES))
+    until(lambda: cluster.version() == NEWEST and cluster.is_labelled(NEWEST, *NODES))
 
 
 def test_every_node_can_go_back_with_what_this_build_stored(
-    cluster: Cluster, old: Path, new: Path, tmp_path: Path
+    cluster: Cluster, old: Path, new: Path, former: int, tmp_path: Path
 ) -> None:
     def request(name: str) -> None:
         with cluster.connect(name) as db, db.transaction():
@@ -37,7 +37,7 @@ def test_every_node_can_go_back_with_what_this_build_stored(
     until(lambda: bool(cluster.sql("SELECT 1 FROM daybook.reads WHERE length(statement) > 5000")))
     backup = tmp_path / "backup"
     succeed(new, "backup", "--config", cluster.folder, "--to", backup)
-    cluster.assert_version_stays(5)
+    cluster.assert_version_stays(former)
 
     cluster.stop(*PROJECTIONS, *LOGS)
     for build in (old, new):
@@ -59,20 +59,20 @@ def test_every_node_can_go_back_with_what_this_build_stored(
 
 @pytest.mark.parametrize("fate", ["returns", "is removed"])
 def test_a_projection_that_is_down_holds_the_version(
-    cluster: Cluster, new: Path, fate: str
+    cluster: Cluster, new: Path, former: int, fate: str
 ) -> None:
     cluster.replace(new, *NODES[:-1])
     cluster.kill("proj3")
     cluster.sql("INSERT INTO rx VALUES (2)")
-    cluster.assert_version_stays(5)
-    assert "stays in version 5 until the newer build runs on proj3." in cluster.status()
+    cluster.assert_version_stays(former)
+    assert f"stays in version {former} until the newer build runs on proj3." in cluster.status()
 
     if fate == "returns":
         cluster.start(new, "proj3")
     else:
         succeed(new, "member", "remove", "--config", cluster.folder, "proj3")
     cluster.wait_until_whole()
-    until(lambda: cluster.version() == 6)
+    until(lambda: cluster.version() == NEWEST)
     assert "version" not in cluster.status()
     for name in cluster.nodes.keys() & PROJECTIONS:
         assert cluster.sql(ROWS, name) == [(1,), (2,)]
@@ -86,7 +86,7 @@ def test_a_transaction_that_is_open_as_the_version_rises_commits(
         assert db.execute(ROWS).fetchall() == [(1,)]
         db.execute("INSERT INTO rx VALUES (2)")
         cluster.replace(new, "proj3")
-        until(lambda: cluster.version() == 6)
+        until(lambda: cluster.version() == NEWEST)
         db.execute("INSERT INTO rx VALUES (3)")
     assert cluster.sql(ROWS, "proj3") == [(1,), (2,), (3,)]
 
@@ -108,7 +108,11 @@ def test_after_the_rise_only_this_build_can_return_on_another_disk(
         kept.rename(folder)
 
     cluster.start(old, name)
-    until(lambda: f"is in version 6, and refuses the older build on {name}." in cluster.status())
+    until(
+        lambda: (
+            f"is in version {NEWEST}, and refuses the older build on {name}." in cluster.status()
+        )
+    )
     cluster.sql("INSERT INTO rx VALUES (2)")
     if name in PROJECTIONS:
         # It may let a client in on what it has, but cannot pass that off as the present.
@@ -118,13 +122,13 @@ def test_after_the_rise_only_this_build_can_return_on_another_disk(
     cluster.kill(name)
     cluster.start(new, name)
     cluster.wait_until_whole()
-    until(lambda: cluster.is_labelled(6, name))
+    until(lambda: cluster.is_labelled(NEWEST, name))
     for projection in PROJECTIONS:
         assert cluster.sql(ROWS, projection) == [(1,), (2,)]
 
 
 def test_the_old_release_opens_no_folder_that_this_build_made(
-    cluster: Cluster, old: Path, new: Path, tmp_path: Path
+    cluster: Cluster, old: Path, new: Path, former: int, tmp_path: Path
 ) -> None:
     backup = tmp_path / "backup"
     succeed(old, "backup", "--config", cluster.folder, "--to", backup)
@@ -135,49 +139,54 @@ def test_the_old_release_opens_no_folder_that_this_build_made(
     ):
         for made in (created, restored):
             for name in ["log1", "proj1", "proj3"]:
-                assert "cluster version 6" in refusal(old, *made.node_arguments(name))
+                assert f"cluster version {NEWEST}" in refusal(old, *made.node_arguments(name))
             made.start(new, *NODES[:-1])
             until(lambda: made.admits("proj1"))  # noqa: B023
-        assert created.version() == 6
+        assert created.version() == NEWEST
         assert "version" not in created.status()
 
-        assert "stays in version 5 until the newer build runs on proj3." in restored.status()
+        assert (
+            f"stays in version {former} until the newer build runs on proj3." in restored.status()
+        )
         restored.start(new, "proj3")
-        until(lambda: restored.version() == 6)
+        until(lambda: restored.version() == NEWEST)
         assert restored.sql(ROWS) == [(1,)]
         assert restored.position() > before
 
 
 def test_a_backup_goes_on_across_the_rise_and_only_this_build_verifies_it(
-    cluster: Cluster, old: Path, new: Path, tmp_path: Path
+    cluster: Cluster, old: Path, new: Path, former: int, tmp_path: Path
 ) -> None:
     backup = tmp_path / "backup"
     backing_up = ["backup", "--config", cluster.folder, "--to", backup]
     succeed(old, *backing_up)
     rise(cluster, new)
     cluster.sql("INSERT INTO rx VALUES (2)")
-    assert "needs cluster version 6" in refusal(old, *backing_up)
+    assert f"needs cluster version {NEWEST}" in refusal(old, *backing_up)
     succeed(new, *backing_up)
     cluster.stop(*PROJECTIONS, *LOGS)
 
     log, store = cluster.folder / "log1", cluster.folder / "proj1"
     for folders in [(log,), (store, "--log", log), (backup, "--keys", cluster.folder)]:
         succeed(new, "verify", "--data", *folders)
-    assert "upgrade Daybook" in refusal(old, "verify", "--data", log)
-    assert "upgrade Daybook" in refusal(old, "verify", "--data", backup)
+    advice = {5: "upgrade Daybook", 6: "install a newer one"}[former]
+    assert advice in refusal(old, "verify", "--data", log)
+    keys = ["--keys", cluster.folder] * (former >= 6)
+    assert "upgrade Daybook" in refusal(old, "verify", "--data", backup, *keys)
     with Cluster.restored(tmp_path / "copy", new, backup, cluster) as copy:
         copy.start(new, *NODES)
         copy.wait_until_whole()
-        assert (copy.version(), copy.sql(ROWS)) == (6, [(1,), (2,)])
+        assert (copy.version(), copy.sql(ROWS)) == (NEWEST, [(1,), (2,)])
 
     # The next release's folders get the same refusal from this build.
     for folder in (log, store):
         label = folder / "label"
-        label.write_text(label.read_text().replace("layout 6", "layout 7"))
-        assert "cluster version 7" in refusal(new, "verify", "--data", folder)
-        assert "cluster version 7" in refusal(new, *cluster.node_arguments(folder.name))
+        label.write_text(label.read_text().replace(f"layout {NEWEST}", f"layout {NEWEST + 1}"))
+        assert f"cluster version {NEWEST + 1}" in refusal(new, "verify", "--data", folder)
+        assert f"cluster version {NEWEST + 1}" in refusal(new, *cluster.node_arguments(folder.name))
 
 
+@pytest.mark.parametrize("former", [5])
 def test_schemas_wait_for_the_version(cluster: Cluster, new: Path) -> None:
     statements = [
         "CREATE SCHEMA north",
@@ -202,6 +211,7 @@ def test_schemas_wait_for_the_version(cluster: Cluster, new: Path) -> None:
     assert cluster.sql(types.replace("'rx'", "'north.rx'")) == [(["integer"],)]
 
 
+@pytest.mark.parametrize("former", [5])
 def test_formulas_and_types_wait_for_the_version(cluster: Cluster, new: Path) -> None:
     statements = [
         "CREATE UNIQUE INDEX ON rx (id) WHERE id > 0",
@@ -216,7 +226,17 @@ def test_formulas_and_types_wait_for_the_version(cluster: Cluster, new: Path) ->
         with pytest.raises(psycopg.errors.FeatureNotSupported, match="before cluster version 6"):
             cluster.sql(sql)
     cluster.replace(new, NODES[-1])
-    until(lambda: cluster.version() == 6)
+    until(lambda: cluster.version() == NEWEST)
     for sql in statements:
         cluster.sql(sql)
     assert cluster.sql("SELECT * FROM copied", "proj3") == [(1,)]
+
+
+@pytest.mark.parametrize("former", [6])
+def test_a_read_of_a_diff_in_version_6_can_still_be_settled(cluster: Cluster, new: Path) -> None:
+    position = cluster.position()
+    assert cluster.sql(f"SELECT count(*) FROM diff('rx', {position}, {position})") == [(0,)]
+    readers = "SELECT position FROM daybook.readers('rx', '1') WHERE statement LIKE 'SELECT count%'"
+    settled_at = cluster.number(readers)
+    rise(cluster, new)
+    assert cluster.number(readers) == settled_at

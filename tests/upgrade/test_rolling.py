@@ -1,4 +1,4 @@
-"""The upgrade from the real 0.4.0, one node at a time, under the checked load."""
+"""The upgrade from the real 0.5.0 and 0.4.0, one node at a time, under the checked load."""
 
 import itertools
 import json
@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from nodes import NODES, PROJECTIONS, Cluster, Row, refusal, until
+from nodes import NEWEST, NODES, PROJECTIONS, Cluster, Row, refusal, until
 
 QUESTIONS = [
     "SELECT daybook.cluster_version()",
@@ -61,7 +61,9 @@ class Load:
         assert bench.returncode == 0, figures
 
 
-def test_one_node_at_a_time_and_back_until_the_last(cluster: Cluster, old: Path, new: Path) -> None:
+def test_one_node_at_a_time_and_back_until_the_last(
+    cluster: Cluster, old: Path, new: Path, former: int
+) -> None:
     # The application is not upgraded.
     load = Load(cluster, old)
     past: dict[int, list[list[Row]]] = {}
@@ -79,27 +81,27 @@ def test_one_node_at_a_time_and_back_until_the_last(cluster: Cluster, old: Path,
 
     with load.running():
         pass
-    check_the_past(5)
+    check_the_past(former)
     replace(new, "proj1", "log1", "log2", "proj2", "log3")
-    check_the_past(5)
+    check_the_past(former)
     replace(old, "log1", "proj1")
-    check_the_past(5)
+    check_the_past(former)
     replace(new, "proj3", "proj1")
-    check_the_past(5)
-    assert "stays in version 5 until the newer build runs on log1." in cluster.status()
+    check_the_past(former)
+    assert f"stays in version {former} until the newer build runs on log1." in cluster.status()
 
     # Transactions are open as the version rises.
     with load.running("round-trips"):
         cluster.replace(new, "log1")
-        until(lambda: cluster.version() == 6)
+        until(lambda: cluster.version() == NEWEST)
     assert "version" not in cluster.status()
-    check_the_past(6)
+    check_the_past(NEWEST)
 
-    until(lambda: cluster.is_labelled(6, *NODES))
+    until(lambda: cluster.is_labelled(NEWEST, *NODES))
     for name in ["log2", "proj2"]:
         with load.running():
             cluster.stop(name)
-            assert "cluster version 6" in refusal(old, *cluster.node_arguments(name))
+            assert f"cluster version {NEWEST}" in refusal(old, *cluster.node_arguments(name))
             cluster.start(new, name)
             cluster.wait_until_whole()
-    check_the_past(6)
+    check_the_past(NEWEST)

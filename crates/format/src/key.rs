@@ -48,6 +48,10 @@ pub const SCHEMA: &[u8] = b"\0\0\0\0schema";
 /// The [`crate::ClusterVersion`], as one byte. It only rises.
 pub const VERSION: &[u8] = b"\0\0\0\0version";
 
+/// The position at which the cluster version became 6, as [`horizon_value`] writes one. The entry that
+/// raises it from 6 writes this, since the horizon may pass that version of [`VERSION`].
+pub const SIXTH_SINCE: &[u8] = b"\0\0\0\0sixth";
+
 pub fn horizon_value(horizon: Position) -> [u8; 8] {
     horizon.get().to_be_bytes()
 }

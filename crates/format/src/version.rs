@@ -23,8 +23,11 @@ impl ClusterVersion {
     /// The first with the stored formats and answers of 0.5.0. Before it, a build stores only what
     /// 0.4.0 can read, and gives 0.4.0's answer or refuses.
     pub const SIXTH: Self = Self(6);
+    /// The first with the stored formats and messages of 0.6.0. Before it, a build stores only what
+    /// 0.5.0 can read.
+    pub const SEVENTH: Self = Self(7);
     /// A new cluster starts in this one.
-    pub const NEWEST: Self = Self::SIXTH;
+    pub const NEWEST: Self = Self::SEVENTH;
 
     /// Reads the value of [`crate::key::VERSION`].
     pub fn decode(value: &[u8]) -> Result<Self, DecodeError> {

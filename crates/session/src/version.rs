@@ -131,6 +131,12 @@ impl Engine {
             self.0.writer.mend_catalog(&mut txn, &replay)?;
             daybook_read_log::claim_earlier_folders(&mut txn, &self.0.options.projections)?;
         }
+        if let Some(sixth) =
+            txn.get(key::VERSION)?.filter(|it| *it.value == [ClusterVersion::SIXTH.0])
+        {
+            let since = key::horizon_value(sixth.position).to_vec();
+            txn.put(key::SIXTH_SINCE.to_vec(), since).map_err(write_error)?;
+        }
         txn.put(key::VERSION.to_vec(), vec![version.0]).map_err(write_error)?;
         // So that no transaction or plan of the old version is used past this entry.
         let schema = txn.get(key::SCHEMA)?.map(|found| found.value).unwrap_or_default();

@@ -20,6 +20,10 @@ pub fn corrected_at(snapshot: &Snapshot, edition: Edition) -> Result<Position> {
     if !edition.is_corrected() {
         return Ok(Position::ORIGIN);
     }
+    if let Some(since) = snapshot.get(key::SIXTH_SINCE)?.and_then(|it| key::horizon_from(&it.value))
+    {
+        return Ok(since);
+    }
     let has_risen =
         |value: &[u8]| ClusterVersion::decode(value).is_ok_and(|it| it >= ClusterVersion::SIXTH);
     let rise = snapshot.get(key::VERSION)?.filter(|found| has_risen(&found.value));

@@ -29,7 +29,7 @@ def check() -> list[str]:
             c.start(*c.ports)
             c.settle()
             version = "SELECT daybook.cluster_version()"
-            wait_for("version 6", lambda: c.connect().execute(version).fetchall() == [(6,)])
+            wait_for("version 7", lambda: c.connect().execute(version).fetchall() == [(7,)])
             c.connect().execute(f"CREATE VIEW later AS {SUBSCRIPTS}")
             firsts |= {SUBSCRIPTS: 0, "SELECT * FROM later": 0}
         db = c.connect()
