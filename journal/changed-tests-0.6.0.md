@@ -47,6 +47,13 @@ Two more were looser, and 93d08083 mended both:
 
 ## Changed after that review
 
-These have had no second reader. The entry times, the lost savepoint command and the unreached paths were narrowed: see [the simulator's checks](strict-checks-simulator.md).
-`an_uploader_waits_longer_for_each_other_that_is_at_work`, which is new since 0.5.0, expects shorter waits.
-Three patterns in `open.txt` allow `40003` beside `YD003`. `slow_lockers_fill_the_queue` failed a full run by giving both for its one bug, a wait limit that passes.
+Another model read the changes from 2992496f to 986f03c0.
+
+| Change | Verdict |
+|---|---|
+| Entry times, [narrowed](strict-checks-simulator.md) | Still looser than 0.5.0's check, but no looser than the promise, which allows a round trip |
+| A lost savepoint command, narrowed | Still looser: a cancelled reader's `40001` passes (K60) |
+| Column names in a `40001` | Still looser. It has since been narrowed to the table that the step names |
+| b9c0355c; `an_uploader_waits_longer_for_each_other_that_is_at_work` | Stricter; as strict |
+| Three patterns in `open.txt` allow `40003` | Looser. Two have been put back. `slow_lockers_fill_the_queue` gave both codes for its one bug, so it keeps both, though it does not time the `40003` |
+| W188's fix was taken out | That deleted the fix's own test, and reopened `error_by_replica_in_subquery` and `view_error_tells_hidden_row` |

@@ -4,7 +4,7 @@ use daybook_format::Position;
 
 use super::transcript::Transcript;
 use super::{Ledger, TryId, Wait};
-use crate::sql::step::{Name, Query, Step, TABLES, When, Write};
+use crate::sql::step::{Name, Query, Step, When, Write};
 
 /// Whether the tables alone decide that a statement gets it.
 pub fn is_modelled(code: &str) -> bool {
@@ -101,11 +101,14 @@ impl Ledger {
                 || transcript.cursor_at(timeline, at) != cursor
         };
         // The names of its columns are part of such a result, and the model's answers lack them.
-        let has_star = |step: &Step| {
-            matches!(step, Step::Select(_, Query::All, _) | Step::Declare { query: Query::All, .. })
+        let has_other_columns = |step: &Step| match *step {
+            Step::Select(table, Query::All, _) | Step::Declare { table, query: Query::All, .. } => {
+                self.is_redefined_since(table, oldest)
+            }
+            _ => false,
         };
         transcript.has_answered(Step::locks)
-            || transcript.has_answered(has_star) && TABLES.iter().any(|name| self.is_redefined_since(name, oldest))
+            || transcript.has_answered(has_other_columns)
             // Only a change to what its names mean should count: see `open-unrelated-change-conflicts`.
             || transcript.has_answered(Step::writes) && self.schema_changed > oldest
             || timeline.span(oldest, self.known.commit).iter().any(|it| is_changed(oldest.max(it.0)))
