@@ -18,4 +18,8 @@
 
 - An edited copy of a *whole* load, under a new name, is added. Today's stock file can have the very bytes of a corrected copy of yesterday's, and one must load where the other must not. No rule on bytes can do both, so the name is the user's word.
 - 0.3.0 marked no last part, so its stopped loads have the same records as its whole ones.
-- A dump that 0.4.0 stopped is still found only by its opening. Its parts are chained by digests of its text, which this check does not follow. That was not tried.
+
+## Dumps
+
+A dump that 0.4.0 stopped did the same, as `files/edited_copy_of_older_stopped_dump` shows. The server now follows each dump's chain of receipts.
+It is unfinished if neither 0.4.0's note nor a last part ends it, and the table has a row of any of its parts.

@@ -247,7 +247,7 @@ fn has_unfinished(host: &SessionHost<'_>, notes: &[Note]) -> Result<bool> {
     Ok(false)
 }
 
-/// Whether the table has rows of a file that 0.4.0 began and did not end. That left no note, so this
+/// Whether the table has rows of a load that 0.4.0 began and did not end. That left no note, so this
 /// reads every part's receipt, but only until a load with a note has begun in the table.
 fn has_unnoted(host: &SessionHost<'_>, table: &Table, notes: &[Note]) -> Result<bool> {
     let (snapshot, range) = (host.view.snapshot(), table.space().range());
@@ -260,7 +260,8 @@ fn has_unnoted(host: &SessionHost<'_>, table: &Table, notes: &[Note]) -> Result<
         return Ok(false);
     }
     for role in roles(host)? {
-        for at in unended_files(host, role)? {
+        let series = Series::of(host, role)?;
+        for at in series.unended_files().chain(series.unended_dumps()) {
             let since = snapshot.history_within(&range, at.previous(), snapshot.position())?;
             if super::requests::quiet_survivor(since, at)?.is_some() {
                 return Ok(true);
@@ -270,16 +271,48 @@ fn has_unnoted(host: &SessionHost<'_>, table: &Table, notes: &[Note]) -> Result<
     Ok(false)
 }
 
-/// Where each of a role's files began that has no last part. A file's receipt is two digests.
-fn unended_files(host: &SessionHost<'_>, role: RoleId) -> Result<Vec<Position>> {
-    let start = request::key(role, PERMANENT).len();
-    let series = |key: &[u8]| key[start..].split(|&byte| byte == b'/').next().map(<[u8]>::to_vec);
-    let is_hex = |word: &str| word.bytes().all(|it| it.is_ascii_hexdigit());
-    let goes_on = |text: &str| {
-        text.split_once(' ').is_some_and(|(a, b)| a.len() == 32 && is_hex(a) && is_hex(b))
-    };
-    let parts = Vec::from_iter(parts(host, role, PERMANENT)?);
-    let loads = parts.chunk_by(|a, b| series(&a.0) == series(&b.0));
-    let unended = loads.filter(|load| load.iter().all(|(_, (_, text))| goes_on(text)));
-    Ok(unended.filter_map(|load| load.iter().map(|(_, (at, _))| *at).min()).collect())
+/// A role's parts by their series, each with the rest of its id.
+struct Series(BTreeMap<String, Vec<(String, Position, String)>>);
+
+impl Series {
+    fn of(host: &SessionHost<'_>, role: RoleId) -> Result<Self> {
+        let (start, mut all) = (request::key(role, PERMANENT).len(), BTreeMap::<_, Vec<_>>::new());
+        for (key, (at, text)) in parts(host, role, PERMANENT)? {
+            let id = String::from_utf8_lossy(&key[start..]);
+            let (series, rest) = id.split_once('/').unwrap_or((&id, ""));
+            all.entry(series.to_owned()).or_default().push((rest.to_owned(), at, text));
+        }
+        Ok(Self(all))
+    }
+
+    /// Where each file began that has no last part. A file's receipt is two digests.
+    fn unended_files(&self) -> impl Iterator<Item = Position> {
+        let is_hex = |word: &str| word.bytes().all(|it| it.is_ascii_hexdigit());
+        let goes_on = move |text: &str| {
+            text.split_once(' ').is_some_and(|(a, b)| a.len() == 32 && is_hex(a) && is_hex(b))
+        };
+        let unended = self.0.values().filter(move |it| it.iter().all(|(.., text)| goes_on(text)));
+        unended.filter_map(|parts| parts.iter().map(|(_, at, _)| *at).min())
+    }
+
+    /// Every part of each dump that neither a note nor a last part has ended. A dump's receipt is a
+    /// count, the series of the next part, and `chained`.
+    fn unended_dumps(&self) -> Vec<Position> {
+        let part = |series: &str, start: &str| {
+            self.0.get(series)?.iter().find(|(rest, ..)| rest.starts_with(start))
+        };
+        let (mut unended, mut seen) = (Vec::new(), BTreeSet::new());
+        for first in self.0.keys().filter(|it| part(it, "notes/").is_none()) {
+            let (before, mut next) = (unended.len(), part(first, "0"));
+            while let Some((_, at, text)) = next.filter(|(_, at, _)| seen.insert(*at)) {
+                let [_, series, "chained"] = Vec::from_iter(text.split(' '))[..] else {
+                    unended.truncate(before);
+                    break;
+                };
+                unended.push(*at);
+                next = part(series, "1");
+            }
+        }
+        unended
+    }
 }
