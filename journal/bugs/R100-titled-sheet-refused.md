@@ -1,9 +1,13 @@
-# R100: a sheet with two lines of title is refused
+# R100: a sheet with two lines of title was refused
 
-**Found by** the `lastfix` tester, a model. **It is open,** and no fix has been tried.
+**Found by** the `lastfix` tester, a model.
 
-**How it shows.** It needs `--header-line`. 0.5.0 loaded it rightly, so W181's fix caused this. That fix stays, since the old rule dropped rows.
+**How it showed.** It needed `--header-line`. 0.5.0 loaded it rightly, so W181's fix caused this.
 
-**Cause,** by reading. `sparse_row` takes the titles for possible data, even where `NOT NULL` columns rule that out.
+**Cause.** `sparse_row` took the titles for possible data, even where `NOT NULL` columns rule that out.
 
-**Test.** `files/titled_sheet_now_refused`, which is expected to fail.
+**Fix.** A row of one value is no data if it leaves such a column empty. Where the table would take the titles as rows, it is still refused.
+
+**Cost.** None was seen.
+
+**Test.** `files/titled_sheet_now_refused`.

@@ -29,7 +29,7 @@ impl Plan {
         labels: &Labels,
         watcher: Watcher,
     ) -> Result<Self, ImportError> {
-        let layout = Layout::find(&file, &options, table)?;
+        let layout = Layout::find(&file, &options, (table, required))?;
         let mapped = mapping::map(&layout, &options, table)?;
         let index_of = |option, name: &String| {
             mapping::find(mapped.iter().map(|column| column.name.as_str()), name)

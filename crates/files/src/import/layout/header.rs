@@ -6,7 +6,7 @@ use super::sample::Sample;
 use crate::NULL_MARK;
 use crate::import::error::{ImportError, LineProblem};
 use crate::import::mapping::simplified;
-use crate::import::records::Record;
+use crate::import::records::{Field, Record};
 use crate::import::survey::{is_bool, is_uuid};
 use crate::import::{dates, numbers};
 
@@ -18,8 +18,12 @@ impl Known {
         Self(names.map(simplified).collect())
     }
 
+    fn has(&self, name: &str) -> bool {
+        self.0.contains(&simplified(name))
+    }
+
     pub fn count_in(&self, row: &Record) -> usize {
-        row.filled().filter(|name| self.0.contains(&simplified(name))).count()
+        row.filled().filter(|name| self.has(name)).count()
     }
 
     pub fn is_header(&self, row: &Record) -> bool {
@@ -60,16 +64,16 @@ fn fullness(sample: &Sample) -> impl Fn(&Record) -> bool {
 }
 
 /// Refuses if the row at `place` may be no header, or one above it no title. `others` has the same
-/// lines, split at other separators.
+/// lines, split at other separators. `required` has the columns that refuse NULL.
 pub fn check(
     sample: &Sample,
     place: usize,
-    known: &Known,
+    (known, required): (&Known, &Known),
     others: &[Sample],
 ) -> Result<(), ImportError> {
     let (top, header) = (&sample.rows[0], &sample.rows[place]);
     let start = |row: &Record| row.filled().next().unwrap_or_default().to_owned();
-    if let Some(row) = data_above(sample, place, others) {
+    if let Some(row) = data_above(sample, place, required, others) {
         return Err(
             LineProblem::AboveHeader { start: start(row), header: header.line }.at(row.line)
         );
@@ -96,16 +100,33 @@ pub fn check(
     Err(problem.at(top.line))
 }
 
-/// A row above `place` that may be the header, with some names left blank, as pandas and R leave
-/// those of an index. A title starts where the table does, and stops short of its last column.
+/// A row above `place` that may be the header, with some names left blank. Any that is as wide as the
+/// table may, since a padded title has the same bytes. It is a title only if it starts where the table
+/// does and stops short of its last column, and the row at `place` is shown to be no row of its data: by
+/// an empty line, or by a word above nothing but values in each of several columns.
 fn header_with_blanks(sample: &Sample, place: usize) -> Option<&Record> {
     let header = &sample.rows[place];
     let first = header.fields().position(|it| !it.text.is_empty())?;
-    sample.rows[below_gap(sample, place)..place].iter().find(|row| {
-        let is_placed_as_title =
-            !row.field(first).text.is_empty() && row.extent() < header.extent();
-        row.width() >= header.extent() && !is_placed_as_title && !has_label(row)
+    let gap = sample.rows[below_gap(sample, place)].line;
+    let is_unlike_data = columns_of_values(&sample.rows[place + 1..], header) > 1;
+    sample.rows[..place].iter().find(|row| {
+        let is_title = (row.line < gap || is_unlike_data)
+            && !row.field(first).text.is_empty()
+            && row.extent() < header.extent();
+        row.width() >= header.extent() && !is_title && !has_label(row)
     })
+}
+
+/// How many of the columns that `header` names have values, and no word.
+fn columns_of_values(below: &[Record], header: &Record) -> usize {
+    let has_only_values = |&at: &usize| {
+        let texts = || below.iter().map(|row| row.field(at).text).filter(|it| !is_null(it));
+        texts().next().is_some() && texts().all(|it| Spelling::of(it).is_some())
+    };
+    (0..header.extent())
+        .filter(|&at| !header.field(at).text.is_empty())
+        .filter(has_only_values)
+        .count()
 }
 
 /// The first of the rows that no empty line parts from the one at `place`.
@@ -147,7 +168,12 @@ fn may_be_one_column(sample: &Sample, place: usize, others: &[Sample]) -> bool {
 }
 
 /// A row above the header that may be one of this table's, or of another that was joined to it.
-fn data_above<'a>(sample: &'a Sample, place: usize, others: &'a [Sample]) -> Option<&'a Record> {
+fn data_above<'a>(
+    sample: &'a Sample,
+    place: usize,
+    required: &Known,
+    others: &'a [Sample],
+) -> Option<&'a Record> {
     let (above, header) = (&sample.rows[..place], &sample.rows[place]);
     let below = &sample.rows[place + 1..];
     let unlabelled = || above.iter().filter(|row| !has_label(row) || below.iter().any(has_label));
@@ -157,9 +183,15 @@ fn data_above<'a>(sample: &'a Sample, place: usize, others: &'a [Sample]) -> Opt
         first_of_table(other.rows.iter().filter(|row| row.line < header.line && !row.is_prose()))
     };
     let gap = sample.rows[below_gap(sample, place)].line;
+    let is_storable = |row: &&Record| {
+        let lacks = |(at, name): (usize, Field<'_>)| {
+            row.field(at).text.is_empty() && required.has(name.text)
+        };
+        !header.fields().enumerate().any(lacks)
+    };
     unlabelled()
         .find(|row| may_be_data(row, row.line < gap, (header, below)))
-        .or_else(|| sparse_row(unlabelled(), gap, (header, below)))
+        .or_else(|| sparse_row(unlabelled().filter(is_storable), gap, (header, below)))
         .or_else(earlier_header)
         .or_else(|| first_of_table(unlabelled()))
         .or_else(|| others.iter().find_map(split_otherwise))

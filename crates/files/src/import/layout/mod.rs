@@ -47,8 +47,13 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// `table` has the columns to look for, and is empty for a new table.
-    pub fn find(file: &File, options: &Options, table: &[Column]) -> Result<Self, ImportError> {
+    /// `table` has the columns to look for, and is empty for a new table. `required` names those that
+    /// refuse NULL.
+    pub fn find(
+        file: &File,
+        options: &Options,
+        (table, required): (&[Column], &[String]),
+    ) -> Result<Self, ImportError> {
         let mut start = vec![0; 64 << 10];
         let count = file.read_at(&mut start, 0)?;
         if let Some((_, format)) = OTHER_FORMATS.iter().find(|f| start[..count].starts_with(f.0)) {
@@ -97,7 +102,8 @@ impl Layout {
             None => {
                 let place = header::find(&sample, &known);
                 let others = samples.into_iter().filter(|it| it.separator != separator);
-                header::check(&sample, place, &known, &Vec::from_iter(others))?;
+                let required = Known::new(required.iter().map(String::as_str));
+                header::check(&sample, place, (&known, &required), &Vec::from_iter(others))?;
                 place
             }
         };

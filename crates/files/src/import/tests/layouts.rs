@@ -317,6 +317,25 @@ fn a_table_in_any_layout_loads_exactly_or_is_refused() {
 }
 
 #[test]
+fn a_header_with_any_blank_names_is_never_passed_over() {
+    let rows = ["Ana,negative,call back,urgent", "Bob,6,,", "Cy,7,no,"];
+    for width in 2..=4 {
+        let data = rows.map(|row| Vec::from_iter(row.split(',').take(width)).join(",")).join("\n");
+        for (named, gap) in (1..1 << width).flat_map(|it| [(it, ""), (it, "\n")]) {
+            let name = |at: usize| if (named >> at) & 1 == 1 { NAMES[at] } else { "" };
+            // It has the very bytes of a title that is set apart.
+            if !gap.is_empty() && !name(0).is_empty() && name(width - 1).is_empty() {
+                continue;
+            }
+            let file = format!("{}\n{gap}{data}\n", Vec::from_iter((0..width).map(name)).join(","));
+            let is_whole = named + 1 == 1 << width && gap.is_empty();
+            let read = try_read(&file, "", if is_whole { "--type drug=text" } else { "" });
+            assert!(read.as_ref().map_or(!is_whole, |it| it.len() == 4), "{file}{read:?}");
+        }
+    }
+}
+
+#[test]
 fn an_amount_beside_any_other_number_loads_exactly_or_is_refused() {
     // Programs write these with a point in a file of either mark.
     let fixed = [
