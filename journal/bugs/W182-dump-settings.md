@@ -33,11 +33,13 @@ No order of statements can mend that: one dump's `SET`s and another's `BEGIN` lo
 since a pooler sets each client's afterwards. The cost is that the option fails through PgBouncer, even in session mode. Test: `pooled_dump_inherits_row_security`.
 
 **Dumps that differed only in a `SET` were one file.** A part's digest now covers the settings that give its items their meaning. pg_dump's usual ones give none, so those dumps keep their digests.
-A `+` before a receipt's count says that settings are covered, and older releases read it as a sign. A receipt without it is matched by text alone, so 0.5.0's loads are still known,
-and a dump that differs from one of those only in a `SET` is still taken for it. The mark that refuses the same rows under a new name leaves settings out on purpose: a corrected time zone should not add each row again.
+A `+` before a receipt's count says that settings are covered, and older releases read it as a sign. A receipt without it is matched by text alone, so 0.5.0's loads are still known. The mark that refuses the same rows under a new name leaves settings out on purpose: a corrected time zone should not add each row again.
 Tests: `dump_settings_not_in_identity`, `older_dump_with_settings_goes_on`.
 
 **A dump that changed its role stopped half way,** since checks and notes ran under the opening role. The connection now takes the role that fills the table in question, and each transaction restates its own.
 Using the login's role would have failed for one that does not inherit. Tests: `dump_checks_under_opening_role`, `dump_fills_each_table_as_its_role`.
 
 **Some spellings that 0.5.0 took were refused:** `SET NAMES`, `SET CONSTRAINTS`, `SET TIME ZONE INTERVAL` or `LOCAL`, and other spacing. Test: `dump_settings_in_other_spellings`.
+
+**A dump was still taken for one that 0.5.0 loaded,** since that receipt has no settings. Rows and new objects can be looked for, but an `ALTER` or a `GRANT` leaves nothing that shows where it ran.
+A run that would load nothing is now refused if it passed such a statement by its text alone. The cost is that a true second run of such a dump exits with 1. Test: `older_load_hides_other_settings`.

@@ -88,6 +88,12 @@ pub enum ImportError {
     )]
     Undone(u64),
     #[error(
+        "a release before 0.6.0 loaded a dump with these statements, but did not record its SETs, \
+         which decide what line {0} does. If this is that dump, it is loaded. If it is another, add \
+         --again with a new label"
+    )]
+    MayDiffer(u64),
+    #[error(
         "a release before 0.4.0 began to load this dump, and table {} may have rows written after \
          position {position}, which could be those from line {line} on. If a loaded line has \
          changed, put it back. Otherwise, load a copy of the dump that has only what the \
@@ -173,6 +179,7 @@ impl ImportError {
                 | Self::Longer(_)
                 | Self::Gone(_)
                 | Self::Undone(_)
+                | Self::MayDiffer(_)
                 | Self::MayBeLoaded { .. }
         )
     }

@@ -6,6 +6,7 @@
 //! A try that fails, or is closed, uses its id up, and the next takes the one after it.
 //!
 //! A statement from a file goes alone, by the extended protocol, which refuses a second one.
+//! Every setting is local to its transaction, since a pooler gives the connection to others in between.
 
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use daybook_client::{Client, ClientError, Target, run};
 use daybook_value::{SqlState, quote_literal};
 use futures_util::SinkExt;
+use futures_util::future::try_join_all;
 
 use super::conditions::Condition;
 use super::error::{ImportError, LineProblem};
@@ -31,7 +33,7 @@ const MESSAGE_BYTES: usize = 1 << 20;
 pub struct Server {
     target: Target,
     client: Client,
-    /// Statements for each new connection.
+    /// Statements for the start of each transaction.
     settings: Vec<Piece>,
     /// Those that follow them, to take the role that it now acts as.
     role: Vec<Piece>,
@@ -75,7 +77,7 @@ pub struct Shipment<'a> {
 }
 
 /// One statement of a part.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Piece {
     pub sql: String,
     /// For a `COPY`.
@@ -90,34 +92,38 @@ impl Server {
         settings: Vec<Piece>,
         reason: &str,
     ) -> Result<Self, ImportError> {
-        let (client, mut line) = (target.connect().await?, None);
-        stage(&client, &settings, &mut line).await.map_err(|cause| refusal(cause, line))?;
         let mut server = Self {
             target: target.clone(),
-            client,
-            settings,
+            client: target.connect().await?,
+            settings: Vec::new(),
             role: Vec::new(),
             reason: reason.into(),
         };
+        server.settings = server.tried(settings).await?;
         // An earlier release fails here, before anything is written.
         server.ask("SELECT daybook.load_receipt('')").await?;
         Ok(server)
     }
 
-    /// Takes a role for all that follows, on later connections too.
+    /// Takes a role for all that follows.
     pub async fn act_as(&mut self, role: Vec<Piece>) -> Result<(), ImportError> {
         if role != self.role {
-            let mut line = None;
-            let taken = self.persist(async |client| stage(client, &role, &mut line).await).await;
-            taken.map_err(|cause| refusal(cause, line))?;
-            self.role = role;
+            self.role = self.tried(role).await?;
         }
         Ok(())
     }
 
+    /// Gives the settings back, or names the line of one that is refused.
+    async fn tried(&mut self, settings: Vec<Piece>) -> Result<Vec<Piece>, ImportError> {
+        if !settings.is_empty() {
+            self.rehearse(&settings).await?;
+        }
+        Ok(settings)
+    }
+
     /// `None` if there is no such table.
     pub async fn shape(&mut self, table: &str) -> Result<Option<Shape>, ImportError> {
-        match self.persist(async |client| run(client, &Shape::query(table)).await).await {
+        match self.read(async |client| run(client, &Shape::query(table)).await).await {
             Ok(results) => Ok(Shape::read(table, &results)?),
             Err(error) if is(&error, SqlState::UNDEFINED_TABLE) => Ok(None),
             Err(error) => Err(error.into()),
@@ -153,11 +159,11 @@ impl Server {
 
     /// Outside any part's transaction, so the answer may change.
     pub async fn check(&mut self, condition: &Condition<'_>) -> Result<(), ImportError> {
-        self.persist(async |client| condition.refusal(client).await).await?.map_or(Ok(()), Err)
+        self.read(async |client| condition.refusal(client).await).await?.map_or(Ok(()), Err)
     }
 
     pub async fn holds(&mut self, condition: &Condition<'_>) -> Result<bool, ClientError> {
-        Ok(self.persist(async |client| condition.refusal(client).await).await?.is_none())
+        Ok(self.read(async |client| condition.refusal(client).await).await?.is_none())
     }
 
     /// Finds the try at a part that committed, or else the id for the next try.
@@ -279,6 +285,7 @@ impl Server {
     pub async fn load(&mut self, shipment: &Shipment<'_>) -> Result<Receipt, ImportError> {
         let Shipment { vacancy: Vacancy { place, id }, digest, conditions, lines, .. } = *shipment;
         let (opening, mut may_commit, mut line) = (opening(id, digest, &self.reason), false, None);
+        let settings = self.in_force();
         let loaded = self.persist(async |client| {
             line = None;
             if value(client, &opening).await?.as_deref() != Some(digest) {
@@ -286,6 +293,7 @@ impl Server {
                 let (first, last) = span(lines).unwrap_or_default();
                 return Ok(Err(ImportError::Differs { first, last }));
             }
+            set(client, &settings).await?;
             for condition in conditions {
                 if let Some(refusal) = condition.refusal(client).await? {
                     return Ok(Err(refusal));
@@ -293,10 +301,10 @@ impl Server {
             }
             stage(client, &shipment.pieces, &mut line).await?;
             let was_open = std::mem::replace(&mut may_commit, true);
-            run(client, "COMMIT")
+            let position = value(client, "COMMIT; SHOW daybook.position")
                 .await
                 .inspect_err(|error| may_commit = was_open || leaves_doubt(error))?;
-            Ok(Ok(daybook_client::position(client).await?.unwrap_or_default()))
+            Ok(Ok(position.and_then(|it| it.parse().ok()).unwrap_or_default()))
         });
         let loaded = loaded.await;
         if !matches!(loaded, Ok(Ok(_))) {
@@ -319,31 +327,18 @@ impl Server {
     /// Runs statements, and takes them back.
     pub async fn rehearse(&mut self, pieces: &[Piece]) -> Result<(), ImportError> {
         let mut line = None;
-        let rehearsed = self.persist(async |client| {
-            run(client, "BEGIN").await?;
-            stage(client, pieces, &mut line).await?;
-            run(client, "ROLLBACK").await.map(drop)
-        });
-        let rehearsed = rehearsed.await;
-        if rehearsed.is_err() {
-            _ = run(&self.client, "ROLLBACK").await;
-        }
+        let rehearsed = self.try_out(async |client| stage(client, pieces, &mut line).await).await;
         rehearsed.map_err(|cause| refusal(cause, line))
     }
 
     /// Whether a statement that makes something is refused because that exists. Nothing is kept.
     pub async fn is_made(&mut self, pieces: &[Piece]) -> Result<bool, ClientError> {
-        self.persist(async |client| {
-            run(client, "BEGIN").await?;
-            let tried = stage(client, pieces, &mut None).await;
-            run(client, "ROLLBACK").await?;
-            match tried {
-                Err(error) if error.code().is_some_and(|it| EXISTS.contains(&it)) => Ok(true),
-                Err(error) if may_pass(&error) || is(&error, SqlState::INSUFFICIENT_PRIVILEGE) => {
-                    Err(error)
-                }
-                _ => Ok(false),
+        self.try_out(async |client| match stage(client, pieces, &mut None).await {
+            Err(error) if error.code().is_some_and(|it| EXISTS.contains(&it)) => Ok(true),
+            Err(error) if may_pass(&error) || is(&error, SqlState::INSUFFICIENT_PRIVILEGE) => {
+                Err(error)
             }
+            _ => Ok(false),
         })
         .await
     }
@@ -354,26 +349,55 @@ impl Server {
         settings: &[Piece],
         statements: &[&str],
     ) -> Result<bool, ClientError> {
-        self.persist(async |client| {
-            run(client, "BEGIN").await?;
+        self.try_out(async |client| {
             stage(client, settings, &mut None).await?;
             let mut rows = 0;
             for statement in statements {
                 rows += client.query_typed(&format!("{statement} RETURNING 1"), &[]).await?.len();
             }
-            run(client, "ROLLBACK").await.map(|_| rows > 0)
+            Ok(rows > 0)
         })
         .await
     }
 
     /// All that a query gives, but for NULLs.
     pub async fn values(&mut self, sql: &str) -> Result<Vec<String>, ClientError> {
-        let results = self.persist(async |client| run(client, sql).await).await?;
+        let results = self.read(async |client| run(client, sql).await).await?;
         Ok(results.into_iter().flat_map(|it| it.rows).flatten().flatten().collect())
     }
 
     pub async fn ask(&mut self, sql: &str) -> Result<Option<String>, ClientError> {
-        self.persist(async |client| value(client, sql).await).await
+        self.read(async |client| value(client, sql).await).await
+    }
+
+    fn in_force(&self) -> Vec<Piece> {
+        [&self.settings[..], &self.role].concat()
+    }
+
+    /// Runs queries under the settings.
+    async fn read<T>(
+        &mut self,
+        work: impl AsyncFnMut(&Client) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        if self.in_force().is_empty() { self.persist(work).await } else { self.try_out(work).await }
+    }
+
+    /// Runs `work` under the settings, in a transaction that keeps nothing.
+    async fn try_out<T>(
+        &mut self,
+        mut work: impl AsyncFnMut(&Client) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        let settings = self.in_force();
+        self.persist(async |client| {
+            run(client, "BEGIN").await?;
+            let outcome = match set(client, &settings).await {
+                Ok(()) => work(client).await,
+                Err(error) => Err(error),
+            };
+            let ended = run(client, "ROLLBACK").await;
+            outcome.and_then(|it| ended.map(|_| it))
+        })
+        .await
     }
 
     /// Repeats `work`, on a new connection each time, while it fails for a reason that may pass.
@@ -384,10 +408,7 @@ impl Server {
         let (mut outcome, since) = (work(&self.client).await, Instant::now());
         while outcome.as_ref().is_err_and(may_pass) && since.elapsed() < PATIENCE {
             tokio::time::sleep(PAUSE).await;
-            if let Ok(client) = self.target.connect().await
-                && stage(&client, &self.settings, &mut None).await.is_ok()
-                && stage(&client, &self.role, &mut None).await.is_ok()
-            {
+            if let Ok(client) = self.target.connect().await {
                 self.client = client;
                 outcome = work(&self.client).await;
             }
@@ -418,6 +439,12 @@ fn refusal(cause: ClientError, line: Option<u64>) -> ImportError {
         Some(line) => LineProblem::Refused(cause).at(line),
         None => cause.into(),
     }
+}
+
+/// Sends the settings in their order, with one wait for them all.
+async fn set(client: &Client, settings: &[Piece]) -> Result<(), ClientError> {
+    try_join_all(settings.iter().map(|it| client.query_typed(&it.sql, &[]))).await?;
+    Ok(())
 }
 
 /// Leaves in `line` that of the piece which failed.

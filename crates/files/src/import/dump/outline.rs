@@ -14,8 +14,8 @@ use crate::import::server::Piece;
 
 #[derive(Default)]
 pub struct Outline {
-    /// The settings that come before all else, and so go first on each connection.
-    pub opening: Vec<Item>,
+    /// The settings that come before all else, and so go first in each transaction.
+    opening: Vec<Item>,
     /// The other settings.
     pub changes: Vec<Item>,
     /// The first transaction.
@@ -29,7 +29,7 @@ pub struct Outline {
     content: Sha256,
     /// The tables that it has rows for, each with the settings of its first row.
     pub filled: BTreeMap<String, Settings>,
-    /// One of `changes` takes another role, so a connection's may not be the opening one.
+    /// One of `changes` takes another role, so a transaction may not start with the opening one.
     changes_role: bool,
     /// The first row of the last `COPY`.
     filling: Option<Item>,
@@ -57,9 +57,9 @@ impl Outline {
         self.changes.push(item);
     }
 
-    /// What gives a session the role of these settings, whichever of the dump's it has.
+    /// What gives a transaction the role of these settings, whichever of the dump's it has.
     pub fn role(&self, settings: &Settings) -> Vec<Piece> {
-        Vec::from_iter(self.changes_role.then(|| settings.lasting(ROLE)))
+        Vec::from_iter(self.changes_role.then(|| settings.local(ROLE)))
     }
 
     /// The same, for the statement that makes one of [`Self::created`].
@@ -67,9 +67,13 @@ impl Outline {
         self.role(&self.schema[self.tables[table]].settings)
     }
 
-    /// What gives a transaction the opening settings, whichever role its session has.
+    /// What gives a transaction the opening settings, whichever role it started with.
     fn reopening(&self) -> Vec<Piece> {
         Vec::from_iter(self.changes_role.then(|| self.opening_settings().local(ROLE)))
+    }
+
+    pub fn opening(&self) -> Vec<Piece> {
+        Settings::default().changes_to(&self.opening_settings())
     }
 
     fn opening_settings(&self) -> Settings {

@@ -1,6 +1,6 @@
 //! A dump's `SET`s. Each holds from its own line on, in whatever order the statements are run.
 //!
-//! Those that open the dump are given to each connection. Every statement and row carries what is in
+//! Those that open the dump start each transaction. Every statement and row carries what is in
 //! force at its line, and a transaction sets locally whatever differs.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,8 +26,6 @@ pub struct Setting {
     name: String,
     /// The statement that sets it for one transaction.
     local: String,
-    /// The one that sets it for the session.
-    written: String,
     /// Its value's parts, as SQL spells names. A search path's `pg_catalog` is left out.
     values: Vec<String>,
     line: u64,
@@ -79,7 +77,7 @@ impl Setting {
         // It can name only the role that logged in, so all it does is end a `SET ROLE`.
         let is_role = name.eq_ignore_ascii_case("session_authorization");
         let name = if is_role { ROLE.into() } else { name.to_ascii_lowercase() };
-        is_plain.then(|| Self { name, local, written: statement.into(), values, line })
+        is_plain.then_some(Self { name, local, values, line })
     }
 
     /// Whether it can change what a statement stores. A column's default may read a dotted name.
@@ -88,8 +86,8 @@ impl Setting {
             && self.values.iter().any(|it| !it.eq_ignore_ascii_case("default"))
     }
 
-    fn piece(&self, sql: &str) -> Piece {
-        Piece { sql: sql.into(), data: None, line: Some(self.line) }
+    fn piece(&self) -> Piece {
+        Piece { sql: self.local.clone(), data: None, line: Some(self.line) }
     }
 }
 
@@ -117,13 +115,7 @@ impl Settings {
     pub fn local(&self, name: &str) -> Piece {
         let reset =
             || Piece { sql: format!("SET LOCAL {name} TO DEFAULT"), data: None, line: None };
-        self.all.get(name).map_or_else(reset, |it| it.piece(&it.local))
-    }
-
-    /// Gives one of them to a session.
-    pub fn lasting(&self, name: &str) -> Piece {
-        let reset = || Piece { sql: format!("SET {name} TO DEFAULT"), data: None, line: None };
-        self.all.get(name).map_or_else(reset, |it| it.piece(&it.written))
+        self.all.get(name).map_or_else(reset, Setting::piece)
     }
 
     /// What takes a transaction from these to others.
