@@ -114,9 +114,12 @@ impl<'a> Listing<'a> {
         if let Some(table) = TABLES.iter().find(|table| table.oid == oid) {
             return Some(QualifiedName::new("pg_catalog", table.name));
         }
-        self.relation(oid).into_iter().chain(self.relations()).find_map(|relation| {
+        let listed = self.relation(oid).into_iter().chain(self.relations()).find_map(|relation| {
             let (_, name) = classes_of(relation).find(|class| class.0 == oid)?;
             Some(QualifiedName::new(relation.schema(), name))
+        });
+        listed.or_else(|| {
+            self.index(oid).map(|(table, it)| QualifiedName::new(&table.schema, &it.name))
         })
     }
 }

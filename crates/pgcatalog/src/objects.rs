@@ -68,8 +68,13 @@ pub fn index_oid(table: Space, space: Space) -> Oid {
     oid_of(space) + if space == table { OWN_KEY } else { 0 }
 }
 
-/// A table's indexes, starting with its key.
+/// A table's indexes, starting with its key. A unique one that is unfinished is left out, since
+/// whoever found it would rely on it.
 pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
+    begun_indexes(table).filter(|index| index.valid || !index.unique)
+}
+
+pub fn begun_indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
     let key = (!table.key.is_empty()).then(|| Index {
         space: table.space(),
         name: table.key_name.clone(),
@@ -115,7 +120,7 @@ impl Constraint<'_> {
 }
 
 pub fn constraints(table: &Table) -> impl Iterator<Item = (Oid, Constraint<'_>)> {
-    let keys = indexes(table).filter(|index| index.constraint.is_some()).map(Constraint::Key);
+    let keys = begun_indexes(table).filter(|index| index.constraint.is_some()).map(Constraint::Key);
     let checks = table.checks.iter().map(Constraint::Check);
     let foreign = table.foreign_keys.iter().map(Constraint::Foreign);
     (oid_of(table.id) + FIRST_CONSTRAINT..).zip(keys.chain(checks).chain(foreign))
@@ -209,7 +214,7 @@ impl<'a> Listing<'a> {
     pub(crate) fn index(self, oid: Oid) -> Option<(&'a Table, Cow<'a, Index>)> {
         let space = space_of(oid);
         let table = self.catalog.tables().find(|table| table.places_of(space).is_some())?;
-        let index = indexes(table).find(|index| index_oid(table.id, index.space) == oid)?;
+        let index = begun_indexes(table).find(|index| index_oid(table.id, index.space) == oid)?;
         self.sees(table.id).then_some((table, index))
     }
 
@@ -220,7 +225,8 @@ impl<'a> Listing<'a> {
     ) -> impl Iterator<Item = (Oid, Constraint<'a>)> {
         constraints(table).filter(move |(_, constraint)| match constraint {
             Constraint::Foreign(foreign) => self.sees(foreign.parent),
-            _ => true,
+            Constraint::Key(index) => index.valid,
+            Constraint::Check(_) => true,
         })
     }
 

@@ -11,7 +11,8 @@ use super::{Declaration, Row, Rows, array, row, rows};
 use crate::definitions::{self, action};
 use crate::index_columns::{IndexColumn, Source, all_columns, key_columns};
 use crate::objects::{
-    Constraint, Oid, attnum, class, has_default, index_oid, indexes, oid_of, role_oid,
+    Constraint, Oid, attnum, begun_indexes, class, has_default, index_oid, indexes, oid_of,
+    role_oid,
 };
 use crate::sequences::sequences;
 use crate::user_types::{domain_checks, type_oid};
@@ -60,7 +61,8 @@ pub(super) const TABLES: &[Declaration] = &[
             indislive bool = t, indisreplident bool = f, indkey int2vector, indcollation oid[],
             indclass oid[], indoption int2vector, indexprs text, indpred text",
         rows: |listing| {
-            let of = |table| indexes(table).map(move |index| index_row(listing, table, &index));
+            let of =
+                |table| begun_indexes(table).map(move |index| index_row(listing, table, &index));
             rows(listing.tables().flat_map(of).collect::<Result<Vec<_>>>()?)
         },
     },
@@ -256,8 +258,8 @@ fn index_row(listing: Listing, table: &Table, index: &Index) -> Result<Row> {
         oid_of(table.id),
         all.len() as i64,
         keys.len() as i64,
-        index.unique,
-        index.constraint == Some(KeyKind::PrimaryKey),
+        index.valid && index.unique,
+        index.valid && index.constraint == Some(KeyKind::PrimaryKey),
         index.valid,
         array(all.iter().map(number)),
         array(keys.iter().map(|it| collation(it.ty))),
