@@ -98,7 +98,11 @@ async fn an_unfinished_key_is_not_called_enforced_and_the_same_statement_finishe
         WHERE conname = 'scans_pkey'";
     let grouped = "SELECT n FROM scans WHERE id = 20000 GROUP BY id";
     tell(&[
-        (state, "f|NO"),
+        (state, ""),
+        (
+            "SELECT indexrelid::regclass, indisprimary FROM pg_index WHERE NOT indisvalid",
+            "scans_pkey|f",
+        ),
         (grouped, "(42803)"),
         ("DELETE FROM scans WHERE n = 1; COMMIT; ALTER TABLE scans ADD PRIMARY KEY (id)", ""),
         (state, "t|YES"),
