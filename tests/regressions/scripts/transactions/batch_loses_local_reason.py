@@ -1,7 +1,7 @@
 """A JDBC batch in autocommit that starts with a local reason or person, and has no request id, saves most rows without it.
 
 Steps: executeBatch of SET LOCAL and 700 inserts. It needs Java, and the driver in $JDBC_JAR or /usr/share/java/postgresql.jar.
-Expected: no row without it. Got: 446, since the driver sends a Sync after 255 statements, which ends the transaction.
+Expected: every row with it, or 25P01 and no row. Got: 446, since the driver sends a Sync after 255 statements, which ends the transaction.
 CONTROL=1 turns autocommit off.
 """
 
@@ -24,7 +24,8 @@ public class Batch {
       batch.executeBatch();
       if (!db.getAutoCommit()) db.commit();
     } catch (BatchUpdateException refused) {
-      if (!refused.getSQLState().equals("55000")) throw refused;
+      if (!refused.getSQLState().equals("25P01") || args[1].equals("off")) throw refused;
+      System.out.print("refused");
     }
   }
 }
@@ -42,9 +43,9 @@ def check() -> list[str]:
         for name in ("reason", "person"):
             db.execute(f"CREATE TABLE {name} (rx INT PRIMARY KEY)")
             java = ["java", "-cp", JAR, str(c.scratch / "Batch.java"), url, autocommit, name]
-            subprocess.run(java, env=env, check=True, timeout=120)
+            refusal = subprocess.run(java, env=env, check=True, timeout=120, stdout=subprocess.PIPE)
             [(rows, named)] = db.execute(f"SELECT count(*), count(_{name}) FROM {name}")
-            assert named, "nothing was saved"
+            assert rows == (0 if refusal.stdout else 700), f"{rows} rows after {refusal.stdout!r}"
             wrong += [f"{rows - named} of {rows} rows have no {name}"] * (rows != named)
     return wrong
 
