@@ -51,7 +51,7 @@ We looked again for a rule that spares those programs, and there is none:
 - Blocking only after exactly 255 statements is knowing a driver's batches, which is what the rules replaced.
 
 An id is worth that break, since a write without it is saved twice. Here each row is saved once, with its role, and a NULL that says what the server was told.
-It stays open as `transactions/batch_loses_local_reason`. Closing it takes a break on purpose: `25P01` for every local reason or person on a write outside `BEGIN`, which would at least leave a pooler's other clients alone.
+0.6.0 closed it by [a break on purpose](bugs/S48-label-lost-or-passed-on.md).
 
 ## Wrong guesses
 

@@ -23,7 +23,7 @@ import servers
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from test_drivers import EXAMPLES, ROOT, Db, each_projection, output
 
-NAMES = ["request_id", "reason", "min_position", "as_of_position"]
+NAMES = ["request_id", "reason", "person", "min_position", "as_of_position"]
 SETTINGS = "SELECT " + ", ".join(f"current_setting('daybook.{name}')" for name in NAMES)
 CONFIG = """
 [databases]

@@ -34,7 +34,7 @@ use daybook_query::ReadPoint;
 use daybook_read_log::wall_clock;
 use daybook_runtime::Instant;
 use daybook_store::Reader;
-use daybook_value::{Context, Result, SqlError, SqlState, Timestamp};
+use daybook_value::{Context, Result, SqlError, SqlState, Text, Timestamp};
 use foldhash::HashMap;
 
 pub use self::browse::Moment;
@@ -48,7 +48,7 @@ use crate::job::Job;
 use crate::past_insert::Past;
 use crate::position::{Positions, Reported};
 use crate::request::SettingsRead;
-use crate::settings::{POSITION, Scopes, Settings, Usage};
+use crate::settings::{POSITION, STAMP, Scopes, Settings, Usage};
 use crate::statement::Action;
 use crate::syntax::Command;
 use crate::transaction::{Added, Order, Work};
@@ -102,6 +102,8 @@ pub struct Session {
     baseline: Arc<Settings>,
     /// The settings that the client was last told of.
     reported: Option<Arc<Settings>>,
+    /// The stamp of its labels that a pooler would now take it to have, if that is known.
+    stamp: Option<Text>,
     positions: Positions,
     /// The last write, until the next transaction takes it.
     last_write: Option<LastWrite>,
@@ -116,6 +118,8 @@ pub struct Session {
     has_queried: bool,
     /// The request is a script of several statements, which is a block of its own.
     is_in_script: bool,
+    /// The request is a pooler's, which announces a client.
+    is_changing_hands: bool,
     next_review: Instant,
     /// See [`Session::note_early_commit`].
     has_committed_early: bool,
@@ -130,6 +134,7 @@ impl Session {
     pub(crate) fn new(seat: Seat, settings: Settings) -> Self {
         seat.0.renew_budget(&settings);
         let scopes = Scopes::new(Arc::new(settings));
+        let baseline = scopes.baseline();
         Self {
             barrier: seat.0.engine.0.options.witnesses.is_some().then(Arc::default),
             seat,
@@ -144,7 +149,8 @@ impl Session {
             at_fault: None,
             released: Vec::new(),
             is_last_held: false,
-            baseline: scopes.baseline(),
+            stamp: Some(baseline.stamp(&baseline)),
+            baseline,
             scopes,
             reported: None,
             positions: Positions::default(),
@@ -156,6 +162,7 @@ impl Session {
             closed_from: None,
             has_queried: false,
             is_in_script: false,
+            is_changing_hands: false,
             next_review: Instant::now(),
             has_committed_early: false,
             has_spent_label_early: false,
@@ -202,6 +209,7 @@ impl Session {
 
     /// Call when the client is told that it may send its next request.
     pub fn rest(&mut self) {
+        self.is_changing_hands = false;
         self.release_unused_memory();
         self.note_told(Replaces::Request);
         self.caller().activity.lock().rest(self.status, &self.scopes.current);
@@ -229,6 +237,13 @@ impl Session {
                 .for_each(|(name, value)| report(name, value));
             self.reported = Some(Arc::clone(current));
         }
+        // A connection changes hands only between transactions.
+        if self.status == TransactionStatus::Idle {
+            let stamp = current.stamp(&self.baseline);
+            if self.stamp.as_ref() != Some(&stamp) {
+                report(STAMP, self.stamp.insert(stamp));
+            }
+        }
         match self.positions.take_unreported() {
             Some(Reported::At(at)) => report(POSITION, itoa::Buffer::new().format(at.get())),
             Some(nowhere) => report(POSITION, &nowhere.to_string()),
@@ -238,7 +253,7 @@ impl Session {
 
     /// Call when output has been dropped, since reports may have gone with it.
     pub fn forget_reports(&mut self) {
-        self.reported = None;
+        (self.reported, self.stamp) = (None, None);
         self.positions.report_again();
     }
 
@@ -311,6 +326,7 @@ impl Session {
     async fn dispatch(&mut self, call: Call, then: Then) -> Result<Reply> {
         self.resume()?;
         self.caller().check_canceled()?;
+        self.settings().check_person_is_known()?;
         self.has_queried = true;
         let sets_constraints = matches!(call.action(), Action::Planned(it) if it.sets_constraints);
         if sets_constraints && self.never_writes() {

@@ -9,7 +9,9 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::{Session, TransactionStatus};
 use crate::errors::needs_block;
-use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, Settings, Taken};
+use crate::settings::{
+    POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, STAMP, Settings, Taken, announces_client,
+};
 use crate::syntax::{Command, SettingCall, SettingUse};
 use crate::transaction::Work;
 use crate::{Call, Layout, Notice, Outcome, Rows, Tag};
@@ -30,6 +32,11 @@ impl Session {
         if name.eq_ignore_ascii_case(ROLE) {
             return Box::pin(self.set_role(value, is_local)).await.map(|()| Outcome::of(tag));
         }
+        if let Some(date_style) = value.filter(|_| name.eq_ignore_ascii_case(STAMP))
+            && (self.is_changing_hands || Settings::is_stamp(date_style))
+        {
+            return self.change_hands(date_style, tag);
+        }
         if is_local && Settings::is_daybooks(name) {
             self.check_block_is_not_drivers()?;
         }
@@ -39,12 +46,39 @@ impl Session {
             Some(value) => settings.set(name, value),
             None => settings.reset(name, &baseline),
         })?;
-        self.usage.note_set(name, is_local, &self.scopes.current);
+        self.usage.note_set(name, is_local, self.is_in_script, &self.scopes.current);
         // A pool that keeps its prepared statements sends this in place of `DISCARD ALL`.
         if name.eq_ignore_ascii_case("session_authorization") {
             Box::pin(self.set_role(None, is_local)).await?;
         }
         Ok(Outcome::of(tag))
+    }
+
+    /// Call with each simple query, before it runs.
+    pub fn note_script(&mut self, script: &str) {
+        // No pooler logs in as psql, whose user may well type the same.
+        self.is_changing_hands = announces_client(script)
+            && self.status == TransactionStatus::Idle
+            && !matches!(self.baseline.get("application_name"), Ok((_, "psql")));
+    }
+
+    /// A pooler has given the connection to a client with this `DateStyle`.
+    fn change_hands(&mut self, date_style: &str, tag: &'static str) -> Result<Outcome> {
+        if !Settings::is_stamp(date_style) {
+            self.change(false, |settings| settings.set(STAMP, date_style))?;
+        }
+        // The pooler learns the connection's stamp only from a report.
+        self.stamp = None;
+        let baseline = Arc::clone(&self.baseline);
+        if self.settings().has_stamp(date_style, &baseline) {
+            return Ok(Outcome::of(tag));
+        }
+        self.change(false, |settings| {
+            settings.change_hands(date_style, &baseline);
+            Ok(())
+        })?;
+        let message = "a pooler has announced another client: the id, reason and person have ended";
+        Ok(self.warning(tag, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
     }
 
     /// `None` is the role that the session began with.

@@ -160,7 +160,7 @@ fn person(settings: &mut Settings, value: &str) -> Result<Text> {
     if value.len() > MAX_BYTES {
         return Err(SqlError::limit(format!("a person's name may have at most {MAX_BYTES} bytes")));
     }
-    settings.person = value.into();
+    (settings.person, settings.spent_person) = (value.into(), Spent::No);
     Ok(settings.person.clone())
 }
 

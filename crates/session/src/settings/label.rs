@@ -8,6 +8,7 @@ use std::sync::Arc;
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::known::{PERSON, REASON, REQUEST_ID};
+use super::stamp::left_behind;
 use super::{Scopes, Settings};
 
 /// Which writes are refused for want of an id, or of a reason. Setting or resetting it ends that.
@@ -18,6 +19,8 @@ pub enum Spent {
     /// A local id has been used outside `BEGIN`.
     OutsideBlocks,
     Everywhere,
+    /// A pooler has parted the client from the connection that had it.
+    LeftBehind,
 }
 
 /// What a transaction has done with the `daybook.*` settings. Nothing rolls this back.
@@ -27,6 +30,10 @@ pub struct Usage {
     has_plain_reason: bool,
     has_local_id: bool,
     has_local_label: bool,
+    /// A local reason or person came in a message of its own, as in a driver's batch.
+    has_batched_label: bool,
+    /// As of the last change of a setting.
+    has_id: bool,
     /// It has made another one local since its last query or write.
     has_unused_local: bool,
     has_begun_block: bool,
@@ -36,8 +43,11 @@ pub struct Usage {
 
 impl Usage {
     /// Call when a setting has been changed, which has left these.
-    pub fn note_set(&mut self, name: &str, is_local: bool, now: &Settings) {
+    pub fn note_set(&mut self, name: &str, is_local: bool, is_in_script: bool, now: &Settings) {
         let name = name.to_ascii_lowercase();
+        let attributes = name == PERSON || name == REASON && !now.reason.is_empty();
+        self.has_batched_label |= attributes && is_local && !is_in_script;
+        self.has_id = !now.request_id.is_empty();
         match (&*name, is_local) {
             (REQUEST_ID, false) => self.has_plain_id = !now.request_id.is_empty(),
             (REASON, false) => self.has_plain_reason = !now.reason.is_empty(),
@@ -71,14 +81,19 @@ impl Usage {
     /// Call before the transaction ends without an error. With autocommit on, a client would
     /// otherwise go on to write without its id, or to read another position than it has named.
     pub fn check_locals_were_used(&mut self) -> Result<()> {
-        if self.has_begun_block
-            || !(self.has_unused_local || self.has_local_label && !self.has_written)
-        {
-            return Ok(());
-        }
+        let message = match () {
+            () if self.has_begun_block => return Ok(()),
+            () if self.has_unused_local || self.has_local_label && !self.has_written => {
+                "a local daybook setting outside BEGIN would end before anything used it"
+            }
+            // Nothing shows whether the driver has cut its batch here. An id would stop the rest.
+            () if self.has_batched_label && self.has_written && !self.has_id => {
+                "a local daybook.reason or daybook.person outside BEGIN may not cover the whole batch"
+            }
+            () => return Ok(()),
+        };
         // This error is no use of the id.
         self.has_local_id &= self.has_written;
-        let message = "a local daybook setting outside BEGIN would end before anything used it";
         Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message)
             .with_hint("Turn autocommit off, or send BEGIN first."))
     }
@@ -89,14 +104,22 @@ impl Settings {
         !self.request_id.is_empty() || !self.reason.is_empty()
     }
 
+    /// Call before a query or a write.
+    pub fn check_person_is_known(&self) -> Result<()> {
+        if self.spent_person == Spent::LeftBehind { Err(left_behind(PERSON)) } else { Ok(()) }
+    }
+
     /// Call before a write.
     pub fn check_label_is_not_spent(&self, is_in_block: bool) -> Result<()> {
         let least = if is_in_block { Spent::Everywhere } else { Spent::OutsideBlocks };
-        let name = match (self.spent_id >= least, self.spent_reason >= least) {
-            (true, _) => REQUEST_ID,
-            (false, true) => REASON,
+        let (name, spent) = match (self.spent_id >= least, self.spent_reason >= least) {
+            (true, _) => (REQUEST_ID, self.spent_id),
+            (false, true) => (REASON, self.spent_reason),
             (false, false) => return Ok(()),
         };
+        if spent == Spent::LeftBehind {
+            return Err(left_behind(name));
+        }
         let message = format!("this write has no {name}: an earlier transaction has used that up");
         Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(format!(
             "Put writes that belong together inside BEGIN. Otherwise set it again before each \

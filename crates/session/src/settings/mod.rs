@@ -4,6 +4,7 @@ mod known;
 mod label;
 mod role;
 mod size;
+mod stamp;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, SERVER_VERSION};
 use self::label::Spent;
 pub use self::label::Usage;
 pub use self::role::{ActingRole, ROLE, Taken};
+pub use self::stamp::{STAMP, announces_client};
 
 const MAX_CUSTOM_SETTINGS: usize = 1000;
 const MAX_SETTING_BYTES: usize = 8192;
@@ -42,6 +44,8 @@ pub struct Settings {
     spent_id: Spent,
     spent_reason: Spent,
     pub person: Text,
+    /// No transaction uses a person up, so this is `No` or `LeftBehind`.
+    spent_person: Spent,
     pub as_of: Option<Position>,
     pub floor: Option<Position>,
     pub wait_limit: Duration,
@@ -77,6 +81,7 @@ impl Default for Settings {
             spent_id: Spent::No,
             spent_reason: Spent::No,
             person: Text::default(),
+            spent_person: Spent::No,
             as_of: None,
             floor: None,
             wait_limit: Duration::ZERO,

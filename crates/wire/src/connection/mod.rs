@@ -141,23 +141,12 @@ impl Connection {
                 return true;
             }
             let Err(fault) = self.step(input).await else { continue };
-            let fault = match fault {
-                Fault::Statement(error)
-                    if error.code == SqlState::QUERY_CANCELED
-                        && self.interrupter.is_terminated() =>
-                {
-                    self.session.abort(error).await;
-                    terminated()
+            let (fault, recorded) = match self.ending_for(&fault) {
+                Some(Fault::Fatal(error)) => {
+                    let recorded = self.session.abort(error.clone()).await.code;
+                    (Fault::Fatal(error), Some(recorded))
                 }
-                // Nothing was written, and trying again here would only mean another wait.
-                Fault::Statement(error)
-                    if error.code == SqlState::WAIT_LIMIT
-                        && let Some(dismissal) = dismissal(&self.attendee) =>
-                {
-                    self.session.abort(error).await;
-                    dismissal
-                }
-                fault => fault,
+                _ => (fault, None),
             };
             match fault {
                 Fault::Statement(error) => Box::pin(self.recover(error, input)).await,
@@ -168,7 +157,9 @@ impl Connection {
                     let error = self.session.qualify(error, replaces);
                     self.held.discard(&mut self.out);
                     let error = self.wait_for_records().await.err().unwrap_or(error);
-                    self.session.witness_ending(&error);
+                    if recorded != Some(error.code) {
+                        self.session.witness_ending(&error);
+                    }
                     // The connection ends whether or not the client hears why.
                     let limit = self.session.stall_limit();
                     let said = async {
@@ -182,6 +173,17 @@ impl Connection {
                 }
                 Fault::Disconnected(_) => return false,
             }
+        }
+    }
+
+    /// The end of the connection that takes the place of a statement's error.
+    fn ending_for(&self, fault: &Fault) -> Option<Fault> {
+        let Fault::Statement(error) = fault else { return None };
+        match error.code {
+            SqlState::QUERY_CANCELED if self.interrupter.is_terminated() => Some(terminated()),
+            // Nothing was written, and trying again here would only mean another wait.
+            SqlState::WAIT_LIMIT => dismissal(&self.attendee),
+            _ => None,
         }
     }
 

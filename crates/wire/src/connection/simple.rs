@@ -21,6 +21,7 @@ impl Connection {
         let sql = fields.text()?;
         fields.end()?;
         self.replace_statement("", None);
+        self.session.note_script(sql);
         let calls =
             hangup::watch(&self.stream, &self.interrupter, pin!(self.session.parse_script(sql)))
                 .await;

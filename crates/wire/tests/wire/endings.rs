@@ -156,6 +156,24 @@ async fn an_error_after_the_commit_is_that_of_the_statement_which_committed() {
 }
 
 #[tokio::test]
+async fn an_ending_that_replaces_an_error_is_recorded_in_its_place() {
+    let cluster = Cluster::start().await;
+    let (mut a, mut operator) = (cluster.client().await, operator(&cluster).await);
+    a.script("SELECT count(*) AS endless FROM generate_series(1, 1000000000000)").flush().await;
+    let running =
+        format!("FROM pg_stat_activity WHERE state = 'active' AND pid = {}", key(&a).session);
+    while count(&mut operator, &format!("SELECT {running}")).await == 0 {}
+    operator.query(&format!("SELECT pg_terminate_backend({})", key(&a).session)).await.unwrap();
+    assert!(a.answer().await.contains("error 57P01"));
+    tokio::spawn(cluster.engine.clone().housekeep());
+    cluster.engine.flush_read_log().await;
+    let refusals = "SELECT FROM daybook.reads WHERE kind = 'refusal'";
+    let as_given = format!("{refusals} AND sqlstate = '57P01' AND statement LIKE '%endless%'");
+    assert_eq!(count(&mut operator, refusals).await, 1);
+    assert_eq!(count(&mut operator, &as_given).await, 1);
+}
+
+#[tokio::test]
 async fn a_cancel_lasts_until_the_request_has_ended() {
     let cluster = Cluster::start().await;
     let mut a = cluster.client().await;
