@@ -14,8 +14,9 @@ import pyodbc  # type: ignore[import-not-found]
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 from test_drivers import HERE, JAVA, Db, each_projection
-from test_pooler import among_others
-from test_pooler import pooled as pooled
+from test_pooler import among_others, pooled
+
+__all__ = ["pooled"]
 
 # More than JDBC sends before it ends a transaction.
 ROWS = 300
@@ -31,7 +32,9 @@ def script(labels: list[str], sender: str, autocommit: bool) -> list[str]:
 
 def piped(lines: list[str], *command: str | Path) -> str:
     text, folder = "\n".join(lines), HERE / "examples"
-    done = subprocess.run(command, input=text, cwd=folder, text=True, capture_output=True)
+    done = subprocess.run(
+        command, input=text, cwd=folder, text=True, capture_output=True, check=False
+    )
     return (done.stdout + done.stderr).strip()
 
 
