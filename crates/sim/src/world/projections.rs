@@ -149,8 +149,13 @@ impl World {
         });
         if !node.machine.damaged {
             let read = check_whole_state(&recovered, &self.checker.borrow());
-            let is_excused =
-                read.as_ref().is_err_and(|it| self.checker.borrow().failed_fetches.explain(it));
+            // A cache writes what this fetches, so a crash that is due during the start may come here.
+            let is_excused = match &read {
+                Err(StoreError::Io { .. }) if node.machine.disk.has_crashed() => true,
+                read => {
+                    read.as_ref().is_err_and(|it| self.checker.borrow().failed_fetches.explain(it))
+                }
+            };
             assert!(read.is_ok() || is_excused, "a recovered store does not read: {read:?}");
         }
         self.start_snapshots(index, &projection);
