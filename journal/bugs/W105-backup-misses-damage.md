@@ -9,7 +9,7 @@
 **Fix.** Each file has Reed-Solomon parity, so `restore` reads past small decay that no run has seen. Runs read all parts in rounds of at most a week, and none succeeds beside a part
 that has gone unread for 30 days. What they find they mend, from the parity or the log. See [archive-format.md](../archive-format.md).
 
-**What is left.** Damage beyond the parity is found only in its turn, as the proof below says it must be. A second archive covers that.
+**What is left.** Damage beyond the parity is found only in its turn, as the proof below says it must be. Since [W190](W190-backup-beside-lost-part.md), that holds only for `--quick`.
 
 **An earlier attempt.** 0.4.0 read a sample in turn. With its two limits lifted, each run tests every part, and that script passes. These are seconds for a run with nothing to add: a debug build,
 a local folder dropped from the page cache, 32 shared cores at a load of about 45, three runs each.

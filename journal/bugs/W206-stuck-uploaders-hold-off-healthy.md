@@ -6,8 +6,22 @@
 
 **Cause.** A blocked uploader still says that it is at work. The others' wait grew fourfold with each: 7, 28 and 112 s.
 
-**Fix.** It is now 7, 14 and 21 s. W196's two scripts still pass.
+**What failed.** A first fix made that 7, 14 and 21 s, which still missed the 10 that are promised. Two other waits could grow too: a second for each place in the line, and twice the last part's time, which included the last hand-over.
 
-**Still open.** By those times, a site that is lost just before a third steps in loses over 10 s. 0.5.0 stepped in sooner, which caused W196: from outside, a hung sync looks like a slow one.
+**Fix.** Nobody counts the others any more.
 
-**Tests.** `an_uploader_waits_longer_for_each_other_that_is_at_work`, and the timed `archives/stuck_uploaders_hold_off_healthy`, which looks only after 25 s.
+- A projection asks for the turn only after a small write of its own has succeeded. All try that at once, so hung ones never ask. The lowest of those that ask wins.
+- What it says of its turn runs out by its own clock: after 6 s, or twice what its last such step took, if nobody overtook that. It alone knows whether its storage is slow.
+
+**What was weighed.** Letting all step in at a fixed time is simpler, and brings W196 back. An election by creating a file would let a winner hang with the win.
+
+**Cost.** One small write from each waiting projection at a hand-over. A projection whose path fails only after that write costs one more turn. `/health` has a new field, which 0.5.0 ignores and never sets, so the two releases do not wait for each other.
+
+| Longest stand of `head`, with five of seven hung; debug builds, one run | |
+|---|---|
+| Before | Over 25 s |
+| After | 7.2 s |
+
+W196's two scripts each lost 1 s.
+
+**Tests.** `crates/archive/tests/uploading/turns.rs`, and the timed `archives/stuck_uploaders_hold_off_healthy`.
