@@ -1,6 +1,6 @@
 # S52: a log replica with a read-only `cluster.toml` fed a removed projection again
 
-**Found by** the `known` tester, a model.
+**Found by** reading, as a known issue of 0.5.0. The `suspects` tester, a model, showed it.
 
 **How it showed.** `member remove` succeeded. After a restart with its peers down, that replica sent later entries to the removed projection.
 

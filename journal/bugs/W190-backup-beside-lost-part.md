@@ -1,6 +1,6 @@
 # W190: `backup` succeeded beside a part that no restore could read
 
-**Found by** the `known` tester, a model, as what [W105](W105-backup-misses-damage.md) had left.
+**Found by** the fixer of [W105](W105-backup-misses-damage.md), which left it. The `suspects` tester, a model, showed it.
 
 **How it showed.** 2 MiB of an old part read as zeros. `backup` exited with 0, and `restore` failed until that part's turn came.
 
