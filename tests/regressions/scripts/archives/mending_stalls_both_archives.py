@@ -31,7 +31,7 @@ def check() -> list[str]:
         admin.execute("CREATE TABLE rx (id INT)")
         for _ in range(PARTS):
             admin.execute("INSERT INTO rx VALUES (1)")
-            daybook("backup", "--config", c.config, "--to", folder).check_returncode()
+            daybook("backup", "--config", c.config, "--to", folder, "--quick").check_returncode()
         with ThreadPoolExecutor(4) as pool:
             list(
                 pool.map(lambda it: server.put(f"records/a/{it.name}", f"@{it}"), folder.iterdir())
