@@ -72,6 +72,18 @@ impl Place {
         self.held.iter().any(|held| held.claim.is_lock)
     }
 
+    /// Lets a lock on rows last as long as the first on a table, since its end would end that too.
+    /// Returns its new end, if that is still to come.
+    fn prolong(&mut self, step: u32, now: Time) -> Option<Time> {
+        let is_on_table = |held: &&Held| held.claim.is_lock && !locks_rows(&held.claim);
+        let ends = self.held.iter().find(is_on_table)?.lease_ends;
+        let held = self.held.iter_mut().find(|held| held.step == step)?;
+        (ends > now && locks_rows(&held.claim)).then(|| {
+            held.lease_ends = ends;
+            ends
+        })
+    }
+
     fn held_by(&self, step: u32) -> Option<&Held> {
         self.held.binary_search_by_key(&step, |held| held.step).ok().map(|at| &self.held[at])
     }
@@ -434,7 +446,7 @@ impl Queue {
         let mut lapsed: BTreeMap<_, _> = silent.map(|(&ticket, _)| (ticket, true)).collect();
         // The waiters that meet a holder only with joined spans, and so may not need its rows.
         let (mut unsure, mut exact) = (BTreeSet::new(), BTreeMap::new());
-        let mut stopped = BTreeMap::new();
+        let (mut stopped, mut overdue) = (BTreeMap::new(), Vec::new());
         while let Some(&(_, ticket, step)) = self.due.first().filter(|due| due.0 <= now) {
             self.due.pop_first();
             reached("log-lease-reviewed");
@@ -452,8 +464,7 @@ impl Queue {
             };
             let others = marks.map(|it| it.ticket()).filter(|&it| it != ticket && seen.insert(it));
             let mut waiters = others.filter(|&it| is_stopped(it) && met.insert(it));
-            let locks_rows =
-                claim.is_lock && claim.spans.iter().all(|span| span.range.as_single().is_some());
+            let locks_rows = locks_rows(claim);
             let is_sure = |waiter| {
                 let find = || {
                     let wanted = self.places[&waiter].wanted.as_ref()?;
@@ -462,9 +473,15 @@ impl Queue {
                 !locks_rows || meets(exact.entry(waiter).or_insert_with(find), claim)
             };
             if waiters.any(is_sure) {
-                *lapsed.entry(ticket).or_default() |= claim.is_lock || !place.has_lock();
+                overdue.push((ticket, step, claim.is_lock || !place.has_lock()));
             } else if !met.is_empty() {
                 unsure.insert((ticket, met));
+            }
+        }
+        for (ticket, step, ends_place) in overdue {
+            match self.places.get_mut(&ticket).and_then(|it| it.prolong(step, now)) {
+                Some(ends) => _ = self.due.insert((ends, ticket, step)),
+                None => *lapsed.entry(ticket).or_default() |= ends_place,
             }
         }
         // Another of a holder's locks may end it, and then they lose nothing by waiting.
@@ -495,6 +512,10 @@ impl Queue {
             self.release(&claim, Mark::Holds(ticket, step));
         }
     }
+}
+
+fn locks_rows(claim: &Claim) -> bool {
+    claim.is_lock && claim.spans.iter().all(|span| span.range.as_single().is_some())
 }
 
 fn passes_locks(claim: &Claim, span: &Span) -> bool {

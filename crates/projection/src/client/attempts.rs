@@ -321,6 +321,9 @@ impl Attempts {
         sending: Duration,
     ) -> Result<bool, CommitError> {
         reached("holder-waited-for");
+        if !self.lock_left_behind(run).await? {
+            return Ok(false);
+        }
         let replaced = run.replaced_spans().collect();
         let answer = if run.joins_writes() && !held.is_among_busy_lockers {
             let claim = self.brief_claim([run.named_spans(held), replaced].concat(), sending);

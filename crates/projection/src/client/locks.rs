@@ -108,6 +108,29 @@ impl Attempts {
         Ok(())
     }
 
+    /// Locks the rows that `run` leaves behind, if its place has any lock. Such a place outlives a brief
+    /// claim, and the leader cannot tell from a proposal's keys that it needed one. Returns whether
+    /// it may go on.
+    pub(super) async fn lock_left_behind(
+        &mut self,
+        run: &Transaction,
+    ) -> Result<bool, CommitError> {
+        if !self.is_locking() && !self.queueing.holds_schema {
+            return Ok(true);
+        }
+        let mut spans = run.left_spans();
+        spans.retain(|span| !self.queueing.locked.contains(span));
+        if spans.is_empty() {
+            return Ok(true);
+        }
+        let claim = Claim { is_lock: true, ..self.brief_claim(spans.clone(), TABLE_LEASE) };
+        if let Err(denial) = self.claim_in_time(claim, self.waits.for_queue()).await {
+            return self.after_denial(denial).await.map(|()| false);
+        }
+        self.queueing.locked.extend(spans);
+        Ok(true)
+    }
+
     /// Claims all that `run` writes, and `more`. If that joins neighbours, it first asks who is in
     /// the way, so that it neither waits for nor ends a lock on a row between its own.
     pub(super) async fn claim_writes(

@@ -100,6 +100,10 @@ impl Transaction {
         rest
     }
 
+    pub(in crate::client) fn left_spans(&self) -> Vec<Span> {
+        few(self.left_behind.iter().cloned(), Access::Write)
+    }
+
     /// What keeps the old rows of the keys that it puts back as they are.
     pub(in crate::client) fn replaced_spans(&self) -> impl Iterator<Item = Span> {
         self.replaced_ranges().map(|range| Span { range, access: Access::Both })
