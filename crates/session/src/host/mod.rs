@@ -126,6 +126,8 @@ impl Extensions for WatchedNames {
     fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction> {
         let function = self.names.function(schema, name, args)?;
         self.note(function.id);
+        // The path in effect depends on the schemas of the position read.
+        self.reads_catalog.update(|reads| reads || name == "current_schema");
         self.calls_receipt.update(|calls| calls || name == receipt::RECEIPT.name);
         Some(function)
     }
