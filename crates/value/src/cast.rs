@@ -28,7 +28,8 @@ pub struct Cast {
     pub zone: crate::OwnZone,
     /// Those of `to`, if it is an enum or an array of one. Without them, text stays text.
     pub labels: Option<Arc<Labels>>,
-    /// False for a stored constant that is tied to no object, which each session would read its own way.
+    /// False in a check, a default or a policy, where each session would find other names. Only
+    /// built-in types' are then converted.
     pub finds_names: bool,
     coercion: Coercion,
 }
@@ -135,12 +136,29 @@ impl Cast {
         }
     }
 
+    #[cold]
+    fn check_needs_no_name(&self, value: &Value) -> Result<()> {
+        let [from, to] = [self.from, self.to].map(|ty| ty.element().unwrap_or(ty));
+        let is_built_in =
+            |oid| oid == 0 || from == Type::RegType && Type::built_in(oid as u32).is_some();
+        let items = value.as_array().unwrap_or(std::slice::from_ref(value));
+        let is_spelt = from.is_oid() && from != Type::Oid && to.is_string();
+        if is_spelt && !items.iter().filter_map(Value::as_int).all(is_built_in) {
+            return Err(SqlError::unsupported(
+                "an object's name in a check, a default or a policy",
+            )
+            .with_hint("Replace that definition with one that uses the OID."));
+        }
+        Ok(())
+    }
+
     /// NULL stays NULL.
     #[inline]
     pub fn apply(&self, value: Value, context: &Context) -> Result<Value> {
         let context = &mut context.in_zone(&self.zone);
         if !self.finds_names {
             context.to_mut().names = None;
+            self.check_needs_no_name(&value)?;
         }
         guarded(value.own_bytes(), || {
             let value = convert(value, self.from, self.to, context)?;

@@ -191,6 +191,7 @@ impl Binder<'_> {
             {
                 first.ty = Type::Text;
             }
+            self.note_lookup(name, &args)?;
             self.refuse_earlier_call(name)?;
             self.is_volatile |= function.volatile;
             if self.open_policies.is_empty() {

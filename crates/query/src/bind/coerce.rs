@@ -84,9 +84,10 @@ impl Binder<'_> {
             return Ok(expr);
         }
         let mut cast = Cast::resolve(from, to, coercion)?;
+        self.limit_names(&mut cast);
         if from == Type::Unknown
             && let Some(Value::Text(written)) = expr.as_const()
-            && let Some(tied) = self.tie_names(written, &mut cast)?
+            && let Some(tied) = self.tie_names(written, to)?
         {
             expr = Expr::constant(tied);
         }
@@ -210,8 +211,11 @@ impl Binder<'_> {
             ))
             .with_hint("Text sorts by its bytes without COLLATE."));
         }
-        let args = self.coerce_all(args, function.args.iter().copied())?;
-        self.uses_type_names |= function.name == "format_type";
+        let mut args = self.coerce_all(args, function.args.iter().copied())?;
+        if function.name == "format_type" {
+            self.uses_type_names = true;
+            args[0] = self.type_to_spell(std::mem::replace(&mut args[0], Expr::NULL))?;
+        }
         let function = function.under(self.reading());
         Ok(Typed { ty: function.result, expr: Expr::Call { function: self.zoned(function), args } })
     }

@@ -1,14 +1,14 @@
 //! Constants that name an object, such as `'rx'::regclass`.
 //!
 //! A statement looks them up as it runs, on its own path. A view ties them to their objects. No
-//! other definition can, so in those they are never looked up.
+//! other definition can, so those convert no name but a built-in type's, constant or not.
 
 use daybook_catalog::{SYSTEM_SCHEMAS, View, name_in_text};
 use daybook_format::Space;
-use daybook_value::{Cast, Context, Result, SqlError, SqlState, Type, text};
+use daybook_value::{Cast, Coercion, Context, Result, SqlError, SqlState, Type, Value, text};
 
-use crate::Bound;
 use crate::bind::{Binder, Purpose, is_catalog_name};
+use crate::{Bound, Expr, Typed};
 
 /// Stands in [`Bound::classes`] for a definition that is no stored view.
 const NO_VIEW: Space = Space(0);
@@ -17,6 +17,11 @@ impl Bound {
     /// For a new definition that is no view.
     pub fn check_names_nothing(&self, what: &str) -> Result<()> {
         match self.classes.iter().find(|(view, _)| *view == NO_VIEW) {
+            None if self.uses_names => {
+                Err(SqlError::unsupported(format_args!("an object's name as a value in {what}"))
+                    .with_detail("It would depend on each session's search_path.")
+                    .with_hint("Use the OID, or the name as text."))
+            }
             None => Ok(()),
             Some((_, name)) => Err(SqlError::unsupported(format_args!(
                 "a constant that names an object, such as '{name}', in {what}"
@@ -27,14 +32,54 @@ impl Bound {
 }
 
 impl Binder<'_> {
-    /// What `cast` must be given in place of a quoted constant, if that differs.
-    pub(super) fn tie_names(&mut self, written: &str, cast: &mut Cast) -> Result<Option<String>> {
-        let kind = cast.to.element().unwrap_or(cast.to);
+    /// Whether the text is a definition's, and no stored view's.
+    fn has_no_names(&self) -> bool {
+        self.purpose != Purpose::Statement && self.views.is_empty()
+            || !self.open_policies.is_empty()
+    }
+
+    /// Call for every cast.
+    pub(super) fn limit_names(&self, cast: &mut Cast) {
+        let is_named =
+            |ty: Type| ty.is_object_name() || ty.element().unwrap_or(ty) == Type::RegType;
+        cast.finds_names = !(self.has_no_names() && (is_named(cast.from) || is_named(cast.to)));
+    }
+
+    /// The OID that `format_type` is given. A definition's must be one that a cast can spell.
+    pub(super) fn type_to_spell(&mut self, oid: Expr) -> Result<Expr> {
+        if !self.has_no_names() {
+            return Ok(oid);
+        }
+        let oid = Typed { expr: oid, ty: Type::RegType };
+        let name =
+            Typed { expr: self.coerce(oid, Type::Text, Coercion::Explicit)?, ty: Type::Text };
+        self.coerce(name, Type::RegType, Coercion::Explicit)
+    }
+
+    /// Call for each function of the host, since some look a name up as a cast does.
+    pub(in crate::bind) fn note_lookup(&mut self, function: &str, args: &[Typed]) -> Result<()> {
+        let ("table_id" | "to_regclass" | "to_regtype" | "to_regnamespace", [name]) =
+            (function, args)
+        else {
+            return Ok(());
+        };
+        self.uses_names |= self.has_no_names();
+        let written = name.expr.as_const().and_then(Value::as_str).and_then(name_in_text);
+        self.refuse_new(
+            self.has_no_names() && function == "table_id" && matches!(written, Some((None, _))),
+            "daybook.table_id of a name without its schema, in a definition,",
+            "Each reader would look it up on another path. Write the schema too.",
+        )
+    }
+
+    /// What a cast to `to` must be given in place of a quoted constant, if that differs.
+    pub(super) fn tie_names(&mut self, written: &str, to: Type) -> Result<Option<String>> {
+        let kind = to.element().unwrap_or(to);
         if !matches!(kind, Type::RegClass | Type::RegType | Type::RegNamespace) {
             return Ok(None);
         }
-        if kind == cast.to {
-            return self.tie_name(written, kind, cast);
+        if kind == to {
+            return self.tie_name(written, kind);
         }
         // Only a view from before 0.6.0 has users' names in an array, and not what they meant.
         if self.stored_view().is_some() {
@@ -48,19 +93,17 @@ impl Binder<'_> {
                 "an array constant of objects' names in a definition",
                 "Write ARRAY['rx'::regclass, ...].",
             )?;
-            self.tie_name(name, kind, cast)?;
+            self.tie_name(name, kind)?;
         }
         Ok(None)
     }
 
-    fn tie_name(&mut self, name: &str, kind: Type, cast: &mut Cast) -> Result<Option<String>> {
+    fn tie_name(&mut self, name: &str, kind: Type) -> Result<Option<String>> {
         if self.is_built_in(name, kind) {
             return Ok(None);
         }
         let Some(view) = self.stored_view() else {
-            let is_defining = self.purpose != Purpose::Statement && self.views.is_empty();
-            if is_defining || !self.open_policies.is_empty() {
-                cast.finds_names = false;
+            if self.has_no_names() {
                 self.classes.insert((NO_VIEW, name.to_owned()));
             }
             return Ok(None);
