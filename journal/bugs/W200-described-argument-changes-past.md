@@ -8,6 +8,8 @@
 
 **Fix.** In a query of the past, an undeclared binary value takes that day's type, if its text goes there and back unchanged. Any other keeps its type, so `n = 1.5` still matches no integer.
 
+[W207](W207-argument-still-changes-past.md) replaced that fix.
+
 **Cost.** Two conversions through text, where the types differ.
 
 **Test.** `statements/described_argument_changes_past`.

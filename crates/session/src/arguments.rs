@@ -2,7 +2,12 @@
 //!
 //! The schema that a statement was prepared under may not be the one that it runs under. So text
 //! whose type the client did not declare stays text, as a quoted literal does, until a plan reads
-//! it. Any other value keeps its type, and the plan is made for that type.
+//! it. In the present, any other value keeps its type, and the plan is made for that type.
+//!
+//! A plan of the past depends on its text and its declared types alone, since another day's type
+//! would choose other operators. There every value takes the plan's type, or is refused.
+
+mod past;
 
 use std::borrow::Cow;
 use std::sync::OnceLock;
@@ -72,9 +77,6 @@ pub(crate) struct Arguments {
     given: Reading,
     /// The expressions of `EXECUTE` that have read the clock, each with its place.
     clock_texts: Vec<(usize, Value)>,
-    /// The places of a query of the past's binary values whose types its client did not choose.
-    /// Another day's type would choose other operators, so they are read by their text if that fits.
-    undeclared: Vec<usize>,
 }
 
 /// The arguments, in one list of types.
@@ -98,30 +100,18 @@ impl Reading {
 
 impl Arguments {
     pub fn new(origin: Origin, types: Vec<Type>, values: Vec<Value>) -> Self {
-        Self {
-            origin,
-            given: Reading::new(types, values),
-            clock_texts: Vec::new(),
-            undeclared: Vec::new(),
-        }
+        Self { origin, given: Reading::new(types, values), clock_texts: Vec::new() }
     }
 
     pub fn with_clock_texts(self, clock_texts: Vec<(usize, Value)>) -> Self {
         Self { clock_texts, ..self }
     }
 
-    /// `undeclared` must be in order.
-    pub fn with_undeclared(self, undeclared: Vec<usize>) -> Self {
-        Self { undeclared, ..self }
-    }
-
-    fn by_text(&self, place: usize, to: Type) -> Option<Value> {
-        let (from, value) = (self.given.types[place], &self.given.values[place]);
-        let Origin::Bind(context) = &self.origin else { return None };
-        self.undeclared.binary_search(&place).ok().filter(|_| from != to)?;
-        let read = text::parse(to, &text::to_string(from, value, context), context).ok()?;
-        let back = text::parse(from, &text::to_string(to, &read, context), context).ok()?;
-        (back == *value).then_some(read)
+    /// Whether the client sent its very text, which any type can read. A string's binary form is that.
+    fn is_text(&self, place: usize) -> bool {
+        let ty = self.given.types[place];
+        let is_string = ty.is_string() || matches!(ty, Type::Enum(_));
+        ty == Type::Unknown || is_string && matches!(self.origin, Origin::Bind(_))
     }
 
     /// A reading, with the text of each expression that gives another value each time.
@@ -214,22 +204,15 @@ impl Arguments {
         self.readings().skip(1).map(Reading::heap_bytes).sum()
     }
 
-    /// The types to declare, if a plan that inferred `planned` cannot take these arguments.
-    /// `is_earlier` says that its schema is no newer than the one that gave `prepared`.
-    pub fn types_to_declare(
-        &self,
-        prepared: &[Type],
-        planned: &[Type],
-        is_earlier: bool,
-    ) -> Option<Vec<Type>> {
+    /// The types to declare, if a plan of the present that inferred `planned` cannot take these arguments.
+    pub fn types_to_declare(&self, prepared: &[Type], planned: &[Type]) -> Option<Vec<Type>> {
         if self.given.types == planned {
             return None;
         }
-        let kept = self.given.types.iter().zip(planned).zip(prepared).enumerate().map(
-            |(place, ((&given, &planned), &prepared))| match given {
+        let kept = self.given.types.iter().zip(planned).zip(prepared).map(
+            |((&given, &planned), &prepared)| match given {
                 Type::Unknown => Type::Unknown,
                 _ if self.are_assigned() && planned == prepared => planned,
-                _ if is_earlier && self.by_text(place, planned).is_some() => planned,
                 _ => given,
             },
         );
@@ -268,11 +251,12 @@ impl Arguments {
         let (context, are_literals) = (self.context(context), self.are_literals());
         let convert = |(place, &to): (usize, &Type)| {
             daybook_memory::check()?;
-            if let Some(value) = self.by_text(place, to) {
-                return Ok(value);
-            }
-            assign(&values[place], (given[place], to), &context)
-                .map_err(|error| if are_literals { error } else { about_parameter(error, place) })
+            let (from, value) = (given[place], &values[place]);
+            let read = match value.as_str().filter(|_| from != Type::Unknown && from != to) {
+                Some(sent) if self.is_text(place) => text::parse(to, sent, &context),
+                _ => assign(value, (from, to), &context),
+            };
+            read.map_err(|error| if are_literals { error } else { about_parameter(error, place) })
         };
         types.iter().enumerate().map(convert).collect::<Result<Vec<_>>>().map(Cow::Owned)
     }

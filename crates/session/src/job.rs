@@ -24,6 +24,7 @@ use crate::past_insert::Past;
 use crate::plans::{Explain, Planned, ReadPlan, Source};
 use crate::request::SettingsRead;
 use crate::settings::Settings;
+use crate::statement::Action;
 use crate::{Call, CopyEncoder, Layout, Notice};
 
 /// A call, with all else that its result may depend on besides the data.
@@ -207,7 +208,15 @@ impl Job {
         Ok(self.caller.on_thread(plan).await??.expect("a patient job always plans"))
     }
 
-    /// A plan that takes the call's arguments as they are, and gives what its client expects.
+    /// Whether it reads the past, with arguments that may have been given for another day's types.
+    fn gives_arguments_to_past(&self) -> bool {
+        let Action::Planned(source) = self.call.action() else { return false };
+        !self.call.arguments.are_literals()
+            && (source.at.as_ref().is_some_and(ReadClause::is_past)
+                || self.settings.as_of.is_some())
+    }
+
+    /// A plan that can take the call's arguments, and gives what its client expects.
     fn plan_by(
         &self,
         source: &Source,
@@ -216,8 +225,9 @@ impl Job {
         let Some(mut planned) = plan(source)? else { return Ok(None) };
         let (arguments, prepared) = (&self.call.arguments, &self.call.statement.0);
         let is_misled = prepared.unconfirmed.is_some_and(|seen| seen < planned.made_at);
-        if let Some(types) =
-            arguments.types_to_declare(&prepared.parameters, &planned.parameters, !is_misled)
+        if !self.gives_arguments_to_past()
+            && let Some(types) =
+                arguments.types_to_declare(&prepared.parameters, &planned.parameters)
         {
             if is_misled && !arguments.are_assigned() {
                 return Err(stale("A binary argument may have been encoded for an earlier type."));
@@ -264,6 +274,9 @@ impl Job {
                 }
                 _ => context,
             };
+            if self.gives_arguments_to_past() {
+                arguments.check_for_past([types, self.call.statement.parameters()], context)?;
+            }
             let values = arguments.read(types, context)?;
             planned.plan.bound().check_labels(&values, context).map(|()| values)
         };

@@ -202,6 +202,10 @@ impl Statement {
     /// have had one on another connection of its pooler.
     pub fn expected(&self) -> Expected {
         self.0.told.lock().sent.clone().unwrap_or_else(|| match &self.0.action {
+            // It has never had a description, and the position in its text leaves it only one.
+            Action::Planned(source) if self.0.description.is_err() && has_fixed_past(source) => {
+                Expected::Any
+            }
             Action::Planned(_) => Expected::of(self.0.description.clone().ok().flatten()),
             _ => Expected::Any,
         })
@@ -220,6 +224,11 @@ impl Statement {
             Action::Command(_) => self.0.command_bytes,
         }
     }
+}
+
+/// Whether its text alone says which past it reads.
+pub(crate) fn has_fixed_past(source: &Source) -> bool {
+    source.names_past() && source.points(&[], &Context::default()).is_ok()
 }
 
 #[derive(Clone)]

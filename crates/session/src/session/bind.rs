@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_query::{ReadClause, ReadPoint};
+use daybook_query::ReadPoint;
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, binary, text};
 
 use super::{Freshness, Session, Then};
@@ -82,12 +82,8 @@ impl Session {
                     .await?
             }
         };
-        let reads_past = matches!(&statement.0.action, Action::Planned(source)
-            if source.at.as_ref().is_some_and(ReadClause::is_past) || self.settings().as_of.is_some());
-        let places = 0..if reads_past { arguments.len() } else { 0 };
-        let undeclared = places.filter(|&it| is_undeclared_binary(statement, arguments, it));
         let given = Arguments::new(Origin::Bind(context), types, values);
-        let mut call = Call::with(statement.clone(), given.with_undeclared(undeclared.collect()));
+        let mut call = Call::with(statement.clone(), given);
         call.settings = self.names_query(&call).then(|| Arc::clone(&self.scopes.current));
         Ok(call)
     }
@@ -177,7 +173,9 @@ fn read_binary([wanted, prepared]: [Type; 2], bytes: &[u8]) -> Result<(Type, Val
         return read(wanted);
     }
     match (read(wanted), read(prepared)) {
-        (Ok((_, one)), Ok((_, other))) if one != other => {
+        (Ok((_, one)), Ok((_, other)))
+            if one != other && !(wanted.is_string() && prepared.is_string()) =>
+        {
             Err(SqlError::unsupported("a binary argument that has two possible types")
                 .with_detail(format!(
                     "It is {wanted} at the position read, and {prepared} elsewhere."
