@@ -14,6 +14,7 @@ const WIDEN: &str = "ALTER TABLE t ALTER code TYPE TEXT, ALTER day TYPE TIMESTAM
 const INSERT: &str = "INSERT INTO t VALUES (1, $1, $2)";
 /// As a binary `NUMERIC`.
 const ONE_AND_A_HALF: &[u8] = &[0, 2, 0, 0, 0, 0, 0, 1, 0, 1, 0x13, 0x88];
+const ONE: &[u8] = &[0, 1, 0, 0, 0, 0, 0, 0, 0, 1];
 
 /// The client's projection, and a session on another.
 struct Scene {
@@ -88,6 +89,8 @@ async fn a_binary_argument_keeps_the_type_that_its_client_was_told() {
     scene.say("SELECT 1").await;
     scene.client.parse("q", query).describe("Sq").sync().answer().await;
     scene.client.bind_portal(("", "q"), true, &[&then, ONE_AND_A_HALF]).execute(0);
+    assert_eq!(scene.answer().await, STALE);
+    scene.client.bind_portal(("", "q"), true, &[&then, ONE]).execute(0);
     assert_eq!(scene.answer().await, "[1], SELECT 1, ready I");
 
     scene.client.parse("d", "DELETE FROM t WHERE n = $1").describe("Sd").sync().answer().await;
@@ -124,7 +127,8 @@ async fn the_arguments_of_execute_are_not_cut_to_an_earlier_type() {
     scene.change("ALTER TABLE t ALTER n TYPE NUMERIC, ALTER code TYPE TEXT", false).await;
     assert!(scene.say("EXECUTE i (4.6, '007')").await.contains("[4.6 007]"));
     scene.say("PREPARE q AS SELECT count(*) FROM t AS OF POSITION $1 WHERE n = $2").await;
-    assert!(scene.say(&format!("EXECUTE q ({then}, 1.5)")).await.contains("[0]"));
+    assert_eq!(scene.say(&format!("EXECUTE q ({then}, 1.5)")).await, STALE);
+    assert!(scene.say(&format!("EXECUTE q ({then}, 2.0)")).await.contains("[1]"));
 }
 
 #[tokio::test]
