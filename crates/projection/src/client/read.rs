@@ -61,7 +61,13 @@ impl Projection {
     /// The present by the last such time, and the time that has passed since. It asks nobody.
     pub fn last_agreed_time(&self) -> Option<Timestamp> {
         let now = self.0.host.now();
-        self.0.desk.lock().clock(now)
+        self.0.desk.lock().clock().map(|agreed| agreed.earliest(now))
+    }
+
+    /// The present by this machine's clock, unless the log replicas' have shown that to be wrong.
+    pub fn present(&self, own: Timestamp) -> Timestamp {
+        let now = self.0.host.now();
+        self.0.desk.lock().clock().map_or(own, |agreed| agreed.correct(own, now))
     }
 
     /// Returns once every projection has applied `position`, which has committed, or can no

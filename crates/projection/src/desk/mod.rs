@@ -1,6 +1,7 @@
 //! The desk: the state that clients and the driver share, under one briefly held lock.
 
 mod backpressure;
+mod clock;
 mod commit_points;
 mod contacts;
 mod groups;
@@ -54,8 +55,8 @@ pub(crate) struct Desk {
     commit_points: CommitPoints,
     contacts: Contacts,
     vigil: Vigil,
-    /// The last time that the log's clocks were heard to agree on, and when that was.
-    clock: Option<(Timestamp, Time)>,
+    /// The last time that the log's clocks were heard to agree on.
+    clock: Option<clock::Agreed>,
     round_trip: RoundTrip,
     link: Link,
     backpressure: Backpressure,
@@ -133,9 +134,8 @@ impl Desk {
         self.commit_points.complete_at().map(|time| now.since(time))
     }
 
-    pub fn clock(&self, now: Time) -> Option<Timestamp> {
-        let (clock, heard) = self.clock?;
-        Some(Timestamp(clock.0.saturating_add(now.since(heard).as_micros() as i64)))
+    pub fn clock(&self) -> Option<clock::Agreed> {
+        self.clock
     }
 
     pub fn patience(&self) -> Duration {
@@ -456,7 +456,8 @@ impl Desk {
         self.has_met_log = true;
         self.vigil.answered(ask.number);
         self.heard_commit(position);
-        self.clock = clock.map(|clock| (clock, now)).or(self.clock);
+        self.clock =
+            clock.map(|time| clock::Agreed { time, asked: ask.sent, heard: now }).or(self.clock);
         self.commit_points.answered(now, ask, (position, clock), unchanged);
         self.take_stock(now);
     }

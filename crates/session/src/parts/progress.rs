@@ -1,6 +1,6 @@
 //! What is stored under the name of work in parts. A name stands for one statement for ever.
 
-use daybook_catalog::{Catalog, Relation, View, spaces};
+use daybook_catalog::{Catalog, Relation, Table, View, spaces};
 use daybook_format::{KeyRange, Space};
 use daybook_projection::Transaction;
 use daybook_store::Reader;
@@ -14,6 +14,8 @@ use crate::syntax::Outline;
 
 /// The first byte of the stored value. The rest is postcard.
 const VERSION: u8 = 1;
+/// The same for work that goes by an added key, whose columns follow. It needs cluster version 7.
+const BY_ADDED_KEY: u8 = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Progress {
@@ -27,6 +29,9 @@ pub struct Progress {
     pub next: Option<Vec<u8>>,
     /// The sum of the parts' counts.
     pub rows: u64,
+    /// The cells and [`kind`]s of the added primary key that `next` is of. Empty if it is a stored key.
+    #[serde(skip)]
+    added_key: Vec<(u16, Type)>,
 }
 
 /// What each name in a statement stood for, with its type, and the settings that it used.
@@ -50,6 +55,7 @@ impl Progress {
             meaning: None,
             next: Some(Vec::new()),
             rows: 0,
+            added_key: Vec::new(),
         }
     }
 
@@ -60,9 +66,7 @@ impl Progress {
     /// What is stored under `name`, or else a copy of this. Refuses a name that stands for other work.
     pub fn or_stored(&self, name: &str, reader: &dyn Reader) -> Result<Self> {
         let Some(found) = reader.get(&key(name))? else { return Ok(self.clone()) };
-        let stored =
-            found.value.strip_prefix(&[VERSION]).and_then(|it| postcard::from_bytes(it).ok());
-        let stored: Self = stored.ok_or_else(|| {
+        let stored = Self::decode(&found.value).ok_or_else(|| {
             SqlError::internal(format!("the progress of \"{name}\" is unreadable"))
         })?;
         if (stored.statement, stored.role) != (self.statement, self.role) {
@@ -73,8 +77,23 @@ impl Progress {
         Ok(stored)
     }
 
+    fn decode(value: &[u8]) -> Option<Self> {
+        match value.split_first()? {
+            (&VERSION, rest) => postcard::from_bytes(rest).ok(),
+            (&BY_ADDED_KEY, rest) => {
+                let (progress, added_key) = postcard::from_bytes(rest).ok()?;
+                Some(Self { added_key, ..progress })
+            }
+            _ => None,
+        }
+    }
+
     pub fn store(&self, name: &str, txn: &mut Transaction) -> Result<()> {
-        let value = postcard::to_extend(self, vec![VERSION]).expect("a vector has room");
+        let value = match self.added_key.is_empty() {
+            true => postcard::to_extend(self, vec![VERSION]),
+            false => postcard::to_extend(&(self, &self.added_key), vec![BY_ADDED_KEY]),
+        };
+        let value = value.expect("a vector has room");
         txn.put(key(name), value).map_err(write_error)
     }
 
@@ -85,10 +104,7 @@ impl Progress {
         if (&was.records, &was.columns) != (&is.records, &is.columns) {
             let message =
                 "the statement's tables, views, columns or types have been renamed or changed";
-            return Err(SqlError::invalid_parameter(message).with_hint(
-                "Undo that change, or do the rest under a new name, with a WHERE that leaves out \
-                 the rows that are done.",
-            ));
+            return Err(changed(message));
         }
         if was.zone != is.zone || !was.circumstances.hold_for(job) {
             let message = "the statement's earlier parts ran under other settings";
@@ -102,7 +118,23 @@ impl Progress {
         Ok(())
     }
 
-    /// The keys that no part has covered, if the driver's rows are in this space.
+    /// The space of the keys that it goes by. A row that is inserted again gets a new hidden key, so
+    /// work that begins on a table with an added primary key goes by that, if it `may`.
+    pub fn settle_order(&mut self, driver: &Table, may: bool) -> Result<Space> {
+        let index = driver.added_key();
+        let columns = index.iter().flat_map(|it| &it.columns).map(|&place| &driver.columns[place]);
+        let key = Vec::from_iter(columns.map(|it| (it.cell, kind(it.ty))));
+        if self.meaning.is_none() && may {
+            self.added_key.clone_from(&key);
+        }
+        match index {
+            _ if self.added_key.is_empty() => Ok(driver.space()),
+            Some(index) if key == self.added_key => Ok(index.space),
+            _ => Err(changed("the primary key that the work goes by has been dropped or changed")),
+        }
+    }
+
+    /// The keys that no part has covered, if it goes by those of this space.
     pub fn rest_of(&self, rows: Space) -> KeyRange {
         let KeyRange { start, end } = rows.range();
         let start = self.next.as_ref().map_or_else(|| end.clone(), |it| [&start[..], it].concat());
@@ -141,6 +173,13 @@ impl Meaning {
             circumstances: Circumstances::of(job),
         })
     }
+}
+
+fn changed(message: &str) -> SqlError {
+    SqlError::invalid_parameter(message).with_hint(
+        "Undo that change, or do the rest under a new name, with a WHERE that leaves out the rows \
+         that are done.",
+    )
 }
 
 /// A whole record, less only what is known to leave a statement's meaning alone.

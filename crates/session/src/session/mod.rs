@@ -527,7 +527,7 @@ impl Session {
         self.jobs += 1;
         let (now, settings) = (self.now(), self.settings_of(&call));
         // A part's `now` is that of the work's first call.
-        let began = if call.parts.is_some() { wall_clock().into() } else { now };
+        let began = if call.parts.is_some() { self.present() } else { now };
         Job {
             caller: Arc::clone(&self.seat.0),
             settings_read: call
@@ -545,7 +545,12 @@ impl Session {
     }
 
     fn now(&mut self) -> Timestamp {
-        *self.began.get_or_insert_with(|| wall_clock().into())
+        let began = self.began.unwrap_or_else(|| self.present());
+        *self.began.insert(began)
+    }
+
+    fn present(&self) -> Timestamp {
+        self.shared().projection.present(wall_clock()).into()
     }
 
     pub(crate) fn caller(&self) -> &Arc<Caller> {

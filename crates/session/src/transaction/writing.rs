@@ -1,9 +1,12 @@
 //! Executing a write's plan: on all of its rows, or as one part of work in parts.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use daybook_format::{ClusterVersion, KeyRange, Space};
 use daybook_projection::{CommitError, Portion, Transaction};
 use daybook_query::Env;
+use daybook_store::Reader;
 use daybook_value::{Result, Value};
 use daybook_write::{Execution, Outcome, Plan, commit_error};
 
@@ -43,8 +46,8 @@ impl Attempt {
     ) -> Result<Executed> {
         let job = &order.job;
         plan.check(job.role())?;
-        let rows = plan.driver_for_parts()?.space();
-        let progress = parts.start.or_stored(&parts.name, &self.txn)?;
+        let driver = plan.driver_for_parts()?;
+        let mut progress = parts.start.or_stored(&parts.name, &self.txn)?;
         if progress.now() != job.now {
             // Another caller has begun the work meanwhile.
             return Err(commit_error(CommitError::Changed));
@@ -52,16 +55,33 @@ impl Attempt {
         let catalog = Arc::clone(order.past().map_or(&self.catalog, |past| &past.catalog));
         progress.check_meaning(job, plan, &catalog)?;
         let read = order.past().map_or(self.txn.snapshot(), |past| &past.snapshot);
-        let range = parts.cut(&progress, rows, read)?;
-        let sweep = self.begin_sweep(order, (planned, plan), Some(&range));
-        let portion = Portion { rows, range: range.clone(), keys: None };
+        // Nobody can insert into the past.
+        let may_use_key =
+            order.past().is_none() && job.shared().has_version(ClusterVersion::SEVENTH);
+        let (rows, keys) = (driver.space(), progress.settle_order(driver, may_use_key)?);
+        let range = parts.cut(&progress, keys, read)?;
+        let (sweep, portion) = if keys == rows {
+            let sweep = self.begin_sweep(order, (planned, plan), Some(&range));
+            (sweep, Portion { rows, range: range.clone(), keys: None })
+        } else {
+            (None, holders(&self.txn, &range, rows)?)
+        };
         let done =
             job.write(self.target(order), &[], |run| execute_on(portion, order, plan, run))?;
         parts.check_size(self.txn.written_bytes())?;
         let (count, meaning) = (done.count.unwrap_or_default(), Meaning::of(job, plan, &catalog)?);
-        progress.after((rows, &range.end), count, meaning).store(&parts.name, &mut self.txn)?;
+        progress.after((keys, &range.end), count, meaning).store(&parts.name, &mut self.txn)?;
         Ok((done, sweep))
     }
+}
+
+/// The rows that a range of a unique index names.
+fn holders(txn: &Transaction, entries: &KeyRange, rows: Space) -> Result<Portion> {
+    let (mut cursor, mut keys) = (txn.scan(entries)?, BTreeSet::new());
+    while let Some(entry) = cursor.next()? {
+        keys.insert([&rows.prefix(), entry.value].concat());
+    }
+    Ok(Portion { rows, range: rows.range(), keys: Some(Arc::new(keys)) })
 }
 
 /// Executes `plan` as if its driver had only this portion.

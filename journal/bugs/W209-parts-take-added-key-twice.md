@@ -1,0 +1,15 @@
+# W209: work in parts took a key twice, if the primary key was added later
+
+**Found by** the `core2` tester, a model.
+
+**How it showed.** A row that had been converted was deleted and inserted again, and the work multiplied its dose a second time.
+
+**Cause.** The work went by stored keys. Under an added primary key those are hidden ones, and each insert draws a new one.
+
+**Fix.** Such work goes through the key's index, and stores that key's columns with its progress. It stops with `22023` if the key is dropped or changed.
+Refusing these tables would have been shorter, but they are ordinary.
+
+**Cost.** The progress has a second format, under cluster version 7. Those parts look each row up, and are run again where others are mended. Neither was timed.
+Work that began before version 7 goes on by hidden keys, since its progress says nothing else.
+
+**Test.** `transactions/parts_take_added_key_twice`.
