@@ -57,7 +57,7 @@ pub use parse::{
     Carried, ConflictTarget, Parsed, ReadClause, ReadPoint, Tuning, identifier, parse, parse_expr,
     parse_query, parse_tokens, tokenize,
 };
-pub use policy::{Guards, Occasion, RowTest, Viewer};
+pub use policy::{Guards, Occasion, RowTest, Viewer, policies_changed};
 pub use rewrites::Rewrite;
 pub use scratch::{Scratch, ScratchLimits};
 pub use sqlparser::{self, ast};

@@ -26,7 +26,7 @@ use crate::activity::Activity;
 use crate::budget::Timeouts;
 use crate::holdings::SessionHoldings;
 use crate::lockout::Admission;
-use crate::permit::Standing;
+use crate::permit::Finders;
 use crate::pins::Pins;
 use crate::request::UsualDigest;
 use crate::witness::{KnownAllowance, Unsent};
@@ -46,7 +46,7 @@ pub(crate) struct Caller {
     /// Set once its password has been proved.
     pub admission: OnceLock<Admission>,
     /// As of its last query of a table that shows other tables' rows.
-    pub standing: Mutex<Standing>,
+    pub finders: Finders,
     /// `None` within the process.
     pub peer: Option<SocketAddr>,
     /// The peer's host as text, or empty.
@@ -242,7 +242,7 @@ impl Engine {
                     role,
                     name: name.to_owned(),
                     admission: OnceLock::new(),
-                    standing: Mutex::default(),
+                    finders: Finders::default(),
                     peer,
                     address: peer.map(|peer| peer.ip().to_string()).unwrap_or_default(),
                     key: CancelKey { session, secret: random() },

@@ -316,6 +316,7 @@ impl Job {
                 scratch: self.shared().scratch.as_ref(),
                 of_policies: None,
                 host: &SessionHost {
+                    asked_roles: Default::default(),
                     job: self,
                     view,
                     today,
@@ -359,11 +360,6 @@ impl Job {
             return Ok(false);
         }
         self.caller.check_acting_as(self.role(), sight.today)?;
-        // A stream's later run may begin beside another query, whose standing it must leave alone.
-        let is_later_run = sight.is_recorded_apart && pace == Pace::Patient;
-        if !is_later_run {
-            plan.needs.note(&self.caller, sight.today, sight.snapshot)?;
-        }
         plan.bound.check(sight.today, self.role())?;
         if plan.explain.is_some() {
             plan.bound.check_explain(sight.today, self.role())?;

@@ -33,8 +33,8 @@ pub struct Outcome {
     pub notices: Vec<Notice>,
     /// `None` if it read nothing, or if it comes with its commit.
     pub at: Option<TrueAt>,
-    /// A query's, in case its rows are left for later.
-    pub(crate) needs: Option<Arc<crate::permit::Needs>>,
+    /// For rows that leave later.
+    pub permit: Option<crate::Permit>,
 }
 
 impl Outcome {

@@ -16,7 +16,7 @@ use quick_cache::sync::Cache;
 
 use crate::derived::{Derived, Keeper};
 use crate::host::WatchedNames;
-use crate::permit::Needs;
+use crate::permit::{Needs, Permit};
 use crate::pool::CommonShare;
 use crate::request::Fingerprint;
 use crate::transaction::Binding;
@@ -123,10 +123,10 @@ impl ReadPlan {
         self.explain.is_none() && !self.query.is_volatile()
     }
 
-    pub fn outcome(&self, layout: Layout, rows: Rows) -> Outcome {
+    pub fn outcome(&self, layout: Layout, rows: Rows, permit: Permit) -> Outcome {
         let count = self.explain.is_none().then_some(rows.len() as u64);
         let outcome = Outcome::with_rows(Tag::new(self.command(), count), layout, rows);
-        Outcome { needs: Some(Arc::clone(&self.needs)), ..outcome }
+        Outcome { permit: Some(permit), ..outcome }
     }
 }
 
@@ -384,7 +384,7 @@ impl Source {
             parameters = write.parameters().to_vec();
             columns = (!write.columns().is_empty()).then(|| to_columns(write.columns()));
             let meant = meaning_of_write(&write, Some(path));
-            needs = Needs::new((write.reads(), meant), catalog, names.calls_receipt.get());
+            needs = Needs::new((write.reads(), meant), names.calls_receipt.get());
             plan = Plan::Write(Box::new(write));
         } else {
             let (query, explain) = query_of(statement, &self.sql)?;
@@ -398,7 +398,7 @@ impl Source {
                 None => to_columns(&query.columns()[..query.columns().len() - bound.locked.len()]),
             });
             let meant = meaning_of_query(&bound, path);
-            needs = Needs::new((bound.clone(), meant), catalog, names.calls_receipt.get());
+            needs = Needs::new((bound.clone(), meant), names.calls_receipt.get());
             let (uses_system, needs) = (names.is_used.get(), Arc::clone(&needs));
             plan = Plan::Read(Box::new(ReadPlan { query, bound, needs, explain, uses_system }));
         }

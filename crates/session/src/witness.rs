@@ -4,9 +4,9 @@
 //! A read that must wait for room runs on a thread of its own, and waits there before it starts.
 
 mod allowance;
-mod expired;
 mod repeats;
 mod unsent;
+mod withholding;
 mod writes;
 
 use std::borrow::Cow;

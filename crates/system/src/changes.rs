@@ -117,6 +117,7 @@ impl Feed<'_> {
     fn check_grant(&self, table: &Table) -> Result<()> {
         let System { today, role, .. } = self.system;
         today.check_unguarded(*role, table.id, "the feed")?;
+        (self.system.rely_on)(crate::Shown::ChangesOf(table.id));
         if self.may_read_all {
             return Ok(());
         }
@@ -142,6 +143,9 @@ let grant = if matches!(denial, Denial::Usage(_)) { "Grant USAGE on that schema,
     /// For the entries after `after`, up to `last`.
     fn check_grants(&self, after: Position, last: Position) -> Result<()> {
         let is_settled = self.may_read_all && !self.system.today.has_row_security();
+        if is_settled && self.named.is_empty() {
+            (self.system.rely_on)(crate::Shown::AllChanges);
+        }
         if is_settled || !self.named.is_empty() {
             return self.named.iter().try_for_each(|named| self.check_grant(&named.table));
         }

@@ -85,6 +85,14 @@ impl Extensions for SystemNames {
     }
 }
 
+/// What a system table shows that needs a privilege.
+pub enum Shown {
+    Log,
+    AllChanges,
+    ChangesOf(daybook_format::Space),
+    SchemaOf(daybook_format::Space),
+}
+
 /// What one statement's system tables may look at.
 pub struct System<'a> {
     pub projection: &'a Projection,
@@ -92,6 +100,8 @@ pub struct System<'a> {
     pub snapshot: &'a Snapshot,
     /// Told each space in which a later write would change the answer.
     pub depend_on: &'a (dyn Fn(daybook_format::Space) + Sync),
+    /// Told each privilege that a row needs, before that row is given.
+    pub rely_on: &'a (dyn Fn(Shown) + Sync),
     /// Privileges are today's, whatever position is read.
     pub today: &'a Catalog,
     pub role: RoleId,

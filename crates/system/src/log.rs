@@ -36,6 +36,7 @@ pub(crate) const APPLIED: SystemTable = SystemTable {
 fn log(system: &System<'_>, _: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
     system.today.check(system.role, spaces::LOG, "daybook.log", Privileges::SELECT)?;
     system.today.check_never_guarded(system.role, "daybook.log")?;
+    (system.rely_on)(crate::Shown::Log);
     system.for_each_entry(Position::ORIGIN, bounds.of(0), |entry, bytes, tip| {
         let label = entry.body.label;
         emit(&[

@@ -36,6 +36,7 @@ fn schema_changes(
 ) -> Result<()> {
     let table = table_called(system, &args[0])?;
     system.today.check(system.role, table.id, &table.name, Privileges::SELECT)?;
+    (system.rely_on)(crate::Shown::SchemaOf(table.id));
     let lineage = Lineage::read(system.snapshot, table.id)?;
     let mut earlier: Option<&Table> = None;
     for (position, table) in lineage.definitions() {

@@ -1,7 +1,7 @@
 //! Writing the messages that the server sends.
 
 use std::io;
-use std::time::Duration;
+use std::ops::Range;
 
 use daybook_memory::Footprint;
 use daybook_session::{CancelKey, Column, Layout, Notice, Tag, TransactionStatus};
@@ -9,8 +9,6 @@ use daybook_value::{SqlError, SqlState, Type, Value, binary, text};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::frontend::{Format, Formats};
-use crate::login::Stream;
-use crate::socket::{Stall, unless_stalled};
 
 const USUAL_REPLY_BYTES: usize = 128;
 /// A buffer that grew past this is given back once a reply is complete.
@@ -62,56 +60,32 @@ impl Messages {
         self.0.len()
     }
 
-    /// Moves the messages from byte `at` onward into `tail`, replacing what it held.
-    pub fn split_into(&mut self, at: usize, tail: &mut Vec<u8>) {
-        tail.clear();
-        tail.extend_from_slice(&self.0[at..]);
-        self.0.truncate(at);
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
     }
 
-    pub fn append(&mut self, messages: &[u8]) {
+    pub fn extend(&mut self, messages: &[u8]) {
         self.0.extend_from_slice(messages);
     }
 
-    pub fn truncate(&mut self, len_bytes: usize) {
-        self.0.truncate(len_bytes);
+    pub fn remove(&mut self, part: Range<usize>) {
+        self.0.drain(part);
+    }
+
+    /// That of each message.
+    pub fn tags(&self) -> impl Iterator<Item = u8> {
+        let mut rest = self.bytes();
+        std::iter::from_fn(move || {
+            let (&tag, sized) = rest.split_first()?;
+            rest = &sized[u32::from_be_bytes(*sized.first_chunk()?) as usize..];
+            Some(tag)
+        })
     }
 
     pub async fn send(&mut self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
         stream.write_all(&self.0).await?;
         self.0.clear();
         stream.flush().await
-    }
-
-    /// [`Messages::send`], which gives up on a client that takes nothing for `stall_limit`.
-    /// If it is dropped, the bytes that it has not sent remain.
-    pub async fn send_within(
-        &mut self,
-        stream: &mut Stream,
-        stall: &mut Stall,
-        stall_limit: Duration,
-    ) -> io::Result<()> {
-        struct Sending<'a> {
-            bytes: &'a mut Vec<u8>,
-            sent: usize,
-        }
-
-        impl Drop for Sending<'_> {
-            fn drop(&mut self) {
-                self.bytes.drain(..self.sent);
-            }
-        }
-
-        let mut sending = Sending { bytes: &mut self.0, sent: 0 };
-        while let rest @ [_, ..] = &sending.bytes[sending.sent..] {
-            let write =
-                unless_stalled(stream, stall, stall_limit, |it, task| it.poll_write(task, rest));
-            match write.await? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                written => sending.sent += written,
-            }
-        }
-        unless_stalled(stream, stall, stall_limit, AsyncWrite::poll_flush).await
     }
 
     pub fn shrink(&mut self) {

@@ -112,6 +112,10 @@ impl Occasion for Recording<'_> {
         value
     }
 
+    fn has_role(&self, group: &str, kinds: &str) -> Result<bool> {
+        self.session.has_role(group, kinds)
+    }
+
     fn notes_lookups(&self) -> bool {
         true
     }
@@ -144,5 +148,9 @@ impl Occasion for Recorded<'_> {
 
     fn setting(&self, name: &str) -> Option<Value> {
         self.policies.settings.get(&name.to_ascii_lowercase())?.as_deref().map(Value::text)
+    }
+
+    fn has_role(&self, group: &str, kinds: &str) -> Result<bool> {
+        self.viewer.today.has_role(self.viewer.role, group, kinds)
     }
 }

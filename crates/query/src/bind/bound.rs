@@ -105,6 +105,29 @@ impl RelationUse {
         let own = columns.iter().filter(|it| (it.table, it.through) == (self.id, self.through));
         (Privileges::SELECT, own.map(|it| it.cell))
     }
+
+    /// Whether the viewer may read these of its cells.
+    pub fn check(
+        &self,
+        Viewer { today, role }: Viewer,
+        cells: impl Iterator<Item = u16>,
+    ) -> Result<()> {
+        // No grant may be able to give a view back what it has lost of the past.
+        let is_past = |&view: &Space| today.is_dropped(view) || today.is_dropped(self.id);
+        let needs_no_view = |view: &Space| is_past(view) && today.reads_whole(role, self.id);
+        let view = self.through.filter(|view| !needs_no_view(view));
+        let (reader, route) =
+            view.map_or((role, Route::Direct), |view| (today.reader(view), Route::View));
+        let decision = today.decide_columns(reader, self.id, (Privileges::SELECT, cells), route);
+        decision.map_err(|it| it.error(&self.name))
+    }
+
+    /// The same, if a policy reads it.
+    pub fn check_lookup(&self, viewer: Viewer, cells: impl Iterator<Item = u16>) -> Result<()> {
+        let (reader, needed) = (viewer.reader(self.through), (Privileges::SELECT, cells));
+        let decision = viewer.today.decide_columns(reader, self.id, needed, Route::View);
+        decision.map_err(|it| it.error(&self.name).with_detail("A policy reads it."))
+    }
 }
 
 impl Bound {
@@ -116,23 +139,16 @@ impl Bound {
 
     /// Whether `role` may read everything, by `today`'s grants.
     pub fn check(&self, today: &Catalog, role: RoleId) -> Result<()> {
-        self.relations.iter().try_for_each(|used| {
-            // No grant may be able to give a view back what it has lost of the past.
-            let is_past = |&view: &Space| today.is_dropped(view) || today.is_dropped(used.id);
-            let needs_no_view = |view: &Space| is_past(view) && today.reads_whole(role, used.id);
-            let view = used.through.filter(|view| !needs_no_view(view));
-            let (reader, route) =
-                view.map_or((role, Route::Direct), |view| (today.reader(view), Route::View));
-            today
-                .decide_columns(reader, used.id, used.needs(&self.columns), route)
-                .map_err(|it| it.error(&used.name))
-        })?;
+        let viewer = Viewer { today, role };
+        self.relations
+            .iter()
+            .try_for_each(|used| used.check(viewer, used.needs(&self.columns).1))?;
         for Locked { table, .. } in &self.locked {
             let decision =
                 today.decide_columns(role, table.id, (Privileges::UPDATE, []), Route::Direct);
             decision.map_err(|it| it.error(&table.name))?;
         }
-        self.guards.check(Viewer { today, role })?;
+        self.guards.check(viewer)?;
         // A grant on a view stands for today's query. An earlier one may have shown more.
         let is_replaced =
             |view: &&Arc<View>| today.has_replaced(view, self.zoned_views.contains(&view.id));
@@ -147,6 +163,11 @@ impl Bound {
             }
         }
         Ok(())
+    }
+
+    /// Whether a view beneath it, or beneath its policies, may depend on its time zone.
+    pub fn uses_zone(&self, view: Space) -> bool {
+        self.zoned_views.contains(&view) || self.guards.views.iter().any(|it| it.id == view)
     }
 
     /// Refuses to keep it in `what` while a member of the cluster may be unable to read it.

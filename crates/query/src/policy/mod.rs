@@ -13,7 +13,7 @@ mod row_test;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Guard, RoleId, Route, View};
+use daybook_catalog::{Catalog, Guard, RoleId, View};
 use daybook_format::Space;
 use daybook_value::{Result, SqlError, SqlState};
 
@@ -47,9 +47,9 @@ pub struct Guards {
     pub(crate) tests: Vec<Arc<RowTest>>,
     /// The tables and views that the policies read.
     pub lookups: Vec<RelationUse>,
-    pub(crate) columns: BTreeSet<ColumnUse>,
+    pub columns: BTreeSet<ColumnUse>,
     /// The views among those.
-    pub(crate) views: Vec<Arc<View>>,
+    pub views: Vec<Arc<View>>,
     /// That of the catalog which they, and the types of the row's columns, were taken from.
     pub(crate) definitions_id: Option<u64>,
     /// Whether a policy may ask what time it is.
@@ -68,6 +68,11 @@ impl Guards {
     /// Whether the statement is under no policy.
     pub fn is_empty(&self) -> bool {
         self.tests.is_empty()
+    }
+
+    /// Each table, with the policies that it is under.
+    pub fn by_table(&self) -> impl Iterator<Item = (&RelationUse, Option<&Guard>)> {
+        self.tables.iter().map(|it| (&it.table, it.guard.as_ref()))
     }
 
     /// The name of a table whose policies it is under.
@@ -105,20 +110,14 @@ impl Guards {
             if !today.has_guard(reader, table.id, guard.as_ref())
                 && today.is_guarded(reader, table.id)
             {
-                return Err(changed(&table.name));
+                return Err(policies_changed(&table.name));
             }
         }
-        for used @ RelationUse { id, name, through } in &self.lookups {
-            let decision = today.decide_columns(
-                viewer.reader(*through),
-                *id,
-                used.needs(&self.columns),
-                Route::View,
-            );
-            decision.map_err(|denial| denial.error(name).with_detail("A policy reads it."))?;
+        for used in &self.lookups {
+            used.check_lookup(viewer, used.needs(&self.columns).1)?;
         }
         match self.views.iter().any(|view| today.has_replaced(view, true)) {
-            true => Err(changed(self.first_table())),
+            true => Err(policies_changed(self.first_table())),
             false => Ok(()),
         }
     }
@@ -135,7 +134,7 @@ impl Guards {
     }
 }
 
-fn changed(table: &str) -> SqlError {
+pub fn policies_changed(table: &str) -> SqlError {
     let message = format!(
         "permission denied: the row-level security of table \"{table}\" has changed since this \
          query began"

@@ -18,6 +18,8 @@ pub trait Occasion: Sync {
 
     fn setting(&self, name: &str) -> Option<Value>;
 
+    fn has_role(&self, group: &str, kinds: &str) -> Result<bool>;
+
     /// Whether to call [`Occasion::note_lookup`].
     fn notes_lookups(&self) -> bool {
         false
@@ -86,8 +88,7 @@ fn has_role(occasion: &dyn Occasion, args: &[Value]) -> Result<Value> {
     let (Some(name), Some(kind)) = (args[0].as_str(), args[1].as_str()) else {
         return Ok(Value::Null);
     };
-    let Viewer { today, role } = occasion.viewer();
-    today.has_role(role, name, kind).map(Value::from)
+    occasion.has_role(name, kind).map(Value::from)
 }
 
 /// Calls one of these, or else one of the host's own functions.

@@ -11,7 +11,7 @@ mod requests;
 mod sessions;
 
 use std::cell::Cell;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use daybook_catalog::{Catalog, Privileges, SearchPath, Table, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
@@ -20,7 +20,7 @@ use daybook_pgcatalog::{Dump, FIRST_ID, Listing, PgCatalog, Server};
 use daybook_projection::ReadAt;
 use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, Occasion, VirtualTable};
 use daybook_store::{Reader, Snapshot};
-use daybook_system::{System, SystemNames};
+use daybook_system::{Shown, System, SystemNames};
 use daybook_value::{Result, Type, Value, interrupt};
 
 use self::functions::FUNCTIONS;
@@ -28,6 +28,7 @@ pub use self::functions::asks_only_session;
 pub use self::reads::{HostReads, HostView};
 use crate::budget::Budget;
 use crate::job::Job;
+use crate::permit::Ground;
 use crate::plans::{ReadPlan, Source};
 
 /// Takes a row, and says whether to go on.
@@ -201,6 +202,7 @@ pub struct SessionHost<'a> {
     pub budget: &'a Budget<'a>,
     /// With the path in effect in `catalog`, once that is asked for.
     pub names: OnceLock<HostNames>,
+    pub asked_roles: policies::AskedRoles,
 }
 
 impl SessionHost<'_> {
@@ -235,6 +237,14 @@ impl SessionHost<'_> {
             catalogs: &shared.catalogs,
             snapshot: self.view.snapshot(),
             depend_on: &|rows| self.view.depend_on(rows.range()),
+            rely_on: &|shown| {
+                job.rely_on(match shown {
+                    Shown::Log => Ground::Log(spaces::LOG),
+                    Shown::AllChanges => Ground::Log(spaces::FEED),
+                    Shown::ChangesOf(table) => Ground::Feed(table),
+                    Shown::SchemaOf(table) => Ground::Select(table),
+                });
+            },
             today: self.today,
             role: job.role(),
             search_path: &job.settings.search_path,
@@ -275,6 +285,13 @@ impl Server for SessionHost<'_> {
 
 impl Host for SessionHost<'_> {
     fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
+        static HAS_ROLE: LazyLock<Option<u32>> =
+            LazyLock::new(|| PgCatalog.function(None, "pg_has_role", 2).map(|it| it.id));
+        if Some(id) == *HAS_ROLE
+            && let (Some(group), Some(kinds)) = (args[0].as_str(), args[1].as_str())
+        {
+            return self.has_role(group, kinds).map(Value::from);
+        }
         if id >= FIRST_ID {
             return self.listing().call(id, args);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use daybook_catalog::{Catalog, SearchPath};
+use daybook_catalog::{Catalog, SearchPath, spaces};
 use daybook_evidence::read_log::meaning_of_query;
 use daybook_evidence::receipt::{Present, Question, Receipt, Recording, Testimony};
 use daybook_format::Position;
@@ -15,6 +15,7 @@ use daybook_system::position_from;
 use daybook_value::{ObjectNames, Result, SqlError, Timestamp, Type, Value};
 
 use super::{SessionFunction, SessionHost};
+use crate::permit::Ground;
 use crate::witness::Asked;
 
 pub(super) const RECEIPT: SessionFunction = SessionFunction {
@@ -55,7 +56,9 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         let shows_records = !prepared.bound.virtual_tables.is_empty();
         if shows_records {
             host.check_may_read_reads(&today)?;
+            host.job.rely_on(Ground::Log(spaces::READ_LOG));
         }
+        host.job.rely_on_query(&prepared.bound, &today);
         Ok((shows_records, (snapshot, prepared, today)))
     };
     let names_no_position = wanted.is_none() && question.read_point()?.is_none();

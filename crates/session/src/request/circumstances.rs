@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Fingerprint;
 use crate::job::Job;
+use crate::permit::Permit;
 use crate::settings::Settings;
 
 /// `daybook import` reads such a setting back from a repeat, to learn what the first try had.
@@ -28,6 +29,8 @@ pub struct SettingsRead(Option<Arc<Mutex<Read>>>);
 struct Read {
     names: BTreeSet<String>,
     policies: Option<PoliciesUsed>,
+    /// That of a query of the past, whose error cannot carry it.
+    permit: Option<Permit>,
 }
 
 /// What it takes to tell whether a statement's policies would still admit the same rows.
@@ -38,7 +41,8 @@ pub struct PoliciesUsed {
     /// Where they made their lookups, unless that was in the transaction.
     pub looked_at: Position,
     pub lookups: BTreeSet<KeyRange>,
-    pub uses_clock: bool,
+    /// They asked the time, or their own transaction went on to change a lookup.
+    pub is_fleeting: bool,
 }
 
 impl SettingsRead {
@@ -72,7 +76,7 @@ impl SettingsRead {
     pub fn note_policies(&self, positions: (Position, Position), guards: &Guards) {
         self.with_policies(|used| {
             (used.version, used.looked_at) = positions;
-            used.uses_clock |= guards.uses_clock;
+            used.is_fleeting |= guards.uses_clock;
         });
     }
 
@@ -83,6 +87,19 @@ impl SettingsRead {
                 lookups.insert(space.map_or(range, Space::range));
             }
         });
+    }
+
+    pub fn lookups(&self) -> Vec<KeyRange> {
+        let all = |read: &Read| Some(read.policies.as_ref()?.lookups.iter().cloned().collect());
+        self.0.as_ref().and_then(|read| all(&read.lock())).unwrap_or_default()
+    }
+
+    pub fn note_permit(&self, permit: &Permit) {
+        self.0.iter().for_each(|read| read.lock().permit = Some(permit.clone()));
+    }
+
+    pub fn take_permit(&self) -> Option<Permit> {
+        self.0.as_ref()?.lock().permit.take()
     }
 
     fn with_policies(&self, note: impl FnOnce(&mut PoliciesUsed)) {

@@ -1,13 +1,17 @@
 //! What is stored under a request id, and its bytes.
 
+use std::vec;
+
 use daybook_format::{DecodeError, Position};
 use daybook_value::{Result, SqlError, SqlState, Type};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Fingerprint;
 use super::circumstances::Circumstances;
 use super::effect::{StoredEffect, Wording};
 use crate::job::Job;
+use crate::permit::Grounds;
 use crate::transaction::Effect;
 
 const VERSION: u8 = 4;
@@ -79,6 +83,9 @@ pub struct Recorded {
     /// All that it may show, if that is known.
     #[serde(skip)]
     pub relations: Option<Vec<Relied>>,
+    /// `None` before 0.6.0, and if it shows no row or had no plan.
+    #[serde(skip)]
+    pub grounds: Option<Grounds>,
     /// `None` before 0.5.0.
     #[serde(skip)]
     pub(super) circumstances: Option<Circumstances>,
@@ -145,6 +152,7 @@ impl Recorded {
             result: result.map(StoredEffect::new).map_err(Clone::clone),
             wording: result.map(|effect| Wording::of(&effect.outcome)).unwrap_or_default(),
             relations: None,
+            grounds: None,
             circumstances: Some(Circumstances::of(job)),
             version: VERSION,
         }
@@ -158,6 +166,11 @@ impl Recorded {
     /// Whether its result can hold no stored row. Versions 1 and 2 did not say what a step read.
     pub fn has_read_nothing(&self) -> bool {
         self.relations.as_ref().map_or(self.version < VERSION, Vec::is_empty)
+    }
+
+    pub fn note_changed_lookups(&mut self) {
+        let used = self.circumstances.iter_mut().flat_map(|it| &mut it.policies);
+        used.for_each(|used| used.is_fleeting = true);
     }
 
     pub fn is_unprepared(&self, text: Fingerprint) -> bool {
@@ -178,6 +191,7 @@ impl Recorded {
             result,
             wording: Wording::default(),
             relations: None,
+            grounds: None,
             circumstances: None,
             version,
         }
@@ -269,23 +283,27 @@ impl Record {
         self.encode_as(Kind::Outcome)
     }
 
-    /// 0.4.0 reads no further than the additions.
+    /// 0.4.0 reads no further than the additions, and 0.5.0 than the circumstances.
     pub(super) fn encode_as(&self, kind: Kind) -> Vec<u8> {
         let relations = self.steps.iter().map(|step| step.relations.clone()).collect();
         let additions = Additions { read_at: self.read_at, relations, ..Additions::default() };
         let circumstances: Vec<_> = self.steps.iter().map(|step| &step.circumstances).collect();
-        encode(kind, &(self, additions, circumstances))
+        let grounds = self.steps.iter().map(|step| &step.grounds);
+        match grounds.clone().any(Option::is_some) {
+            true => encode(kind, &(self, additions, circumstances, Vec::from_iter(grounds))),
+            false => encode(kind, &(self, additions, circumstances)),
+        }
     }
 
     fn from_version_4(bytes: &[u8]) -> postcard::Result<Self> {
         let ((mut record, additions), rest) =
             postcard::take_from_bytes::<(Self, Additions)>(bytes)?;
-        let circumstances: Vec<Option<Circumstances>> =
-            if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
-        let mut circumstances = circumstances.into_iter();
+        let (mut circumstances, rest) = take_for_steps(rest)?;
+        let (mut grounds, _) = take_for_steps(rest)?;
         record.read_at = additions.read_at;
         for (step, relations) in record.steps.iter_mut().zip(additions.relations) {
             (step.relations, step.circumstances) = (relations, circumstances.next().flatten());
+            step.grounds = grounds.next().flatten();
         }
         Ok(record)
     }
@@ -304,6 +322,15 @@ impl Record {
         };
         decoded.map_err(|_| invalid)
     }
+}
+
+/// A list that a record may end without.
+fn take_for_steps<T: DeserializeOwned>(
+    bytes: &[u8],
+) -> postcard::Result<(vec::IntoIter<Option<T>>, &[u8])> {
+    let (all, rest) =
+        if bytes.is_empty() { (Vec::new(), bytes) } else { postcard::take_from_bytes(bytes)? };
+    Ok((all.into_iter(), rest))
 }
 
 pub(super) fn encode_release() -> Vec<u8> {

@@ -13,6 +13,7 @@ use super::{Fingerprint, Part, Record, Recorded, Relied};
 use crate::TrueAt;
 use crate::errors::is_transient;
 use crate::job::Job;
+use crate::permit::Grounds;
 use crate::position::Basis;
 use crate::transaction::Effect;
 
@@ -125,6 +126,10 @@ impl Repeat {
     /// What the step that it was last given read, if the record says.
     pub fn relations(&self) -> Option<&[Relied]> {
         self.record.steps[self.given?].relations.as_deref()
+    }
+
+    pub fn grounds(&self) -> Option<&Grounds> {
+        self.record.steps[self.given?].grounds.as_ref()
     }
 
     /// `None` if that step was under no policy.

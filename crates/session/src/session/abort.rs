@@ -83,6 +83,11 @@ impl Session {
         fate.qualify(error)
     }
 
+    /// That of the commits whose answers are waiting. [`Session::wait_for_records`] forgets it.
+    pub fn fate_of_output(&self) -> Fate {
+        self.untold.of(Replaces::Output)
+    }
+
     /// A `REVOKE` or the horizon can stop a repeat half way. No client retries those errors, so they
     /// would say that a request which has committed had failed.
     fn unless_committed_earlier(&self, error: SqlError) -> SqlError {

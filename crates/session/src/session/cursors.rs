@@ -111,7 +111,7 @@ impl Session {
 
     /// Counts rows that the client has left for later.
     pub fn set_aside(&self, rows: &mut RowStream) -> Result<()> {
-        rows.set_aside(self.caller(), self.settings())
+        rows.set_aside(self.caller())
     }
 
     /// Call when the client comes back for such rows.

@@ -12,7 +12,7 @@ use daybook_value::Result;
 use crate::job::{Job, Pace, Sight};
 use crate::plans::{Plan, Source};
 use crate::statement::Action;
-use crate::{Outcome, Rows};
+use crate::{Outcome, Permit, Rows};
 
 pub(super) enum Early {
     /// It has been recorded as a read of this position.
@@ -30,7 +30,7 @@ pub(super) async fn read(job: &Job, early: EarlyRead) -> Result<Early> {
     }
     let (caller, projection) = (&*job.caller, &job.shared().projection);
     let (asked, seen) = (job.call.asking(source), early.snapshot().position());
-    let needs = answer.as_ref().and_then(|(outcome, _)| outcome.needs.as_deref());
+    let needs = answer.as_ref().and_then(|(outcome, _)| Some(&*outcome.permit.as_ref()?.needs));
     let asked = needs.map_or(asked, |needs| asked.bound_by(needs));
     let is_log_still = &job.shared().is_log_still;
     let was_still = is_log_still.load(Relaxed);
@@ -74,10 +74,10 @@ fn run(job: &Job, source: &Source, early: &EarlyRead) -> Result<Option<(Outcome,
         is_recorded_apart: true,
         host_reads: None,
     };
-    let mut rows = Rows::default();
+    let (mut rows, permit) = (Rows::default(), Permit::begin(job, &plan.needs, [&today; 2]));
     let is_whole =
         job.read((source, &planned, plan), &sight, Pace::Brief, &mut |row| rows.keep(row))?;
     let notices = job.notices(plan, snapshot)?;
     let layout = job.layout(&planned)?;
-    Ok(is_whole.then(|| (Outcome { notices, ..plan.outcome(layout, rows) }, today)))
+    Ok(is_whole.then(|| (Outcome { notices, ..plan.outcome(layout, rows, permit) }, today)))
 }

@@ -19,7 +19,7 @@ use crate::plans::{Plan, Planned, ReadPlan, Source};
 use crate::position::Basis;
 use crate::statement::Action;
 use crate::stream::{self, Start};
-use crate::{Call, CopyEncoder, Outcome, Reply, Rows, TrueAt};
+use crate::{Call, CopyEncoder, Outcome, Permit, Reply, Rows, TrueAt};
 
 /// `now()` is the time of the position read, unless the query names a time. If one about the present
 /// asks for it and the last entry is older than this by the log's clock, the leader is asked for a
@@ -168,9 +168,11 @@ impl Session {
             None | Some(ReadPoint::AtLeast(_)) => Basis::Present,
             Some(_) => Basis::Past,
         };
+        let permit = Permit::begin(&query.job, &query.plan().needs, [&query.today; 2]);
+        query.job.settings_read.note_permit(&permit);
         let mut reply = match query.run(Pace::Brief, (None, false), &mut |row| rows.keep(row))? {
-            true => Reply::Done(query.plan().outcome(layout, rows)),
-            false => Box::pin(self.read_long(query)).await?,
+            true => Reply::Done(query.plan().outcome(layout, rows, permit)),
+            false => Box::pin(self.read_long(query, permit)).await?,
         };
         let at = Some(TrueAt { position, basis });
         match &mut reply {
@@ -215,7 +217,7 @@ impl Session {
         Ok(Query { job, source, planned, snapshot, today })
     }
 
-    async fn read_long(&self, query: Query) -> Result<Reply> {
+    async fn read_long(&self, query: Query, permit: Permit) -> Result<Reply> {
         let (planned, layout) = (Arc::clone(&query.planned), query.job.layout(&query.planned)?);
         let Plan::Read(plan) = &planned.plan else { unreachable!("a write is not a query") };
         let copy = query.job.call.copy.as_deref().filter(|_| plan.explain.is_none());
@@ -233,8 +235,8 @@ impl Session {
                 query.run(Pace::Patient, (packer.as_ref(), is_resumed), sink).map(drop)
             }),
         };
-        Ok(match stream::start(&job, source, &layout, plan).await? {
-            Start::Whole(rows) => Reply::Done(plan.outcome(layout, rows)),
+        Ok(match stream::start(&job, source, &layout, (plan, &permit)).await? {
+            Start::Whole(rows) => Reply::Done(plan.outcome(layout, rows, permit)),
             Start::Long(rows, _) => Reply::Streaming(rows),
         })
     }

@@ -116,6 +116,10 @@ impl Settings {
         Arc::new(Self { role: Some(ActingRole::new(role.id())), ..Self::clone(self) })
     }
 
+    pub fn acting_role(&self) -> Option<ActingRole> {
+        self.role.clone()
+    }
+
     /// That of the role which has been taken, if any.
     pub fn role_name(&self) -> Option<&str> {
         self.role.as_ref().and_then(|_| Some(self.get(ROLE).ok()?.1))

@@ -25,9 +25,8 @@ pub use self::producer::Source;
 use crate::caller::{Caller, until_stopped};
 use crate::holdings::Claim;
 use crate::job::Job;
-use crate::permit::{Needs, PROMPT_ANSWER, Permit};
+use crate::permit::{Needs, PROMPT_ANSWER, Permit, UNCHECKED_BYTES};
 use crate::plans::ReadPlan;
-use crate::settings::Settings;
 use crate::threads::Lane;
 use crate::witness::may_quote_value;
 use crate::{Layout, Notice, Outcome, Rows, Tag, TrueAt};
@@ -83,10 +82,10 @@ pub(crate) async fn start(
     job: &Job,
     source: Source,
     layout: &Layout,
-    plan: &ReadPlan,
+    (plan, permit): (&ReadPlan, &Permit),
 ) -> Result<Start> {
     let began = Instant::now();
-    let permit = job.caller.thread_in_time(Lane::Queries).await?;
+    let thread = job.caller.thread_in_time(Lane::Queries).await?;
     let ((channel, receiver), is_packed) = (mpsc::channel(1), source.is_packed);
     // It has a flag of its own, since it may outlast its statement.
     let (caller, mut interrupt) = (&job.caller, Interrupt::new(Some(job.number), Arc::default()));
@@ -108,10 +107,8 @@ pub(crate) async fn start(
         _arguments: None,
     };
     let run = Run::first(&ticket);
-    Producer::new(Arc::clone(caller), channel, interrupt, ticket).start(source, run, permit);
+    Producer::new(Arc::clone(caller), channel, interrupt, ticket).start(source, run, thread);
     let mut first = rest.receive().await;
-    let needs = Some(Arc::clone(&plan.needs));
-    let permit = Permit::new((caller, caller.lasting_role(&job.settings)), needs.clone());
     if first.as_ref().is_ok_and(|it| may_show_rows(&it.parcel)) && began.elapsed() > PROMPT_ANSWER {
         first = Box::pin(permit.check()).await.and(first);
     }
@@ -135,8 +132,7 @@ pub(crate) async fn start(
         rows,
         rest,
         is_packed,
-        needs,
-        permit: Some(permit),
+        permit: Some(permit.clone()),
         ..Outcome::default().into()
     };
     Ok(Start::Long(Box::new(rows), seen))
@@ -222,9 +218,10 @@ pub struct RowStream {
     pub(crate) at: Option<TrueAt>,
     /// They go to the client ahead of the first rows.
     pub notices: Vec<Notice>,
-    needs: Option<Arc<Needs>>,
-    /// Checked for each later batch, and when the client comes back. `None` until either can happen.
-    permit: Option<Box<Permit>>,
+    /// Checked for each later batch, and when the client comes back. `None` if no query gave the rows.
+    permit: Option<Permit>,
+    /// For a result that came whole, how much has been taken since that was last checked.
+    unchecked_bytes: Option<usize>,
     has_paused: bool,
 }
 
@@ -234,7 +231,7 @@ impl RowStream {
     }
 
     pub(crate) fn needs(&self) -> Option<&Needs> {
-        self.needs.as_deref()
+        Some(&self.permit.as_ref()?.needs)
     }
 
     /// The tag for a client that has just been given the last `rows` rows.
@@ -268,7 +265,9 @@ impl RowStream {
     }
 
     async fn next_row(&mut self, will_share: bool) -> Result<Option<&[Value]>> {
-        if mem::take(&mut self.has_paused) {
+        let is_due = self.next < self.rows.len() && self.unchecked_bytes > Some(UNCHECKED_BYTES);
+        if mem::take(&mut self.has_paused) || is_due {
+            self.unchecked_bytes = self.unchecked_bytes.and(Some(0));
             self.check_permit().await?;
         }
         if self.is_between_batches() {
@@ -278,7 +277,11 @@ impl RowStream {
             return Ok(None);
         }
         self.next += 1;
-        Ok(Some(self.rows.row(self.next - 1)))
+        let row = self.rows.row(self.next - 1);
+        if let Some(bytes) = &mut self.unchecked_bytes {
+            *bytes += size_of_val(row) + row.iter().map(Value::heap_bytes).sum::<usize>();
+        }
+        Ok(Some(row))
     }
 
     async fn fill(&mut self, will_share: bool) -> Result<()> {
@@ -341,16 +344,13 @@ impl RowStream {
         Ok(Outcome {
             at: self.at,
             notices: mem::take(&mut self.notices),
-            needs: self.needs.clone(),
+            permit: self.permit.clone(),
             ..Outcome::with_rows(tag, self.layout.clone(), rows)
         })
     }
 
     /// Counts its rows among what the session holds, now that the client has left it open.
-    pub(crate) fn set_aside(&mut self, caller: &Arc<Caller>, settings: &Settings) -> Result<()> {
-        self.permit.get_or_insert_with(|| {
-            Permit::new((caller, caller.lasting_role(settings)), self.needs.clone())
-        });
+    pub(crate) fn set_aside(&mut self, caller: &Arc<Caller>) -> Result<()> {
         self.pause();
         if self.rows.claim.is_none() {
             self.rows.claim = Some(Claim::new(caller, self.rows.memory_bytes())?);
@@ -362,6 +362,7 @@ impl RowStream {
 /// An outcome without a table gives no columns and no rows.
 impl From<Outcome> for RowStream {
     fn from(outcome: Outcome) -> Self {
+        let unchecked_bytes = outcome.permit.as_ref().map(|_| 0);
         let (layout, rows) = match outcome.table.map(Arc::unwrap_or_clone) {
             Some(table) => (table.layout, table.rows),
             None => (Layout { columns: [].into(), context: Default::default() }, Rows::default()),
@@ -377,8 +378,8 @@ impl From<Outcome> for RowStream {
             is_packed: false,
             at: outcome.at,
             notices: outcome.notices,
-            needs: outcome.needs,
-            permit: None,
+            permit: outcome.permit,
+            unchecked_bytes,
             has_paused: false,
         }
     }

@@ -25,7 +25,7 @@ impl Work {
             Err(_) if !self.attempts.is_fresh() => return Ok(false),
             Err(error) => error,
         };
-        if self.loss_for(&self.steps).await?.is_some() {
+        if self.has_loss_for(&self.steps).await? {
             return Ok(false);
         }
         // With no `COMMIT`, the refusal names a statement that need not name the quoted row's table.

@@ -10,6 +10,7 @@ mod deferred;
 mod idle;
 mod mending;
 mod moving;
+mod own_lookups;
 mod own_writes;
 mod recheck;
 mod recording;

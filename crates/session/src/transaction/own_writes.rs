@@ -30,11 +30,6 @@ impl Work {
         let Some(run) = self.run.own().filter(|_| !needs.reads_committed_past()) else {
             return true;
         };
-        let cascades = |key: &ForeignKey| {
-            [key.on_delete, key.on_update]
-                .iter()
-                .any(|it| matches!(it, Action::Cascade | Action::SetNull))
-        };
         let may_reach = |target, id| match run.catalog.relation_by_id(id) {
             Some(Relation::Table(table)) => id == target || table.foreign_keys.iter().any(cascades),
             Some(Relation::View(_)) => false,
@@ -48,4 +43,8 @@ impl Work {
                 || target.is_none_or(|target| needs.relations().any(|id| may_reach(target, id)))
         })
     }
+}
+
+pub(super) fn cascades(key: &ForeignKey) -> bool {
+    [key.on_delete, key.on_update].iter().any(|it| matches!(it, Action::Cascade | Action::SetNull))
 }

@@ -10,6 +10,7 @@ use crate::job::Job;
 use crate::request::{Fingerprint, Part, Record, Recorded, Repeat};
 use crate::statement::Action;
 use crate::syntax::Command;
+use crate::witness::may_quote_value;
 
 /// Past this, results of the past are left for a repeat to read again.
 const MAX_PAST_BYTES: usize = 1 << 20;
@@ -35,7 +36,13 @@ impl Work {
         let (steps, mut asides) =
             (&self.steps[..steps], self.request.asides.told.iter().peekable());
         let mut recorded = Vec::with_capacity(steps.len() + asides.len());
-        for (place, (step, is_kept)) in steps.iter().zip(kept(steps)).enumerate() {
+        let last = steps.last().filter(|last| last.order.changes_savepoints());
+        let error =
+            self.request.commit_error.take().or_else(|| last?.result.as_ref().err().cloned());
+        let kept = kept(steps);
+        let succeeds = error.is_none()
+            && !steps.iter().zip(&kept).any(|(step, &is_kept)| is_kept && step.result.is_err());
+        for (place, (step, is_kept)) in steps.iter().zip(kept).enumerate() {
             while let Some((_, aside)) = asides.next_if(|(before, _)| *before <= place) {
                 recorded.push(aside.clone());
             }
@@ -50,20 +57,24 @@ impl Work {
             let fingerprint = order.fingerprint.filter(|_| is_wanted);
             let Some(fingerprint) = fingerprint else { continue };
             let mut step = Recorded::new(&order.job, fingerprint, part, result.as_ref());
-            let needs = self.run.own().and_then(|run| run.needs.get(&order.job.number));
-            step.relations = needs.and_then(|needs| needs.to_record());
+            if let Some(run) = self.run.own()
+                && let Some((permit, lookups)) = run.permits.get(&order.job.number)
+            {
+                step.relations = permit.relations_to_record();
+                if result.as_ref().map_or_else(may_quote_value, Effect::shows_rows) {
+                    step.grounds = Some(permit.grounds_to_record(succeeds.then_some(&run.catalog)));
+                    if succeeds && lookups.as_ref().is_some_and(|it| run.has_changed(it)) {
+                        step.note_changed_lookups();
+                    }
+                }
+            }
             recorded.push(step);
         }
         recorded.extend(asides.map(|(_, aside)| aside.clone()));
-        let last = steps.last().filter(|last| last.order.changes_savepoints());
         let follow_ups = steps.iter().flat_map(|it| &it.result).flat_map(|it| &it.follow_up);
         Record {
             steps: recorded,
-            error: self
-                .request
-                .commit_error
-                .take()
-                .or_else(|| last?.result.as_ref().err().cloned()),
+            error,
             has_follow_up: follow_ups.clone().next().is_some(),
             builds: Some(follow_ups.flat_map(|it| it.builds()).collect()),
             read_at: None,
@@ -96,7 +107,9 @@ impl Work {
         if self.request.asides.past_bytes <= MAX_PAST_BYTES {
             let effect = result.map(|outcome| Effect::from(outcome.clone()));
             let result = effect.as_ref().map_err(|error| *error);
-            self.note_aside(Recorded::new(job, Fingerprint::of(job), part, result));
+            let mut aside = Recorded::new(job, Fingerprint::of(job), part, result);
+            aside.grounds = job.settings_read.take_permit().map(|it| it.grounds_to_record(None));
+            self.note_aside(aside);
         }
     }
 
@@ -109,7 +122,9 @@ impl Work {
         run.look_up(job)?;
         let Earlier::Repeat(repeat) = &mut run.earlier else { return Ok(None) };
         let answer = repeat.answer(job, fingerprint, (false, true));
-        let answer = answer.map(|answer| job.witness_repeat(repeat, answer)).transpose()?;
+        let answer = answer
+            .map(|answer| job.witness_repeat(repeat, answer, run.txn.snapshot()))
+            .transpose()?;
         Ok(answer.map(|effect| effect.outcome))
     }
 

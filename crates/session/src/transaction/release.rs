@@ -76,6 +76,11 @@ impl Work {
                 if !has_committed && !effect.stamps.is_empty() {
                     outcome.table = outcome.table.map(|it| Arc::new(it.without_rows()));
                 }
+                if let (Some(permit), Fate::Committed(position)) = (&mut outcome.permit, self.fate)
+                {
+                    permit.fate = self.fate;
+                    permit.note_commit(position);
+                }
                 outcome
             };
             released.extend(effect.streamed.is_none().then(outcome));

@@ -2,9 +2,10 @@
 //!
 //! A commit needs no such check, since it conflicts with any change of the catalog.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, RoleId};
 use daybook_format::Position;
 use daybook_projection::ReadAt;
 use daybook_runtime::Instant;
@@ -12,7 +13,7 @@ use daybook_value::Result;
 
 use super::{Step, Work};
 use crate::errors::unless_final;
-use crate::permit::{Beyond, Needs, PROMPT_ANSWER, check_nothing_lost, lost_privilege};
+use crate::permit::{PROMPT_ANSWER, Permit, check_nothing_lost};
 use crate::statement::Action;
 use crate::witness::may_quote_value;
 
@@ -25,8 +26,7 @@ pub struct HeldSince {
     has_run_again: bool,
 }
 
-/// Two catalogs, between which a role has lost something.
-pub struct Loss {
+struct Change {
     then: Arc<Catalog>,
     today: Arc<Catalog>,
 }
@@ -59,61 +59,56 @@ impl Work {
 
     /// Refuses the held results if any of their statements would be refused today.
     pub(super) async fn check_held(&self) -> Result<()> {
-        let Some(Loss { then, today }) = self.loss_for(self.steps.held()).await? else {
-            return Ok(());
-        };
+        let Some(Change { then, today }) = self.change().await? else { return Ok(()) };
         for step in self.steps.held() {
-            let (role, catalogs) = (step.order.job.role(), (&*then, &*today));
             if step.order.job.call.is_write() && step.result.as_ref().is_err_and(may_quote_value) {
                 // A constraint or a cascade can quote a row that the plan does not read.
-                check_nothing_lost(catalogs, role, Beyond::Anything)?;
-                if then.has_row_security() && !today.keeps_roles(&then, role) {
-                    return Err(lost_privilege());
-                }
+                check_nothing_lost((&then, &today), self.answerable(step, &then))?;
             }
-            let Some(needs) = self.needs_of(step).await? else { continue };
-            self.caller.check_acting_as(role, &today)?;
-            check_nothing_lost(catalogs, role, needs.beyond)?;
-            needs.check_roles(catalogs, role)?;
-            needs.check(catalogs, role)?;
+            self.permit_of(step).await?.map_or(Ok(()), |permit| permit.check_by(&today))?;
         }
         Ok(())
     }
 
-    /// `None` unless the role of one of these steps has lost something since they were allowed.
-    pub(super) async fn loss_for(&self, steps: &[Step]) -> Result<Option<Loss>> {
+    /// Whether the role of one of these steps has lost anything since they were allowed.
+    pub(super) async fn has_loss_for(&self, steps: &[Step]) -> Result<bool> {
+        let Some(Change { then, today }) = self.change().await? else { return Ok(false) };
+        let roles = steps.iter().map(|step| self.answerable(step, &then)).chain([self.caller.role]);
+        let has_lost = |role| {
+            check_nothing_lost((&then, &today), role).is_err()
+                || self.caller.check_acting_as(role, &today).is_err()
+        };
+        Ok(BTreeSet::from_iter(roles).into_iter().any(has_lost))
+    }
+
+    /// The step's role, unless its transaction made that. Another role may have that id today.
+    fn answerable(&self, step: &Step, then: &Catalog) -> RoleId {
+        then.role(step.order.job.role()).map_or(self.caller.role, |role| role.id)
+    }
+
+    /// `None` unless the catalog has changed since the held statements were allowed.
+    async fn change(&self) -> Result<Option<Change>> {
         let Some(run) = self.run.any() else { return Ok(None) };
         let noted = self.held_since.as_ref().and_then(|since| since.today.as_ref());
         let newer = noted.filter(|it| it.version() > run.committed.version());
         let then = Arc::clone(newer.unwrap_or(&run.committed));
         let snapshot = self.caller.snapshot(ReadAt::AtLeast(Position::ORIGIN)).await?;
         let today = self.caller.engine.0.catalogs.of(&snapshot)?;
-        if today.version() <= then.version() {
-            return Ok(None);
-        }
-        let mut roles = Vec::from_iter(steps.iter().map(|step| step.order.job.role()));
-        roles.push(self.caller.role);
-        roles.sort_unstable();
-        roles.dedup();
-        let has_lost = roles.into_iter().any(|role| {
-            then.is_superuser(role) && !today.is_superuser(role)
-                || !today.keeps_roles(&then, role)
-                || check_nothing_lost((&then, &today), role, Beyond::Anything).is_err()
-        });
-        Ok(has_lost.then_some(Loss { then, today }))
+        Ok((today.version() > then.version()).then_some(Change { then, today }))
     }
 
     /// `None` if it has no plan, and so has met no row.
-    async fn needs_of(&self, Step { order, result }: &Step) -> Result<Option<Arc<Needs>>> {
-        if let Some(needs) = result.as_ref().ok().and_then(|it| it.outcome.needs.clone()) {
-            return Ok(Some(needs));
+    async fn permit_of(&self, Step { order, result }: &Step) -> Result<Option<Permit>> {
+        if let Some(permit) = result.as_ref().ok().and_then(|it| it.outcome.permit.clone()) {
+            return Ok(Some(permit));
         }
         let (Action::Planned(source), Some(run)) = (order.job.call.action(), self.run.any()) else {
             return Ok(None);
         };
         let noted = self.held_since.as_ref().and_then(|since| since.today.as_ref());
-        let catalogs = (&run.catalog, noted.unwrap_or(&run.catalog));
-        let planned = unless_final(order.job.plan_anywhere_by_rules(source, catalogs).await)?;
-        Ok(planned.map(|planned| Arc::clone(&planned.needs)))
+        let rules = noted.unwrap_or(&run.catalog);
+        let planned =
+            unless_final(order.job.plan_anywhere_by_rules(source, (&run.catalog, rules)).await)?;
+        Ok(planned.map(|it| Permit::belated(&order.job, &it.needs, [rules, &run.committed])))
     }
 }

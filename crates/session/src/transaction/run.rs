@@ -13,12 +13,13 @@ use daybook_write::{DeferredModes, Drawn, FollowUp, LateRow, Stamp};
 
 use super::Binding;
 use super::mending::Sweep;
+use super::own_lookups::OwnLookups;
 use super::recheck::Recheck;
 use crate::engine::Shared;
 use crate::host::{HostReads, is_drivers_query};
 use crate::job::{Job, Pace, Sight, Target};
 use crate::past_insert::Past;
-use crate::permit::Needs;
+use crate::permit::Permit;
 use crate::plans::{Plan, Planned, ReadPlan, Source};
 use crate::request::{self, Fingerprint, Found, Marks, Repeat};
 use crate::settings::Scopes;
@@ -152,8 +153,8 @@ pub struct Attempt {
     pub earlier: Earlier,
     /// The mark by which its try had reserved the id when the run began.
     pub reservation: Option<u32>,
-    /// What each of a request's statements reads, by the number of its job.
-    pub needs: BTreeMap<u64, Arc<Needs>>,
+    /// What each of a request's statements relied on, by the number of its job.
+    pub permits: BTreeMap<u64, (Permit, Option<OwnLookups>)>,
     /// It is performing statements that an earlier run has.
     pub is_again: bool,
     /// For each unfinished query that reads an earlier snapshot.
@@ -175,7 +176,7 @@ impl Attempt {
             earlier_locks: 0,
             earlier: Earlier::default(),
             reservation: None,
-            needs: BTreeMap::new(),
+            permits: BTreeMap::new(),
             is_again: false,
             rechecks: Vec::new(),
         })
@@ -201,7 +202,7 @@ impl Attempt {
             } else if let Earlier::Repeat(repeat) = &mut self.earlier {
                 let standing = (self.is_again, !self.savepoints.is_empty());
                 if let Some(answer) = repeat.answer(&order.job, fingerprint, standing) {
-                    return order.job.witness_repeat(repeat, answer).map(Some);
+                    return order.job.witness_repeat(repeat, answer, self.txn.snapshot()).map(Some);
                 }
                 if !self.admit_unrecorded(order, pace)? {
                     return Ok(None);
@@ -213,60 +214,16 @@ impl Attempt {
             Action::Planned(source) => {
                 let Some(planned) = self.plan(order, source, pace)? else { return Ok(None) };
                 self.show_counters(&planned)?;
-                if order.fingerprint.is_some() {
-                    self.needs.insert(job.number, Arc::clone(&planned.needs));
+                let permit = Permit::begin(job, &planned.needs, self.catalogs());
+                let result = self.perform_plan(order, (source, &planned), &permit, pace);
+                // A change of schema is bound only as it runs, so no plan says whose value it quotes.
+                let is_unaccounted =
+                    result.as_ref().is_err_and(|it| it.code.as_str().starts_with("22"))
+                        && matches!(&planned.plan, Plan::Write(plan) if plan.target().is_none());
+                if order.fingerprint.is_some() && !is_unaccounted {
+                    self.permits.insert(job.number, (permit, self.own_lookups(job, &planned)));
                 }
-                match &planned.plan {
-                    Plan::Write(plan)
-                        if pace == Pace::Brief
-                            && (!self.is_direct(plan) || job.call.parts.is_some()) =>
-                    {
-                        Ok(None)
-                    }
-                    Plan::Write(plan) => {
-                        let Some(arguments) = job.arguments(&planned, &job.context(), pace)? else {
-                            return Ok(None);
-                        };
-                        let shows_rows = plan.columns().len() > plan.stamps().len();
-                        // One that is refused for its privileges meets no row.
-                        if witness::is_read(plan) && plan.check(job.role()).is_ok() {
-                            let today = self.sight().today;
-                            if pace == Pace::Brief && job.caller.must_wait_to_read(today) {
-                                return Ok(None);
-                            }
-                            let past = order.past().map(|past| past.snapshot.position());
-                            let present = (shows_rows || past.is_none()).then(|| self.position());
-                            for position in past.into_iter().chain(present) {
-                                let asked = job
-                                    .call
-                                    .asking(source)
-                                    .bound_by(&planned.needs)
-                                    .with_sight(&self.sight());
-                                job.witness_read(asked, (position, today), pace == Pace::Patient)?;
-                            }
-                        }
-                        self.write(order, (&planned, plan), &arguments, pace).map(Some)
-                    }
-                    Plan::Read(plan) => {
-                        let (mut rows, mut locks) = (Rows::default(), Vec::new());
-                        let sink =
-                            &mut |row: &[Value]| rows.keep(take_keys(plan, row, &mut locks)?);
-                        if !job.read((source, &planned, plan), &self.sight(), pace, sink)? {
-                            return Ok(None);
-                        }
-                        locks.into_iter().for_each(|lock| self.txn.lock(lock));
-                        let (layout, is_drivers) =
-                            (job.layout(&planned)?, is_drivers_query(source, plan));
-                        // Its options must fit before the commit that may come next.
-                        if let Some(copy) = job.call.copy.as_deref() {
-                            CopyEncoder::new(copy.clone(), layout.clone())?;
-                        }
-                        let notices = job.notices(plan, self.txn.snapshot())?;
-                        let outcome = Outcome { notices, ..plan.outcome(layout, rows) };
-                        let shows_records = plan.needs.shows_records;
-                        Ok(Some(Effect { is_drivers, shows_records, ..outcome.into() }))
-                    }
-                }
+                result
             }
             Action::Load { .. } if pace == Pace::Brief => Ok(None),
             Action::Load { copy, data } => {
@@ -291,6 +248,71 @@ impl Attempt {
                 self.mark(command, order).map(|outcome| Some(outcome.into()))
             }
         }
+    }
+
+    fn perform_plan(
+        &mut self,
+        order: &Order,
+        (source, planned): (&Source, &Arc<Planned>),
+        permit: &Permit,
+        pace: Pace,
+    ) -> Result<Option<Effect>> {
+        let job = &order.job;
+        match &planned.plan {
+            Plan::Write(plan)
+                if pace == Pace::Brief && (!self.is_direct(plan) || job.call.parts.is_some()) =>
+            {
+                Ok(None)
+            }
+            Plan::Write(plan) => {
+                let Some(arguments) = job.arguments(planned, &job.context(), pace)? else {
+                    return Ok(None);
+                };
+                let shows_rows = plan.columns().len() > plan.stamps().len();
+                // One that is refused for its privileges meets no row.
+                if witness::is_read(plan) && plan.check(job.role()).is_ok() {
+                    let today = self.sight().today;
+                    if pace == Pace::Brief && job.caller.must_wait_to_read(today) {
+                        return Ok(None);
+                    }
+                    let past = order.past().map(|past| past.snapshot.position());
+                    let present = (shows_rows || past.is_none()).then(|| self.position());
+                    for position in past.into_iter().chain(present) {
+                        let asked = job
+                            .call
+                            .asking(source)
+                            .bound_by(&planned.needs)
+                            .with_sight(&self.sight());
+                        job.witness_read(asked, (position, today), pace == Pace::Patient)?;
+                    }
+                }
+                let mut effect = self.write(order, (planned, plan), &arguments, pace)?;
+                effect.outcome.permit = effect.outcome.table.as_ref().map(|_| permit.clone());
+                Ok(Some(effect))
+            }
+            Plan::Read(plan) => {
+                let (mut rows, mut locks) = (Rows::default(), Vec::new());
+                let sink = &mut |row: &[Value]| rows.keep(take_keys(plan, row, &mut locks)?);
+                if !job.read((source, planned, plan), &self.sight(), pace, sink)? {
+                    return Ok(None);
+                }
+                locks.into_iter().for_each(|lock| self.txn.lock(lock));
+                let (layout, is_drivers) = (job.layout(planned)?, is_drivers_query(source, plan));
+                // Its options must fit before the commit that may come next.
+                if let Some(copy) = job.call.copy.as_deref() {
+                    CopyEncoder::new(copy.clone(), layout.clone())?;
+                }
+                let notices = job.notices(plan, self.txn.snapshot())?;
+                let outcome = Outcome { notices, ..plan.outcome(layout, rows, permit.clone()) };
+                let shows_records = plan.needs.shows_records;
+                Ok(Some(Effect { is_drivers, shows_records, ..outcome.into() }))
+            }
+        }
+    }
+
+    /// The one whose privileges apply, and the snapshot's.
+    pub fn catalogs(&self) -> [&Arc<Catalog>; 2] {
+        [self.today.as_ref().unwrap_or(&self.catalog), &self.committed]
     }
 
     fn is_direct(&self, plan: &daybook_write::Plan) -> bool {
@@ -320,7 +342,7 @@ impl Attempt {
             // A request with an id streams nothing.
             earlier: Earlier::default(),
             reservation: self.reservation,
-            needs: BTreeMap::new(),
+            permits: BTreeMap::new(),
             is_again: false,
             rechecks: self.rechecks.clone(),
         }
@@ -403,10 +425,6 @@ impl Attempt {
             Some(_) => Outcome::with_rows(tag, job.layout(planned)?, done.rows.iter().collect()),
             None => Outcome { tag: Some(tag), ..Outcome::default() },
         };
-        if outcome.table.is_some() {
-            planned.needs.note(&job.caller, &self.catalog, self.txn.snapshot())?;
-            outcome.needs = Some(Arc::clone(&planned.needs));
-        }
         if job.settings.shows_notes {
             outcome.notices.extend(done.notices.into_iter().map(Notice::Note));
         }

@@ -18,6 +18,7 @@ use super::run::Attempt;
 use super::{Current, Effect, Stage, Step, Work};
 use crate::host::is_drivers_query;
 use crate::job::Job;
+use crate::permit::Permit;
 use crate::plans::Plan;
 use crate::statement::Action;
 use crate::stream::{self, Digest, Prefix, Seen, Source, Start};
@@ -55,6 +56,7 @@ impl Work {
         let pin = job.caller.pins.add(self.run.get().txn.snapshot().view());
         let run = Arc::<Attempt>::from(self.run.take());
         let (position, layout) = (run.position(), job.layout(&planned)?);
+        let permit = Permit::begin(job, &plan.needs, run.catalogs());
         let settings = job.settings.with_role_of_this_run();
         let (lent, moved) = (Arc::clone(&run), Job { settings, ..job.clone() });
         let source = Source {
@@ -67,7 +69,7 @@ impl Work {
             holds_up_writers: self.has_locks() || run.txn.has_locks(),
             digest: Some(Digest::new(Arc::clone(&layout.columns))),
         };
-        let whole = match stream::start(job, source, &layout, plan).await {
+        let whole = match stream::start(job, source, &layout, (plan, &permit)).await {
             Ok(Start::Long(mut rows, seen)) => {
                 let effect =
                     Effect { is_drivers, shows_records, ..Effect::of_stream(*seen.lock()) };
@@ -82,7 +84,7 @@ impl Work {
             Err(error) => Err(error),
         };
         self.run = Current::taken_back(run);
-        let outcome = Outcome { notices, ..plan.outcome(layout, whole?) };
+        let outcome = Outcome { notices, ..plan.outcome(layout, whole?, permit) };
         Ok((Effect { is_drivers, shows_records, ..outcome.into() }, None))
     }
 

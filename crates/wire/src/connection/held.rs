@@ -9,8 +9,8 @@ use daybook_memory::Footprint;
 use daybook_session::{Outcome, POSITION, Reported, Session, Statement, TrueAt};
 
 use super::Flow;
+use super::output::Output;
 use super::results::Presentation;
-use crate::backend::Messages;
 use crate::input::{Input, Offset};
 
 struct Gap {
@@ -32,13 +32,13 @@ pub struct Held {
     /// What each statement name meant before a message after the first gap changed it.
     replaced: Vec<(String, Option<Statement>)>,
     has_new_position: bool,
-    scratch: Vec<u8>,
+    scratch: Output,
 }
 
 impl Held {
     pub fn add_to(&self, footprint: &mut Footprint) {
         footprint.add_room(&self.gaps, 1);
-        footprint.add_room(&self.scratch, 1);
+        self.scratch.add_to(footprint);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -50,7 +50,7 @@ impl Held {
         self.gaps.first().map(|gap| gap.resume)
     }
 
-    pub fn leave_gap(&mut self, presentation: Presentation, out: &Messages, input: &Input) {
+    pub fn leave_gap(&mut self, presentation: Presentation, out: &Output, input: &Input) {
         let (at, resume, replaced) = (out.len_bytes(), input.offset(), self.replaced.len());
         let follows_position = std::mem::take(&mut self.has_new_position);
         self.gaps.push(Gap { at, presentation, resume, replaced, follows_position });
@@ -71,7 +71,7 @@ impl Held {
     pub fn place(
         &mut self,
         outcomes: impl ExactSizeIterator<Item = Outcome>,
-        out: &mut Messages,
+        out: &mut Output,
     ) -> Option<Reported> {
         // The statement whose own commit has just failed has a result too, but never had a gap.
         let placed = outcomes.len().min(self.gaps.len());
@@ -89,8 +89,8 @@ impl Held {
                 reported = Some(position);
             }
             gap.presentation.write(&outcome, out);
-            let end = next.map_or(self.scratch.len(), |next| next.at - start);
-            out.append(&self.scratch[gap.at - start..end]);
+            let end = next.map_or(self.scratch.len_bytes(), |next| next.at - start);
+            out.append(&mut self.scratch, gap.at - start..end);
         }
         self.gaps.drain(..placed);
         match self.gaps.first_mut() {
@@ -104,7 +104,7 @@ impl Held {
     pub fn rewind(
         &mut self,
         input: &mut Input,
-        out: &mut Messages,
+        out: &mut Output,
         session: &mut Session,
     ) -> Option<Flow> {
         let gap = self.gaps.first()?;
@@ -119,7 +119,7 @@ impl Held {
     }
 
     /// Forgets the output from the first gap onward.
-    pub fn discard(&mut self, out: &mut Messages) {
+    pub fn discard(&mut self, out: &mut Output) {
         if let Some(gap) = self.gaps.first() {
             out.truncate(gap.at);
         }

@@ -5,6 +5,7 @@ mod extended;
 mod hangup;
 mod held;
 mod moving;
+mod output;
 mod portals;
 mod results;
 mod simple;
@@ -16,7 +17,8 @@ use std::task::{Poll, Waker};
 
 use daybook_memory::Footprint;
 use daybook_session::{
-    Call, Interrupter, Replaces, Reply, Session, Share, Then, TransactionStatus,
+    Call, Fate, Interrupter, Replaces, Reply, Session, Share, Then, TransactionStatus,
+    UNCHECKED_BYTES,
 };
 use daybook_value::{SqlError, SqlState};
 use tokio::io::AsyncWriteExt;
@@ -24,10 +26,11 @@ use tokio::io::AsyncWriteExt;
 use self::copy::Copying;
 use self::hangup::{terminated, unless_terminated};
 use self::held::Held;
+use self::output::Output;
 use self::portals::Portals;
 use crate::Fault;
 use crate::attendance::Attendee;
-use crate::backend::{Messages, Severity};
+use crate::backend::Severity;
 use crate::frontend::{Fields, tag, violation};
 use crate::input::{Input, MAX_MESSAGE_BYTES};
 use crate::login::Stream;
@@ -69,10 +72,12 @@ pub struct Connection {
     stream: Stream,
     session: Session,
     pub interrupter: Interrupter,
-    out: Messages,
+    out: Output,
     /// What was leaving when its query's time ran out. It may begin inside a message, so it is kept
     /// from all that cuts `out`, and leaves first.
-    cut_short: Messages,
+    cut_short: Output,
+    /// That of the commits whose answers are in those two, once they are long.
+    unsent_fate: Fate,
     stall: Stall,
     held: Held,
     /// For the message that is arriving, or that was the last to be waited for.
@@ -96,8 +101,9 @@ impl Connection {
             stream,
             interrupter: session.interrupter(),
             session,
-            out: Messages::default(),
-            cut_short: Messages::default(),
+            out: Output::default(),
+            cut_short: Output::default(),
+            unsent_fate: Fate::default(),
             stall: Stall::default(),
             held: Held::default(),
             message: Share::default(),
@@ -163,8 +169,15 @@ impl Connection {
                     // The connection ends whether or not the client hears why.
                     let limit = self.session.stall_limit();
                     let said = async {
-                        for out in [&mut self.cut_short, self.out.error(Severity::Fatal, &error)] {
-                            out.send_within(&mut self.stream, &mut self.stall, limit).await?;
+                        self.out.error(Severity::Fatal, &error);
+                        for out in [&mut self.cut_short, &mut self.out] {
+                            if out
+                                .send_within(&mut self.stream, &mut self.stall, limit)
+                                .await?
+                                .is_err()
+                            {
+                                break;
+                            }
                         }
                         tokio::time::timeout(limit, self.stream.shutdown()).await?
                     };
@@ -265,6 +278,9 @@ impl Connection {
             hangup::watch(&self.stream, &self.interrupter, pin!(released)).await?;
             self.place_released();
         }
+        if self.cut_short.len_bytes() + self.out.len_bytes() > UNCHECKED_BYTES {
+            self.unsent_fate = self.unsent_fate.max(self.session.fate_of_output());
+        }
         self.wait_for_records().await.map_err(Fault::Fatal)?;
         self.is_flush_due = false;
         self.attendee.end_wait();
@@ -272,7 +288,11 @@ impl Connection {
         let limit = self.session.stall_limit();
         let sent = async {
             if self.cut_short.len_bytes() > 0 {
-                self.cut_short.send_within(&mut self.stream, &mut self.stall, limit).await?;
+                let verdict =
+                    self.cut_short.send_within(&mut self.stream, &mut self.stall, limit).await?;
+                if verdict.is_err() {
+                    return Ok(verdict);
+                }
                 self.cut_short.shrink();
             }
             self.out.send_within(&mut self.stream, &mut self.stall, limit).await
@@ -281,15 +301,34 @@ impl Connection {
             biased;
             sent = unless_terminated(&self.interrupter, sent) => sent,
             error = overdue => {
-                let mut rest = Vec::new();
-                self.out.split_into(0, &mut rest);
-                self.cut_short.append(&rest);
+                let all = 0..self.out.len_bytes();
+                self.cut_short.append(&mut self.out, all);
+                self.out.truncate(0);
                 return Err(Fault::Statement(error));
             }
         };
         // A client that is not reading cannot be told why.
-        sent.unwrap_or_else(|| Err(std::io::ErrorKind::ConnectionAborted.into()))
-            .map_err(Fault::Disconnected)
+        let verdict = sent.unwrap_or_else(|| Err(std::io::ErrorKind::ConnectionAborted.into()))?;
+        let fate = std::mem::take(&mut self.unsent_fate);
+        verdict.map_err(|denial| self.withhold(denial, fate))
+    }
+
+    /// Drops the output, which starts with rows that may not leave. If later messages have been
+    /// answered already, no error of a statement could take those back, and the connection ends.
+    fn withhold(&mut self, denial: SqlError, fate: Fate) -> Fault {
+        let later = self.out.tags().skip_while(|&tag| tag == b'D').filter(|&tag| tag != b'S');
+        let fault = match (self.cut_short.len_bytes(), &Vec::from_iter(later.take(3))[..]) {
+            (0, b"C") => Fault::Statement(denial),
+            (0, b"CZ") => {
+                self.flow = Flow::Simple;
+                Fault::Statement(denial)
+            }
+            _ => Fault::Fatal(fate.qualify(denial)),
+        };
+        self.cut_short.truncate(0);
+        self.out.truncate(0);
+        self.session.forget_reports();
+        fault
     }
 
     /// Drops the output if the records of the reads in it cannot be saved.

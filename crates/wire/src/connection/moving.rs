@@ -28,8 +28,7 @@ impl Connection {
             State::Spoilt(error) => return Err(error),
             state @ State::Done { returned_rows: true } => {
                 portal.state = state;
-                let mut outcome = Outcome::default();
-                outcome.tag = Some(Tag::counted("MOVE", 0));
+                let outcome = Outcome { tag: Some(Tag::counted("MOVE", 0)), ..Outcome::default() };
                 return Ok(Some(outcome));
             }
             state => {

@@ -5,6 +5,7 @@ use std::pin::pin;
 use daybook_session::{Column, Outcome, Reply, RowStream, Statement};
 use daybook_value::SqlError;
 
+use super::output::Output;
 use super::{Connection, Flow, SEND_BYTES, hangup};
 use crate::Fault;
 use crate::backend::{Messages, Signal};
@@ -33,11 +34,15 @@ impl Presentation {
         }
     }
 
-    pub fn write(&self, outcome: &Outcome, out: &mut Messages) {
+    pub fn write(&self, outcome: &Outcome, out: &mut Output) {
         outcome.notices.iter().for_each(|notice| out.notice(notice));
         self.describe(outcome.table.as_ref().map(|table| &*table.layout.columns), out);
         if let Some(table) = &outcome.table {
-            table.rows.iter().for_each(|row| out.data_row(&table.layout, &self.formats, row));
+            let mut last = None;
+            for row in table.rows.iter() {
+                outcome.permit.iter().for_each(|permit| out.guard_row(permit, &mut last));
+                out.data_row(&table.layout, &self.formats, row);
+            }
         }
         match &outcome.tag {
             Some(tag) => out.command_complete(tag),

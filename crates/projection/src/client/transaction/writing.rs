@@ -21,6 +21,13 @@ impl Transaction {
         self.writes.by_key.range(start..end).next().is_some()
     }
 
+    /// Its writes in `range`. A delete has no value.
+    pub fn pending_in(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        let own =
+            self.writes.by_key.range(range.start.clone()..).take_while(|it| *it.0 < range.end);
+        own.map(|(key, own)| (&key[..], (own.op != Op::Delete).then_some(&own.value[..])))
+    }
+
     /// The keys in `range` that it has given a live row.
     pub fn written_keys(&self, range: &KeyRange) -> Vec<Vec<u8>> {
         let own = self.writes.by_key.range(range.start.clone()..range.end.clone());
