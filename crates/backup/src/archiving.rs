@@ -50,25 +50,31 @@ impl Archiving {
         }
         let home = self.operator.home();
         let backups = backup_keys(home, self.operator.first_config())?;
+        let (is_saved, own) = (archive_keys(home)?.is_some(), writing_keys(home)?);
+        // A restored cluster has retired members. If 0.5.0 restored it, its parent's key is only in
+        // the off-site copy of this file, which a new one would replace. But 0.5.0 needs the file.
+        let stays_unsaved = !is_saved && !self.operator.roster().retired.is_empty();
+        let least = if stays_unsaved { ClusterVersion::SEVENTH } else { ClusterVersion::SIXTH };
         self.ask_in_turn(async |control| {
             let version = control.cluster_version();
             let refusal = format!("it is at cluster version {version}; upgrade every node first");
-            (version >= ClusterVersion::SIXTH).then_some(()).ok_or(ControlError::Refused(refusal))
+            (version >= least).then_some(()).ok_or(ControlError::Refused(refusal))
         })
         .map_err(BackupError::NotSet)?;
         let (old, commit) = self.settings()?;
         let keep_bytes = old.as_ref().and_then(|old| old.keep_bytes);
-        let (is_saved, own) = (archive_keys(home)?.is_some(), writing_keys(home)?);
         let keys = own.clone().and(backups);
         // A file that lacks a key in use would pass for the right one in a copy of this folder.
         let mut in_use = old.iter().flat_map(|old| &old.key_ids);
         if !is_saved && in_use.any(|&key| keys.ids().all(|it| it != key)) {
             return Err(BackupError::KeyElsewhere(home.key_path(Peer::Operator, KeyFile::Archive)));
         }
+        // The file may have had a key that replaced the derived one.
+        if !is_saved && old.as_ref().is_some_and(|old| old.places.is_empty()) {
+            return Err(BackupError::KeyUnknown(home.key_path(Peer::Operator, KeyFile::Archive)));
+        }
         let (names, chosen) = self.choose((urls, starts_again), old.as_ref(), &keys)?;
-        // A restored cluster has retired members. If 0.5.0 restored it, its parent's key is only in
-        // the off-site copy of this file, which a new one would replace.
-        if !is_saved && self.operator.roster().retired.is_empty() {
+        if !is_saved && !stays_unsaved {
             home.save_key(Peer::Operator, KeyFile::Archive, &own.expose())?;
         }
         let new = wrapped_for(&self.operator, names, keep_bytes, &keys);

@@ -41,10 +41,16 @@ pub enum BackupError {
 
     #[error(
         "the cluster already has an archive, and there is no {0}. Copy that file from where \
-         `archive set` was run. If it is lost, run `daybook archive stop`, and then set new places; \
-         or, if log replicas trim, restore a new `daybook backup`"
+         `archive set` was run. If it is lost, run `daybook archive stop` and `archive rotate-key`, and \
+         then set new places; or, if log replicas trim, restore a new `daybook backup`"
     )]
     KeyElsewhere(PathBuf),
+
+    #[error(
+        "the cluster has had an archive, and there is no {0}. Copy that file from where `archive \
+         set` was run. If it is lost, run `daybook archive rotate-key` first"
+    )]
+    KeyUnknown(PathBuf),
 
     #[error("a cluster may have at most {0} archives")]
     ManyArchives(usize),

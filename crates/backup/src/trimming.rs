@@ -30,7 +30,7 @@ impl Archiving {
 
     /// Has new files encrypted with a new key. The older keys stay beside it, for the older files.
     pub fn rotate_key(&self, copy: &Home) -> Result<(), BackupError> {
-        let old = self.settings()?.0.filter(|it| !it.places.is_empty());
+        let (old, _) = self.settings()?;
         let (old, home) = (old.ok_or(BackupError::NoArchive)?, self.operator.home());
         self.check_copy(copy, &old)?;
         let backups = backup_keys(home, self.operator.first_config())?;
@@ -40,6 +40,9 @@ impl Archiving {
         // The copy is first, so that no later command can use a key that it lacks.
         for folder in [copy, home] {
             folder.save_key(Peer::Operator, KeyFile::Archive, &own.expose())?;
+        }
+        if old.places.is_empty() {
+            return Ok(());
         }
         let new =
             wrapped_for(&self.operator, old.places.clone(), old.keep_bytes, &own.and(backups));

@@ -1,6 +1,6 @@
 //! Checking what another projection has published, as the archive gives it back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use daybook_format::probe::planted;
 
@@ -89,14 +89,19 @@ impl<C> Confirming<C> {
         if !manifest.files.iter().all(is_allowed) {
             return unsound("it lists files that are neither new nor its base's");
         }
-        // An old piece was read when it was new. If it is not listed now, it may have been lost.
+        // An old piece was read when it was new. If it is not listed whole now, it may have been lost.
         let prefix = self.offer.series.piece_prefix();
         let listed = writer.objects.list(&prefix, &prefix, usize::MAX).await?;
-        let listed: BTreeSet<_> = listed.into_iter().map(|it| it.name).collect();
-        let is_listed = |it: &Piece| {
-            listed.contains(&it.name(manifest.series)) || planted("old-pieces-assumed")
-        };
-        let unread = manifest.pieces().filter(|it| is_new(it) || !is_listed(it)).collect();
+        let sizes: BTreeMap<_, _> = listed.into_iter().map(|it| (it.name, it.bytes)).collect();
+        let (full, mut unread) = (u64::from(manifest.piece_bytes), Vec::new());
+        for file in &manifest.files {
+            for (place, piece) in (0..).zip(&file.pieces) {
+                let least = file.bytes.saturating_sub(place * full).min(full);
+                let is_listed = sizes.get(&piece.name(manifest.series)) >= Some(&least)
+                    || planted("old-pieces-assumed");
+                unread.extend((is_new(piece) || !is_listed).then_some(*piece));
+            }
+        }
         self.stage = Stage::Reading(Box::new((manifest, base)), unread);
         Ok(None)
     }

@@ -247,6 +247,9 @@ async fn slips_are_refused_and_a_lost_key_has_a_way_on() {
         cluster.expect_refusal(&format!("archive set {place}"), "daybook archive stop").await;
     }
     cluster.run("archive stop").await;
+    cluster.expect_refusal("archive set two", "rotate-key").await;
+    fs::remove_file(cluster.scratch().join("safe/keys/operator/archive.key")).unwrap();
+    cluster.run("archive rotate-key --keys safe").await;
     cluster.expect_refusal("archive set rotated", "not among those given").await;
     cluster.run("archive set two").await;
     let left = files(&cluster.scratch().join("one"));

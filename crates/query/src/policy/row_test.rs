@@ -31,6 +31,19 @@ fn is_of_values(error: &SqlError) -> bool {
     matches!(&error.code.as_str()[..2], "0A" | "21" | "22" | "3F" | "42")
 }
 
+/// One permissive policy that admits the row is enough, whichever others fail on it.
+#[inline]
+fn passes(test: &Expr, row: &[Value], env: &Env) -> Result<bool> {
+    match (test.is_true(row, env), test) {
+        (Err(error), Expr::Or(arms)) if is_of_values(&error) => {
+            let mut each = arms.iter().map(|arm| passes(arm, row, env));
+            each.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))
+        }
+        (Err(error), _) if is_of_values(&error) => Ok(false),
+        (verdict, _) => verdict,
+    }
+}
+
 fn reads_row(expr: &Expr) -> bool {
     expr.has_correlated_subquery() || expr.any(|term| matches!(term, Expr::Slot(_)))
 }
@@ -54,10 +67,8 @@ impl RowTest {
     #[inline]
     fn first_unmet(&self, row: &[Value], env: &Env) -> Result<Option<&Term>> {
         for term in &self.terms {
-            match term.test.is_true(row, env.of_policies()) {
-                Ok(true) => {}
-                Err(error) if !is_of_values(&error) => return Err(error),
-                _ => return Ok(Some(term)),
+            if !passes(&term.test, row, env.of_policies())? {
+                return Ok(Some(term));
             }
         }
         Ok(None)
