@@ -11,6 +11,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -256,6 +257,10 @@ fn list(
     names.sort();
     let describe = |name: String| match fs::metadata(root.join(&name)) {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
+        // It reads as an empty file too.
+        Err(error) if is_bad_file(&error) && !is_of_snapshot(&name) => {
+            Some(Ok(listed(name, 0, UNIX_EPOCH)))
+        }
         file => Some(file.and_then(|file| Ok(listed(name, file.len(), file.modified()?)))),
     };
     names.into_iter().inspect(|_| progress.allow(0)).filter_map(describe).take(limit).collect()

@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use daybook_format::protocol::Stretch;
@@ -108,8 +108,17 @@ impl<L: Entries + Send + Sync + 'static> Entries for OldTiles<L> {
     }
 
     /// Only a tree that is behind the floor asks, and it can answer nothing until it has this.
+    /// So it waits, but begins again as for a tile.
     fn edge(&self, size: Position) -> Result<(Tip, Frontier), EntriesError> {
-        self.log.edge(size)
+        let ((sender, answers), mut wait) = (mpsc::channel(), OVERDUE);
+        loop {
+            let (log, sender) = (self.log.clone(), sender.clone());
+            spawn_worker("edge", Priority::Normal, move || _ = sender.send(log.edge(size)));
+            if let Ok(answer) = answers.recv_timeout(wait) {
+                return answer;
+            }
+            wait *= 2;
+        }
     }
 
     fn fetched_tile(&self, id: TileId) -> Option<Result<Option<Tile>, EntriesError>> {
