@@ -27,8 +27,9 @@ pub enum Ground {
     Lookup { id: Space, through: Option<Space>, cells: Vec<u16> },
     /// The table's rows could be locked.
     Lock(Space),
-    /// The table was under these policies, or under no row security.
-    Policies { id: Space, through: Option<Space>, digest: Option<Digest> },
+    /// The table was under these policies, or under no row security. If it `decides` which other rows
+    /// are shown, seeing more of it may hide those.
+    Policies { id: Space, through: Option<Space>, digest: Option<Digest>, decides: bool },
     /// The role had `SELECT` on the table itself.
     Select(Space),
     /// The table's feed could be read.
@@ -80,7 +81,9 @@ pub fn grounds_of(bound: &Bound, then: Option<&Catalog>) -> Grounds {
     }
     all.extend(bound.locked.iter().map(|locked| Ground::Lock(locked.table.id)));
     for (&RelationUse { id, through, .. }, guard) in guards.by_table() {
-        all.insert(Ground::Policies { id, through, digest: guard.map(digest_of_guard) });
+        let decides =
+            bound.hides_rows && through.is_some() || guards.lookups.iter().any(|it| it.id == id);
+        all.insert(Ground::Policies { id, through, digest: guard.map(digest_of_guard), decides });
     }
     let query = |view: &View, used| {
         let sources = bound.relations.iter().filter(|it| it.through == Some(view.id));
@@ -119,13 +122,18 @@ impl Ground {
             Self::Lock(id) => today
                 .decide_columns(role, id, (Privileges::UPDATE, []), Route::Direct)
                 .map_err(|denial| denial.error(name_in(today, id))),
-            Self::Policies { id, through, digest } => match today.guard(viewer.reader(through), id)
-            {
-                Some(guard) if Some(digest_of_guard(&guard)) != digest => {
-                    Err(daybook_query::policies_changed(name_in(today, id)))
+            Self::Policies { id, through, digest, decides } => {
+                let guard = today.guard(viewer.reader(through), id);
+                let bypasses = today
+                    .role(role)
+                    .is_some_and(|it| it.superuser || it.bypasses_policies && through.is_none());
+                match guard.as_ref().map(digest_of_guard) == digest
+                    || guard.is_none() && (!decides || bypasses)
+                {
+                    true => Ok(()),
+                    false => Err(daybook_query::policies_changed(name_in(today, id))),
                 }
-                _ => Ok(()),
-            },
+            }
             Self::Select(id) => today.check(role, id, name_in(today, id), Privileges::SELECT),
             Self::Feed(id) if today.allows(role, spaces::FEED, Privileges::SELECT) => {
                 today.check_unguarded(role, id, "the feed")
