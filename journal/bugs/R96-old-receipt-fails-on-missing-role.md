@@ -1,9 +1,14 @@
-# R96: a true receipt of 0.5.0 fails its replay if a policy asks about a missing role
+# R96: a true receipt of 0.5.0 failed its replay if a policy asked about a missing role
 
-**Found by** the `namefix` tester, a model. **It is open,** and no fix has been tried.
+**Found by** the `namefix` tester, a model.
 
-**How it shows.** A policy had `pg_has_role` of a dropped role, which 0.5.0 took as false. Its receipt is now `FAILED` on replay, with `42704`.
+**How it showed.** A policy had `pg_has_role` of a dropped role, which 0.5.0 took as false. Its receipt was `FAILED` on replay, with `42704`.
 
-**Cause,** by reading. The fix of S53 holds in every edition. It stays, since the old answer could open rows. An edition for cluster version 7 would let a replay keep it.
+**Cause.** The fix of S53 held in replays too. It stays for live queries, since the old answer could open rows.
 
-**Test.** `upgrades/old_receipt_fails_on_missing_role`, which is expected to fail.
+**Fix.** If a receipt's policies date from before cluster version 7 and today's replay fails, it is replayed by 0.5.0's rule, and passes with the note that today's answer differs.
+Any other difference from before version 7 still fails, and now points to the changelog's corrections.
+
+**Rejected.** A third version of receipts would say which release signed. But during an upgrade both must sign the same bytes.
+
+**Test.** `upgrades/old_receipt_fails_on_missing_role`.

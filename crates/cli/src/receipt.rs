@@ -284,7 +284,8 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
     for stranger in verified.strangers {
         say!("not checked: a signature named {stranger:?}, whose key was not given");
     }
-    const EARLIER: &str = "a replay of the log gives the same answer, by the rules of 0.4.0";
+    const EARLIER: &str =
+        "a replay of the log gives the same answer, by an earlier release's rules";
     match today {
         Some(Today::Same) => say!("a replay of the log gives the same answer"),
         Some(Today::Differs) => say!(

@@ -63,10 +63,10 @@ pub enum ReceiptError {
     Statement(#[from] SqlError),
 
     #[error(
-        "{0}. Its position is from before the cluster ran 0.4.0. If an earlier release made it, \
+        "{0}. Its position is from before the cluster ran {1}. If an earlier release made it, \
          that may be why: the changelog lists the answers that have been corrected since"
     )]
-    MaybeCorrected(Box<Self>),
+    MaybeCorrected(Box<Self>, &'static str),
 
     #[error(transparent)]
     Replay(#[from] ReplayError),

@@ -131,6 +131,8 @@ pub(super) struct Recorded<'a> {
     pub policies: &'a Policies,
     pub viewer: Viewer<'a>,
     pub login: &'a str,
+    /// As in 0.5.0, nobody has a role that does not exist. That is now an error.
+    pub allows_missing_roles: bool,
 }
 
 impl Occasion for Recorded<'_> {
@@ -151,6 +153,9 @@ impl Occasion for Recorded<'_> {
     }
 
     fn has_role(&self, group: &str, kinds: &str) -> Result<bool> {
+        if self.allows_missing_roles && self.viewer.today.role_named(group).is_none() {
+            return Ok(false);
+        }
         self.viewer.today.has_role(self.viewer.role, group, kinds)
     }
 }

@@ -70,16 +70,22 @@ impl Receipt {
                 return Err(cause.into());
             }
         }
-        let may_be_corrected = !edition.is_corrected() && !is_corrected(&snapshot);
-        let explained = |cause| match cause {
-            Refuted("answer") | Statement(_) if may_be_corrected => {
-                ReceiptError::MaybeCorrected(Box::new(cause))
-            }
-            other => other,
+        let corrected_in = match () {
+            () if !edition.is_corrected() && !is_corrected(&snapshot) => Some("0.4.0"),
+            () => (!has_version(&later.latest(), ClusterVersion::SEVENTH)).then_some("0.6.0"),
         };
-        let refusal = match self.answer_again(log, (&snapshot, &later), &catalog, edition) {
-            Err(cause @ Statement(_)) if self.horizon != Position::ORIGIN => Some(cause),
-            outcome => outcome.map(|()| None).map_err(explained)?,
+        let explained = |cause| match (cause, corrected_in) {
+            (cause @ (Refuted("answer") | Statement(_)), Some(release)) => {
+                ReceiptError::MaybeCorrected(Box::new(cause), release)
+            }
+            (other, _) => other,
+        };
+        let (refusal, today) = match self.answer_again(log, (&snapshot, &later), &catalog, edition)
+        {
+            Err(cause @ Statement(_)) if self.horizon != Position::ORIGIN => {
+                (Some(cause), Today::Same)
+            }
+            outcome => (None, outcome.map_err(explained)?),
         };
         // A horizon that cannot be proved does no harm if the answer does not depend on it.
         if proved != self.horizon {
@@ -89,7 +95,7 @@ impl Receipt {
             }
         }
         let today = match edition {
-            Edition::Current => Today::Same,
+            Edition::Current => today,
             _ => self.today(log, &snapshot, &catalog),
         };
         // An earlier release answered some questions, and rightly, that a horizon now refuses.
@@ -116,12 +122,32 @@ impl Receipt {
         )
     }
 
+    /// Says what today's policies make of it, if only those of 0.5.0 bear it out.
     fn answer_again(
+        &self,
+        log: &dyn LogCopy,
+        states @ (_, later): (&Snapshot, &View),
+        catalog: &Catalog,
+        edition: Edition,
+    ) -> Result<Today, ReceiptError> {
+        let Err(cause) = self.answer_by(log, states, catalog, (edition, false)) else {
+            return Ok(Today::Same);
+        };
+        if self.policies.is_none()
+            || has_version(&later.latest(), ClusterVersion::SEVENTH)
+            || self.answer_by(log, states, catalog, (edition, true)).is_err()
+        {
+            return Err(cause);
+        }
+        Ok(if let Statement(error) = cause { Today::Refused(error) } else { Today::Differs })
+    }
+
+    fn answer_by(
         &self,
         log: &dyn LogCopy,
         (snapshot, later): (&Snapshot, &View),
         catalog: &Catalog,
-        edition: Edition,
+        (edition, allows_missing_roles): (Edition, bool),
     ) -> Result<(), ReceiptError> {
         let (later, today, recorded) =
             (&later.latest(), &CatalogCache::default().of(&later.latest())?, &mut None);
@@ -131,6 +157,7 @@ impl Receipt {
                 policies,
                 viewer: Viewer { today, role },
                 login: &self.role,
+                allows_missing_roles,
             });
             Ok::<_, ReceiptError>(Present { snapshot: later, now: policies.time()?, occasion })
         });
@@ -206,8 +233,12 @@ impl Receipt {
 
 /// Whether only 0.4.0 or a later release can have answered at this position.
 fn is_corrected(snapshot: &Snapshot) -> bool {
+    has_version(snapshot, ClusterVersion::CORRECTED)
+}
+
+fn has_version(snapshot: &Snapshot, least: ClusterVersion) -> bool {
     let stored = snapshot.get(key::VERSION).ok().flatten();
-    stored.and_then(|it| ClusterVersion::decode(&it.value).ok()) >= Some(ClusterVersion::CORRECTED)
+    stored.and_then(|it| ClusterVersion::decode(&it.value).ok()) >= Some(least)
 }
 
 /// Earlier releases gave a column of `history()` or `diff()` the length that it had just then.
