@@ -48,7 +48,12 @@ impl<'a> Listing<'a> {
 
     pub(crate) fn namespaces(self) -> impl Iterator<Item = Namespace<'a>> {
         let seen = self.catalog.schemas().filter_map(move |schema| self.if_seen(schema));
-        self.system_namespaces().chain(seen)
+        let mut all = Vec::from_iter(self.system_namespaces().chain(seen));
+        // A projection of 0.4.0 may be giving them in this order.
+        if self.server.is_some_and(|it| it.edition().is_ok_and(|it| !it.is_corrected())) {
+            all.sort_by_key(|it| it.oid);
+        }
+        all.into_iter()
     }
 
     pub(crate) fn namespace(self, oid: Oid) -> Option<Namespace<'a>> {

@@ -173,8 +173,12 @@ impl Bound {
     /// Refuses to keep it in `what` while a member of the cluster may be unable to read it.
     pub fn check_storable(&self, edition: Edition, what: &str) -> Result<()> {
         let Some(form) = self.new_form.filter(|_| !edition.is_corrected()) else { return Ok(()) };
-        Err(SqlError::unsupported(format_args!("{form} in {what}, before cluster version 6,"))
-            .with_hint("Finish the upgrade of every member. A query can have it already."))
+        Err(Self::unstorable(form, what))
+    }
+
+    pub fn unstorable(form: &str, what: &str) -> SqlError {
+        SqlError::unsupported(format_args!("{form} in {what}, before cluster version 6,"))
+            .with_hint("Finish the upgrade of every member. A query can have it already.")
     }
 
     /// Whether `role` may also see the plan, whose counts include rows that a view leaves out.

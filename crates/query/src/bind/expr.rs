@@ -371,6 +371,7 @@ impl Binder<'_> {
             };
             let mut index = self.bind_expr(index)?;
             if value.ty == Type::Name {
+                self.new_form = Some("a subscript on a name");
                 let name = Typed { expr: value.expr, ty: Type::Text };
                 value = self.builtin("name[]", vec![name, index])?;
                 continue;

@@ -230,7 +230,9 @@ impl Editor<'_, '_> {
     pub(super) fn set_plain_default(&self, column: &mut Column, default: &ast::Expr) -> Result<()> {
         let mut binder = self.definition_binder();
         binder.expr_as(default, column.ty)?;
-        binder.finish()?.check_names_nothing("a default")?;
+        let bound = binder.finish()?;
+        bound.check_names_nothing("a default")?;
+        self.check_storable(default, &bound, "a default")?;
         column.default = Some(stored_text(default, parse_expr)?);
         (column.default_zone, column.default_reading) = (self.zone(), self.reading()?);
         bind_default(&self.catalog, self.run.extensions, column).map(drop)

@@ -155,6 +155,10 @@ impl Editor<'_, '_> {
         let mut table = self.table(id);
         limits::check(table.checks.len() + 1, MAX_INDEXES, "a table", "checks")?;
         let expression = checks::stored(&self.catalog, self.run.extensions, &table, test)?;
+        let mut binder = self.definition_binder();
+        binder.add_table(&table.clone().into(), &table.name)?;
+        binder.condition(test)?;
+        self.check_storable(test, &binder.finish()?, "a check")?;
         let mut check = Check {
             name: String::new(),
             expression,

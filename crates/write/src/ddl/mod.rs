@@ -17,6 +17,7 @@ mod dependents;
 mod domains;
 mod drop;
 mod enums;
+mod fifth;
 mod formulas;
 mod generated;
 mod grants;

@@ -6,7 +6,7 @@ use daybook_catalog::{
     PUBLIC, Privileges, QualifiedName, Relation, SearchPath, Source, View, ViewColumn,
 };
 use daybook_format::Space;
-use daybook_query::{Binder, Edition, identifier, is_catalog_name, parse_query, shown_definition};
+use daybook_query::{Binder, identifier, is_catalog_name, parse_query, shown_definition};
 use daybook_value::{Reading, Result, SqlError, SqlState};
 use sqlparser::ast;
 
@@ -171,7 +171,7 @@ impl Editor<'_, '_> {
         let plan = binder.query(query)?;
         let bound = binder.finish()?;
         refuse_if(!bound.parameters.is_empty(), "a parameter in a view")?;
-        bound.check_storable(Edition::in_force(self.run.txn.snapshot())?, "a view")?;
+        self.check_storable(query, &bound, "a view")?;
         let columns = plan.columns().iter().map(|c| ViewColumn {
             name: c.name.clone(),
             ty: c.ty,
