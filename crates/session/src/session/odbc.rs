@@ -5,7 +5,7 @@
 //! autocommit it sends the same messages, so only an earlier statement shows whose block it is.
 
 use daybook_query::ReadPoint;
-use daybook_value::{Result, SqlError};
+use daybook_value::{Result, SqlError, SqlState};
 
 use super::{Session, TransactionStatus};
 use crate::Call;
@@ -61,6 +61,31 @@ impl Session {
             return Ok(());
         }
         self.check_block_is_not_drivers()
+    }
+
+    /// Call before each statement of a script. The error must end the connection.
+    ///
+    /// The driver answers an error by ending its block, and then ends its open result at the rows that
+    /// it has, without asking. Only on a lost connection does its next fetch fail.
+    pub async fn check_ends_no_result(&mut self, call: &Call) -> Result<()> {
+        let is_end = matches!(
+            call.action(),
+            Action::Command(Command::Commit { .. } | Command::Rollback { .. })
+        );
+        if !is_end || self.status != TransactionStatus::Failed || !self.is_beside_result() {
+            return Ok(());
+        }
+        for rows in self.cursors.values_mut().filter(|it| it.is_drivers).map(|it| &mut it.rows) {
+            if rows.is_between_batches() || !matches!(Box::pin(rows.next()).await, Ok(None)) {
+                let message = "terminating connection: after an error, psqlODBC would end its open \
+                               result early";
+                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                    .with_hint(
+                        "Close the result before any other statement, or set UseDeclareFetch=0.",
+                    ));
+            }
+        }
+        Ok(())
     }
 
     fn is_beside_result(&self) -> bool {

@@ -52,6 +52,7 @@ impl Connection {
         while let Some(call) = calls.next() {
             tokio::task::consume_budget().await;
             let then = if calls.len() == 0 { Then::Sync } else { Then::More };
+            self.session.check_ends_no_result(&call).await.map_err(Fault::Fatal)?;
             let reply = self.execute_call(call, then).await?;
             self.deliver(reply, Presentation::SIMPLE, input).await?;
             if let Mode::CopyingIn(copying) = &mut self.mode {
