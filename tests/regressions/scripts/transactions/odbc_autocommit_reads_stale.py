@@ -7,7 +7,7 @@ CONTROL=1 closes the first result before the change.
 """
 
 import os
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pyodbc
 from psycopg.conninfo import conninfo_to_dict
@@ -46,8 +46,15 @@ def check() -> list[str]:
                     [(seen,)] = db.execute(*query).fetchall()
                 except pyodbc.Error as error:
                     assert error.args[0] == "0A000" and not CONTROL, error
-                    patients.close()
-                    [(seen,)] = db.execute(*query).fetchall()
+                    if query[0].startswith("VALUES"):
+                        # The driver takes it for a write, and drops its result, which must then fail.
+                        with suppress(pyodbc.OperationalError):
+                            wrong.append(f"the result gave {len(patients.fetchall())} more rows")
+                        with closing(pyodbc.connect(login, autocommit=True)) as again:
+                            [(seen,)] = again.execute(*query).fetchall()
+                    else:
+                        patients.close()
+                        [(seen,)] = db.execute(*query).fetchall()
                 if seen != dose:
                     wrong.append(f"a dose of {dose} was acknowledged, and {query} gave {seen}")
 
