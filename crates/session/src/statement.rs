@@ -43,7 +43,9 @@ pub(crate) struct Prepared {
 #[derive(Clone, Default)]
 pub(crate) struct Told {
     sent: Option<Expected>,
-    parameters: Option<Arc<[Type]>>,
+    pub parameters: Option<Arc<[Type]>>,
+    /// Set if a pooler shares it: the turn that all this is about, and the catalog's version before.
+    pub taken: Option<(u64, Position)>,
     /// Another is to come with a result.
     is_promised: bool,
     was_bound: bool,
@@ -152,6 +154,14 @@ impl Statement {
     /// Call when a description is left to come with its result.
     pub fn promise_description(&self) {
         self.0.told.lock().is_promised = true;
+    }
+
+    pub(crate) fn was_described(&self) -> bool {
+        self.0.told.lock().sent.is_some()
+    }
+
+    pub(crate) fn is_shared(&self) -> bool {
+        self.0.told.lock().taken.is_some()
     }
 
     pub fn is_description_promised(&self) -> bool {

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use daybook_query::ReadPoint;
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, binary, text};
 
+use super::pooled::Described;
 use super::{Freshness, Session, Then};
 use crate::arguments::{Argument, Arguments, Origin, about_parameter, read_briefly};
+use crate::description::stale;
 use crate::errors::is_transient;
 use crate::settings::Settings;
 use crate::statement::Action;
@@ -22,7 +24,7 @@ impl Session {
             return Box::pin(self.bind_by_plan(statement, arguments)).await;
         }
         let types = told.as_deref().unwrap_or(statement.parameters());
-        self.bind_as(&statement, arguments, [types; 2]).await
+        self.bind_as(&statement, arguments, &[types]).await
     }
 
     /// Whether Parse may not have found the type of a binary argument that has no declared one.
@@ -31,7 +33,9 @@ impl Session {
             Action::Planned(source) if source.at.is_some() || self.settings().as_of.is_some());
         (0..arguments.len()).any(|place| {
             is_undeclared_binary(statement, arguments, place)
-                && (names_position || statement.parameters()[place] == Type::Unknown)
+                && (names_position
+                    || statement.is_shared()
+                    || statement.parameters()[place] == Type::Unknown)
         })
     }
 
@@ -47,7 +51,7 @@ impl Session {
         if let Action::Planned(source) = &query.0.action {
             let known = |place| if is_unread(place) { Argument::Null } else { arguments[place] };
             let known = Vec::from_iter((0..arguments.len()).map(known));
-            let probe = self.bind_as(&query, &known, [prepared; 2]).await?;
+            let probe = self.bind_as(&query, &known, &[prepared]).await?;
             let lacks_type =
                 (0..arguments.len()).any(|it| is_unread(it) && prepared[it] == Type::Unknown);
             let is_past = matches!(
@@ -63,14 +67,24 @@ impl Session {
             }
         }
         let wanted = planned.as_ref().map_or(prepared, |planned| &planned.parameters);
-        self.bind_as(&statement, arguments, [wanted, prepared]).await
+        let mut possible = vec![wanted, prepared];
+        let told = match &query.0.action {
+            Action::Planned(source) if statement.is_shared() && self.goes_by_marks(source) => {
+                self.shapes_told(source, Described::Parameters).await?.ok_or_else(|| {
+                    stale("The types that a binary argument may have had are not known.")
+                })?
+            }
+            _ => Arc::default(),
+        };
+        possible.extend(told.iter().map(|shape| &shape.parameters[..]));
+        self.bind_as(&statement, arguments, &possible).await
     }
 
     async fn bind_as(
         &mut self,
         statement: &Statement,
         arguments: &[Argument<'_>],
-        binary_types: [&[Type]; 2],
+        binary_types: &[&[Type]],
     ) -> Result<Call> {
         let context = self.context();
         let bytes = arguments.iter().map(|argument| argument.bytes().len()).sum();
@@ -103,16 +117,21 @@ impl Session {
         &self,
         statement: &Statement,
         arguments: &[Argument<'_>],
-        binary_types: [&[Type]; 2],
+        binary_types: &[&[Type]],
         context: &Context,
     ) -> Result<(Vec<Type>, Vec<Value>)> {
-        let [wanted, prepared] = binary_types.map(<[_]>::to_vec);
+        let types = Vec::from_iter(binary_types.iter().map(|it| it.to_vec()));
         let (statement, context) = (statement.clone(), context.clone());
         let copies: Vec<_> =
             arguments.iter().map(|it| (it.with(&[]), it.bytes().to_vec())).collect();
         let work = move || {
             let arguments: Vec<_> = copies.iter().map(|(form, bytes)| form.with(bytes)).collect();
-            decode(&statement, &arguments, [&wanted, &prepared], &context)
+            decode(
+                &statement,
+                &arguments,
+                &Vec::from_iter(types.iter().map(Vec::as_slice)),
+                &context,
+            )
         };
         self.caller().on_thread(work).await?
     }
@@ -165,32 +184,30 @@ fn is_lasting(error: &SqlError) -> bool {
     !is_transient(error) || error.code == SqlState::BEFORE_HORIZON
 }
 
-/// Reads bytes whose client was told no type. It may have encoded them for the one that the plan
-/// wants, or for the one that Parse found. Neither is preferred if that would change the value.
-fn read_binary([wanted, prepared]: [Type; 2], bytes: &[u8]) -> Result<(Type, Value)> {
+/// Reads bytes that their client may have encoded for any of these types, of which the plan wants
+/// the first. None is preferred if that would change the value.
+fn read_binary(mut types: impl Iterator<Item = Type>, bytes: &[u8]) -> Result<(Type, Value)> {
     let read = |ty| binary::parse(ty, bytes).map(|value| (ty, value));
-    if wanted == prepared {
-        return read(wanted);
-    }
-    match (read(wanted), read(prepared)) {
-        (Ok((_, one)), Ok((_, other)))
-            if one != other && !(wanted.is_string() && prepared.is_string()) =>
-        {
-            Err(SqlError::unsupported("a binary argument that has two possible types")
-                .with_detail(format!(
-                    "It is {wanted} at the position read, and {prepared} elsewhere."
-                ))
-                .with_hint("Declare its type, cast it, or send it as text."))
+    let wanted = types.next().expect("a parameter has a type");
+    let mut found = read(wanted);
+    for (ty, value) in types.filter(|&ty| ty != wanted).filter_map(|ty| read(ty).ok()) {
+        match &found {
+            Ok((first, other)) if *other != value && !(first.is_string() && ty.is_string()) => {
+                return Err(stale(format!("A binary argument may be {first} or {ty}.")).with_hint(
+                    "Prepare the statement again. Or declare that type, cast it, or send it as text.",
+                ));
+            }
+            Ok(_) => {}
+            Err(_) => found = Ok((ty, value)),
         }
-        (Err(_), Ok(other)) => Ok(other),
-        (one, _) => one,
     }
+    found
 }
 
 fn decode(
     statement: &Statement,
     arguments: &[Argument<'_>],
-    binary_types: [&[Type]; 2],
+    binary_types: &[&[Type]],
     context: &Context,
 ) -> Result<(Vec<Type>, Vec<Value>)> {
     let count = arguments.len();
@@ -202,7 +219,7 @@ fn decode(
             Argument::Text(bytes) => {
                 text::utf8(bytes).and_then(|it| Ok((declared, text::parse(declared, it, context)?)))
             }
-            Argument::Binary(bytes) => read_binary(binary_types.map(|it| it[place]), bytes),
+            Argument::Binary(bytes) => read_binary(binary_types.iter().map(|it| it[place]), bytes),
         };
         daybook_memory::check()?;
         let (ty, value) = read.map_err(|error| about_parameter(error, place))?;

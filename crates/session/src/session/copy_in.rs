@@ -8,11 +8,12 @@ use daybook_copy::Format;
 use daybook_value::{Column, Result};
 
 use super::Session;
+use super::pooled::Described;
 use crate::copy::CopyFrom;
 use crate::errors::unless_final;
-use crate::plans::Plan;
+use crate::plans::{Plan, Source};
 use crate::transaction::Work;
-use crate::{Call, CopyIn, Reply};
+use crate::{Call, CopyIn, Reply, Statement};
 
 impl Session {
     pub(super) async fn copy_in(&mut self, copy: &Arc<CopyFrom>, call: &Call) -> Result<Reply> {
@@ -39,9 +40,17 @@ impl Session {
     /// Binary data has no types. Drivers learn them from a query of the table, which they
     /// only prepare, and may keep for later loads.
     async fn has_stale_types(&self, copy: &CopyFrom, catalog: &Arc<Catalog>) -> Result<bool> {
+        if let Some(probe) = self.probe_made_elsewhere(copy).await? {
+            let today = unless_final(self.plan(&probe, Arc::clone(catalog)).await)?;
+            let Some(today) = today.and_then(|it| it.columns.clone()) else { return Ok(false) };
+            let told = self.shapes_told(&probe, Described::Columns).await?;
+            let is_stale = |told: &[Column]| misleads(told, &today, &copy.columns);
+            return Ok(told.is_none_or(|all| all.iter().any(|it| is_stale(&it.columns))));
+        }
         // A driver that has prepared a text again may not have closed the first yet.
         let mut is_current = BTreeMap::<&str, bool>::new();
-        for statement in self.statements.all() {
+        let may_apply = |it: &&Statement| !self.guest.is_asyncpgs_copy || self.is_guests_own(it);
+        for statement in self.statements.all().filter(may_apply) {
             let Some((source, told)) = statement.as_probe() else { continue };
             let Some(planned) = unless_final(self.plan(source, Arc::clone(catalog)).await)? else {
                 continue;
@@ -56,6 +65,28 @@ impl Session {
             }
         }
         Ok(is_current.values().any(|is_current| !is_current))
+    }
+
+    /// The query that asyncpg always prepares for a load, if it has not done so on this connection.
+    async fn probe_made_elsewhere(&self, copy: &CopyFrom) -> Result<Option<Arc<Source>>> {
+        if !self.guest.is_asyncpgs_copy {
+            return Ok(None);
+        }
+        let quoted = |names: &[String], between| {
+            Vec::from_iter(names.iter().map(|it| format!("\"{}\"", it.replace('"', "\"\""))))
+                .join(between)
+        };
+        let columns =
+            if copy.columns.is_empty() { "*".into() } else { quoted(&copy.columns, ", ") };
+        let sql = format!("SELECT {columns} FROM {} LIMIT 1", quoted(&copy.table, "."));
+        let is_own = |it: &Statement| {
+            self.is_guests_own(it) && it.as_probe().is_some_and(|(source, _)| *source.sql == sql)
+        };
+        if self.statements.all().any(is_own) {
+            return Ok(None);
+        }
+        let probe = self.with_text(&sql, |shared, sql| shared.sources.get(sql, &[])).await?;
+        Ok(self.goes_by_marks(&probe).then_some(probe))
     }
 }
 

@@ -39,6 +39,7 @@ use foldhash::HashMap;
 
 pub use self::browse::Moment;
 use self::cursors::Cursor;
+pub(crate) use self::pooled::Descriptions;
 pub use self::prepare::Freshness;
 use crate::barrier::Barrier;
 use crate::caller::{Caller, Seat};
@@ -104,6 +105,7 @@ pub struct Session {
     reported: Option<Arc<Settings>>,
     /// The stamp of its labels that a pooler would now take it to have, if that is known.
     stamp: Option<Text>,
+    guest: pooled::Guest,
     positions: Positions,
     /// The last write, until the next transaction takes it.
     last_write: Option<LastWrite>,
@@ -163,6 +165,7 @@ impl Session {
             has_queried: false,
             is_in_script: false,
             is_changing_hands: false,
+            guest: Default::default(),
             next_review: Instant::now(),
             has_committed_early: false,
             has_spent_label_early: false,
@@ -209,7 +212,10 @@ impl Session {
 
     /// Call when the client is told that it may send its next request.
     pub fn rest(&mut self) {
-        self.is_changing_hands = false;
+        (self.is_changing_hands, self.guest.is_asyncpgs_copy) = (false, false);
+        if self.status == TransactionStatus::Idle {
+            self.guest.end_turn();
+        }
         self.release_unused_memory();
         self.note_told(Replaces::Request);
         self.caller().activity.lock().rest(self.status, &self.scopes.current);
@@ -239,7 +245,7 @@ impl Session {
         }
         // A connection changes hands only between transactions.
         if self.status == TransactionStatus::Idle {
-            let stamp = current.stamp(&self.baseline);
+            let stamp = self.guest.add_mark(current.stamp(&self.baseline));
             if self.stamp.as_ref() != Some(&stamp) {
                 report(STAMP, self.stamp.insert(stamp));
             }

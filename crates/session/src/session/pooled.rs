@@ -1,5 +1,8 @@
 //! Statements that a pooler shares, whose client may have had its description on any connection.
 
+mod mark;
+mod shapes;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -9,7 +12,9 @@ use daybook_query::ReadPoint;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 
-use super::Session;
+pub(super) use self::mark::Guest;
+pub use self::shapes::{Described, Descriptions};
+use super::{Freshness, Session};
 use crate::description::Expected;
 use crate::errors::unless_final;
 use crate::plans::Plan;
@@ -20,6 +25,53 @@ use crate::{Call, Statement};
 const MAX_DEFINITIONS: usize = 200;
 
 impl Session {
+    /// Call before a shared statement is bound or described. What it was prepared as, or told an
+    /// earlier client, says nothing of this one. Gives the statement that must take its place.
+    pub async fn take_shared(
+        &mut self,
+        statement: &Statement,
+        freshness: Freshness,
+    ) -> Result<Option<Statement>> {
+        let turn = self.guest.turn;
+        let is_taken = statement.0.told.lock().taken.is_some_and(|it| it.0 == turn);
+        if is_taken && freshness == Freshness::Local {
+            return Ok(None);
+        }
+        let taken = Some((turn, self.shared().local_catalog()?.version()));
+        let Action::Planned(source) = &statement.0.action else {
+            let mut told = statement.0.told.lock();
+            (told.taken, told.parameters) = (taken, None);
+            return Ok(None);
+        };
+        let prepared = self.prepare_source(Arc::clone(source), freshness).await?;
+        prepared.told.lock().taken = taken;
+        Ok(Some(Statement(Arc::new(prepared))))
+    }
+
+    /// The columns that the client of a shared statement will take a result for.
+    pub async fn expected_of_shared(
+        &mut self,
+        statement: &Statement,
+        call: &Call,
+    ) -> Result<Expected> {
+        if self.has_varying_columns(call).await? {
+            return Ok(Expected::Unsure);
+        }
+        let expected = statement.expected();
+        let Action::Planned(source) = call.action() else { return Ok(expected) };
+        if !call.returns_rows() || statement.was_described() || !self.goes_by_marks(source) {
+            return Ok(expected);
+        }
+        let told = self.shapes_told(source, Described::Columns).await?.unwrap_or_default();
+        let is_sure = !told.is_empty() && told.iter().all(|it| expected.allows(&it.columns));
+        Ok(if is_sure { expected } else { Expected::Unsure })
+    }
+
+    /// Whether what a statement has told was told to the present client.
+    pub(super) fn is_guests_own(&self, statement: &Statement) -> bool {
+        statement.0.told.lock().taken.is_none_or(|it| it.0 == self.guest.turn)
+    }
+
     /// Call before a shared statement, or a portal of it, is described. Its client may go on to run
     /// it without `daybook.as_of_position`, on a connection that knows nothing of this description.
     pub async fn check_shared_description(
@@ -50,7 +102,7 @@ impl Session {
     }
 
     /// Whether a query that can read any position has other columns at some retained one.
-    pub async fn has_varying_columns(&mut self, call: &Call) -> Result<bool> {
+    async fn has_varying_columns(&mut self, call: &Call) -> Result<bool> {
         let Action::Planned(source) = call.action() else { return Ok(false) };
         // A driver that declares no types has the statement described, which gives today's columns.
         let is_argument = source.has_given_types && source.points(&[], &self.context()).is_err();
@@ -67,6 +119,7 @@ impl Session {
         let Plan::Read(plan) = &planned.plan else { return Ok(false) };
         let names = BTreeSet::from_iter(plan.bound.relations.iter().map(|it| it.name.clone()));
         let latest = self.shared().projection.view().latest();
+        let horizon = latest.horizon();
         let changes = self.caller().on_thread(move || definitions_of(&latest, &names)).await??;
         // The combinations of several positions are too many to try.
         let may_mix = has_several && changes.iter().any(|of_name| of_name.len() > 1);
@@ -76,7 +129,7 @@ impl Session {
         }
         let expected = Expected::of(planned.columns.clone());
         for position in changes {
-            let then = self.plan_at(source, Some(ReadPoint::AsOf(position))).await;
+            let then = self.plan_at(source, Some(ReadPoint::AsOf(position.max(horizon)))).await;
             let columns =
                 unless_final(then)?.and_then(|then| then.columns.as_ref().map(Arc::clone));
             if columns.is_some_and(|columns| !expected.allows(&columns)) {
@@ -87,14 +140,14 @@ impl Session {
     }
 }
 
-/// The first retained position of each definition that has had a name, for each of these.
+/// The first position of each definition that has had a name, for each of these.
 fn definitions_of(
     reader: &dyn Reader,
     names: &BTreeSet<String>,
 ) -> Result<Vec<BTreeSet<Position>>> {
     let starts = |name: &String| {
         let spans = bearers(reader, None, name)?;
-        Ok(spans.iter().map(|(_, span)| span.start.max(reader.horizon())).collect())
+        Ok(spans.iter().map(|(_, span)| span.start).collect())
     };
     names.iter().map(starts).collect()
 }

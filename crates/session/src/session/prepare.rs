@@ -87,7 +87,7 @@ impl Session {
         Ok(Statement(Arc::new(self.prepare_source(source, freshness).await?)))
     }
 
-    async fn prepare_source(
+    pub(super) async fn prepare_source(
         &mut self,
         source: Arc<Source>,
         freshness: Freshness,
@@ -313,11 +313,11 @@ impl Session {
         self.shared().catalogs.definitions_under(&snapshot, path, self.role())
     }
 
-    fn path(&self, catalog: &Catalog, today: &Catalog) -> SearchPath {
+    pub(super) fn path(&self, catalog: &Catalog, today: &Catalog) -> SearchPath {
         self.settings().search_path.in_effect(self.role(), catalog, today)
     }
 
-    async fn plan_under(
+    pub(super) async fn plan_under(
         &self,
         source: &Arc<Source>,
         path: SearchPath,

@@ -56,6 +56,7 @@ impl Session {
 
     /// Call with each simple query, before it runs.
     pub fn note_script(&mut self, script: &str) {
+        self.guest.is_asyncpgs_copy = script.ends_with(" FROM STDIN (FORMAT binary) ");
         // No pooler logs in as psql, whose user may well type the same.
         self.is_changing_hands = announces_client(script)
             && self.status == TransactionStatus::Idle
@@ -64,6 +65,7 @@ impl Session {
 
     /// A pooler has given the connection to a client with this `DateStyle`.
     fn change_hands(&mut self, date_style: &str, tag: &'static str) -> Result<Outcome> {
+        let date_style = self.guest.arrive(date_style);
         if !Settings::is_stamp(date_style) {
             self.change(false, |settings| settings.set(STAMP, date_style))?;
         }

@@ -68,6 +68,11 @@ impl Connection {
         let prepared = fields.text()?;
         let (mut statement, is_pooled) =
             (self.session.statement(prepared)?, prepared.starts_with(POOLED));
+        if is_pooled {
+            let fresh = Box::pin(self.session.take_shared(&statement, Freshness::Local)).await;
+            let fresh = fresh.inspect_err(|_| self.session.note_failure_of(&statement))?;
+            self.renew_statement(prepared, &mut statement, fresh);
+        }
         if statement.awaits_position() {
             let fresh = Box::pin(self.session.refit(&statement)).await;
             let fresh = fresh.inspect_err(|_| self.session.note_failure_of(&statement))?;
@@ -134,6 +139,7 @@ impl Connection {
             let checked =
                 Box::pin(self.session.check_shared_description(&portal.statement, call)).await;
             checked.inspect_err(|_| self.session.note_failure_of(&portal.statement))?;
+            Box::pin(self.session.note_shared_description(&portal.statement, false)).await?;
         }
         let runs_next =
             next_if(input, tag::EXECUTE).is_some_and(|mut next| next.text() == Ok(name));
@@ -160,13 +166,19 @@ impl Connection {
 
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
         let mut statement = self.session.statement(name)?;
-        if name.starts_with(POOLED) {
+        let is_pooled = name.starts_with(POOLED);
+        if is_pooled {
             self.session.check_shared_description(&statement, None).await?;
+            let fresh = self.session.take_shared(&statement, Freshness::Current).await?;
+            self.renew_statement(name, &mut statement, fresh);
         }
         let fresh = self.session.refresh(&statement).await?;
         self.renew_statement(name, &mut statement, fresh);
         let columns = self.session.describe_statement(&statement).await?;
         let typed = self.session.with_parameters_typed(&statement).await?;
+        if is_pooled {
+            self.session.note_shared_description(&typed, true).await?;
+        }
         self.out.parameter_description(typed.parameters());
         statement.note_parameters(typed.parameters());
         self.out.description(columns.as_deref(), &Formats::TEXT);
@@ -265,10 +277,10 @@ impl Connection {
                     self.place_released();
                 }
                 match pooled {
-                    Some(call) if Box::pin(self.session.has_varying_columns(&call)).await? => {
-                        Expected::Unsure
+                    Some(call) => {
+                        Box::pin(self.session.expected_of_shared(&statement, &call)).await?
                     }
-                    _ => statement.expected(),
+                    None => statement.expected(),
                 }
             }
         };

@@ -1,0 +1,67 @@
+//! What a pooler's client carries from one connection to the next: how old its descriptions may be.
+//!
+//! A stale client and a fresh one send the same Bind. So the session adds a mark to the stamp that
+//! PgBouncer keeps for each client. Whatever a projection has forgotten of a mark only makes that
+//! client ask for a description again.
+
+use std::fmt;
+
+use daybook_format::Position;
+use daybook_value::Text;
+
+const PREFIX: &str = ", told-";
+
+/// A description was made under one path, with the schema of this position or a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Age {
+    pub since: Position,
+    /// A hash of the path in effect. 0 if that is not known.
+    pub path: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Mark {
+    /// Of each description that has not been renewed.
+    pub age: Age,
+    /// What its renewals are kept under. 0 until it has one, so that most clients share a mark.
+    pub client: u64,
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{PREFIX}{:x}-{:x}-{:x}", self.age.since.get(), self.age.path, self.client)
+    }
+}
+
+/// The client that a pooler has given the connection to.
+#[derive(Default)]
+pub struct Guest {
+    pub(super) mark: Option<Mark>,
+    /// Counts the moments at which the connection may have changed hands.
+    pub(super) turn: u64,
+    /// The script under way is spelt as asyncpg's `copy_records_to_table` spells it.
+    pub is_asyncpgs_copy: bool,
+}
+
+impl Guest {
+    pub fn end_turn(&mut self) {
+        self.turn += 1;
+    }
+
+    pub fn add_mark(&self, stamp: Text) -> Text {
+        self.mark.map(|mark| format!("{stamp}{mark}").into()).unwrap_or(stamp)
+    }
+
+    /// Takes on the client that a pooler has announced, and gives its `DateStyle` without the mark.
+    pub fn arrive<'a>(&mut self, date_style: &'a str) -> &'a str {
+        let (rest, mark) = date_style.split_once(PREFIX).unwrap_or((date_style, ""));
+        let mut numbers = mark.split('-').map_while(|it| u64::from_str_radix(it, 16).ok());
+        self.mark = match [(); 3].map(|()| numbers.next()) {
+            [Some(since), Some(path), Some(client)] => {
+                Some(Mark { age: Age { since: Position::new(since), path }, client })
+            }
+            _ => None,
+        };
+        rest
+    }
+}
