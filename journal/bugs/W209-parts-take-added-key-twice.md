@@ -13,3 +13,7 @@ Refusing these tables would have been shorter, but they are ordinary.
 Work that began before version 7 goes on by hidden keys, since its progress says nothing else.
 
 **Test.** `transactions/parts_take_added_key_twice`.
+
+**What the fix broke,** as the `labelfix2` tester, a model, found. An update of the added key moved rows ahead of the work, and changed them twice. And `ON CONFLICT DO NOTHING` kept other rows than the whole statement.
+Both go by hidden keys again, as does any update under a generated key. For those, a row that is deleted and inserted again meanwhile can still be taken twice.
+Tests: `transactions/parts_update_added_key_twice` and `parts_keep_other_duplicate`.

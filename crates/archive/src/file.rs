@@ -49,6 +49,12 @@ pub fn encode(kind: Kind, header: &impl Serialize, body: &[Vec<u8>]) -> Bytes {
     })
 }
 
+/// The length of what [`encode`] gives.
+pub fn encoded_bytes(header: &impl Serialize, body_bytes: usize) -> usize {
+    let header = postcard::to_stdvec(header).expect("a vector takes any value");
+    CONTENT_FROM + parity::protected_bytes(size_of::<Kind>() + header.len() + body_bytes)
+}
+
 /// As 0.4.0 would write it.
 pub fn encode_plain(header: &impl Serialize, body: &[u8]) -> Bytes {
     let bytes = [MARK, &[0; 8], &[PLAIN_VERSION]].concat();

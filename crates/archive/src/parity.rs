@@ -15,9 +15,18 @@ fn sum(shard: &[u8]) -> [u8; SUM_BYTES] {
     (xxh3_64(shard) as u32).to_le_bytes()
 }
 
+fn shard_for(content_bytes: usize) -> usize {
+    content_bytes.div_ceil(CONTENT_SHARDS).next_multiple_of(2)
+}
+
+/// What [`protect`] makes of so many bytes.
+pub fn protected_bytes(content_bytes: usize) -> usize {
+    (shard_for(content_bytes) + SUM_BYTES) * SHARDS
+}
+
 /// Appends the padding, the parity and the checksums of `bytes[start..]`, which is not empty.
 pub fn protect(bytes: &mut Vec<u8>, start: usize) {
-    let size = (bytes.len() - start).div_ceil(CONTENT_SHARDS).next_multiple_of(2);
+    let size = shard_for(bytes.len() - start);
     bytes.resize(start + size * CONTENT_SHARDS, 0);
     let shards = bytes[start..].chunks(size);
     let parity = reed_solomon_simd::encode(CONTENT_SHARDS, PARITY_SHARDS, shards);

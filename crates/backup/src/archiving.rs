@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use daybook_archive::{Keyring, ReadBack, Settings, Unsafe};
+use daybook_archive::{KeyId, Keyring, ReadBack, Settings, Unsafe};
 use daybook_cluster::{Home, KeyFile, Membership, Peer};
 use daybook_format::{ClusterVersion, Position};
 use daybook_node::report::ArchiveState;
@@ -66,11 +66,12 @@ impl Archiving {
         let keys = own.clone().and(backups);
         // A file that lacks a key in use would pass for the right one in a copy of this folder.
         let mut in_use = old.iter().flat_map(|old| &old.key_ids);
-        if !is_saved && in_use.any(|&key| keys.ids().all(|it| it != key)) {
+        let lacks_key = in_use.any(|&key| keys.ids().all(|it| it != key));
+        let is_stopped = old.as_ref().is_some_and(|old| old.places.is_empty());
+        if !is_stopped && !is_saved && lacks_key {
             return Err(BackupError::KeyElsewhere(home.key_path(Peer::Operator, KeyFile::Archive)));
         }
-        // The file may have had a key that replaced the derived one.
-        if !is_saved && old.as_ref().is_some_and(|old| old.places.is_empty()) {
+        if is_stopped && lacks_key {
             return Err(BackupError::KeyUnknown(home.key_path(Peer::Operator, KeyFile::Archive)));
         }
         let (names, chosen) = self.choose((urls, starts_again), old.as_ref(), &keys)?;
@@ -84,6 +85,13 @@ impl Archiving {
         };
         self.commit(Change { old, new, read_back })?;
         Ok(chosen)
+    }
+
+    /// Settings with no archive. They name the newest key, so that no later archive gets an older one.
+    pub(crate) fn stopped(&self, newest: Option<KeyId>) -> Settings {
+        let mut settings = wrapped_for(&self.operator, Vec::new(), None, &Keyring::default());
+        settings.key_ids.extend(newest);
+        settings
     }
 
     /// Ends archiving, once the archives hold every write that was acknowledged before this call.
@@ -103,7 +111,7 @@ impl Archiving {
             let has_all = |it: &&ArchiveState| it.whole.archived_position >= commit.get();
             places.iter().all(|url| archives.iter().filter(has_all).any(|it| it.whole.url == *url))
         });
-        let new = wrapped_for(&self.operator, Vec::new(), None, &Keyring::default());
+        let new = self.stopped(old.as_ref().and_then(|it| it.key_ids.first().copied()));
         self.commit(Change { old, new, read_back: ReadBack::default() })?;
 
         // A key that cannot be read shows as a part that cannot.

@@ -47,7 +47,7 @@ pub enum BackupError {
     KeyElsewhere(PathBuf),
 
     #[error(
-        "the cluster has had an archive, and there is no {0}. Copy that file from where `archive \
+        "the key of the cluster's last archive is not in {0}. Copy that file from where `archive \
          set` was run. If it is lost, run `daybook archive rotate-key` first"
     )]
     KeyUnknown(PathBuf),

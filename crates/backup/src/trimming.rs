@@ -41,11 +41,12 @@ impl Archiving {
         for folder in [copy, home] {
             folder.save_key(Peer::Operator, KeyFile::Archive, &own.expose())?;
         }
-        if old.places.is_empty() {
-            return Ok(());
-        }
-        let new =
-            wrapped_for(&self.operator, old.places.clone(), old.keep_bytes, &own.and(backups));
+        let new = match old.places.is_empty() {
+            true => self.stopped(own.ids().next()),
+            false => {
+                wrapped_for(&self.operator, old.places.clone(), old.keep_bytes, &own.and(backups))
+            }
+        };
         self.commit(Change { old: Some(old), new, read_back: ReadBack::default() })
     }
 
@@ -72,7 +73,8 @@ impl Archiving {
             return Err(unfit(BackupError::CopyOfOther(cluster)));
         }
         let held: Vec<_> = operators_keys(copy).map_err(unfit)?.ids().collect();
-        if let Some(&key) = settings.key_ids.iter().find(|key| !held.contains(key)) {
+        let mut in_use = settings.key_ids.iter().filter(|_| !settings.places.is_empty());
+        if let Some(&key) = in_use.find(|key| !held.contains(key)) {
             return Err(unfit(BackupError::LacksKey(key)));
         }
         for url in &settings.places {

@@ -96,9 +96,12 @@ impl<C> Confirming<C> {
         let (full, mut unread) = (u64::from(manifest.piece_bytes), Vec::new());
         for file in &manifest.files {
             for (place, piece) in (0..).zip(&file.pieces) {
-                let least = file.bytes.saturating_sub(place * full).min(full);
-                let is_listed = sizes.get(&piece.name(manifest.series)) >= Some(&least)
-                    || planted("old-pieces-assumed");
+                let plain = file.bytes.saturating_sub(place * full).min(full) as usize;
+                let due =
+                    piece::stored_bytes(plain, writer.keys, (manifest.series, piece.generation));
+                let is_listed =
+                    sizes.get(&piece.name(manifest.series)).is_some_and(|&it| Some(it) == due)
+                        || planted("old-pieces-assumed");
                 unread.extend((is_new(piece) || !is_listed).then_some(*piece));
             }
         }

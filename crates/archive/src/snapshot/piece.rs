@@ -55,6 +55,17 @@ impl Sealed {
     }
 }
 
+/// The length of the file that [`Sealed::new`] makes of so many bytes.
+pub fn stored_bytes(
+    plain: usize,
+    keys: &Keyring,
+    (series, generation): (Series, u64),
+) -> Option<u64> {
+    let (lock, _) = keys.lock([&PURPOSE[..]].into_iter())?;
+    let length = plain + plain.div_ceil(SECTION_BYTES) * TAG_BYTES;
+    Some(file::encoded_bytes(&(lock, length, series, generation), length) as u64)
+}
+
 fn check(file: File, hash: Hash) -> Result<File, ArchiveError> {
     if sha256(&file.bytes) == hash { Ok(file) } else { Err(Damage::Altered.of(file.name)) }
 }
@@ -140,5 +151,14 @@ mod tests {
             }
         }
         assert_eq!(read(5..plain.len() + 1), None);
+    }
+}
+
+#[test]
+fn the_stored_size_is_known_without_the_bytes() {
+    let (keys, attempt) = (Keyring::generate(), (Series([7; 8]), 300));
+    for plain in (1..300).chain([SECTION_BYTES, SECTION_BYTES + 1, PIECE_BYTES as usize]) {
+        let sealed = Sealed::new(&vec![1; plain], &Keyring::generate(), attempt).unwrap();
+        assert_eq!(stored_bytes(plain, &keys, attempt), Some(sealed.bytes.len() as u64));
     }
 }

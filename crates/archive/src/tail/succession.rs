@@ -19,7 +19,8 @@ pub enum Unsafe {
     #[error(
         "the archives are encrypted with key {0}, which keys/operator/archive.key here lacks. Copy \
          that file from where `archive set` or `rotate-key` was run. If it is lost, run `daybook \
-         archive stop`, and then set new places; or, if log replicas trim, restore a new `daybook backup`"
+         archive stop` and `archive rotate-key`, and then set new places; or, if log replicas trim, \
+         restore a new `daybook backup`"
     )]
     LosesKey(KeyId),
 

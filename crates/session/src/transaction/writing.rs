@@ -56,8 +56,9 @@ impl Attempt {
         progress.check_meaning(job, plan, &catalog)?;
         let read = order.past().map_or(self.txn.snapshot(), |past| &past.snapshot);
         // Nobody can insert into the past.
-        let may_use_key =
-            order.past().is_none() && job.shared().has_version(ClusterVersion::SEVENTH);
+        let may_use_key = order.past().is_none()
+            && suits_added_key(plan)
+            && job.shared().has_version(ClusterVersion::SEVENTH);
         let (rows, keys) = (driver.space(), progress.settle_order(driver, may_use_key)?);
         let range = parts.cut(&progress, keys, read)?;
         let (sweep, portion) = if keys == rows {
@@ -73,6 +74,17 @@ impl Attempt {
         progress.after((keys, &range.end), count, meaning).store(&parts.name, &mut self.txn)?;
         Ok((done, sweep))
     }
+}
+
+/// Not if a row could move ahead in that key, or if the order of rows decides what is kept.
+fn suits_added_key(plan: &Plan) -> bool {
+    let target = plan.target().expect("a part writes one table");
+    let may_change = |place: &usize| {
+        let is_generated = target.table.columns[*place].generated.is_some();
+        target.assigned.contains(place) || (is_generated && !target.assigned.is_empty())
+    };
+    let mut key = target.table.added_key().into_iter().flat_map(|it| &it.columns);
+    !target.passes_conflicts && !key.any(may_change)
 }
 
 /// The rows that a range of a unique index names.

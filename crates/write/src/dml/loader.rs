@@ -62,7 +62,12 @@ impl Loader {
     }
 
     pub fn target(&self) -> super::Target<'_> {
-        super::Target { table: &self.rules.table, given: &self.layout.given, assigned: &[] }
+        super::Target {
+            table: &self.rules.table,
+            given: &self.layout.given,
+            assigned: &[],
+            passes_conflicts: false,
+        }
     }
 
     /// Inserts one batch, and counts it. Foreign keys must hold at the batch's end. With no rows,

@@ -79,6 +79,8 @@ pub struct Target<'a> {
     pub given: &'a [usize],
     /// The places of those that an update sets.
     pub assigned: &'a [usize],
+    /// An insert has `ON CONFLICT`, so the order of its rows may decide which it keeps.
+    pub passes_conflicts: bool,
 }
 
 /// What binding any of them needs.
@@ -123,7 +125,8 @@ impl Dml {
         let given = if let Verb::Insert(it) = &self.verb { &it.layout.given[..] } else { &[] };
         let assigned =
             if let Verb::Update(it) = &self.verb { &it.assignments.places[..] } else { &[] };
-        Target { table: &self.rules.table, given, assigned }
+        let passes_conflicts = matches!(&self.verb, Verb::Insert(it) if it.on_conflict.is_some());
+        Target { table: &self.rules.table, given, assigned, passes_conflicts }
     }
 
     /// For a statement whose query was bound against `past`.
