@@ -21,6 +21,8 @@ use crate::{Replaces, Session};
 const LEAST_WAIT: Duration = Duration::from_secs(1);
 /// A cancel is meant for a later statement, and should not take an earlier one's result with it.
 const CANCEL_GRACE: Duration = Duration::from_millis(250);
+/// A cancel lets a role get only this far ahead of its pace, or the pace would bound nothing.
+const MOST_AHEAD: Duration = Duration::from_secs(2);
 
 /// Each is the ticket of the last such record, or 0.
 #[derive(Default)]
@@ -116,6 +118,7 @@ impl Caller {
         if unsent.is_paced.swap(false, Relaxed)
             && let Some(turn) = self.read_log().turn_of(&self.name, self.allowance.get())
         {
+            Box::pin(sleep_until(turn.checked_sub(MOST_AHEAD).unwrap_or(turn))).await;
             let turn = async {
                 sleep_until(turn).await;
                 Ok(())
