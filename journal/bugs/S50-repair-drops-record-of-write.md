@@ -1,5 +1,7 @@
 # S50: a write that ended during a repair left no record
 
+[Its other cases](S50-missing-and-needless-gaps.md) have their own page.
+
 **Found by** the `suspects` tester, a model.
 
 **How it showed.** A `strict` role that had once been `off` was told its counts of rows, with no record and no gap.

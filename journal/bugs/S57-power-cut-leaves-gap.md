@@ -1,10 +1,16 @@
-# S57: a plain power cut leaves a gap in a `synced` role's reads
+# S57: a plain power cut left a gap in a `synced` role's reads
 
-**Found by** the simulator, once seeds with SQL judged gaps. It is open.
+**Found by** the simulator, once seeds with SQL judged gaps.
 
-**How it shows.** After a projection's power cut, `daybook.reads` has a gap saying that a file of records was damaged. No answered record is missing.
+**How it showed.** After a projection's power cut, `daybook.reads` said that a file of records was damaged. No answered record was missing.
 
-**Cause.** Only read. A file of records is made and written without a sync until an answer needs one, and a start takes whatever a power cut tore for damage.
-Ignoring a torn end would hide true damage there, so a fix must know how much of each file was synced.
+**Cause.** A file of records is made, written and cleared without a sync until an answer needs one. A start took whatever the power cut tore for damage.
 
-**Test.** The scenario `open-power-cut-leaves-gap`. With its fix, delete the line of `check/sql/gaps.rs` that names it.
+**Fix.** From cluster version 7 each sector of the file has its own checksum and the number of the file's use. One that was not written is sound and stale, and only a bad one is damage.
+A file that was never synced is not yet listed, so no `synced` answer relied on it.
+
+**Not taken.** A record of how much was synced is exact only with a second sync before each answer.
+
+**Cost.** Ten bytes a sector. A file that outgrows its size takes one more sync. A power cut still leaves its true gap, for refusals and `batched` reads.
+
+**Tests.** The scenario `power-cut-spares-synced-reads`, and a test of 300 power cuts in `sheet.rs`. Seeds with SQL now reject a gap for damage after a mere power cut.

@@ -48,12 +48,17 @@ pub(crate) fn for_lone(folder: PathBuf, home: &Home) -> PathBuf {
 }
 
 /// Where a projection leaves word that its data folder has failed to keep records of reads.
-pub(crate) fn for_projection(root: &Path) -> Option<Arc<dyn Disk>> {
+/// With a number that differs for a folder that has been made anew.
+pub(crate) fn for_projection(root: &Path) -> Option<(Arc<dyn Disk>, u32)> {
     let warn = |error: &io::Error| {
         let folder = root.display();
-        tracing::warn!(%folder, %error, "refusals that a hung or read-only disk loses will leave no gap");
+        tracing::warn!(%folder, %error, "each start without a clean stop will leave a gap in the read log");
     };
-    Some(Arc::new(private_memory(root).inspect_err(warn).ok()?))
+    let disk = private_memory(root).inspect_err(warn).ok()?;
+    let folder = fs::metadata(root).inspect_err(warn).ok()?;
+    let identity = format!("{:?}", (folder.dev(), folder.ino(), folder.created().ok()));
+    let hash = daybook_format::KeyHash::of(identity.as_bytes()).0;
+    Some((Arc::new(disk), u32::from_le_bytes(*hash.first_chunk()?)))
 }
 
 fn private_memory(folder: &Path) -> io::Result<RealDisk> {

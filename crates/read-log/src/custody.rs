@@ -17,6 +17,7 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError};
 use daybook_write::write_error;
 
+use crate::boot::Restart;
 use crate::gap::{self, add_gaps_of_restores};
 use crate::keepsake::{Keepsake, KeepsakeFile, numbers};
 use crate::{Outlive, ReadLog, Start, transact, wall_clock};
@@ -49,6 +50,8 @@ enum Loss {
     Folder,
     Damage,
     Power,
+    /// No sign of [`Loss::Unkept`] could have lasted.
+    Container,
     Removal,
     Unkept,
     /// The same, by a folder that no answer has relied on.
@@ -108,9 +111,12 @@ impl ReadLog {
             return;
         }
         let (Keepsake { folder, age, boot }, now) = (file.found, wall_clock());
-        let is_damaged = self.queue.lock().inherited.iter().any(|file| !file.is_whole);
+        let restart = self.boot.since(boot);
+        let is_torn = self.queue.lock().inherited.iter().any(|file| !file.is_whole);
+        let may_have_lost_power = matches!(restart, Restart::OfMachine | Restart::AfterStop);
         let has_lost_batch = self.queue.lock().inherited.iter().any(|file| file.has_lost_batch);
         transact(projection, Start::Fresh, |txn| {
+            self.note_version(txn.snapshot());
             add_gaps_of_restores(txn, now)?;
             let own = Claim { folder, age, since: now };
             let claim = Claim::read(txn, &self.name)?;
@@ -135,12 +141,14 @@ impl ReadLog {
             } else if claim.age > age {
                 self.add_gap(txn, &self.name, Loss::Folder, (claim.since, now))?;
                 own.write(txn, &self.name)
-            } else if is_damaged {
+            } else if self.has_found_damage || is_torn && !may_have_lost_power {
                 self.add_gap(txn, &self.name, Loss::Damage, (claim.since, now))
-            } else if boot != 0 && boot != self.boot {
+            } else if restart == Restart::OfMachine || is_torn {
                 self.add_gap(txn, &self.name, Loss::Power, (claim.since, now))
             } else if self.has_found_unkept {
                 self.add_gap(txn, &self.name, Loss::Unkept, (claim.since, now))
+            } else if restart == Restart::OfContainer {
+                self.add_gap(txn, &self.name, Loss::Container, (claim.since, now))
             } else {
                 Ok(())
             }
@@ -207,12 +215,14 @@ impl ReadLog {
             self.may_rely_on_folder() && today.is_ok_and(|today| has_role(&today, WEAKER))
         };
         loop {
-            let (file, custody, boot) = (Arc::clone(file), self.custody.subscribe(), self.boot);
+            let (file, custody, boot) =
+                (Arc::clone(file), self.custody.subscribe(), self.boot.number());
             let renew = move || {
                 let is_held = || *custody.borrow() == Custody::Held;
                 file.renew(|| if is_held() { boot } else { file.saved().boot });
             };
             _ = spawn_blocking(renew).await;
+            self.note_version(&projection.view().latest());
             if is_at_risk() {
                 self.is_claim_due.notify_one();
             }
@@ -245,6 +255,9 @@ impl ReadLog {
             Loss::Damage => (WEAKER, "a file of records was damaged or missing"),
             Loss::Removal => (WEAKER, "it was removed before it had committed its records"),
             Loss::Power => (&[ReadLogMode::Batched], "its machine lost power"),
+            Loss::Container => {
+                (&[ReadLogMode::Batched], "it lost its marker folder without a clean stop")
+            }
             // A failed sync may drop what was only written.
             Loss::Unkept => (&[ReadLogMode::Batched], "its disk failed to keep them"),
             Loss::UnkeptBeforeClaim => (&[], "its disk failed to keep them"),

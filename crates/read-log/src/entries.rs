@@ -38,8 +38,12 @@ pub fn insert(txn: &mut Transaction, batch: &[u8]) -> Result<bool> {
 
 /// Whether witnesses, blocks and columns may be used.
 pub fn has_sixth_version(reader: &dyn Reader) -> Result<bool> {
+    has_version(reader, ClusterVersion::SIXTH)
+}
+
+pub fn has_version(reader: &dyn Reader, least: ClusterVersion) -> Result<bool> {
     let version = reader.get(key::VERSION)?.map(|it| ClusterVersion::decode(&it.value));
-    Ok(version.transpose()? >= Some(ClusterVersion::SIXTH))
+    Ok(version.transpose()? >= Some(least))
 }
 
 #[derive(Clone, Copy)]

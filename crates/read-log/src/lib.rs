@@ -9,6 +9,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
 mod blocks;
+mod boot;
 mod committer;
 mod custody;
 mod entries;
@@ -19,6 +20,7 @@ mod pace;
 mod provisional;
 mod recovery;
 mod safe;
+mod sectors;
 mod sheet;
 mod sign;
 mod spool;
@@ -33,16 +35,18 @@ use std::time::Duration;
 use daybook_catalog::CatalogCache;
 use daybook_disk::Disk;
 use daybook_evidence::read_log::{Name, Packer, Record};
-use daybook_format::{Actor, Timestamp};
+use daybook_format::{Actor, ClusterVersion, Timestamp};
 use daybook_lock::Mutex;
 use daybook_projection::Projection;
 use daybook_runtime::{Instant, random, since_1970, spawn_blocking};
+use daybook_store::Reader;
 use tokio::sync::{Notify, watch};
 
 pub use self::blocks::{keep_making_blocks, make_blocks};
+use self::boot::Boot;
 use self::custody::Custody;
 pub use self::custody::{adopt_folder, claim_earlier_folders};
-use self::entries::{Start, insert, transact};
+use self::entries::{Start, has_version, insert, transact};
 pub use self::figures::WitnessFigures;
 use self::keepsake::KeepsakeFile;
 pub use self::pace::Allowance;
@@ -80,6 +84,8 @@ pub struct Folder {
     pub before_sync: fn(),
     /// Changes when the machine starts, and is never 0.
     pub boot: u64,
+    /// Changes when `memory` is made anew, as a container's is.
+    pub memory_id: u32,
 }
 
 /// How full the queue may be for a record to be added.
@@ -98,9 +104,11 @@ pub struct ReadLog {
     queue: Mutex<Queue>,
     spool: Option<Arc<Spool>>,
     keepsake: Option<Arc<KeepsakeFile>>,
-    boot: u64,
+    boot: Boot,
     /// An earlier process ended with records that its disk had failed to keep.
     has_found_unkept: bool,
+    /// A file is not whole, though it had been synced.
+    has_found_damage: bool,
     custody: watch::Sender<Custody>,
     /// Of the batches in `queue` and those being committed.
     waiting_bytes: AtomicUsize,
@@ -158,13 +166,24 @@ impl ReadLog {
         let mut inherited = disk.as_deref().map(sheet::inherited).unwrap_or_default();
         let open = |disk| Arc::new(KeepsakeFile::open(disk, !inherited.is_empty()));
         let keepsake = disk.clone().map(open);
-        let mut missing = keepsake.as_ref().map(|file| file.listed()).unwrap_or_default();
+        let listed = keepsake.as_ref().map(|file| file.listed()).unwrap_or_default();
+        let mut missing = listed.clone();
         inherited.iter().flat_map(|file| file.id).for_each(|id| _ = missing.remove(&id));
         if inherited.iter().all(|file| file.id.is_some()) {
             inherited.extend(missing.into_iter().map(|id| Inherited::lost(Some(id))));
         }
+        let has_found_damage =
+            inherited.iter().any(|it| !it.is_whole && it.id.is_none_or(|id| listed.contains(&id)));
+        // Linux tells of a write-back that failed unseen at the file's next sync, in any process.
+        let fails_to_sync = |disk: &Arc<dyn Disk>| {
+            let mut names = inherited.iter().flat_map(|file| file.id).map(sheet::name_of);
+            names.any(|name| disk.open(&name).is_ok_and(|file| file.sync().is_err()))
+        };
+        let has_failed =
+            disk.as_ref().is_some_and(|it| it.open(UNKEPT).is_ok() || fails_to_sync(it));
         let memory = folder.as_ref().and_then(|folder| folder.memory.clone());
         let sign = Sign::new(memory, keepsake.as_ref().map_or(0, |file| file.found.folder));
+        sign.update(|doubts| doubts.is_inherited |= has_failed);
         Self {
             witnessed: witnesses.map(|link| Witnessed::new(link, &name, process)),
             kept: Safe::default(),
@@ -172,9 +191,9 @@ impl ReadLog {
             process,
             waiting_bytes: AtomicUsize::new(inherited.iter().map(|file| file.batch.len()).sum()),
             queue: Mutex::new(Queue { inherited, ..Queue::default() }),
-            boot: folder.as_ref().map_or(0, |folder| folder.boot),
-            has_found_unkept: sign.is_inherited()
-                || disk.as_ref().is_some_and(|disk| disk.open(UNKEPT).is_ok()),
+            boot: folder.as_ref().map(Boot::of).unwrap_or_default(),
+            has_found_damage,
+            has_found_unkept: sign.is_inherited() || has_failed,
             custody: watch::Sender::new(if disk.is_some() {
                 Custody::Untaken
             } else {
@@ -191,6 +210,13 @@ impl ReadLog {
             awaited: AtomicU64::new(0),
             has_records: Notify::new(),
             is_urgent: Notify::new(),
+        }
+    }
+
+    /// Call with the projection's latest state, before the first record and then now and again.
+    pub fn note_version(&self, latest: &dyn Reader) {
+        if has_version(latest, ClusterVersion::SEVENTH).unwrap_or(false) {
+            self.spool.iter().for_each(|spool| spool.use_sectors());
         }
     }
 

@@ -84,11 +84,15 @@ impl ReadLog {
                 let census = Census::read(&projection.view().latest()).unwrap_or_default();
                 witnessed.state.lock().agent.opened(census);
             }
-            Task::Seal(stream, findings) => {
+            Task::Seal(stream, mut findings) => {
+                let is_anothers = stream.opening.process != self.process;
+                // Its own writer still has every record, whatever the witnesses have lost.
+                if !is_anothers && std::mem::take(&mut findings.has_gap) {
+                    self.flush().await;
+                }
                 let now = wall_clock();
                 transact(projection, Start::Fresh, |txn| seal(txn, &stream, &findings, now)).await;
                 witnessed.observe(projection);
-                let is_anothers = stream.opening.process != self.process;
                 witnessed.state.lock().figures.recoveries += u64::from(is_anothers);
             }
         }

@@ -1,7 +1,8 @@
 //! The file that holds one uncommitted batch. `docs/formats.md` specifies the bytes.
 //!
-//! It is only ever appended to, so a power cut cannot harm what an earlier sync covered. Zeros follow
-//! its last chunk, so anything else there is damage. It never starts with zeros, even while it is free.
+//! It is only ever appended to, so a power cut cannot harm what an earlier sync covered. Its chunks
+//! lie in [`Sectors`]. Before cluster version 7 they lie in the bare file: zeros follow the last, so
+//! anything else there is damage, and the file never starts with zeros, even while it is free.
 
 use std::io;
 use std::sync::Arc;
@@ -10,6 +11,8 @@ use daybook_disk::{Disk, File};
 use daybook_evidence::read_log::VOID;
 use daybook_runtime::random;
 
+use crate::sectors::{self, Sectors};
+
 const PREFIX: &str = "read-log-";
 /// A file has this name until it has its size. One is made at a time.
 const DRAFT: &str = "read-log.new";
@@ -17,6 +20,8 @@ const DRAFT: &str = "read-log.new";
 const HEADER_BYTES: usize = 8;
 /// Holds a full batch, unless its last record is long or it came in very many chunks.
 const USUAL_BYTES: usize = super::BATCH_BYTES + (16 << 10);
+/// The same, with what the sectors take for themselves.
+const SECTORED_BYTES: usize = USUAL_BYTES + (8 << 10);
 /// A kill can stop a write where it crosses from one of these to the next.
 const PAGE_BYTES: usize = 4096;
 
@@ -25,23 +30,33 @@ pub struct Sheet {
     pub file: Arc<dyn File>,
     end: usize,
     checksum: crc32fast::Hasher,
+    sectors: Option<Sectors>,
 }
 
 impl Sheet {
-    /// Fills it with zeros, so that later syncs have no size or blocks to record, and a full
+    /// Fills it, so that later syncs have no size or blocks to record, and a full
     /// disk does not refuse its chunks.
-    pub fn create(disk: &dyn Disk) -> io::Result<Self> {
+    pub fn create(disk: &dyn Disk, has_sectors: bool) -> io::Result<Self> {
         let id = random();
-        let (file, mut free) = (disk.create(DRAFT)?, vec![0; USUAL_BYTES]);
-        free[..HEADER_BYTES].copy_from_slice(&UNFINISHED);
+        let (sectors, free) = has_sectors.then(|| Sectors::new(SECTORED_BYTES)).unzip();
+        let bare = || [&UNFINISHED[..], &vec![0; USUAL_BYTES - HEADER_BYTES]].concat();
+        let (file, free) = (disk.create(DRAFT)?, free.unwrap_or_else(bare));
         let made = file.write_at(0, &free).and_then(|()| disk.rename(DRAFT, &name_of(id)));
         made.inspect_err(|_| _ = disk.remove(DRAFT))?;
-        Ok(Self { id, file, end: 0, checksum: Default::default() })
+        Ok(Self { id, file, end: 0, checksum: Default::default(), sectors })
+    }
+
+    pub fn has_sectors(&self) -> bool {
+        self.sectors.is_some()
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.checksum.update(bytes);
-        self.write(self.end, header(bytes.len(), self.checksum.clone().finalize()), bytes)?;
+        let header = header(bytes.len(), self.checksum.clone().finalize());
+        match &mut self.sectors {
+            Some(sectors) => sectors.append(&*self.file, &[&header, bytes].concat())?,
+            None => self.write(self.end, header, bytes)?,
+        }
         self.end += HEADER_BYTES + bytes.len();
         Ok(())
     }
@@ -50,7 +65,11 @@ impl Sheet {
     pub fn clear(&mut self) -> bool {
         let used = std::mem::take(&mut self.end).saturating_sub(HEADER_BYTES);
         self.checksum.reset();
-        used <= 2 * USUAL_BYTES && self.write(0, UNFINISHED, &vec![0; used]).is_ok()
+        used <= 2 * USUAL_BYTES
+            && match &mut self.sectors {
+                Some(sectors) => sectors.clear(&*self.file).is_ok(),
+                None => self.write(0, UNFINISHED, &vec![0; used]).is_ok(),
+            }
     }
 
     /// A write that could be left half done says so in its header, until it is whole.
@@ -113,8 +132,12 @@ pub fn inherited(disk: &dyn Disk) -> Vec<Inherited> {
     let with_batch = |id| match disk.read(&name_of(id)) {
         Ok(None) => None,
         Ok(Some(file)) => {
-            let (batch, is_whole) = whole_chunks(&file);
-            let has_lost_batch = batch.is_empty() && file.iter().take(4).any(|&byte| byte != 0);
+            let (batch, is_whole) = match sectors::read(&file) {
+                Some((chunks, is_whole)) => (whole_chunks(&chunks).0, is_whole),
+                None => whole_chunks(&file),
+            };
+            let has_lost_batch =
+                !is_whole && batch.is_empty() && file.iter().take(4).any(|&byte| byte != 0);
             Some(Inherited { id: Some(id), batch, is_whole, has_lost_batch })
         }
         Err(error) => Some(unreadable(error)),
@@ -157,7 +180,7 @@ mod tests {
     #[test]
     fn a_file_used_again_gives_only_its_latest_batch() {
         let disk = SimDisk::new(0);
-        let mut sheet = Sheet::create(&disk).unwrap();
+        let mut sheet = Sheet::create(&disk, false).unwrap();
         [b"old", b"one"].into_iter().for_each(|chunk| sheet.append(chunk).unwrap());
         assert_eq!(batches(&disk), [b"oldone"]);
         assert!(sheet.clear());
@@ -170,7 +193,7 @@ mod tests {
     #[test]
     fn any_flipped_bit_is_damage_and_a_write_that_was_stopped_is_not() {
         let disk = SimDisk::new(0);
-        let mut sheet = Sheet::create(&disk).unwrap();
+        let mut sheet = Sheet::create(&disk, false).unwrap();
         sheet.append(&[b'x'; 2 * PAGE_BYTES]).unwrap();
         assert!(sheet.clear());
         [b"one", b"two"].into_iter().for_each(|chunk| sheet.append(chunk).unwrap());
@@ -192,13 +215,36 @@ mod tests {
         let long = vec![b'x'; USUAL_BYTES];
         for seed in 0..50 {
             let disk = SimDisk::new(seed);
-            let mut sheet = Sheet::create(&disk).unwrap();
+            let mut sheet = Sheet::create(&disk, false).unwrap();
             sheet.append(b"synced").unwrap();
             sheet.file.sync().and(disk.sync()).unwrap();
             sheet.append(&long).unwrap();
             disk.lose_power();
             let found = batches(&disk).concat();
             assert!(found == b"synced" || found == [b"synced", &long[..]].concat(), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn in_sectors_no_power_cut_is_damage_and_no_damage_hides_a_synced_chunk() {
+        for seed in 0..300 {
+            let (disk, size) = (SimDisk::new(seed), 1 + seed as usize * 13 % 1100);
+            let mut sheet = Sheet::create(&disk, true).unwrap();
+            let (old, synced) = (vec![b'o'; 3000], vec![b's'; size]);
+            sheet.append(&old).and(sheet.file.sync()).and(disk.sync()).unwrap();
+            assert!(sheet.clear());
+            sheet.append(&synced).unwrap();
+            let is_synced = seed % 3 > 0;
+            is_synced.then(|| sheet.file.sync().unwrap());
+            let later = vec![b'x'; if seed % 5 == 0 { SECTORED_BYTES } else { size }];
+            sheet.append(&later).unwrap();
+            disk.lose_power();
+            let found = inherited(&disk).remove(0);
+            let allowed = [[&synced[..], &later].concat(), synced, old, Vec::new()];
+            let allowed = &allowed[..if is_synced { 2 } else { 4 }];
+            assert!(found.is_whole && allowed.contains(&found.batch), "seed {seed}");
+            disk.flip_bit(&name_of(sheet.id), seed * 7 % size.next_multiple_of(512) as u64, 0);
+            assert!(!is_synced || !inherited(&disk)[0].is_whole, "seed {seed}");
         }
     }
 

@@ -53,6 +53,8 @@ struct Shared {
     is_write_due: AtomicBool,
     /// From when a reader or a sync outlasts [`PATIENCE`], until a sync is quick again.
     is_slow: AtomicBool,
+    /// The cluster's version allows them.
+    has_sectors: AtomicBool,
 }
 
 #[derive(Default)]
@@ -98,6 +100,7 @@ impl Spool {
             committed,
             is_write_due,
             is_slow,
+            has_sectors: AtomicBool::new(false),
         });
         let (for_syncer, for_writer) = (Arc::clone(&shared), Arc::clone(&shared));
         let syncer = spawn("db-read-log", before_sync, move || {
@@ -145,6 +148,11 @@ impl Spool {
         } else {
             _ = self.syncer.try_send(());
         }
+    }
+
+    /// Call once the cluster has version 7.
+    pub fn use_sectors(&self) {
+        self.shared.has_sectors.store(true, Relaxed);
     }
 
     pub fn sign(&self) -> &Sign {
@@ -213,7 +221,7 @@ impl Shared {
         };
         for (batch, chunk) in chunks {
             if batch > self.committed.load(SeqCst).max(sheets.failed)
-                && let Err(error) = sheets.append(&*self.disk, batch, &chunk)
+                && let Err(error) = sheets.append(self, batch, &chunk)
             {
                 sheets.fail(batch, &error);
             }
@@ -309,9 +317,14 @@ impl Shared {
 }
 
 impl Sheets {
-    fn append(&mut self, disk: &dyn Disk, batch: u64, chunk: &[u8]) -> io::Result<()> {
+    fn append(&mut self, shared: &Shared, batch: u64, chunk: &[u8]) -> io::Result<()> {
         if !self.in_use.contains_key(&batch) {
-            let create = || Sheet::create(disk).inspect(|new| self.unlisted.push(new.id));
+            let has_sectors = shared.has_sectors.load(Relaxed);
+            let outdated = self.spares.extract_if(.., |it| it.has_sectors() != has_sectors);
+            self.spent.extend(outdated.map(|it| it.id));
+            let create = || {
+                Sheet::create(&*shared.disk, has_sectors).inspect(|new| self.unlisted.push(new.id))
+            };
             let sheet = self.spares.pop().map_or_else(create, Ok)?;
             self.in_use.insert(batch, sheet);
         }

@@ -73,6 +73,8 @@ pub struct Options {
     pub before_sync: fn(),
     /// Changes when the machine starts, and is never 0.
     pub boot: u64,
+    /// Changes when `memory` is made anew, as a container's is.
+    pub memory_id: u32,
     /// Without them, a strict read waits for its record's commit.
     pub witnesses: Option<Arc<dyn Witnesses>>,
 }
@@ -102,6 +104,7 @@ impl Default for Options {
             memory: None,
             before_sync: || {},
             boot: 1,
+            memory_id: 0,
             witnesses: None,
         }
     }
@@ -142,9 +145,13 @@ impl Engine {
             hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &cluster_key), b"daybook sessions");
         let mut default_settings = Settings::default();
         default_settings.fix("max_connections", &options.max_connections.to_string());
-        let Options { before_sync, boot, .. } = options;
+        let Options { before_sync, boot, memory_id, .. } = options;
         let memory = options.memory.clone();
-        let folder = options.disk.clone().map(|disk| Folder { disk, memory, before_sync, boot });
+        let folder =
+            options.disk.clone().map(|disk| Folder { disk, memory, before_sync, boot, memory_id });
+        let (name, witnesses) = (options.name.clone(), options.witnesses.clone());
+        let read_log = ReadLog::new(name, folder, witnesses, options.read_log_bytes);
+        read_log.note_version(&projection.view().latest());
         Self(Arc::new(Shared {
             is_log_still: AtomicBool::new(false),
             seen_version: AtomicU8::new(0),
@@ -164,12 +171,7 @@ impl Engine {
             })),
             holdings: Holdings::new(&options),
             counts: Counts::default(),
-            read_log: ReadLog::new(
-                options.name.clone(),
-                folder,
-                options.witnesses.clone(),
-                options.read_log_bytes,
-            ),
+            read_log,
             scratch: options.disk.clone().map(|disk| Scratch::new(disk, options.scratch)),
             projection,
             options,

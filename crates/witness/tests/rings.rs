@@ -1,6 +1,6 @@
 //! What one witness keeps, and what it vouches for, through restarts and faults of its disk.
 
-use daybook_disk::SimDisk;
+use daybook_disk::{Disk, SimDisk};
 use daybook_format::witness::{Chunk, Epoch, FromWitness, Life, Run, ToWitness};
 use daybook_format::{ClusterId, LogId, Position, ProjectionId, Time, probe};
 use daybook_witness::{Config, Witness};
@@ -112,6 +112,28 @@ fn an_old_damaged_or_empty_ring_counts_as_lost() {
             _ => machine.disk = SimDisk::new(0),
         }
         assert_ne!(machine.restart().ring, machine.named.ring, "{fault}");
+    }
+}
+
+#[test]
+fn after_a_reboot_a_ring_that_lacks_an_acknowledged_chunk_counts_as_lost() {
+    for fault in ["gone", "emptied", "cut", "zeroed", "first frame", "later frame"] {
+        let mut machine = Machine::new();
+        machine.restart();
+        (0..4).for_each(|number| assert_eq!(machine.append(0, number), synced(number + 1)));
+        let (disk, name) = (&machine.disk, "witness-0");
+        let bytes = disk.read(name).unwrap().unwrap();
+        match fault {
+            "gone" => disk.remove(name).and(disk.sync()).unwrap(),
+            "emptied" => disk.replace(name, &[]).unwrap(),
+            "cut" => disk.replace(name, &bytes[..2 * CHUNK_BYTES]).unwrap(),
+            "zeroed" => disk.replace(name, &[0; FILE_BYTES]).unwrap(),
+            "first frame" => assert!(disk.flip_bit(name, 0, 0)),
+            _ => assert!(disk.flip_bit(name, 2 * CHUNK_BYTES as u64, 0)),
+        }
+        for _ in 0..2 {
+            assert_ne!(machine.lose_power().ring, machine.named.ring, "{fault}");
+        }
     }
 }
 

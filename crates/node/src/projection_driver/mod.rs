@@ -93,7 +93,7 @@ impl ProjectionHandle {
         id: ProjectionId,
         membership: &Arc<Membership>,
         disk: Arc<dyn Disk>,
-        memory: Option<Arc<dyn Disk>>,
+        memory: Option<(Arc<dyn Disk>, u32)>,
         most_threads: usize,
         network: &Network,
         events: mpsc::Receiver<Event>,
@@ -129,7 +129,8 @@ impl ProjectionHandle {
             name: membership.me().to_string(),
             projections: roster.projections().map(|id| Peer::Projection(id).to_string()).collect(),
             disk: Some(disk.clone()),
-            memory,
+            memory_id: memory.as_ref().map_or_else(rand::random, |(_, id)| *id),
+            memory: memory.map(|(folder, _)| folder),
             witnesses: Some(Arc::new(witnesses::Link { network: network.clone(), logs })),
             before_sync: if network.is_loopback() { workers::wait_for_neighbours } else { || {} },
             // A boot that cannot be named must not pass for the last one.

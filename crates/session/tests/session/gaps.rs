@@ -264,6 +264,16 @@ async fn a_disk_that_failed_to_keep_records_casts_doubt_on_batched_reads() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_write_back_that_failed_unseen_casts_doubt_on_batched_reads() {
+    let (mut scene, disk) = (Scene::new("batched").await, SimDisk::new(0));
+    scene.read_on(&disk).await;
+    let left = disk.copy(0);
+    left.fail_next_sync();
+    scene.restart(&left, 1).await;
+    assert_eq!(scene.readers().await, [READ, GAP]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_disk_that_takes_no_mark_still_leaves_one_gap_and_a_sound_one_none() {
     for has_failed in [false, true] {
         let (mut scene, disk, memory) =

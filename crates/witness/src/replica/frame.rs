@@ -18,17 +18,31 @@ pub fn encode(value: &impl Serialize, seed: u64) -> (Vec<u8>, u64) {
     ([&checksum.to_le_bytes()[..], &length.to_le_bytes(), &content].concat(), checksum)
 }
 
+/// Whether these bytes have a whole value, anywhere, whose start is as wanted. It must follow the
+/// header and the length of another, which need not be whole.
+pub fn has_any<T: DeserializeOwned>(bytes: &[u8], is_wanted: impl Fn(T) -> bool) -> bool {
+    let follows = |at: usize| {
+        let mut rest = Decoder(&bytes[at..]);
+        let ((seed, _), (checksum, content)) = (split(&mut rest).ok()?, split(&mut rest).ok()?);
+        let (start, _) = postcard::take_from_bytes(content.strip_prefix(&[VERSION])?).ok()?;
+        Some(is_wanted(start) && xxh3_64_with_seed(content, seed) == checksum)
+    };
+    (0..bytes.len()).any(|at| follows(at) == Some(true))
+}
+
+/// Takes a checksum, and what it is of.
+fn split<'a>(rest: &mut Decoder<'a>) -> Result<(u64, &'a [u8]), DecodeError> {
+    let checksum = u64::from_le_bytes(rest.array()?);
+    let length = u32::from_le_bytes(rest.array()?);
+    Ok((checksum, rest.take(length as usize)?))
+}
+
 /// Takes the next value and its checksum. `None`, with nothing taken, if it is torn or stale.
 pub fn decode<T: DeserializeOwned>(input: &mut &[u8], seed: u64) -> io::Result<Option<(T, u64)>> {
     let mut rest = Decoder(input);
-    let mut split = || {
-        let checksum = u64::from_le_bytes(rest.array()?);
-        let length = u32::from_le_bytes(rest.array()?);
-        Ok::<_, DecodeError>((checksum, rest.take(length as usize)?))
-    };
     let is_whole =
         |(checksum, content): &(u64, &[u8])| xxh3_64_with_seed(content, seed) == *checksum;
-    let Some((checksum, [version, value @ ..])) = split().ok().filter(is_whole) else {
+    let Some((checksum, [version, value @ ..])) = split(&mut rest).ok().filter(is_whole) else {
         return Ok(None);
     };
     if *version != VERSION {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use keeper::{Keeper, Promises};
-use ring::{Frame, Ring, Write};
+use ring::{Found, Frame, Ring, Write};
 
 const MARKER: &str = "witness";
 
@@ -94,13 +94,13 @@ impl Witness {
             if marked.is_some() { memory.open(MARKER) } else { memory.create(MARKER) }?;
         let marked = frame::decode::<Marker>(&mut &marked.unwrap_or_default()[..], owner)?;
         let marked = marked.map(|(it, _)| it).filter(|it| it.boot == config.boot);
-        let (mut ring, frames) = Ring::open(data, owner, config.file_bytes)?;
+        let (mut ring, Found { frames, is_whole }) = Ring::open(data, owner, config.file_bytes)?;
         let last = frames.last().map(|it| (it.life, it.number));
-        let (life, promises) = resume(marked, last, config.fresh);
+        let (life, promises) = resume(marked, last, is_whole, config.fresh);
         let runs = frames.into_iter().flat_map(|it| it.runs).collect();
         let keeper = Keeper::new(life, promises, runs, config.file_bytes / 2);
-        let frame = last.map_or(0, |(_, number)| number + 1);
-        ring.sync(&ring.restarting(&Frame { number: frame, life, runs: keeper.everything() }))?;
+        let frame = last.map_or(1, |(_, number)| number + 1);
+        ring.begin(&Frame { number: frame, life, runs: keeper.everything() })?;
         let marker = Marker { boot: config.boot, life, frame, promises: Promises::default() };
         let (ring, silence, heard) = (Some(ring), config.silence, BTreeMap::new());
         let mut witness = Self { keeper, ring, marker, marker_file, owner, silence, heard };
@@ -176,7 +176,12 @@ impl Witness {
 }
 
 /// `last` is the life and number of the ring's last frame.
-fn resume(marked: Option<Marker>, last: Option<(Life, u64)>, fresh: Life) -> (Life, Promises) {
+fn resume(
+    marked: Option<Marker>,
+    last: Option<(Life, u64)>,
+    is_whole: bool,
+    fresh: Life,
+) -> (Life, Promises) {
     let life = match (marked, last) {
         (Some(marked), Some((life, number)))
             if life == marked.life
@@ -190,8 +195,8 @@ fn resume(marked: Option<Marker>, last: Option<(Life, u64)>, fresh: Life) -> (Li
             fresh
         }
         (_, Some((life, _))) if planted("ring-trusts-reboot") => life,
-        (_, Some((life, _))) => Life { ring: life.ring, ..fresh },
-        (_, None) => fresh,
+        (_, Some((life, _))) if is_whole => Life { ring: life.ring, ..fresh },
+        _ => fresh,
     };
     (life, Promises::default())
 }

@@ -17,6 +17,8 @@ use super::frame;
 const NAMES: [&str; 2] = ["witness-0", "witness-1"];
 /// A sync writes whole pages of the cache, whose size follows that of the write that made them.
 const PAGE_BYTES: usize = 4 << 10;
+/// Not zero, so that a file that was never used differs from one that has been wiped.
+const FILLER: u8 = 0xff;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Frame {
@@ -29,6 +31,8 @@ pub struct Frame {
 #[derive(Debug)]
 pub struct Ring {
     files: [Arc<dyn File>; 2],
+    /// As they were found.
+    sizes: [usize; 2],
     file_bytes: usize,
     /// Seeds each file's first checksum, so that another replica's file is taken for empty.
     owner: u64,
@@ -47,15 +51,62 @@ pub struct Write {
     checksum: u64,
 }
 
+/// What a ring's files held when it was opened.
+pub struct Found {
+    /// Those of the newer file, all of which are now synced.
+    pub frames: Vec<Frame>,
+    /// False if a later frame may have been synced, and then lost.
+    pub is_whole: bool,
+}
+
 impl Ring {
-    /// Returns it with the frames of its newer file, all of which are now synced.
-    pub fn open(disk: &dyn Disk, owner: u64, file_bytes: usize) -> io::Result<(Self, Vec<Frame>)> {
-        let [first, second] = NAMES.map(|name| open_file(disk, name, owner, file_bytes));
-        let ((first, older), (second, newer)) = (first?, second?);
+    /// Follow it with [`Ring::begin`].
+    pub fn open(disk: &dyn Disk, owner: u64, file_bytes: usize) -> io::Result<(Self, Found)> {
+        let [first, second] = NAMES.map(|name| open_file(disk, name, owner));
+        let mut both = [first?, second?];
+        let start = |file: &Opened| file.frames.first().map(|it| it.number);
+        let current = usize::from(start(&both[1]) > start(&both[0]));
+        let frames = std::mem::take(&mut both[current].frames);
+        let is_whole = frames.last().is_some_and(|last| {
+            // Only the next frame can have been torn. Any later one shows that it was synced.
+            let is_later = |(number, life): (u64, Life)| {
+                life.ring == last.life.ring && number > last.number + 1
+            };
+            // 0.5.0 counted from 0, and filled the file that it had yet to use with zeros.
+            let may_be_blank = frames[0].number == 0;
+            both.iter().all(|file| {
+                file.bytes.len() >= file_bytes
+                    && (may_be_blank || !file.is_blank())
+                    && !frame::has_any(&file.bytes, is_later)
+            })
+        });
+        let sizes = both.each_ref().map(|it| if it.is_blank() { 0 } else { it.bytes.len() });
+        let files = both.map(|it| it.file);
         disk.sync()?;
-        let start = |frames: &[Frame]| frames.first().map(|it| it.number);
-        let (current, frames) = if start(&newer) > start(&older) { (1, newer) } else { (0, older) };
-        Ok((Self { files: [first, second], file_bytes, owner, current, end: None }, frames))
+        Ok((
+            Self { files, sizes, file_bytes, owner, current, end: None },
+            Found { frames, is_whole },
+        ))
+    }
+
+    /// Syncs the first frame, and only then fills the files: a short one is the sign of its loss
+    /// until that frame has renamed the ring.
+    pub fn begin(&mut self, frame: &Frame) -> io::Result<()> {
+        let write = self.restarting(frame);
+        self.sync(&write)?;
+        self.sizes[write.file] = self.sizes[write.file].max(write.bytes.len());
+        for (file, mut size) in self.files.iter().zip(self.sizes) {
+            let is_short = size < self.file_bytes;
+            while size < self.file_bytes {
+                let end = (size + 1).next_multiple_of(PAGE_BYTES).min(self.file_bytes);
+                file.write_at(size as u64, &[FILLER; PAGE_BYTES][..end - size])?;
+                size = end;
+            }
+            if is_short {
+                file.sync()?;
+            }
+        }
+        Ok(())
     }
 
     /// `None` if it does not fit, or the last write failed.
@@ -83,12 +134,19 @@ impl Ring {
     }
 }
 
-fn open_file(
-    disk: &dyn Disk,
-    name: &str,
-    mut seed: u64,
-    file_bytes: usize,
-) -> io::Result<(Arc<dyn File>, Vec<Frame>)> {
+struct Opened {
+    file: Arc<dyn File>,
+    bytes: Vec<u8>,
+    frames: Vec<Frame>,
+}
+
+impl Opened {
+    fn is_blank(&self) -> bool {
+        self.bytes.iter().take(PAGE_BYTES).all(|&byte| byte == 0)
+    }
+}
+
+fn open_file(disk: &dyn Disk, name: &str, mut seed: u64) -> io::Result<Opened> {
     let found =
         disk.read(name).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })?;
     let file = if found.is_some() { disk.open(name)? } else { disk.create(name)? };
@@ -104,9 +162,6 @@ fn open_file(
     {
         file.write_at(offset, page)?;
     }
-    for offset in (bytes.len()..file_bytes).step_by(PAGE_BYTES) {
-        file.write_at(offset as u64, &[0; PAGE_BYTES][..PAGE_BYTES.min(file_bytes - offset)])?;
-    }
     file.sync()?;
-    Ok((file, frames))
+    Ok(Opened { file, bytes, frames })
 }

@@ -23,8 +23,7 @@ impl Loss {
             // A folder is known by one small file.
             Self::Damage => &[Self::Damage, Self::Folder],
             Self::Writes => &[Self::Writes, Self::Damage, Self::Folder],
-            // A torn write should not pass for damage: see `open-power-cut-leaves-gap`.
-            Self::Power => &[Self::Power, Self::Damage],
+            Self::Power => &[Self::Power],
         }
     }
 
