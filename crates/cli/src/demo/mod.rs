@@ -53,7 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             return Ok(());
         }
         say!("\nThe cluster and its pharmacies keep running. Try your own SQL, or Ctrl-C to stop:");
-        say!("  psql \"$(cat {})\"", cluster.home.admin_url_path().display());
+        say!("  daybook sql --config {} 'SELECT 1'", cluster.home.config_path().display());
         say!("Or open the console: {}", cluster.console());
         say!(
             "Or see its archive: daybook archive status --config {}",

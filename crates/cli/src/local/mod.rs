@@ -174,8 +174,8 @@ impl LocalCluster {
             (count(logs, "log replica"), count(survey.nodes.len() - logs, "projection"));
         let (url, config) = (self.home.admin_url_path(), self.home.config_path().display());
         say!("ready: {replicas} and {projections} in {}", self.home.folder().display());
-        say!("  connect:  psql \"$(cat {})\"", url.display());
-        say!("  or:       daybook sql --config {config} 'SELECT 1'");
+        say!("  connect:  daybook sql --config {config} 'SELECT 1'");
+        say!("  or:       give any PostgreSQL driver the URL in {}", url.display());
         say!("  console:  {}", self.console());
         say!("  status:   daybook status --config {config}");
         say!("  stop:     Ctrl-C");
