@@ -14,4 +14,11 @@
 
 **Cost.** Such a repeat is `possible` for every record of every table. A request's record would need its targets' ids to narrow that. An upsert from the past has two records.
 
-**Left.** What 0.5.0 recorded of the first and last rows' cases still goes unlisted. `current_schema` at a past position still skips an empty schema that has since gone, unless the query needs the whole catalog.
+**Records of 0.5.0** have no mark for the first and last rows' cases, so the sieve goes by their form. An insert from the past is judged by every name that the table has had, if it is an upsert or its record has no ids.
+A record with no ids, just before a change of the schema, is `possible`. The script is `old_records_omit_readers`.
+
+**An index** that failed on a row at `COMMIT` left only a refusal with no statement. The statement that built it now gets a read's record: `failed_index_hides_reader`.
+
+**The check of the kind** is `random_lookups_list_their_readers`. It found a third form of [S65](S65-quoted-name-hides-reader.md), and nothing wrong with casts.
+
+**Left.** A record from before cluster version 6 does not say whether it followed its transaction's write. One that saw the row and one that did not can have the same bytes, so both stay `possible`. `current_schema` at a past position still skips an empty schema that has since gone, unless the query needs the whole catalog.

@@ -1,13 +1,14 @@
-# S54: `CREATE USER c secret` recorded the password
+# S54: `CREATE USER c secret` recorded the password, and psql's command line showed one
 
-**Found by** the `suspects` tester, a model. It was known as what S17 had left.
+**Found by** the `suspects` and `namefix` testers, both models.
 
-**Cause.** A role's first unknown option was taken for a misspelt `PASSWORD`, and only what followed it was cut. Any small number counted as an option.
+**Cause.** The text was searched for what looked like a password. Each repair missed a form, such as `CREATE USER c, secret` or `CREATE GROUP c secret`.
 
-**Fix.** The text ends before that word, unless it is `IDENTIFIED` or has only the letters of `PASSWORD`. A number is an option only after `LIMIT`. Old records are cut the same way as they are shown.
+**Fix.** The rule is turned round in `role_text.rs`. A refused statement about a role is kept only while the grammar of roles explains each token. One with a misspelt verb or an unknown object counts as such a statement. Old records are cut the same way as they are shown.
+`up`, `demo` and the manual no longer put a URL with a password among a command's arguments.
 
-**Cost.** The record of such a refusal does not show which option was misspelt.
+**Cost.** Such a record does not show which option was misspelt, or what followed `CREATE TABEL`.
 
-**Left.** The log's own entries keep what 0.5.0 stored, so such a password must be changed.
+**Left.** The log's own entries keep what 0.5.0 stored, so such a password must be changed. One that is typed where the grammar has a name is kept as a name.
 
-**Tests.** `access/bare_password_recorded`, and `a_refusal_ends_before_a_value_that_is_no_string`.
+**Tests.** `access/bare_password_recorded`, and `no_word_is_kept_that_the_grammar_of_roles_does_not_explain`, which tries 7,150 forms.

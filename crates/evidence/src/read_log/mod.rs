@@ -11,11 +11,13 @@ mod excerpt;
 mod held;
 mod kin;
 mod meaning;
+mod misdated;
 mod passwords;
 mod past;
 mod reach;
 mod readers;
 mod refusals;
+mod role_text;
 mod settling;
 
 use daybook_catalog::{CatalogCache, SearchPath};

@@ -10,6 +10,7 @@ use daybook_query::sqlparser::dialect::PostgreSqlDialect;
 use daybook_query::sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 use memchr::memchr2_iter;
 
+use super::role_text::{first_unexplained, is_in_name, is_outside_quotes, strip};
 use super::{Kind, Record};
 
 const WORD: &str = "password";
@@ -70,14 +71,6 @@ fn around<'a>(text: &'a str, word: &'a str) -> impl Iterator<Item = (&'a str, &'
 
 fn has(text: &str, word: &str) -> bool {
     around(text, word).next().is_some()
-}
-
-fn strip<'a>(text: &'a str, word: &str) -> Option<&'a str> {
-    text.split_at_checked(word.len()).filter(|it| it.0.eq_ignore_ascii_case(word)).map(|it| it.1)
-}
-
-fn is_in_name(it: char) -> bool {
-    it.is_alphanumeric() || it == '_'
 }
 
 /// What follows each `password` that is no part of a longer name. A letter before it may end an
@@ -223,11 +216,7 @@ fn cut(sql: &str, sets_password: bool) -> Cow<'_, str> {
     let mut blanks = sql.match_indices(BLANK).map(|(place, _)| place + BLANK.len());
     let stray = blanks.find(|&end| follows_stray_quote(&sql[end..]));
     let string = sets_password.then(|| first_string_or_comment(sql)).flatten();
-    let options = around_role(sql).filter_map(|(before, rest)| {
-        let before = before.trim_end_matches([' ', '\t']);
-        let starts_statement = before.is_empty() || before.ends_with([';', '\n']);
-        Some(sql.len() - rest.len() + starts_statement.then(|| password_among_options(rest))??)
-    });
+    let options = first_unexplained(sql).into_iter();
     let curly = after_word(sql).find(|rest| rest.starts_with(['‘', '“']));
     let curly = curly.map(|rest| sql.len() - rest.len());
     match options.chain(stray).chain(string).chain(curly).chain(foreign_password(sql)).min() {
@@ -240,12 +229,8 @@ fn cut(sql: &str, sets_password: bool) -> Cow<'_, str> {
 /// its quotes: in a URL, in `PGPASSWORD=` or after `IDENTIFIED BY`.
 fn foreign_password(sql: &str) -> Option<usize> {
     let places = ["://", "pgpassword", "identified by"].into_iter().flat_map(|it| around(sql, it));
-    let is_outside = |before: &str| {
-        let is_closed = |quote| before.matches(quote).count().is_multiple_of(2);
-        is_closed('\'') && is_closed('"') && !before.contains("--") && !before.contains("/*")
-    };
     let is_blank = |rest: &str| rest.trim_start_matches([' ', '=']).starts_with(BLANK);
-    let open = places.filter(|(before, rest)| is_outside(before) && !is_blank(rest));
+    let open = places.filter(|(before, rest)| is_outside_quotes(before) && !is_blank(rest));
     open.map(|(_, rest)| sql.len() - rest.len()).min()
 }
 
@@ -261,57 +246,6 @@ fn first_string_or_comment(sql: &str) -> Option<usize> {
             _ => 1,
         };
     }
-}
-
-/// Whether a word is `PASSWORD` with letters left out or swapped, or another database's word for it.
-fn may_be_keyword(word: &str) -> bool {
-    let word = word.to_ascii_lowercase();
-    let fits = |letter: char| word.matches(letter).count() <= WORD.matches(letter).count();
-    word == "identified" || word.chars().all(fits)
-}
-
-/// In a role's name and options, where a password may start that has not been blanked: at the first
-/// word that is no option, or after it if it may be the keyword.
-fn password_among_options(role: &str) -> Option<usize> {
-    const FLAGS: &str = "login superuser createdb createrole inherit replication bypassrls";
-    const FILLERS: &str = "with encrypted unencrypted valid until connection limit by";
-    /// Names and settings follow these.
-    const LAST: &str = "set reset rename";
-    /// A list of names follows these, and then more options.
-    const LISTS: &str = "in role group admin user database";
-    let is_among = |word: &str, all: &str| all.split(' ').any(|it| word.eq_ignore_ascii_case(it));
-    let is_known = |word: &str| {
-        is_among(strip(word, "no").unwrap_or(word), FLAGS)
-            || is_among(word, FILLERS)
-            || [BLANK, CUT.trim_start()].contains(&word)
-    };
-    let near = role[..role.floor_char_boundary(ROLE_BYTES)].trim_start();
-    let options = match near.strip_prefix('"') {
-        Some(name) => name.split_once('"')?.1,
-        None => strip(near, "if not exists ").unwrap_or(near).trim_start_matches(is_in_name),
-    };
-    let words = options.split(';').next()?.split_whitespace();
-    let (mut wants_name, mut is_quoted) = (false, false);
-    let words = words.take_while(|it| !is_among(it, LAST)).filter(|word| {
-        let starts_list = is_among(word, LISTS);
-        let is_in_list = starts_list || wants_name || word.starts_with(',');
-        is_quoted ^= is_in_list && word.matches('"').count() % 2 == 1;
-        wants_name = is_in_list && (starts_list || is_quoted || word.ends_with(','));
-        !is_in_list
-    });
-    let mut last = "";
-    let mut words = words.skip_while(|it| {
-        let is_limit = is_among(std::mem::replace(&mut last, it), "limit");
-        is_known(it) || is_limit && it.parse::<i16>().is_ok()
-    });
-    let unknown = words.next()?;
-    let value = strip(unknown, WORD).unwrap_or_else(|| unknown.trim_start_matches(is_in_name));
-    if !may_be_keyword(&unknown[..unknown.len() - value.len()]) {
-        return Some(unknown.as_ptr().addr() - role.as_ptr().addr());
-    }
-    let has_value = value.replace(BLANK, "").contains(|it| is_in_name(it) || "'\"‘“".contains(it))
-        || words.any(|it| !is_known(it));
-    has_value.then(|| value.as_ptr().addr() - role.as_ptr().addr())
 }
 
 /// Whether what follows a blanked string looks like the inside of one: it touches that string, or
@@ -413,6 +347,25 @@ mod tests {
         ] {
             let refusal = shown(Kind::Refusal, &format!("{kept}{value}"), "x");
             assert_eq!(refusal, (Kind::Refusal, format!("{kept}{CUT}"), false));
+        }
+    }
+
+    #[test]
+    fn no_word_is_kept_that_the_grammar_of_roles_does_not_explain() {
+        let heads = "CREATE USER c|CREATE GROUP c|alter group \"c d\"|CRATE USER c|CREATE USR c|\
+            CREATE LOGIN c|createuser c|CREATE c|ADD USER c|SELECT 1; ALTER ROLE c";
+        let options = "| WITH| LOGIN| CONNECTION LIMIT -1| IN ROLE a LOGIN| RENAME TO d| SET| \
+            SET pwd| SET a.b = 1 LOGIN| PASS| PASWORD| IDENTIFIED WITH x| VALID UNTIL '...'";
+        for (head, option) in
+            heads.split('|').flat_map(|it| options.split('|').map(move |o| (it, o)))
+        {
+            for sign in [" ", ", ", ",", ":", "/", " = ", " TO ", " (", " -P ", " \"", "\n"] {
+                for secret in ["hunter2", "secret", "sword", "9876", "é!x"] {
+                    let sql = format!("{head}{option}{sign}{secret} LOGIN");
+                    let kept = shown(Kind::Refusal, &sql, "x").1;
+                    assert!(kept.starts_with(head) && !kept.contains(secret), "{sql}: {kept}");
+                }
+            }
         }
     }
 

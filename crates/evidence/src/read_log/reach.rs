@@ -130,13 +130,13 @@ impl Subject<'_> {
 
     /// How many names in it lead to the table. `None` if it may read the table without naming it.
     fn mentions(&self, sql: &str) -> Option<usize> {
-        let (mut count, mut names_used) = (0, names(sql)?);
+        let (mut count, mut names_used) = (0, self.names_in(sql)?);
         names_used.sort_unstable();
         for uses in names_used.chunk_by(String::eq) {
             let mut leads_to_it = false;
             for relation in self.names.called(&uses[0]) {
                 let views = views_in(relation, self.names.catalog);
-                views.iter().try_for_each(|view| names(&view.sql).map(drop))?;
+                views.iter().try_for_each(|view| self.names_in(&view.sql).map(drop))?;
                 let mut sources =
                     views.iter().flat_map(|view| &view.sources).map(|source| source.id);
                 leads_to_it |= self.is_it(relation) || sources.any(|id| self.ids.contains(&id));
@@ -144,6 +144,25 @@ impl Subject<'_> {
             count += if leads_to_it { uses.len() } else { 0 };
         }
         Some(count)
+    }
+
+    /// As [`names`], for a whole statement. The parser takes a string for a name in many places, so
+    /// any that it has not made a value of may be one.
+    fn names_in(&self, sql: &str) -> Option<Vec<String>> {
+        let leads_to_rows = |name: &str| {
+            is_versions(name)
+                || matches!(name, "daybook" | "log" | "changes")
+                || self.names.called(name).next().is_some()
+        };
+        let strings = tokens(sql)?.into_iter().filter_map(|token| match token {
+            Token::SingleQuotedString(text) if leads_to_rows(&text) => Some(text),
+            _ => None,
+        });
+        let mut unexplained = Unexplained(strings.collect());
+        if !unexplained.0.is_empty() {
+            parse(sql).ok()?.iter().for_each(|it| _ = it.statement.visit(&mut unexplained));
+        }
+        names(sql).filter(|_| unexplained.0.is_empty())
     }
 
     fn is_it(&self, relation: &Relation) -> bool {
@@ -262,6 +281,22 @@ impl Visitor for Strangers<'_> {
     }
 }
 
+/// Strikes off one of these strings for each value that spells it.
+struct Unexplained(Vec<String>);
+
+impl Visitor for Unexplained {
+    type Break = ();
+
+    fn pre_visit_value(&mut self, value: &ast::ValueWithSpan) -> ControlFlow<()> {
+        if let ast::Value::SingleQuotedString(text) = &value.value
+            && let Some(place) = self.0.iter().position(|it| it == text)
+        {
+            self.0.swap_remove(place);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
 fn is_versions(function: &str) -> bool {
     matches!(function, "history" | "diff")
 }
@@ -291,8 +326,16 @@ fn names(sql: &str) -> Option<Vec<String>> {
     Some(names)
 }
 
+/// Whether any word or string of a statement could be one of these names.
+pub fn has_any_name(tokens: &[Token], names: &BTreeSet<String>) -> bool {
+    tokens.iter().any(|token| match token {
+        Token::SingleQuotedString(text) => names.contains(text) || names.contains(&table_in(text)),
+        word => name_in(word).is_some_and(|name| names.contains(&name)),
+    })
+}
+
 /// The name in the first argument of `history()` or `diff()`.
-pub fn table_in(literal: &str) -> String {
+fn table_in(literal: &str) -> String {
     let name = match tokens(literal).unwrap_or_default().as_slice() {
         [name] | [.., Token::Period, name] => name_in(name),
         _ => None,

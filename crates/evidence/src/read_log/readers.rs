@@ -15,6 +15,7 @@ use super::corrected::{corrected_at, was_corrected};
 use super::held::{Held, all};
 use super::kin::Kin;
 use super::meaning::{Names, ids_in};
+use super::misdated::{can_show_rows, crosses_positions};
 use super::past::Past;
 use super::reach::{Asked, Operand, Reach, Subject, is_like};
 use super::refusals::may_have_shown;
@@ -78,6 +79,8 @@ struct Judged {
     tests: Vec<Test>,
     can_be_settled: bool,
     was_corrected: bool,
+    /// Its record is like that of a repeat whose request changed the schema.
+    may_be_repeat: bool,
 }
 
 /// A query's test for equality of a column outside the key.
@@ -131,6 +134,9 @@ impl<'a> Sieve<'a> {
 
     /// `None` if it cannot have shown the record. `entry` is the one that holds it.
     pub fn judge(&mut self, record: &Record<'_>, entry: Position) -> Result<Option<Certainty>> {
+        if self.may_have_had_own_schema(record)? {
+            return Ok(Some(Certainty::Possible));
+        }
         let version = self.prepare(record)?;
         let (allowed, judged) = match self.outline(record, entry, version) {
             Outline::Settled(certainty) => return Ok(certainty),
@@ -159,6 +165,9 @@ impl<'a> Sieve<'a> {
                 if let Some((least, most)) = rest {
                     let since = self.version_at(most)?.unwrap_or(least).max(least).min(most);
                     earliest = Some(since);
+                    if self.may_have_had_own_schema(&shape.record(Some(most))?)? {
+                        groups |= shape.groups;
+                    }
                     rest = (least < since).then(|| (least, since.previous()));
                 }
                 groups |=
@@ -190,6 +199,19 @@ impl<'a> Sieve<'a> {
             values.iter().fold(0, |all, value| all | value.groups(operands, filter, shape))
         });
         Ok(by_key.chain(by_test).fold(Groups::MAX, |all, groups| all & groups))
+    }
+
+    /// 0.5.0 recorded a repeat just before its request's entry, even if that changed the schema.
+    fn may_have_had_own_schema(&mut self, record: &Record<'_>) -> Result<bool> {
+        let since_ids = self.corrected_at..self.snapshot.position();
+        let position = record.position.filter(|it| since_ids.contains(it));
+        let (Kind::Read, None, Some(position)) = (record.kind, record.relations(), position) else {
+            return Ok(false);
+        };
+        let Some(version) = self.prepare(record)? else { return Ok(false) };
+        Ok(since_ids.start > Position::ORIGIN
+            && self.eras[&version].judged[record.statement][ids_of(record)].may_be_repeat
+            && self.version_at(position.next())? != Some(version))
     }
 
     /// Judges a read's statement, and returns its catalog's version, if it has one that is known.
@@ -305,11 +327,15 @@ impl<'a> Sieve<'a> {
         let elsewhere = names.recorded.iter().flatten().filter(|_| earliest.is_some());
         let has_expired = earliest.is_some_and(|it| it < self.first_known);
         let has_other_views = elsewhere.clone().any(|&id| catalog.table_by_id(id).is_none());
-        let reach =
-            match has_expired || elsewhere.clone().any(|id| self.kin.tables.contains_key(id)) {
-                true => Reach::Any,
-                false => Subject { names, ids, key, columns }.reach(sql),
-            };
+        let is_misdated = self.corrected_at > Position::ORIGIN
+            && crosses_positions(sql, names.recorded.is_some(), &self.kin.names);
+        let reach = match has_expired
+            || is_misdated
+            || elsewhere.clone().any(|id| self.kin.tables.contains_key(id))
+        {
+            true => Reach::Any,
+            false => Subject { names, ids, key, columns }.reach(sql),
+        };
         let tests = match (&reach, own, &self.past) {
             (Reach::Keys(asked), Some(table), Some(past)) => tests_of(asked, table, past),
             _ => Vec::new(),
@@ -326,6 +352,7 @@ impl<'a> Sieve<'a> {
             can_be_settled: !(is_narrowed || has_other_views)
                 && can_be_settled(sql, names, has_horizon),
             was_corrected: was_corrected(sql, names),
+            may_be_repeat: names.recorded.is_none() && can_show_rows(sql),
         };
 
         self.judged_bytes += sql.len() + recorded.len();

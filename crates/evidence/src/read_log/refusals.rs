@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use daybook_query::sqlparser::tokenizer::Token;
 use daybook_value::SqlState;
 
-use super::reach::table_in;
+use super::reach::has_any_name;
 use super::{CUT, Record};
 use crate::words::{name_in, tokens};
 
@@ -39,10 +39,9 @@ pub fn may_have_shown(refusal: &Record<'_>, names: &BTreeSet<String>) -> bool {
     let is_about_schema = verb.is_some_and(|verb| {
         matches!(&*verb, "create" | "alter" | "drop" | "grant" | "revoke" | "set")
     });
-    let name = |token: &Token| match token {
-        Token::SingleQuotedString(text) => Some(table_in(text)),
-        word => name_in(word),
-    };
+    // Its query is a value, which may be computed.
+    let is_receipt =
+        |it: &[Token]| it[1] == Token::LParen && name_in(&it[0]).is_some_and(|it| it == "receipt");
     // Up to 0.5.0, the record of a `COPY` had its table's name without quotes.
     let copied = sql.strip_prefix("COPY ").and_then(|it| it.strip_suffix(" FROM STDIN"));
     let is_named = |table: &str| {
@@ -52,7 +51,8 @@ pub fn may_have_shown(refusal: &Record<'_>, names: &BTreeSet<String>) -> bool {
     sql.len() + char::MAX_LEN_UTF8 > MAX_REFUSED_BYTES
         || (sql.ends_with(CUT) && !is_about_schema)
         || copied.is_some_and(is_named)
-        || tokens.iter().filter_map(name).any(|name| names.contains(&name))
+        || tokens.windows(2).any(is_receipt)
+        || has_any_name(&tokens, names)
 }
 
 #[cfg(test)]

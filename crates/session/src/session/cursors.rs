@@ -18,6 +18,7 @@ use crate::position::Basis;
 use crate::statement::Action;
 use crate::syntax::{Command, Hold};
 use crate::transaction::Work;
+use crate::witness::Refused;
 use crate::{Call, Claim, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statement, Tag, TrueAt};
 
 const MAX_CURSORS: usize = 100;
@@ -114,11 +115,16 @@ impl Session {
         rows.set_aside(self.caller())
     }
 
-    /// Call when the client comes back for such rows.
-    pub fn take_up(&self, rows: &RowStream) {
+    /// Call when the client comes back for such rows. An error is then their query's.
+    pub fn take_up(&mut self, rows: &RowStream) {
+        self.at_fault = self.prepare_to_fetch(rows);
+    }
+
+    fn prepare_to_fetch(&self, rows: &RowStream) -> Option<Refused> {
         if self.work.as_ref().is_some_and(Work::has_locks) {
             rows.leave_queue();
         }
+        rows.running_call().map(Refused::Call)
     }
 
     /// The number from which portals have ended since the last call, if any have.
@@ -244,7 +250,7 @@ impl Session {
 
     async fn take_rows(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {
         self.cursors.values_mut().for_each(|cursor| cursor.rows.return_collected());
-        self.cursors.get(name).inspect(|cursor| self.take_up(&cursor.rows));
+        self.at_fault = self.cursors.get(name).and_then(|it| self.prepare_to_fetch(&it.rows));
         let cursor = self.cursors.get_mut(name).filter(|cursor| !cursor.has_failed);
         let rows = &mut cursor.ok_or_else(|| no_cursor(name))?.rows;
         rows.pause();

@@ -29,7 +29,7 @@ use crate::permit::{Needs, PROMPT_ANSWER, Permit, UNCHECKED_BYTES};
 use crate::plans::ReadPlan;
 use crate::threads::Lane;
 use crate::witness::may_quote_value;
-use crate::{Layout, Notice, Outcome, Rows, Tag, TrueAt};
+use crate::{Call, Layout, Notice, Outcome, Rows, Tag, TrueAt};
 
 struct Batch {
     parcel: Result<Parcel>,
@@ -98,6 +98,7 @@ pub(crate) async fn start(
     }
     interrupt.start_clock(job.settings.statement_timeout, job.shared().options.limits.time);
     let mut rest = Rest {
+        call: job.call.clone(),
         receiver,
         seen: Seen::default(),
         caller: Arc::clone(caller),
@@ -144,6 +145,7 @@ fn may_show_rows<T>(batch: &Result<T>) -> bool {
 
 /// The batches still to come.
 struct Rest {
+    call: Call,
     receiver: mpsc::Receiver<Batch>,
     seen: Seen,
     caller: Arc<Caller>,
@@ -226,6 +228,11 @@ pub struct RowStream {
 }
 
 impl RowStream {
+    /// The query, for as long as it may still fail.
+    pub(crate) fn running_call(&self) -> Option<Call> {
+        self.rest.as_ref().map(|rest| rest.call.clone())
+    }
+
     pub fn layout(&self) -> &Layout {
         &self.layout
     }

@@ -17,6 +17,7 @@ use crate::Outcome;
 use crate::fate::Fate;
 use crate::request;
 use crate::settings::Settings;
+use crate::witness::may_quote_value;
 
 /// A speculative run never yields, and others wait for it.
 const MAX_SPECULATIVE_STEPS: usize = 32;
@@ -248,6 +249,9 @@ impl Work {
     async fn follow_up(&mut self, mut position: Position, settings: &Arc<Settings>) -> Result<()> {
         // Only then does undoing a statement leave nothing of its transaction.
         let is_alone = self.steps.len() == 1 && self.request.id.is_empty();
+        let builds = |step: &&Step| step.result.as_ref().is_ok_and(|it| it.follow_up.is_some());
+        let builders =
+            Vec::from_iter(self.steps.iter().filter(builds).map(|it| it.order.job.clone()));
         let effects = self.steps.effects_mut();
         let mut follow_ups: Vec<_> = effects.filter_map(|effect| effect.follow_up.take()).collect();
         let committed = position;
@@ -266,19 +270,25 @@ impl Work {
             });
             let failed =
                 |error: JobFailed| Stopped::Unfinished(SqlError::internal(error.to_string()));
-            let reached =
-                work.await.map_err(failed).flatten().map_err(|stopped| match stopped {
-                    Stopped::Undone(error) if is_alone => {
-                        self.fate = Fate::Unwritten;
-                        self.steps.forget_held();
-                        error
-                    }
-                    Stopped::Undone(cause) => unfinished(position, &cause, "Add it again."),
-                    Stopped::Unknown => builds_unknown(position),
-                    Stopped::Unfinished(cause) => {
-                        unfinished(position, &cause, cause.hint.as_deref().unwrap_or_default())
-                    }
-                })?;
+            let ended = work.await.map_err(failed).flatten();
+            // The refusal may be `COMMIT`'s, whose record names no table.
+            if let Err(Stopped::Undone(cause) | Stopped::Unfinished(cause)) = &ended
+                && may_quote_value(cause)
+            {
+                builders.iter().for_each(|job| job.witness_late(Some(committed), false));
+            }
+            let reached = ended.map_err(|stopped| match stopped {
+                Stopped::Undone(error) if is_alone => {
+                    self.fate = Fate::Unwritten;
+                    self.steps.forget_held();
+                    error
+                }
+                Stopped::Undone(cause) => unfinished(position, &cause, "Add it again."),
+                Stopped::Unknown => builds_unknown(position),
+                Stopped::Unfinished(cause) => {
+                    unfinished(position, &cause, cause.hint.as_deref().unwrap_or_default())
+                }
+            })?;
             position = position.max(reached);
         }
         // A repeat can only know the first position, so a request with an id is told that one.
