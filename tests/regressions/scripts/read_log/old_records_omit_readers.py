@@ -2,7 +2,7 @@
 
 Needs DAYBOOK_FIFTH, the binary of 0.5.0. Steps: on that release, each case sees record 1 of rx in a session of its own.
 Upgrade, and ask readers(). Expected: each such session, and none that only used other tables. Got: some are missing.
-CONTROL=1 runs the new release throughout.
+CONTROL=1 sends no repeat, and lets the upsert read a position at which its target exists.
 """
 
 import os
@@ -10,7 +10,8 @@ import os
 import rig
 from rig import Cluster, run
 
-NEW = rig.DAYBOOK
+NEW, CONTROL = rig.DAYBOOK, os.environ.get("CONTROL") == "1"
+TRIES = 1 if CONTROL else 2
 SWAP = "ALTER TABLE rx RENAME TO t; ALTER TABLE spare RENAME TO rx; ALTER TABLE t RENAME TO spare"
 
 
@@ -23,14 +24,14 @@ def cases(before: str, named: str) -> list[tuple[str, list[str]]]:
     swapped = ["INSERT INTO copy VALUES ('')", SWAP, "SELECT drug FROM spare", SWAP]
     return [
         ("upsert", [upsert, "SELECT drug FROM rx WHERE id = 9", "ROLLBACK"]),
-        *[("old name", [label(1), restore, "COMMIT"])] * 2,
-        *[("other table", [label(2), other, "COMMIT"])] * 2,
-        *[("swap", [label(3), *swapped, "COMMIT"])] * 2,
+        *[("old name", [label(1), restore, "COMMIT"])] * TRIES,
+        *[("other table", [label(2), other, "COMMIT"])] * TRIES,
+        *[("swap", [label(3), *swapped, "COMMIT"])] * TRIES,
     ]
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = NEW if os.environ.get("CONTROL") == "1" else os.environ["DAYBOOK_FIFTH"]
+    rig.DAYBOOK = os.environ["DAYBOOK_FIFTH"]
     with Cluster() as c:
         db, sessions = c.connect(), {}
         db.execute("""CREATE TABLE spare (id int PRIMARY KEY, drug text); CREATE TABLE copy (drug text);
@@ -40,12 +41,12 @@ def check() -> list[str]:
         db.execute("INSERT INTO intake VALUES (1, 'secret')")
         [(named,)] = db.execute("SHOW daybook.position")
         db.execute("ALTER TABLE intake RENAME TO rx; CREATE TABLE intake (id int, drug text)")
-        for name, steps in cases(before, named):
+        for name, steps in cases(named if CONTROL else before, named):
             with c.connect() as ann:
                 results = [ann.execute(sql) for sql in ["BEGIN", *steps]]
                 rows = [it.fetchall() for it in results if it.description]
                 sessions[ann.info.backend_pid] = name, "secret" in str(rows)
-        assert sum(saw for _, saw in sessions.values()) == 5
+        assert sum(saw for _, saw in sessions.values()) == 1 + 2 * TRIES
         c.stop(*c.ports)
         rig.DAYBOOK = NEW
         c.start(*c.ports)
