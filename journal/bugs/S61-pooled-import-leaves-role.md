@@ -12,3 +12,5 @@ A `RESET` at the end would not have done: others get the connection in between, 
 **Cost.** Three more round trips for each of a dump's queries.
 
 **Tests.** `files/pooled_import_leaves_role` and `pooled_import_keeps_its_settings`.
+
+**What it broke.** A local `default_transaction_read_only` does nothing, as the `opsfix2` tester, a model, found. It now goes into `BEGIN`: `files/dump_cannot_end_read_only`.

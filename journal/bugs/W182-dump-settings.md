@@ -42,4 +42,5 @@ Using the login's role would have failed for one that does not inherit. Tests: `
 **Some spellings that 0.5.0 took were refused:** `SET NAMES`, `SET CONSTRAINTS`, `SET TIME ZONE INTERVAL` or `LOCAL`, and other spacing. Test: `dump_settings_in_other_spellings`.
 
 **A dump was still taken for one that 0.5.0 loaded,** since that receipt has no settings. Rows and new objects can be looked for, but an `ALTER` or a `GRANT` leaves nothing that shows where it ran.
-A run that would load nothing is now refused if it passed such a statement by its text alone. The cost is that a true second run of such a dump exits with 1. Test: `older_load_hides_other_settings`.
+A run is now refused where it would pass such a statement by its text alone, or rows under a dotted setting. The cost is that such a dump cannot go on after the upgrade.
+I first refused only a run that loaded nothing, and the `opsfix2` tester, a model, showed one that skipped the `ALTER` and went on. Tests: `older_load_hides_other_settings` and `older_load_still_hides_settings`.

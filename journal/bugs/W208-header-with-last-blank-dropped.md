@@ -14,3 +14,4 @@
 A header with blank last names is still a title if it shows either sign. It then has the bytes of a titled sheet.
 
 **Tests.** `files/header_with_last_blank_dropped`, and `a_header_with_any_blank_names_is_never_passed_over`.
+The `opsfix2` tester, a model, found an indented title refused. One that shows both signs now passes wherever it stands: `files/indented_title_refused`.

@@ -9,7 +9,7 @@
 **Fix.** Such work goes through the key's index, and stores that key's columns with its progress. It stops with `22023` if the key is dropped or changed.
 Refusing these tables would have been shorter, but they are ordinary.
 
-**Cost.** The progress has a second format, under cluster version 7. Those parts look each row up, and are run again where others are mended. Neither was timed.
+**Cost.** The progress has a second format, under cluster version 7. Those parts look each row up, and are run again where others are mended.
 Work that began before version 7 goes on by hidden keys, since its progress says nothing else.
 
 **Test.** `transactions/parts_take_added_key_twice`.
@@ -17,3 +17,4 @@ Work that began before version 7 goes on by hidden keys, since its progress says
 **What the fix broke,** as the `labelfix2` tester, a model, found. An update of the added key moved rows ahead of the work, and changed them twice. And `ON CONFLICT DO NOTHING` kept other rows than the whole statement.
 Both go by hidden keys again, as does any update under a generated key. For those, a row that is deleted and inserted again meanwhile can still be taken twice.
 Tests: `transactions/parts_update_added_key_twice` and `parts_keep_other_duplicate`.
+A larger scale of the key stopped the work for good: `parts_stuck_after_wider_key`. On a busy machine, that tester timed 150,000 rows beside their writers at 6.6 s, against 0.9 s before.

@@ -12,3 +12,5 @@ Always using theirs would put `now()` in the past whenever an answer is late, as
 **Cost.** One more short lock for each transaction. Records of reads still have the projection's own time, as the manual says.
 
 **Tests.** `transactions/projection_clock_decides`, and `a_late_answer_overrules_only_a_clock_that_cannot_be_right`.
+
+The `labelfix2` tester, a model, restarted a slow projection while the log's clocks had no majority. One that has heard no agreed time now goes no earlier than its last entry: `transactions/restarted_projection_clock_decides`. Nothing can then tell it that it is fast.

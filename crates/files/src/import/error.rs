@@ -88,9 +88,9 @@ pub enum ImportError {
     )]
     Undone(u64),
     #[error(
-        "a release before 0.6.0 loaded a dump with these statements, but did not record its SETs, \
-         which decide what line {0} does. If this is that dump, it is loaded. If it is another, add \
-         --again with a new label"
+        "a release before 0.6.0 loaded these lines, but did not record their SETs, which decide what \
+         line {0} does. If this is another dump, add --again with a new label. If it is that one, and \
+         it had stopped, do so with a copy that has only what the database lacks"
     )]
     MayDiffer(u64),
     #[error(

@@ -89,7 +89,7 @@ pub async fn import(
         let Some(name) = options.table.clone() else {
             return dump::import(target, &file, &options, reason, &watcher, &mut loaded).await;
         };
-        let mut server = Server::connect(target, Vec::new(), reason).await?;
+        let mut server = Server::connect(target, (Vec::new(), ""), reason).await?;
         let found = server.shape(&name).await?;
         if found.is_none() && !options.create {
             return Err(ImportError::NoTable(name));

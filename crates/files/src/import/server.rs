@@ -33,6 +33,7 @@ const MESSAGE_BYTES: usize = 1 << 20;
 pub struct Server {
     target: Target,
     client: Client,
+    begin: String,
     /// Statements for the start of each transaction.
     settings: Vec<Piece>,
     /// Those that follow them, to take the role that it now acts as.
@@ -89,12 +90,13 @@ pub struct Piece {
 impl Server {
     pub async fn connect(
         target: &Target,
-        settings: Vec<Piece>,
+        (settings, access_mode): (Vec<Piece>, &str),
         reason: &str,
     ) -> Result<Self, ImportError> {
         let mut server = Self {
             target: target.clone(),
             client: target.connect().await?,
+            begin: format!("BEGIN{access_mode}"),
             settings: Vec::new(),
             role: Vec::new(),
             reason: reason.into(),
@@ -284,7 +286,8 @@ impl Server {
     /// Loads a part, unless it has been.
     pub async fn load(&mut self, shipment: &Shipment<'_>) -> Result<Receipt, ImportError> {
         let Shipment { vacancy: Vacancy { place, id }, digest, conditions, lines, .. } = *shipment;
-        let (opening, mut may_commit, mut line) = (opening(id, digest, &self.reason), false, None);
+        let (opening, mut may_commit, mut line) =
+            (opening(&self.begin, id, digest, &self.reason), false, None);
         let settings = self.in_force();
         let loaded = self.persist(async |client| {
             line = None;
@@ -387,9 +390,9 @@ impl Server {
         &mut self,
         mut work: impl AsyncFnMut(&Client) -> Result<T, ClientError>,
     ) -> Result<T, ClientError> {
-        let settings = self.in_force();
+        let (begin, settings) = (self.begin.clone(), self.in_force());
         self.persist(async |client| {
-            run(client, "BEGIN").await?;
+            run(client, &begin).await?;
             let outcome = match set(client, &settings).await {
                 Ok(()) => work(client).await,
                 Err(error) => Err(error),
@@ -419,9 +422,9 @@ impl Server {
 
 /// Begins a part's transaction, and reads back the digest of its first successful attempt.
 /// Without the subquery it would be a SHOW, which is no part of a request.
-fn opening(id: &str, digest: &str, reason: &str) -> String {
+fn opening(begin: &str, id: &str, digest: &str, reason: &str) -> String {
     format!(
-        "BEGIN; SET LOCAL daybook_import.digest = {}; SET LOCAL daybook.request_id = {}; \
+        "{begin}; SET LOCAL daybook_import.digest = {}; SET LOCAL daybook.request_id = {}; \
          SET LOCAL daybook.reason = {}; \
          SELECT digest FROM (SELECT current_setting('daybook_import.digest') AS digest) AS part",
         quote_literal(digest),

@@ -67,7 +67,8 @@ impl Projection {
     /// The present by this machine's clock, unless the log replicas' have shown that to be wrong.
     pub fn present(&self, own: Timestamp) -> Timestamp {
         let now = self.0.host.now();
-        self.0.desk.lock().clock().map_or(own, |agreed| agreed.correct(own, now))
+        let agreed = self.0.desk.lock().clock();
+        agreed.map_or_else(|| own.max(self.view().time()), |agreed| agreed.correct(own, now))
     }
 
     /// Returns once every projection has applied `position`, which has committed, or can no

@@ -123,7 +123,7 @@ impl Progress {
     pub fn settle_order(&mut self, driver: &Table, may: bool) -> Result<Space> {
         let index = driver.added_key();
         let columns = index.iter().flat_map(|it| &it.columns).map(|&place| &driver.columns[place]);
-        let key = Vec::from_iter(columns.map(|it| (it.cell, kind(it.ty))));
+        let key = Vec::from_iter(columns.map(|it| (it.cell, kind(it.ty.base()))));
         if self.meaning.is_none() && may {
             self.added_key.clone_from(&key);
         }

@@ -88,7 +88,7 @@ pub(super) async fn import(
         outline.add(item)?;
     }
     let mut loader = Loader {
-        server: Server::connect(target, outline.opening(), reason).await?,
+        server: Server::connect(target, (outline.opening(), outline.access_mode()), reason).await?,
         file,
         reader,
         queue: VecDeque::new(),
@@ -102,7 +102,6 @@ pub(super) async fn import(
         is_first: true,
         is_chained: true,
         has_settings: true,
-        unproved: None,
         reached: BTreeMap::new(),
         part_rows: options.part_rows.get() as usize,
         loaded,
@@ -141,9 +140,6 @@ pub(super) async fn import(
         && loader.server.receipt(&loader.chain, 1).await?.is_some_and(|it| it.digest != END)
     {
         return Err(ImportError::Shorter);
-    }
-    if let Some(line) = loader.unproved.filter(|_| !has_sent && loader.queue.is_empty()) {
-        return Err(ImportError::MayDiffer(line));
     }
     if options.dry_run {
         *loader.loaded = Loaded { rows: outline.rows, ..Loaded::default() };
@@ -184,8 +180,6 @@ struct Loader<'a> {
     is_chained: bool,
     /// No release before 0.6.0 has sent a part of it, so its digests cover the settings.
     has_settings: bool,
-    /// The line of a statement that was passed by its text alone, though it may have had other settings.
-    unproved: Option<u64>,
     /// The tables that the load has begun to fill.
     reached: BTreeMap<String, First>,
     part_rows: usize,
@@ -198,7 +192,7 @@ impl Loader<'_> {
         self.reader = Reader::new(self.file)?;
         self.queue = self.outline.schema.iter().cloned().collect();
         (self.chain, self.is_first, self.is_chained) = (seed.into(), true, true);
-        (self.has_settings, self.unproved) = (true, None);
+        self.has_settings = true;
         (self.reached, *self.loaded) = Default::default();
         if self.item(0)?.is_none() {
             return Ok(false);
@@ -335,7 +329,7 @@ impl Loader<'_> {
         self.is_chained = is_chained;
         let unproved =
             self.queue.iter().take(count).find(|it| !has_settings && leaves_no_proof(it));
-        self.unproved = self.unproved.or(unproved.map(|it| it.line));
+        unproved.map_or(Ok(()), |it| Err(ImportError::MayDiffer(it.line)))?;
         if self.queue[0].kind == Kind::Schema {
             for table in self.outline.created().filter(|_| count == self.outline.schema.len()) {
                 self.server.act_as(self.outline.role_of_maker(&table)).await?;
@@ -515,9 +509,10 @@ impl Loader<'_> {
 
 /// Whether its settings decide what it does, and no row or object that it made shows where it ran.
 fn leaves_no_proof(item: &Item) -> bool {
-    matches!(item.kind, Kind::Schema | Kind::Other)
-        && !item.settings.meaning().is_empty()
-        && !outline::makes_object(&item.text)
+    match item.kind {
+        Kind::Row(_) | Kind::Insert => item.settings.has_dotted(),
+        _ => !item.settings.meaning().is_empty() && !outline::makes_object(&item.text),
+    }
 }
 
 fn piece(statement: &Item) -> Piece {

@@ -76,6 +76,10 @@ impl Outline {
         Settings::default().changes_to(&self.opening_settings())
     }
 
+    pub fn access_mode(&self) -> &'static str {
+        self.opening_settings().access_mode()
+    }
+
     fn opening_settings(&self) -> Settings {
         self.opening.last().map(|it| it.settings.clone()).unwrap_or_default()
     }

@@ -111,6 +111,18 @@ impl Settings {
         &self.meaning
     }
 
+    pub fn has_dotted(&self) -> bool {
+        self.all.values().any(|it| it.has_meaning() && it.name.contains('.'))
+    }
+
+    /// What follows `BEGIN`, since a default comes too late once that has been sent.
+    pub fn access_mode(&self) -> &'static str {
+        let Some(setting) = self.all.get("default_transaction_read_only") else { return "" };
+        let value = setting.values.concat().replace('"', "").to_ascii_lowercase();
+        let is_off = ["off", "false", "no", "0"].iter().any(|it| it.starts_with(&value));
+        if is_off { " READ WRITE" } else { " READ ONLY" }
+    }
+
     /// Gives one of them to a transaction.
     pub fn local(&self, name: &str) -> Piece {
         let reset =

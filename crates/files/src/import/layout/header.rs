@@ -101,18 +101,18 @@ pub fn check(
 }
 
 /// A row above `place` that may be the header, with some names left blank. Any that is as wide as the
-/// table may, since a padded title has the same bytes. It is a title only if it starts where the table
-/// does and stops short of its last column, and the row at `place` is shown to be no row of its data: by
-/// an empty line, or by a word above nothing but values in each of several columns.
+/// table may, since a padded title has the same bytes. It is a title only with two of three signs: it starts
+/// where the table does and stops short of its last column, an empty line is below it, and the row at
+/// `place` has a word above nothing but values in each of several columns.
 fn header_with_blanks(sample: &Sample, place: usize) -> Option<&Record> {
     let header = &sample.rows[place];
     let first = header.fields().position(|it| !it.text.is_empty())?;
     let gap = sample.rows[below_gap(sample, place)].line;
     let is_unlike_data = columns_of_values(&sample.rows[place + 1..], header) > 1;
     sample.rows[..place].iter().find(|row| {
-        let is_title = (row.line < gap || is_unlike_data)
-            && !row.field(first).text.is_empty()
-            && row.extent() < header.extent();
+        let is_placed = !row.field(first).text.is_empty() && row.extent() < header.extent();
+        let is_title =
+            [is_placed, row.line < gap, is_unlike_data].into_iter().filter(|&it| it).count() > 1;
         row.width() >= header.extent() && !is_title && !has_label(row)
     })
 }
