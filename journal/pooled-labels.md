@@ -14,6 +14,9 @@ It uses the name `datestyle`, which the pooler matches and drivers do not. `appl
 
 A client that comes with another stamp drops the connection's labels. If its stamp says that it had some, the statements that need them get `55000`. The block after a spent id also follows its own client now.
 
-**Cost.** One more message whenever a plain label changes. A client with no stamp is announced by exactly `SET DateStyle='...';`. A direct client other than psql that sends those very bytes, outside a transaction, ends its labels too, with a warning.
+**A client with no stamp,** as JDBC is at first, is announced by a plain `SET DateStyle='ISO';`. The first build dropped the labels then. The `labelfix2` tester, a model, showed that a direct client can send the same bytes, and that a pool's `connect_query` may have set the person for everyone.
+Now they are dropped only if a stamp has come back on that connection, and its first script named no person. Otherwise the client gets `55000` until it sets or resets them.
+
+**Cost.** One more message at login, and whenever a plain label changes. A new JDBC client can be refused for a label that another left on the connection. A person from `connect_query` cannot be told from a first client's own, so it must move to `ALTER ROLE`.
 
 **Not covered.** A pooler that does not restore `DateStyle`. The manual names only PgBouncer.

@@ -49,7 +49,7 @@ use crate::job::Job;
 use crate::past_insert::Past;
 use crate::position::{Positions, Reported};
 use crate::request::SettingsRead;
-use crate::settings::{POSITION, STAMP, Scopes, Settings, Usage};
+use crate::settings::{POSITION, Pooling, STAMP, Scopes, Settings, Usage};
 use crate::statement::Action;
 use crate::syntax::Command;
 use crate::transaction::{Added, Order, Work};
@@ -122,6 +122,7 @@ pub struct Session {
     is_in_script: bool,
     /// The request is a pooler's, which announces a client.
     is_changing_hands: bool,
+    pooling: Pooling,
     next_review: Instant,
     /// See [`Session::note_early_commit`].
     has_committed_early: bool,
@@ -136,7 +137,6 @@ impl Session {
     pub(crate) fn new(seat: Seat, settings: Settings) -> Self {
         seat.0.renew_budget(&settings);
         let scopes = Scopes::new(Arc::new(settings));
-        let baseline = scopes.baseline();
         Self {
             barrier: seat.0.engine.0.options.witnesses.is_some().then(Arc::default),
             seat,
@@ -151,8 +151,8 @@ impl Session {
             at_fault: None,
             released: Vec::new(),
             is_last_held: false,
-            stamp: Some(baseline.stamp(&baseline)),
-            baseline,
+            stamp: None,
+            baseline: scopes.baseline(),
             scopes,
             reported: None,
             positions: Positions::default(),
@@ -165,6 +165,7 @@ impl Session {
             has_queried: false,
             is_in_script: false,
             is_changing_hands: false,
+            pooling: Pooling::default(),
             guest: Default::default(),
             next_review: Instant::now(),
             has_committed_early: false,

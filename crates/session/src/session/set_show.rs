@@ -57,6 +57,7 @@ impl Session {
     /// Call with each simple query, before it runs.
     pub fn note_script(&mut self, script: &str) {
         self.guest.is_asyncpgs_copy = script.ends_with(" FROM STDIN (FORMAT binary) ");
+        self.pooling.note_script(script);
         // No pooler logs in as psql, whose user may well type the same.
         self.is_changing_hands = announces_client(script)
             && self.status == TransactionStatus::Idle
@@ -72,15 +73,15 @@ impl Session {
         // The pooler learns the connection's stamp only from a report.
         self.stamp = None;
         let baseline = Arc::clone(&self.baseline);
-        if self.settings().has_stamp(date_style, &baseline) {
-            return Ok(Outcome::of(tag));
+        let (own, given) = (self.settings().stamp(&baseline), self.pooling.stamp_of(date_style));
+        if given != Some(&own) {
+            // If the labels may be this client's, it may neither use them nor go on without them.
+            self.change(false, |settings| {
+                settings.change_hands(given.unwrap_or(&own), &baseline);
+                Ok(())
+            })?;
         }
-        self.change(false, |settings| {
-            settings.change_hands(date_style, &baseline);
-            Ok(())
-        })?;
-        let message = "a pooler has announced another client: the id, reason and person have ended";
-        Ok(self.warning(tag, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
+        Ok(Outcome::of(tag))
     }
 
     /// `None` is the role that the session began with.

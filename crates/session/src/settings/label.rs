@@ -16,6 +16,8 @@ use super::{Scopes, Settings};
 pub enum Spent {
     #[default]
     No,
+    /// A local one was refused, and the rest of its batch may be on its way. `BEGIN` ends this too.
+    UntilBlock,
     /// A local id has been used outside `BEGIN`.
     OutsideBlocks,
     Everywhere,
@@ -32,6 +34,9 @@ pub struct Usage {
     has_local_label: bool,
     /// A local reason or person came in a message of its own, as in a driver's batch.
     has_batched_label: bool,
+    /// Whether the id, the reason and the person have each been given a local value.
+    locals: [bool; 3],
+    has_refused_locals: bool,
     /// As of the last change of a setting.
     has_id: bool,
     /// It has made another one local since its last query or write.
@@ -47,6 +52,9 @@ impl Usage {
         let name = name.to_ascii_lowercase();
         let attributes = name == PERSON || name == REASON && !now.reason.is_empty();
         self.has_batched_label |= attributes && is_local && !is_in_script;
+        for (is_set, label) in self.locals.iter_mut().zip([REQUEST_ID, REASON, PERSON]) {
+            *is_set |= is_local && name == label;
+        }
         self.has_id = !now.request_id.is_empty();
         match (&*name, is_local) {
             (REQUEST_ID, false) => self.has_plain_id = !now.request_id.is_empty(),
@@ -87,11 +95,12 @@ impl Usage {
                 "a local daybook setting outside BEGIN would end before anything used it"
             }
             // Nothing shows whether the driver has cut its batch here. An id would stop the rest.
-            () if self.has_batched_label && self.has_written && !self.has_id => {
+            () if self.has_batched_label && !(self.has_written && self.has_id) => {
                 "a local daybook.reason or daybook.person outside BEGIN may not cover the whole batch"
             }
             () => return Ok(()),
         };
+        self.has_refused_locals = true;
         // This error is no use of the id.
         self.has_local_id &= self.has_written;
         Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message)
@@ -104,6 +113,15 @@ impl Settings {
         !self.request_id.is_empty() || !self.reason.is_empty()
     }
 
+    /// Of the id, the reason and the person.
+    fn spent(&self) -> [Spent; 3] {
+        [self.spent_id, self.spent_reason, self.spent_person]
+    }
+
+    pub(super) fn spent_mut(&mut self) -> [&mut Spent; 3] {
+        [&mut self.spent_id, &mut self.spent_reason, &mut self.spent_person]
+    }
+
     /// Call before a query or a write.
     pub fn check_person_is_known(&self) -> Result<()> {
         if self.spent_person == Spent::LeftBehind { Err(left_behind(PERSON)) } else { Ok(()) }
@@ -111,16 +129,15 @@ impl Settings {
 
     /// Call before a write.
     pub fn check_label_is_not_spent(&self, is_in_block: bool) -> Result<()> {
-        let least = if is_in_block { Spent::Everywhere } else { Spent::OutsideBlocks };
-        let (name, spent) = match (self.spent_id >= least, self.spent_reason >= least) {
-            (true, _) => (REQUEST_ID, self.spent_id),
-            (false, true) => (REASON, self.spent_reason),
-            (false, false) => return Ok(()),
+        let least = if is_in_block { Spent::Everywhere } else { Spent::UntilBlock };
+        let mut labels = [REQUEST_ID, REASON, PERSON].into_iter().zip(self.spent());
+        let Some((name, spent)) = labels.find(|(_, spent)| *spent >= least) else { return Ok(()) };
+        let why = match spent {
+            Spent::LeftBehind => return Err(left_behind(name)),
+            Spent::UntilBlock => "a local one was refused before it",
+            _ => "an earlier transaction has used that up",
         };
-        if spent == Spent::LeftBehind {
-            return Err(left_behind(name));
-        }
-        let message = format!("this write has no {name}: an earlier transaction has used that up");
+        let message = format!("this write has no {name}: {why}");
         Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(format!(
             "Put writes that belong together inside BEGIN. Otherwise set it again before each \
              transaction, or send RESET {name} to write without one."
@@ -150,6 +167,15 @@ impl Scopes {
 
     /// Call after a transaction has ended. One that has written or failed uses up both.
     pub fn spend_label(&mut self, usage: &Usage) {
+        let (from, to, which) = match usage.has_refused_locals {
+            true => (Spent::No, Spent::UntilBlock, usage.locals),
+            false => (Spent::UntilBlock, Spent::No, [usage.has_begun_block; 3]),
+        };
+        for place in (0..3).filter(|&place| which[place]) {
+            if self.current.spent()[place] == from {
+                *Arc::make_mut(&mut self.current).spent_mut()[place] = to;
+            }
+        }
         if !usage.has_written && !usage.has_failed {
             return;
         }

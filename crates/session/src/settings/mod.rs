@@ -19,7 +19,7 @@ pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, SERVER_VERSION};
 use self::label::Spent;
 pub use self::label::Usage;
 pub use self::role::{ActingRole, ROLE, Taken};
-pub use self::stamp::{STAMP, announces_client};
+pub use self::stamp::{Pooling, STAMP, announces_client};
 
 const MAX_CUSTOM_SETTINGS: usize = 1000;
 const MAX_SETTING_BYTES: usize = 8192;
@@ -44,7 +44,6 @@ pub struct Settings {
     spent_id: Spent,
     spent_reason: Spent,
     pub person: Text,
-    /// No transaction uses a person up, so this is `No` or `LeftBehind`.
     spent_person: Spent,
     pub as_of: Option<Position>,
     pub floor: Option<Position>,

@@ -4,6 +4,8 @@
 //! last reported to each client, and sets that on whichever connection the client gets next. So the
 //! session reports a *stamp* of its labels as part of that value. Whoever comes with another stamp
 //! is another client: the labels go, and any that the newcomer had are missing until it sets them.
+//!
+//! A client that logs in with a `DateStyle` of its own, as JDBC does, first comes with no stamp.
 
 use daybook_value::{SqlError, SqlState, Text};
 use xxhash_rust::xxh3::Xxh3;
@@ -14,8 +16,43 @@ use super::label::Spent;
 
 /// PgBouncer takes this for `DateStyle`, while drivers, which match its case, leave it alone.
 pub const STAMP: &str = "datestyle";
-const BLANK: &str = "ISO, MDY";
+/// Of no labels. Nobody else spells it so, and earlier releases take it for the plain value.
+const BLANK: &str = "ISO,  MDY";
 const PREFIX: &str = "ISO, MDY, daybook-";
+
+/// Whether a client that is announced with no stamp surely has no labels.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Pooling {
+    #[default]
+    BeforeFirstScript,
+    /// A direct client may have sent the same words.
+    Unproved,
+    /// A stamp has come back.
+    Proved,
+    /// The first script, which may be the pooler's `connect_query`, named a person for everyone.
+    MayBePreset,
+}
+
+impl Pooling {
+    pub fn note_script(&mut self, script: &str) {
+        if *self == Self::BeforeFirstScript {
+            let mut words = script.as_bytes().windows(PERSON.len());
+            let names_person = words.any(|it| it.eq_ignore_ascii_case(PERSON.as_bytes()));
+            *self = if names_person { Self::MayBePreset } else { Self::Unproved };
+        }
+    }
+
+    /// The stamp of a client that is announced with this `DateStyle`, if that is known.
+    pub fn stamp_of<'a>(&mut self, date_style: &'a str) -> Option<&'a str> {
+        if !Settings::is_stamp(date_style) {
+            return (*self == Self::Proved).then_some(BLANK);
+        }
+        if *self == Self::Unproved {
+            *self = Self::Proved;
+        }
+        Some(date_style)
+    }
+}
 
 impl Settings {
     /// A letter for the state of each label, and a hash of their values.
@@ -28,6 +65,7 @@ impl Settings {
         .map(|state| match state {
             (true, _) => 'h',
             (_, Spent::No) => 'n',
+            (_, Spent::UntilBlock) => 'u',
             (_, Spent::OutsideBlocks) => 'o',
             (_, Spent::Everywhere) => 'e',
             (_, Spent::LeftBehind) => 'l',
@@ -44,23 +82,19 @@ impl Settings {
     }
 
     pub fn is_stamp(date_style: &str) -> bool {
-        date_style.starts_with(PREFIX)
+        date_style == BLANK || date_style.starts_with(PREFIX)
     }
 
-    /// Whether the client that a pooler has announced with this `DateStyle` has these labels.
-    pub fn has_stamp(&self, date_style: &str, baseline: &Self) -> bool {
-        self.stamp(baseline).as_str() == if Self::is_stamp(date_style) { date_style } else { BLANK }
-    }
-
-    /// Drops the labels, for a client that has others.
-    pub fn change_hands(&mut self, date_style: &str, baseline: &Self) {
-        let mut letters = date_style.strip_prefix(PREFIX).unwrap_or_default().chars();
+    /// Drops the labels, for a client that had this stamp.
+    pub fn change_hands(&mut self, stamp: &str, baseline: &Self) {
+        let mut letters = stamp.strip_prefix(PREFIX).unwrap_or_default().chars();
         (self.request_id, self.reason) = Default::default();
         self.person = baseline.person.clone();
         self.fix(PERSON, &baseline.person);
-        for spent in [&mut self.spent_id, &mut self.spent_reason, &mut self.spent_person] {
+        for spent in self.spent_mut() {
             *spent = match letters.next() {
                 None | Some('n') => Spent::No,
+                Some('u') => Spent::UntilBlock,
                 Some('o') => Spent::OutsideBlocks,
                 Some('e') => Spent::Everywhere,
                 Some(_) => Spent::LeftBehind,
