@@ -15,6 +15,9 @@ Each value takes the plan's type, or gets `0A000` (`arguments/past.rs`).
 
 Undescribed bytes that are `CHAR(3)` then and `TEXT` today counted as two values, and got `0A000`. Two strings no longer do.
 
+The `labelfix2` tester, a model, found two gaps. An array of strings was refused, and now converts as a string does (`array_argument_of_past_refused`).
+Undescribed bytes of bad `JSONB` were read as that day's text, version byte and all, and are now refused (`jsonb_argument_changes_past`).
+
 **Not taken.** Rounding 1.5 to that day's integer: asyncpg cuts it to 1, and `EXECUTE` rounds it to 2.
 
 **Cost.** A value that the old type cannot hold, such as 1.5 for an `INT`, is refused, as its text always was. It used to be compared. Where types differ, a value is converted three times.

@@ -7,6 +7,7 @@
 //! A plan of the past depends on its text and its declared types alone, since another day's type
 //! would choose other operators. There every value takes the plan's type, or is refused.
 
+mod computed;
 mod past;
 
 use std::borrow::Cow;
@@ -16,6 +17,8 @@ use daybook_query::Limits;
 use daybook_value::{
     Cast, Coercion, Context, Dependence, Result, SqlError, SqlState, Type, Value, text,
 };
+
+pub(crate) use self::computed::Expression;
 
 /// One argument of a Bind message.
 #[derive(Clone, Copy, Debug)]
@@ -75,15 +78,16 @@ pub(crate) struct Arguments {
     origin: Origin,
     /// `Unknown` stands for text that waits for a plan.
     given: Reading,
-    /// The expressions of `EXECUTE` that have read the clock, each with its place.
-    clock_texts: Vec<(usize, Value)>,
+    /// What a repeat must have for each expression of `EXECUTE` whose value varies, with its place.
+    spellings: Vec<(usize, Value)>,
+    expressions: Vec<Expression>,
 }
 
 /// The arguments, in one list of types.
 struct Reading {
     types: Vec<Type>,
     values: Vec<Value>,
-    /// What a later run has made of them, whose plan wanted other types.
+    /// What a later run has made of them, which wanted other types or computed them.
     next: OnceLock<Box<Reading>>,
 }
 
@@ -100,11 +104,16 @@ impl Reading {
 
 impl Arguments {
     pub fn new(origin: Origin, types: Vec<Type>, values: Vec<Value>) -> Self {
-        Self { origin, given: Reading::new(types, values), clock_texts: Vec::new() }
+        Self {
+            origin,
+            given: Reading::new(types, values),
+            spellings: Vec::new(),
+            expressions: Vec::new(),
+        }
     }
 
-    pub fn with_clock_texts(self, clock_texts: Vec<(usize, Value)>) -> Self {
-        Self { clock_texts, ..self }
+    pub fn with_spellings(self, spellings: Vec<(usize, Value)>) -> Self {
+        Self { spellings, ..self }
     }
 
     /// Whether the client sent its very text, which any type can read. A string's binary form is that.
@@ -114,6 +123,12 @@ impl Arguments {
         ty == Type::Unknown || is_string && matches!(self.origin, Origin::Bind(_))
     }
 
+    /// The same for the items of an array that is wanted as `to`.
+    fn are_texts(&self, place: usize, to: Type) -> bool {
+        let has_strings = self.given.types[place].element().is_some_and(Type::is_string);
+        has_strings && to.is_array() && matches!(self.origin, Origin::Bind(_))
+    }
+
     /// A reading, with the text of each expression that gives another value each time.
     pub fn without_clock<'a>(
         &self,
@@ -121,7 +136,7 @@ impl Arguments {
         values: &'a [Value],
     ) -> (Cow<'a, [Type]>, Cow<'a, [Value]>) {
         let (mut types, mut values) = (Cow::from(types), Cow::from(values));
-        for (place, text) in &self.clock_texts {
+        for (place, text) in &self.spellings {
             (types.to_mut()[*place], values.to_mut()[*place]) = (Type::Text, text.clone());
         }
         (types, values)
@@ -254,6 +269,10 @@ impl Arguments {
             let (from, value) = (given[place], &values[place]);
             let read = match value.as_str().filter(|_| from != Type::Unknown && from != to) {
                 Some(sent) if self.is_text(place) => text::parse(to, sent, &context),
+                None if from != to && self.are_texts(place, to) => {
+                    Cast::resolve(from, to, Coercion::Explicit)
+                        .and_then(|cast| cast.apply(value.clone(), &context))
+                }
                 _ => assign(value, (from, to), &context),
             };
             read.map_err(|error| if are_literals { error } else { about_parameter(error, place) })

@@ -9,10 +9,10 @@ use daybook_pgcatalog::Names;
 use daybook_projection::Transaction;
 use daybook_query::{Bound, EarlierPoints, Edition, Env, ReadClause, Sink, Viewer};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Context, Result, Timestamp, Value, interrupt};
+use daybook_value::{Context, Result, Timestamp, Type, Value, interrupt};
 use daybook_write::{Drawn, Execution};
 
-use crate::arguments::read_briefly;
+use crate::arguments::{Arguments, read_briefly};
 use crate::barrier::Barrier;
 use crate::budget::Budget;
 use crate::caller::Caller;
@@ -84,7 +84,7 @@ impl Job {
     }
 
     /// [`Job::context`], with the names in the catalog if the statement asks about it.
-    fn context_with(&self, catalog: Option<&Arc<Catalog>>) -> Result<Context> {
+    pub fn context_with(&self, catalog: Option<&Arc<Catalog>>) -> Result<Context> {
         let Some(catalog) = catalog else { return Ok(self.context()) };
         Ok(match catalog.version() {
             Position::UNCOMMITTED => self.context_in(catalog, catalog),
@@ -216,6 +216,19 @@ impl Job {
                 || self.settings.as_of.is_some())
     }
 
+    /// Call before a plan reads them as `types`.
+    pub fn check_arguments(
+        &self,
+        arguments: &Arguments,
+        types: &[Type],
+        context: &Context,
+    ) -> Result<()> {
+        match self.gives_arguments_to_past() {
+            true => arguments.check_for_past([types, self.call.statement.parameters()], context),
+            false => Ok(()),
+        }
+    }
+
     /// A plan that can take the call's arguments, and gives what its client expects.
     fn plan_by(
         &self,
@@ -274,9 +287,7 @@ impl Job {
                 }
                 _ => context,
             };
-            if self.gives_arguments_to_past() {
-                arguments.check_for_past([types, self.call.statement.parameters()], context)?;
-            }
+            self.check_arguments(arguments, types, context)?;
             let values = arguments.read(types, context)?;
             planned.plan.bound().check_labels(&values, context).map(|()| values)
         };
@@ -355,7 +366,8 @@ impl Job {
         pace: Pace,
         sink: &mut Sink<'_>,
     ) -> Result<bool> {
-        let is_long = || !plan.query.is_direct() || plan.explain.is_some();
+        let computes = self.call.arguments.need_computing();
+        let is_long = || !plan.query.is_direct() || plan.explain.is_some() || computes;
         if pace == Pace::Brief && (is_long() || self.caller.must_wait_to_read(sight.today)) {
             return Ok(false);
         }
@@ -365,9 +377,14 @@ impl Job {
             plan.bound.check_explain(sight.today, self.role())?;
         }
         let (budget, kept) = (&Budget::new(self, pace), planned.catalog.as_ref());
-        let view = HostView::new(sight.snapshot, sight.host_reads, self.barrier.as_deref());
+        let view = || HostView::new(sight.snapshot, sight.host_reads, self.barrier.as_deref());
+        // A query that goes on after a stop must have the values that it began with.
+        if computes && !(sight.is_recorded_apart && self.call.arguments.are_volatile()) {
+            let catalog = self.shared().catalogs.read(sight.reader)?;
+            self.compute_arguments(planned, (view(), sight.today), &catalog)?;
+        }
         let names = (kept.map_or(sight.today, Arc::as_ref), &self.context_with(kept)?);
-        self.within_budget(budget, (view, sight.today), names, |context| {
+        self.within_budget(budget, (view(), sight.today), names, |context| {
             let Some(arguments) = &self.arguments(planned, context.settings, pace)? else {
                 return Ok(false);
             };
@@ -431,6 +448,27 @@ impl Job {
     pub fn notices(&self, plan: &ReadPlan, snapshot: &Snapshot) -> Result<Vec<Notice>> {
         let note = plan.bound.history.notice(snapshot)?.filter(|_| self.settings.shows_notes);
         Ok(Vec::from_iter(note.map(Notice::Note)))
+    }
+
+    /// [`Job::arguments`], for a run of a write.
+    pub fn arguments_to_write(
+        &self,
+        planned: &Planned,
+        target: &Target<'_>,
+    ) -> Result<Option<Cow<'_, [Value]>>> {
+        if self.call.arguments.need_computing() {
+            if target.pace == Pace::Brief {
+                return Ok(None);
+            }
+            self.caller.check_acting_as(self.role(), target.catalog)?;
+            let view = HostView::new(
+                target.txn.snapshot(),
+                Some(target.host_reads),
+                self.barrier.as_deref(),
+            );
+            self.compute_arguments(planned, (view, target.catalog), target.catalog)?;
+        }
+        self.arguments(planned, &self.context(), target.pace)
     }
 
     /// Gives `work` what a writing statement needs. It checks privileges itself.

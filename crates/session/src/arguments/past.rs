@@ -13,7 +13,7 @@ impl Arguments {
         let (context, (given, values)) = (self.context(context), self.given());
         for (place, ((&from, value), &to)) in given.iter().zip(values).zip(types).enumerate() {
             let is_as_prepared = self.are_assigned() && prepared.get(place) == Some(&to);
-            if from == to || self.is_text(place) || is_as_prepared {
+            if from == to || self.is_text(place) || self.are_texts(place, to) || is_as_prepared {
                 continue;
             }
             let is_same = (self.are_assigned() || encodes_all_of(from, to))
@@ -38,7 +38,7 @@ fn encodes_all_of(told: Type, then: Type) -> bool {
         | (Numeric(_), Float4 | Float8)
         | (Timestamp(_), Date)
         | (Json, Jsonb) => true,
-        _ => matches!(told, Text | Varchar(_)) && then.is_string(),
+        _ => false,
     }
 }
 

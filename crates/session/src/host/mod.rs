@@ -146,12 +146,14 @@ impl Extensions for WatchedNames {
 const SCHEMA_QUERY: &str = "select current_schema()";
 
 /// Whether a query is such as drivers send unasked: of `pg_catalog` alone, and naming no position.
+/// One for an argument of `EXECUTE` is no statement of its client's either.
 pub fn is_drivers_query(source: &Source, plan: &ReadPlan) -> bool {
     let (bound, is_catalogs) = (&plan.bound, |id| id >= FIRST_ID || id < TABLES.len() as u32);
-    source.at.is_none()
-        && bound.relations.is_empty()
-        && (!bound.virtual_tables.is_empty() || &*source.sql == SCHEMA_QUERY)
-        && bound.virtual_tables.iter().all(|&(id, _)| is_catalogs(id))
+    source.argument_of.is_some()
+        || source.at.is_none()
+            && bound.relations.is_empty()
+            && (!bound.virtual_tables.is_empty() || &*source.sql == SCHEMA_QUERY)
+            && bound.virtual_tables.iter().all(|&(id, _)| is_catalogs(id))
 }
 
 /// Whether a virtual table is `pg_stat_activity`.

@@ -190,15 +190,21 @@ fn read_binary(mut types: impl Iterator<Item = Type>, bytes: &[u8]) -> Result<(T
     let read = |ty| binary::parse(ty, bytes).map(|value| (ty, value));
     let wanted = types.next().expect("a parameter has a type");
     let mut found = read(wanted);
-    for (ty, value) in types.filter(|&ty| ty != wanted).filter_map(|ty| read(ty).ok()) {
-        match &found {
-            Ok((first, other)) if *other != value && !(first.is_string() && ty.is_string()) => {
-                return Err(stale(format!("A binary argument may be {first} or {ty}.")).with_hint(
-                    "Prepare the statement again. Or declare that type, cast it, or send it as text.",
-                ));
-            }
-            Ok(_) => {}
-            Err(_) => found = Ok((ty, value)),
+    for ty in types.filter(|&ty| ty != wanted) {
+        let other = read(ty);
+        let Ok((first, value)) = &found else {
+            found = other.or(found);
+            continue;
+        };
+        let may_differ = match other {
+            Ok((_, other)) => other != *value && !(first.is_string() && ty.is_string()),
+            // It has the version byte of a `JSONB`, which any other type would take for data.
+            Err(error) => error.code == SqlState::INVALID_TEXT_REPRESENTATION && ty == Type::Jsonb,
+        };
+        if may_differ {
+            return Err(stale(format!("A binary argument may be {first} or {ty}.")).with_hint(
+                "Prepare the statement again. Or declare that type, cast it, or send it as text.",
+            ));
         }
     }
     found

@@ -147,7 +147,8 @@ impl Session {
                 query = Box::pin(self.query_at(query.job, snapshot, earlier)).await?;
             }
         }
-        if query.plan().bound.uses_clock && matches!(point, None | Some(ReadPoint::AtLeast(_))) {
+        let uses_clock = query.plan().bound.uses_clock || query.job.call.arguments.need_clock();
+        if uses_clock && matches!(point, None | Some(ReadPoint::AtLeast(_))) {
             let present = self.shared().projection.last_agreed_time().unwrap_or_else(wall_clock);
             let oldest = Timestamp(present.0 - CLOCK_TOLERANCE.as_micros() as i64);
             if query.snapshot.view().time() < oldest {
@@ -211,6 +212,7 @@ impl Session {
         let today = later.unwrap_or(catalog);
         // A lookup that never asks the time is spared the search for it.
         if matches!(&planned.plan, Plan::Read(plan) if plan.bound.uses_clock || !plan.query.is_direct())
+            || job.call.arguments.need_clock()
         {
             job.now = snapshot.stamp(snapshot.position())?.time.into();
         }

@@ -265,7 +265,8 @@ impl Attempt {
                 Ok(None)
             }
             Plan::Write(plan) => {
-                let Some(arguments) = job.arguments(planned, &job.context(), pace)? else {
+                let target = Target { pace, ..self.target(order) };
+                let Some(arguments) = job.arguments_to_write(planned, &target)? else {
                     return Ok(None);
                 };
                 let shows_rows = plan.columns().len() > plan.stamps().len();
@@ -537,10 +538,6 @@ impl Attempt {
             && !source.is_write
             && let Ok(planned) = job.plan(source, &self.catalog, pace)
         {
-            // 0.5.0 recorded no such query. Its value is compared in the statement that takes it.
-            if source.argument_of.is_some() {
-                return Ok(true);
-            }
             let Some(planned) = planned else { return Ok(false) };
             is_drivers =
                 matches!(&planned.plan, Plan::Read(plan) if is_drivers_query(source, plan));

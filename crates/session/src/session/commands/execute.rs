@@ -1,29 +1,32 @@
-//! The arguments of `EXECUTE`, which are computed once, before their statement runs.
+//! The arguments of `EXECUTE`.
 //!
-//! One that may depend on the database is a query of the transaction, whose later runs must give
-//! the same value. Any other is computed here, from the session alone.
+//! One that depends on the database or the clock is part of its statement, and each run computes it.
+//! Any other is computed here. So is one that is needed before the statement can start, by a query
+//! of its own if it reads the database.
 
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, SearchPath};
-use daybook_query::{Binder, Env, ast};
+use daybook_format::ClusterVersion;
+use daybook_query::{Binder, Env, Expr, ast};
 use daybook_value::{Dependence, Result, SqlError, Type, Value};
 
-use crate::arguments::{Arguments, Origin, assign};
+use crate::arguments::{Arguments, Expression, Origin, assign};
 use crate::budget::Budget;
 use crate::host::{HostNames, HostReads, HostView, asks_only_session};
 use crate::job::{Job, Pace};
 use crate::plans::{Executed, LONG_SQL_BYTES};
+use crate::request::Fingerprint;
 use crate::statement::Action;
-use crate::syntax::Command;
+use crate::syntax::{Command, Outline};
 use crate::{Call, Session, Statement, Then};
 
 /// One argument.
 struct Computed {
     ty: Type,
-    /// `None` if it takes a query.
+    expr: Expr,
+    /// `None` if it may depend on the database.
     value: Option<Value>,
-    reads_clock: bool,
 }
 
 impl Session {
@@ -56,19 +59,47 @@ impl Session {
                 work.await?.expect("a patient job always runs")?
             }
         };
+        let call_with = |arguments| Call {
+            settings: settings.clone(),
+            expected: outer.expected.clone(),
+            ..Call::with(statement.clone(), arguments).continuing(&job)
+        };
+        let call = call_with(left_to_runs(&job, &computed, texts));
+        if !call.arguments.need_computing() || self.may_compute_later(&call, &computed)? {
+            return Ok(call);
+        }
         let (mut types, mut values, mut clocked) = (Vec::new(), Vec::new(), Vec::new());
-        for (place, Computed { ty, value, reads_clock }) in computed.into_iter().enumerate() {
-            let (ty, value) = match value {
-                Some(value) => (ty, value),
+        for (place, argument) in computed.into_iter().enumerate() {
+            clocked.extend(argument.reads_clock().then(|| (place, Value::text(&texts[place]))));
+            let (ty, value) = match argument.value {
+                Some(value) => (argument.ty, value),
                 None => Box::pin(self.query_argument(&job, place, &texts[place])).await?,
             };
             types.push(ty);
             values.push(value);
-            clocked.extend(reads_clock.then(|| (place, Value::text(&texts[place]))));
         }
         let arguments = Arguments::new(Origin::Execute(job.context()), types, values);
-        let call = Call::with(statement, arguments.with_clock_texts(clocked)).continuing(&job);
-        Ok(Call { settings, expected: outer.expected.clone(), ..call })
+        Ok(call_with(arguments.with_spellings(clocked)))
+    }
+
+    fn may_compute_later(&mut self, call: &Call, arguments: &[Computed]) -> Result<bool> {
+        let Action::Planned(source) = call.action() else { return Ok(false) };
+        // It has rows, which only a query's own result goes on checking privileges for.
+        let is_receipt =
+            |term: &Expr| matches!(term, Expr::Host { name, .. } if &**name == "receipt");
+        let lacks_position = source.points(call.arguments.given().1, &self.context()).is_err();
+        if lacks_position || arguments.iter().any(|it| it.expr.terms().any(is_receipt)) {
+            return Ok(false);
+        }
+        // 0.5.0 knows a request by such arguments' values, and not by their text.
+        let Some((record, _)) = self.repeated_request()? else {
+            let has_no_id = self.settings().request_id.is_empty();
+            return Ok(has_no_id || self.shared().has_version(ClusterVersion::SEVENTH));
+        };
+        let job = &self.job(call.clone());
+        let (as_given, shape) = (Fingerprint::of(job), Fingerprint::shape_of(job));
+        Ok(record.steps.iter().any(|step| step.statement.fits(job, as_given))
+            || !source.is_write && record.steps.iter().all(|step| step.shape != shape))
     }
 
     async fn query_argument(
@@ -89,18 +120,47 @@ impl Session {
             return Err(SqlError::unsupported("a set as an argument of EXECUTE"));
         };
         let (from, value) = (table.layout.columns[0].ty.base(), &table.rows.row(0)[0]);
-        let (statement, item) = (&job.call.statement, |ty: Type| ty.element().unwrap_or(ty));
-        let (from, to) = match (statement.declared_type(place), statement.parameters()[place]) {
-            // Only the query's context has the name of an OID.
-            (Type::Unknown, prepared) if item(from).is_oid() && item(prepared).is_string() => {
-                (from, prepared)
-            }
-            (Type::Unknown, _) => (from, from),
-            // The query has made text of a quoted literal.
-            (declared, _) if from == Type::Text => (Type::Unknown, declared),
-            (declared, _) => (from, declared),
-        };
+        let to = given_type(job, place, from);
+        // The query has made text of a quoted literal.
+        let from = if from == Type::Text { Type::Unknown } else { from };
         Ok((to, assign(value, (from, to), &table.layout.context)?))
+    }
+}
+
+impl Computed {
+    fn reads_clock(&self) -> bool {
+        self.expr.dependence() == Dependence::Clock
+    }
+}
+
+fn left_to_runs(job: &Job, computed: &[Computed], texts: &[String]) -> Arguments {
+    let (mut types, mut values) = (Vec::new(), Vec::new());
+    let (mut expressions, mut spellings) = (Vec::new(), Vec::new());
+    for (place, argument) in computed.iter().enumerate() {
+        let fixed = argument.value.clone().filter(|_| !argument.reads_clock());
+        let Computed { ty, ref expr, .. } = *argument;
+        if fixed.is_none() {
+            let mut spelling = String::new();
+            let add = |part: &[u8]| spelling.extend(part.iter().copied().map(char::from));
+            Outline::of(&texts[place]).fill(&[], &[], add);
+            spellings.push((place, spelling.into()));
+            expressions.push(Expression { place, expr: expr.clone(), ty });
+        }
+        types.push(if fixed.is_some() { ty } else { given_type(job, place, ty) });
+        values.push(fixed.unwrap_or(Value::Null));
+    }
+    Arguments::new(Origin::Execute(job.context()), types, values)
+        .with_spellings(spellings)
+        .with_expressions(expressions)
+}
+
+/// The type in which a value is handed on. An OID is spelt at once, while its names are at hand.
+fn given_type(job: &Job, place: usize, own: Type) -> Type {
+    let (statement, item) = (&job.call.statement, |ty: Type| ty.element().unwrap_or(ty));
+    match (statement.declared_type(place), statement.parameters()[place]) {
+        (Type::Unknown, prepared) if item(own).is_oid() && item(prepared).is_string() => prepared,
+        (Type::Unknown, _) => own,
+        (declared, _) => declared,
     }
 }
 
@@ -124,9 +184,8 @@ fn compute(job: &Job, budget: &Budget<'_>, place: usize, text: &str) -> Result<C
     if expr.has_subquery() || !bound.parameters.is_empty() {
         return Err(SqlError::unsupported("a subquery or parameter as an argument of EXECUTE"));
     }
-    let reads_clock = expr.dependence() == Dependence::Clock;
     if bound.uses_names || bound.uses_type_names || !expr.terms().all(asks_only_session) {
-        return Ok(Computed { ty, value: None, reads_clock });
+        return Ok(Computed { ty, expr, value: None });
     }
     if expr.may_be_slow() || expr.is_volatile() {
         budget.may_block()?;
@@ -139,7 +198,7 @@ fn compute(job: &Job, budget: &Budget<'_>, place: usize, text: &str) -> Result<C
             expr.eval(&[], &Env::new(unread, &[], context))
         })?;
     assert!(!reads.has_used_snapshot(), "an argument that reads the database takes a query");
-    Ok(Computed { ty, value: Some(value), reads_clock })
+    Ok(Computed { ty, expr, value: Some(value) })
 }
 
 /// Whether it is a quoted literal or NULL, whose type comes from its use.
