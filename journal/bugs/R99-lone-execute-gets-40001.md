@@ -8,6 +8,6 @@
 
 That `SELECT` is also a step of a request's record. So, by reading, a projection of 0.5.0 refuses a repeat with `22023` if a newer one took the first try.
 
-**Fix.** That of [W218 EXECUTE's argument is computed apart from its statement](W218 EXECUTE's argument is computed apart from its statement-execute-argument-computed-apart.md). The repeat on 0.5.0 was not run.
+**Fix.** That of [W218](W218-execute-argument-computed-apart.md). The repeat on 0.5.0 was not run.
 
 **Test.** `statements/lone_execute_runs_again`.
