@@ -1,12 +1,12 @@
 # W188: a cast in a subquery failed on one projection only
 
-**Found by** the `suspects` tester, a model. It was known as what W19 had left. **It is open.**
+**Found by** the `suspects` tester, a model. It was known as what W19 had left.
 
 **How it showed.** One query at one position gave a count on one projection and `22P02` on another. The cast was in a left-joined subquery's column, or in the condition of a `NOT EXISTS`.
 
 **Cause.** Estimates chose the plan. A hash join worked the column out for every row, and a lookup only for those that it met. And the `NOT EXISTS` came before or after the table that would have dropped the row.
 
-**The attempt, 41d2f410.** A member's column that can fail is worked out above the join, as a view's already was. An outer join or an `EXISTS` whose condition can fail comes after every member that does not need it.
+**The first attempt, 41d2f410.** A member's column that can fail is worked out above the join, as a view's already was. An outer join or an `EXISTS` whose condition can fail comes after every member that does not need it.
 The first try added stages at every level, so a deep statement that had worked got `54000`. Columns are now moved only in a join that is at most 32 stages deep.
 
 **Why it was taken out.** The `namefix` tester, a model, found three ordinary queries that it broke, which was worse than the old bug.
@@ -14,7 +14,8 @@ A `NOT EXISTS` over a view with a cast went from 0.2 s to over 5 s. Arithmetic i
 
 **What it had not reached.** Of eleven more forms, each under 200 false estimates, five still had two outcomes: the cast under `GROUP BY`, `DISTINCT` or `UNION ALL` in a member, in a member's scalar subquery, and in the `WHERE` of an `IN`.
 Nothing can be moved above those steps. Running such a member whole in every plan should settle them, but one patient's `sum(qty * price)` would then read every patient's rows.
-The better way, not tried, is an error that travels as a value, through aggregates and spills, and is raised only for a finished row.
 
-**Tests.** `queries/error_by_replica_in_subquery` and `index_hides_error_in_grouping` are expected to fail. The attempt passed the first, and `access/view_error_tells_hidden_row`.
-A fix must still pass `queries/computed_column_makes_exists_quadratic`, `risky_join_forces_cross_product` and `guard_now_follows_outer_join`.
+**Fix.** [An error travels with its value or its row](../deferred-errors.md), and is raised only for a finished row. That page has what went wrong on the way, and the cost.
+
+**Tests.** `queries/error_by_replica_in_subquery` and `index_hides_error_in_grouping`, and the generated queries of `query/tests/query/failures.rs`.
+`queries/computed_column_makes_exists_quadratic`, `risky_join_forces_cross_product` and `guard_now_follows_outer_join` hold what the first attempt broke.

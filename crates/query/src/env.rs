@@ -52,6 +52,8 @@ pub struct Env<'a> {
     pub(crate) stamps: StampCache,
     pub(crate) pasts: PastCache,
     pub(crate) starts: StartCache,
+    /// The work that it has spent on failed keys, in rows tried.
+    pub(crate) wasted: AtomicUsize,
     checks: AtomicUsize,
 }
 
@@ -93,6 +95,7 @@ impl<'a> Env<'a> {
             stamps: StampCache::default(),
             pasts: PastCache::default(),
             starts: StartCache::default(),
+            wasted: AtomicUsize::new(0),
             checks: AtomicUsize::new(0),
         }
     }

@@ -42,7 +42,7 @@ pub struct Plan {
     /// Steps chosen without estimates, for a query that is likely to be a short lookup.
     direct: Option<Step>,
     /// The terms of conditions that are the same for every row, and that may fail. If one does,
-    /// `direct` might reach it where another plan would not.
+    /// `direct` might have to read a whole table.
     constants: Vec<Expr>,
     /// Whether the outputs are the row's first slots, as for `SELECT *`.
     outputs_in_place: bool,
@@ -205,9 +205,10 @@ impl Plan {
             Ok(sink(values)?)
         };
         let flow = match step.as_small_scan(env) {
-            Some(scan) if self.outputs_in_place => {
-                scan.run(&mut row, env, &mut |row| emit(&row[..outputs.len()]))
-            }
+            Some(scan) if self.outputs_in_place => scan.run(&mut row, env, &mut |row| {
+                row.require_sure()?;
+                emit(&row[..outputs.len()])
+            }),
             _ => exec::project(step, outputs, &mut row, env, &mut |values| emit(values)),
         };
         Halt::finish(flow).map(|()| count)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use daybook_value::{Result, SqlError, Value};
 
 use crate::exec::{self, Halt, Row, ScanPlan};
+use crate::expr::raised;
 use crate::plan::{Planner, Step, Wanted};
 use crate::tree::Node;
 use crate::{Env, Expr, RowTest, Slots, TableSlots};
@@ -98,7 +99,10 @@ impl Target {
             if !scan.put_row_key(&mut key, &row, env)? {
                 return Ok(());
             }
-            return Halt::finish(scan.fetch(&key, &mut row, env, &mut |row| Ok(visit(&key, row)?)));
+            return Halt::finish(scan.fetch(&key, &mut row, env, &mut |row| {
+                row.require_sure()?;
+                Ok(visit(&key, row)?)
+            }));
         }
         let key_slot = self.slots.key();
         let needed: Slots = self.needed.iter().copied().chain([key_slot]).collect();
@@ -107,8 +111,12 @@ impl Target {
         let stream = exec::open(&step, &mut row, env)?;
         let mut last = Value::Null;
         Halt::finish(stream.in_order(&carried, &mut row, env, &mut |row| {
+            row.require_sure()?;
             if last == row[key_slot.0] {
                 return Ok(());
+            }
+            if let Some(failure) = carried.iter().find_map(|slot| row[slot.0].as_failure()) {
+                return Err(raised(failure).into());
             }
             last = row[key_slot.0].clone();
             let key =

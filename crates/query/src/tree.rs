@@ -36,7 +36,7 @@ pub(crate) enum Node {
     /// Numbers the rows from 1, keeping their order.
     Number { input: Box<Node>, slot: Slot },
     /// The same rows. No error from below quotes a value. Around a join, no condition from above
-    /// that can fail is tried below it.
+    /// gives an error for a row that the join drops.
     Fence(Box<Node>),
     /// One branch after another.
     Append { slots: Vec<Slot>, branches: Vec<Branch> },
@@ -89,6 +89,11 @@ impl Scan {
             self.computed.extend(bound.and_then(|it| it.placed(slot_of)).map(Arc::new));
         }
         Ok(())
+    }
+
+    /// Whether it is a diff whose ends come from another row.
+    pub fn is_lateral(&self) -> bool {
+        matches!(&self.versions, Versions::Diff(ends) if !slots_of(ends.iter()).is_empty())
     }
 
     /// Those that its policies read.
@@ -175,7 +180,7 @@ impl TableSlots {
         self.columns + Self::HIDDEN.len()
     }
 
-    pub(crate) fn all(self) -> impl Iterator<Item = Slot> {
+    pub(crate) fn all(self) -> impl Iterator<Item = Slot> + Clone {
         (self.first..self.first + self.width()).map(Slot)
     }
 }

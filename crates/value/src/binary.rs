@@ -203,6 +203,7 @@ pub fn write(out: &mut Vec<u8>, ty: Type, value: &Value) {
             out.extend(interval.months.to_be_bytes());
         }
         Value::Uuid(uuid) => out.extend(uuid),
+        Value::Failed(error) => unreachable!("a query gave out its failure as a value: {error}"),
         Value::Enum(label) => out.extend_from_slice(label.text.as_bytes()),
         Value::Jsonb(json) => {
             out.push(JSONB_VERSION);

@@ -44,6 +44,9 @@ pub enum Value {
     Jsonb(Arc<Json>),
     Array(Arc<[Value]>),
     Enum(Arc<Label>),
+    /// The error of an expression, kept until something needs its value. It never leaves a running
+    /// query, and no function is given one. It sorts first, and equals any other.
+    Failed(Arc<SqlError>),
 }
 
 impl Value {
@@ -68,6 +71,11 @@ impl Value {
     #[inline]
     pub fn is_null(&self) -> bool {
         matches!(self, Self::Null)
+    }
+
+    #[inline]
+    pub fn as_failure(&self) -> Option<&Arc<SqlError>> {
+        if let Self::Failed(error) = self { Some(error) } else { None }
     }
 
     /// Whether a WHERE clause keeps the row.
@@ -109,6 +117,7 @@ impl Value {
         match self {
             Self::Jsonb(json) => json.heap_bytes(),
             Self::Array(items) => array_bytes(items),
+            Self::Failed(error) => size_of_val(&***error) + error.message.len(),
             _ => self.own_bytes(),
         }
     }
@@ -173,8 +182,9 @@ impl Value {
     }
 
     /// Orders values of different variants.
-    fn rank(&self) -> u8 {
+    fn rank(&self) -> i8 {
         match self {
+            Self::Failed(_) => -1,
             Self::Bool(_) => 0,
             Self::Int(_) => 1,
             Self::Float4(_) => 2,
@@ -307,7 +317,7 @@ impl Hash for Value {
     #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
         match self {
-            Self::Null => discriminant(self).hash(state),
+            Self::Null | Self::Failed(_) => discriminant(self).hash(state),
             Self::Bool(value) => value.hash(state),
             Self::Int(value) => value.hash(state),
             Self::Float4(value) => float_rank((*value).into()).hash(state),

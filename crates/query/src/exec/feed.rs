@@ -7,6 +7,7 @@ use super::group::accumulate;
 use super::records::{Records, head_of, put_sort_keys};
 use super::spill::{Pace, Spill};
 use crate::Env;
+use crate::expr::{defer, or_failed, raised};
 use crate::tree::AggregateCall;
 
 const FIRST_TIDYING: usize = 4_096;
@@ -50,7 +51,9 @@ impl<'a> Feed<'a> {
             return Ok(());
         }
         let mut held = (Vec::new(), SmallVec::new());
-        put_sort_keys(&mut held.0, order, row, env)?;
+        if let Some(failure) = put_sort_keys(&mut held.0, order, row, env)? {
+            return Err(raised(&failure));
+        }
         for arg in args {
             held.1.push(arg.eval(row, env)?);
         }
@@ -67,6 +70,11 @@ impl<'a> Feed<'a> {
             self.write()?;
         }
         Ok(daybook_memory::check()?)
+    }
+
+    /// The same, where an error is to be the group's result.
+    pub fn add_or_fail(&mut self, row: &[Value]) -> Result<()> {
+        self.add(row).or_else(|error| defer(error).map(|it| self.accumulator.fail(it)))
     }
 
     /// The list doubles, and sorting it or writing it takes as much again.
@@ -97,15 +105,20 @@ impl<'a> Feed<'a> {
 
     /// The group's result. The feed is then ready for the next group.
     pub fn finish(&mut self) -> Result<Value> {
+        let fed = self.feed_the_rest();
+        (self.held_bytes, self.pace) = Default::default();
+        let total = std::mem::replace(&mut self.accumulator, self.call.function.start());
+        or_failed(fed.and_then(|()| total.finish()))
+    }
+
+    fn feed_the_rest(&mut self) -> Result<()> {
         if self.spill.has_begun() {
             self.write()?;
             self.feed_from_disk()?;
         }
         self.tidy();
         let settings = self.env.context.settings;
-        self.held.drain(..).try_for_each(|(_, args)| self.accumulator.update(&args, settings))?;
-        (self.held_bytes, self.pace) = Default::default();
-        std::mem::replace(&mut self.accumulator, self.call.function.start()).finish()
+        self.held.drain(..).try_for_each(|(_, args)| self.accumulator.update(&args, settings))
     }
 
     fn feed_from_disk(&mut self) -> Result<()> {

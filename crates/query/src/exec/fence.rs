@@ -1,8 +1,10 @@
 //! Errors from beneath a view's fence, where the row at fault may be one that the view leaves out.
 
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError, SqlState, Value};
 
-use super::{Halt, Stream};
+use super::Stream;
+use crate::Slot;
+use crate::expr::{Failure, raised};
 
 /// The classes of error that reading or converting a value gives.
 const QUOTING_CLASSES: [&str; 4] = ["22", "42", "3F", "0A"];
@@ -16,16 +18,19 @@ pub(crate) fn without_values(error: SqlError) -> SqlError {
         .with_hint("The view may hide that value. To see it, run the view's query on its tables.")
 }
 
-pub(super) fn around(stream: Result<Stream<'_>>) -> Result<Stream<'_>> {
+/// `slots` are those that its rows give to the steps above.
+pub(super) fn around<'a>(stream: Result<Stream<'a>>, slots: &'a [Slot]) -> Result<Stream<'a>> {
     let stream = stream.map_err(without_values)?;
-    Ok(Stream::new(stream.parts, move |part, row, out| {
-        let mut is_from_above = false;
-        let flow = (stream.run)(part, row, &mut |row| {
-            out(row).inspect_err(|halt| is_from_above = matches!(halt, Halt::Failed(_)))
-        });
-        match flow {
-            Err(Halt::Failed(error)) if !is_from_above => Err(without_values(error).into()),
-            flow => flow,
-        }
-    }))
+    let strip = |failure: &mut Failure| *failure = without_values(raised(failure)).into();
+    Ok(stream.on_own_error(|error, _, _| Err(without_values(error).into())).each(
+        move |row, out| {
+            row.doubt.iter_mut().for_each(strip);
+            for slot in slots {
+                if let Value::Failed(failure) = &mut row[slot.0] {
+                    strip(failure);
+                }
+            }
+            out(row)
+        },
+    ))
 }

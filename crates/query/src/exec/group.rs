@@ -5,12 +5,15 @@
 //! running total, or else after a sort.
 
 use daybook_value::{Accumulator, Result, Value};
+use parking_lot::Mutex;
 
+use super::doubt::{DoubtfulGroups, contained};
 use super::feed::Feed;
 use super::records::values_in;
 use super::running_totals::{self, Totals};
 use super::sort::{Order, sorted};
 use super::{Halt, Row, Stream, hash_group};
+use crate::expr::{defer, or_failed};
 use crate::tree::{Grouping, SortKey};
 use crate::{Env, Expr, Rewrite, Slot};
 
@@ -22,25 +25,33 @@ pub(super) fn open<'a>(
     env: &'a Env,
 ) -> Result<Stream<'a>> {
     let merges = grouping.calls.iter().all(|(_, call)| call.merges());
-    match (grouping.keys.is_empty(), merges) {
-        (false, true) => hash_group::open(&input, grouping, row, env),
-        (false, false) => by_sort(&input, grouping, carried, row, env),
-        (true, _) => {
-            let results = if merges {
-                total_apart(&input, grouping, row, env)?
-            } else {
-                total_in_order(&input, grouping, carried, row, env)?
-            };
-            Ok(Stream::new(1, move |_, row, out| {
-                grouping
-                    .calls
-                    .iter()
-                    .zip(&results)
-                    .for_each(|((slot, _), value)| row[slot.0] = value.clone());
+    if grouping.keys.is_empty() {
+        let slots = grouping.calls.iter().map(|(slot, _)| *slot);
+        let results = match merges {
+            true => total_apart(&input, grouping, row, env),
+            false => total_in_order(&input, grouping, carried, row, env),
+        };
+        let only_row = results.map(|results| {
+            let slots = slots.clone();
+            Stream::new(1, move |_, row, out| {
+                slots.clone().zip(&results).for_each(|(slot, value)| row[slot.0] = value.clone());
+                row.doubt = None;
                 out(row)
-            }))
-        }
+            })
+        });
+        return contained(only_row, slots);
     }
+    // Nothing with effects is run for a doubtful row.
+    let draws = grouping.calls.iter().flat_map(|(_, call)| call.exprs()).any(Expr::is_volatile);
+    let input = if draws { input.sure() } else { input };
+    let doubtful = Mutex::default();
+    let input = DoubtfulGroups::watch(&doubtful, input, (&grouping.keys, &[]), env);
+    let groups = match merges {
+        true => hash_group::open(&input, grouping, &doubtful, row, env)?,
+        false => by_sort(&input, grouping, carried, row, env)?,
+    };
+    drop(input);
+    Ok(doubtful.into_inner().mark(groups, grouping.keys.clone(), &grouping.calls))
 }
 
 /// Gives an accumulator one row, if the row passes `filter`.
@@ -69,6 +80,7 @@ pub(super) fn start(grouping: &Grouping) -> impl Iterator<Item = Accumulator> {
     grouping.calls.iter().map(|(_, call)| call.function.start())
 }
 
+/// A call's error becomes its result, since the group may not be wanted.
 #[inline]
 pub(super) fn accumulate_all(
     accumulators: &mut [Accumulator],
@@ -79,18 +91,23 @@ pub(super) fn accumulate_all(
     let mut calls = accumulators.iter_mut().zip(&grouping.calls);
     calls.try_for_each(|(accumulator, (_, call))| {
         accumulate(accumulator, &call.args, call.filter.as_ref(), row, env)
+            .or_else(|error| defer(error).map(|failure| accumulator.fail(failure)))
     })
 }
 
 fn total_apart(input: &Stream, grouping: &Grouping, row: &Row, env: &Env) -> Result<Vec<Value>> {
     let fresh = || start(grouping).collect::<Vec<_>>();
     let mut totals = fresh();
-    for partial in input
-        .fold(row, env, fresh, |partial, _, row| accumulate_all(partial, grouping, row, env))?
-    {
+    let add = |partial: &mut Vec<Accumulator>, _, row: &Row| {
+        row.require_sure()?;
+        partial.iter_mut().zip(&grouping.calls).try_for_each(|(accumulator, (_, call))| {
+            accumulate(accumulator, &call.args, call.filter.as_ref(), row, env)
+        })
+    };
+    for partial in input.fold(row, env, fresh, add)? {
         totals.iter_mut().zip(partial).try_for_each(|(total, part)| total.merge(part))?;
     }
-    totals.iter().map(Accumulator::finish).collect()
+    totals.iter().map(|total| or_failed(total.finish())).collect()
 }
 
 fn total_in_order(
@@ -102,6 +119,7 @@ fn total_in_order(
 ) -> Result<Vec<Value>> {
     let mut feeds: Vec<_> = grouping.calls.iter().map(|(_, call)| Feed::new(call, env)).collect();
     Halt::finish(input.in_order(carried, row, env, &mut |row| {
+        row.require_sure()?;
         Ok(feeds.iter_mut().try_for_each(|feed| feed.add(row))?)
     }))?;
     feeds.iter_mut().map(Feed::finish).collect()
@@ -139,7 +157,7 @@ fn by_sort<'a>(
                 if grouping.has_spellings && spellings.is_empty() {
                     spellings.extend(values_in(&grouping.keys, row).cloned());
                 }
-                feeds.iter_mut().try_for_each(|feed| feed.add(row))?;
+                feeds.iter_mut().try_for_each(|feed| feed.add_or_fail(row))?;
             }
             grouping.keys.iter().zip(spellings.drain(..)).for_each(|(slot, it)| row[slot.0] = it);
             for (feed, (slot, _)) in feeds.iter_mut().zip(&grouping.calls) {

@@ -4,18 +4,21 @@
 use std::sync::OnceLock;
 
 use daybook_memory::{Growth, is_short_of};
-use daybook_value::{Accumulator, Result, Value, key};
+use daybook_value::{Accumulator, Result, Value};
 use hashbrown::HashTable;
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::doubt::DoubtfulGroups;
 use super::group::{accumulate_all, start};
 use super::packing::put_whole;
 use super::pile::Pile;
-use super::records::{Records, head_of, values_in};
+use super::records::{Records, head_of, put_key, values_in};
 use super::sorted::Sorted;
 use super::spill::{Pace, Spill};
 use super::{Row, Stream, parallel};
+use crate::expr::or_failed;
 use crate::tree::{Grouping, Twin};
 use crate::{Env, Rewrite};
 
@@ -51,6 +54,7 @@ pub(super) fn of_twin<'a>(grouping: &'a Grouping, env: &'a Env) -> Option<Result
 pub(super) fn open<'a>(
     input: &Stream,
     grouping: &'a Grouping,
+    doubtful: &Mutex<DoubtfulGroups>,
     row: &Row,
     env: &'a Env,
 ) -> Result<Stream<'a>> {
@@ -71,7 +75,9 @@ pub(super) fn open<'a>(
     let bytes = threads.iter().map(|groups| groups.bytes).sum();
     if !spill.takes_the_rest(bytes, 0) {
         let sums = threads.into_iter().map(|groups| (groups.records, groups.accumulators)).unzip();
-        grouping.twin.iter().for_each(|twin| env.groups.keep(twin, bytes, &sums, env));
+        if let Some(twin) = grouping.twin.as_ref().filter(|_| doubtful.lock().is_empty()) {
+            env.groups.keep(twin, bytes, &sums, env);
+        }
         return from_memory(sums, grouping, env);
     }
     parallel::map(threads, true, env, |groups| groups.write(grouping, &spill))?;
@@ -111,7 +117,7 @@ impl Groups {
         accumulators.reserve(calls);
         key.clear();
         for value in values_in(&grouping.keys, row) {
-            key::put(key, value);
+            put_key(key, value, false);
             daybook_memory::check()?;
         }
         let hash = xxh3_64(key);
@@ -172,8 +178,9 @@ fn from_memory<'a>(
             for (place, (slot, _)) in grouping.calls.iter().enumerate() {
                 let mut total = parts[0][place].clone();
                 parts[1..].iter().try_for_each(|part| total.merge(part[place].clone()))?;
-                row[slot.0] = total.finish()?;
+                row[slot.0] = or_failed(total.finish())?;
             }
+            row.doubt = None;
             out(row)?;
         }
         Ok(())
@@ -198,8 +205,9 @@ fn from_disk<'a>(sums: Sorted, grouping: &'a Grouping, env: &'a Env) -> Result<S
                 }
             }
             for (total, (slot, _)) in totals.drain(..).zip(&grouping.calls) {
-                row[slot.0] = total.finish()?;
+                row[slot.0] = or_failed(total.finish())?;
             }
+            row.doubt = None;
             out(row)?;
         }
         Ok(())

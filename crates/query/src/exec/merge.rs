@@ -91,15 +91,23 @@ impl<'a> Merge<'a> {
     #[inline]
     pub fn matches(&mut self, row: &mut Row, env: &Env, found: &mut Out) -> Flow {
         self.wanted.clear();
-        if !self.scan.put_prefix(&mut self.wanted, row, env)? {
-            return Ok(());
+        match self.scan.put_prefix(&mut self.wanted, row, env) {
+            Ok(true) => {}
+            Ok(false) => return Ok(()),
+            Err(error) => {
+                self.outcome = None;
+                return self.scan.run_after(error, row, env, found);
+            }
         }
         if self.wanted != self.prefix {
             self.advance(row, env)?;
         }
         match self.outcome {
             Some(false) => return Ok(()),
-            Some(true) if self.keeps_slots => return found(row),
+            Some(true) if self.keeps_slots => {
+                row.doubt = None;
+                return found(row);
+            }
             _ => {}
         }
         for index in 0..self.group.versions.len() {
@@ -111,7 +119,8 @@ impl<'a> Merge<'a> {
                 .filter(|next| next.key == version.key)
                 .map(|next| next.position);
             let passes = self.scan.load(&version, until, row, env)?;
-            self.outcome = (self.group.versions.len() == 1).then_some(passes);
+            self.outcome =
+                (self.group.versions.len() == 1 && row.doubt.is_none()).then_some(passes);
             if passes {
                 found(row)?;
             }

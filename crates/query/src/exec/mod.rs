@@ -8,7 +8,9 @@
 mod added;
 mod by_key;
 mod decode;
+mod doubt;
 mod eras;
+mod failed_bounds;
 mod feed;
 mod fence;
 mod group;
@@ -58,8 +60,10 @@ pub(crate) use start::StartCache;
 pub(crate) use subquery::SubqueryCache;
 
 use self::decode::Held;
+use self::doubt::contained;
 use self::subquery::run_ahead;
 use crate::env::{Mode, ROWS_PER_CHECK};
+use crate::expr::Doubt;
 use crate::plan::{Op, Step, cost};
 use crate::{Env, Expr, with_stack};
 
@@ -67,6 +71,7 @@ use crate::{Env, Expr, with_stack};
 #[derive(Clone)]
 pub(crate) struct Row {
     values: Vec<Value>,
+    doubt: Doubt,
     /// Versions that are not yet fully decoded, by their table's first slot.
     held: Vec<(usize, Held)>,
     ticks: u32,
@@ -85,6 +90,7 @@ impl Row {
     pub fn new(width: usize) -> Self {
         Self {
             values: std::iter::repeat_with(|| Value::Null).take(width).collect(),
+            doubt: None,
             held: Vec::new(),
             ticks: 0,
             tick_mask: 7,
@@ -186,6 +192,23 @@ impl<'a> Stream<'a> {
         })
     }
 
+    /// Lets `handle` end a part that fails, unless the error is its consumer's.
+    fn on_own_error(
+        self,
+        handle: impl Fn(SqlError, &mut Row, &mut Out) -> Flow + Send + Sync + 'a,
+    ) -> Self {
+        Self::new(self.parts, move |part, row, out| {
+            let mut is_from_above = false;
+            let flow = (self.run)(part, row, &mut |row| {
+                out(row).inspect_err(|halt| is_from_above = matches!(halt, Halt::Failed(_)))
+            });
+            match flow {
+                Err(Halt::Failed(error)) if !is_from_above => handle(error, row, out),
+                flow => flow,
+            }
+        })
+    }
+
     /// Runs all the parts on this thread.
     fn drain(&self, row: &mut Row, out: &mut Out) -> Flow {
         (0..self.parts).try_for_each(|part| (self.run)(part, row, out))
@@ -200,11 +223,20 @@ pub(crate) fn open<'a>(step: &'a Step, row: &mut Row, env: &'a Env) -> Result<St
 /// `work` is the cost of all that the rows will pass through, which decides the number of parts.
 fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Result<Stream<'a>> {
     let stream = with_stack(|| match &step.op {
-        Op::OneRow => Ok(Stream::new(1, |_, row, out| out(row))),
-        Op::Scan(scan) => scan.open(work, row, env),
-        Op::Generate { generator, bounds } => Ok(Stream::new(1, move |_, row, out| {
-            simple::generate(generator, bounds, row, env, out)
+        Op::OneRow => Ok(Stream::new(1, |_, row, out| {
+            row.doubt = None;
+            out(row)
         })),
+        Op::Scan(plan) if plan.scan.is_lateral() => {
+            contained(plan.open(work, row, env), plan.scan.slots.all())
+        }
+        Op::Scan(scan) => scan.open(work, row, env),
+        Op::Generate { generator, bounds } => {
+            let rows = Stream::new(1, move |_, row, out| {
+                simple::generate(generator, bounds, row, env, out)
+            });
+            contained(Ok(rows), generator.slots.iter().copied())
+        }
         Op::Filter { input, conditions } => {
             Ok(simple::filter(open_for(input, work, row, env)?, conditions, env))
         }
@@ -218,15 +250,21 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
             }))
         }
         Op::Mark { input, slot } => Ok(simple::mark(open_for(input, work, row, env)?, *slot)),
-        Op::Number { input, slot, carried } => {
+        Op::Number { input, slot, carried, is_shown: false } => {
             Ok(simple::number(open(input, row, env)?, *slot, carried, env))
         }
+        Op::Number { input, slot, carried, is_shown: true } => {
+            let rows = simple::number(open(input, row, env)?.sure(), *slot, carried, env);
+            contained(Ok(rows), carried.iter().copied().chain([*slot]))
+        }
         Op::Limit { input, offset, count, ties, carried } => {
-            let (offset, count) = simple::limits(offset, count, row, env)?;
-            if count == 0 {
-                return Ok(Stream::new(0, |_, _, _| Ok(())));
-            }
-            Ok(simple::limit(open(input, row, env)?, offset, count, ties, carried, env))
+            let rows = simple::limits(offset, count, row, env).and_then(|(offset, count)| {
+                if count == 0 {
+                    return Ok(Stream::new(0, |_, _, _| Ok(())));
+                }
+                Ok(simple::limit(open(input, row, env)?, offset, count, ties, carried, env))
+            });
+            contained(rows, carried.iter().copied())
         }
         Op::FirstPage { quick, whole, rows, carried } => {
             match simple::first_rows(quick, *rows, carried, row, env)? {
@@ -236,9 +274,10 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
         }
         Op::Append { slots, branches } => simple::append(slots, branches, row, env),
         Op::Recursive { slots, seed, round, work, distinct } => {
-            Ok(Stream::new(1, move |_, row, out| {
+            let rows = Stream::new(1, move |_, row, out| {
                 simple::recurse(slots, [seed, round], *work, *distinct, row, env, out)
-            }))
+            });
+            contained(Ok(rows), slots.iter().copied())
         }
         Op::Join(join) => join::open(join, work, row, env),
         Op::Group { grouping, .. } if let Some(known) = hash_group::of_twin(grouping, env) => known,
@@ -258,7 +297,11 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
             env,
         ),
     });
-    let stream = if step.is_fenced { fence::around(stream) } else { stream }?;
+    let stream = if step.ends_join { stream.map(|it| it.with_bounded_doubts(env)) } else { stream };
+    let stream = match &step.fenced {
+        Some(slots) => fence::around(stream, slots),
+        None => stream,
+    }?;
     if stream.parts > 1 {
         match &step.op {
             Op::Scan(scan) => run_ahead(&scan.filter, env),

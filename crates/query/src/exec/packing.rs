@@ -33,6 +33,7 @@ mod tag {
     pub const ARRAY: u8 = 22;
     pub const OBJECT: u8 = 23;
     pub const ENUM: u8 = 24;
+    pub const FAILED: u8 = 25;
 }
 
 /// Appends a value if its packed form is short, and says whether it did.
@@ -92,6 +93,10 @@ pub(super) fn put_whole(bytes: &mut Vec<u8>, value: &Value) {
         Value::Text(text) => put_long(bytes, tag::LONG_TEXT, text.as_bytes()),
         Value::Numeric(number) => put_long(bytes, tag::LONG_NUMERIC, number.to_string().as_bytes()),
         Value::Padded(text) => put_long(bytes, tag::PADDED, text.as_bytes()),
+        Value::Failed(error) => {
+            let body = postcard::to_stdvec(&**error).expect("an error holds only text and numbers");
+            put_long(bytes, tag::FAILED, &body);
+        }
         Value::Bytes(body) => put_bytes(bytes, body),
         Value::Json(text) => put_long(bytes, tag::JSON, text.as_bytes()),
         Value::Jsonb(json) => {
@@ -250,6 +255,10 @@ impl<'r> Packed<'r> {
             tag::ENUM => {
                 let text = self.text(count).to_owned();
                 Value::Enum(Arc::new(Label { text, rank: i64::from_le_bytes(self.take()) }))
+            }
+            tag::FAILED => {
+                let error = postcard::from_bytes(self.slice(count));
+                Value::Failed(Arc::new(error.expect("it was packed from an error")))
             }
             tag::BYTES => Value::bytes(self.slice(count)),
             tag::JSON => Value::Json(self.text(count).into()),

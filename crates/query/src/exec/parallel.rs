@@ -102,6 +102,7 @@ pub(super) fn evaluating<'a>(
 ) -> impl FnMut(&mut Row) -> Flow + 'a {
     let mut values = SmallVec::<[Value; 4]>::with_capacity(outputs.len());
     move |row| {
+        row.require_sure()?;
         values.clear();
         let mut bytes = RowBytes::default();
         for output in outputs {
@@ -129,6 +130,7 @@ impl<T> Batch<T> {
 /// Appends a row's values to `values`, and returns the memory that they hold besides.
 #[inline]
 fn put_values(values: &mut Vec<Value>, outputs: &[Expr], row: &Row, env: &Env) -> Result<usize> {
+    row.require_sure()?;
     let mut bytes = RowBytes::default();
     for output in outputs {
         values.push(bytes.add(output.eval(row, env)?)?);
@@ -172,8 +174,16 @@ impl Stream<'_> {
         }
         // A consumer that wants few rows is often done before threads are worth starting.
         (self.run)(0, row, out)?;
-        let outputs: Vec<_> = carried.iter().copied().map(Expr::Slot).collect();
-        self.spread_values(1, &outputs, &row.clone(), env, &mut |values| {
+        let put = |values: &mut Vec<Value>, row: &Row| {
+            let mut bytes = RowBytes::default();
+            for slot in carried {
+                values.push(bytes.add(row[slot.0].clone())?);
+            }
+            values.push(row.doubt_as_value());
+            Ok(bytes.total())
+        };
+        self.spread_values(1, (carried.len() + 1, &put), &row.clone(), env, &mut |values| {
+            row.doubt = values[carried.len()].as_failure().cloned();
             carried
                 .iter()
                 .zip(values)
@@ -194,7 +204,8 @@ impl Stream<'_> {
             return self.drain(row, &mut evaluating(outputs, env, consume));
         }
         super::run_ahead(outputs, env);
-        self.spread_values(0, outputs, row, env, consume)
+        let put = |values: &mut _, row: &_| put_values(values, outputs, row, env);
+        self.spread_values(0, (outputs.len(), &put), row, env, consume)
     }
 
     /// Gives `sink` the rows in order, several at a time, as `pack` wrote them on any thread.
@@ -207,6 +218,7 @@ impl Stream<'_> {
         sink: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Flow {
         let put = |bytes: &mut Vec<u8>, row: &Row| {
+            row.require_sure()?;
             let (mut size, mut values) = (RowBytes::default(), SmallVec::<[_; 16]>::new());
             for output in outputs {
                 let value = output.value(row, env)?;
@@ -230,10 +242,11 @@ impl Stream<'_> {
         self.spread(0, permits, row, env, &put, &mut take)
     }
 
+    /// `put` appends `width` values for a row.
     fn spread_values(
         &self,
         first: usize,
-        outputs: &[Expr],
+        (width, put): (usize, &(impl Fn(&mut Vec<Value>, &Row) -> Result<usize> + Sync)),
         row: &Row,
         env: &Env,
         consume: &mut Consume,
@@ -241,14 +254,17 @@ impl Stream<'_> {
         foresee(self.parts - first, env);
         let permits = Permits::take(env.cores().min(self.parts - first));
         if permits.count() == 0 {
-            let (mut row, mut out) = (row.clone(), evaluating(outputs, env, consume));
+            let (mut row, mut values) = (row.clone(), Vec::new());
+            let mut out = |row: &mut Row| {
+                values.clear();
+                put(&mut values, row)?;
+                consume(&mut values)
+            };
             let end_part = self.count_parts();
             return (first..self.parts)
                 .try_for_each(|part| (self.run)(part, &mut row, &mut out).map(|()| end_part()));
         }
-        let (width, put) =
-            (outputs.len(), |values: &mut _, row: &_| put_values(values, outputs, row, env));
-        self.spread(first, permits, row, env, &put, &mut |mut batch| {
+        self.spread(first, permits, row, env, put, &mut |mut batch| {
             (0..batch.rows)
                 .try_for_each(|index| consume(&mut batch.items[index * width..][..width]))
         })

@@ -3,11 +3,13 @@
 //! A packed row takes about a quarter of the memory of its values, costs nothing to free, and
 //! can be read by many threads without their sharing a reference count.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use daybook_value::{Result, Value, key};
 
 use super::packing::{Packed, put_bytes, put_other, put_short};
+use crate::expr::Doubt;
 use crate::limits::RowBytes;
 use crate::tree::SortKey;
 use crate::{Env, Slot};
@@ -55,28 +57,46 @@ pub(super) fn head_of(key: &[u8]) -> Head {
     [(number >> 64) as u64, number as u64]
 }
 
-/// Appends bytes that sort as `keys` say.
+/// Appends bytes that sort as the value does, or the other way. A failed one comes first either way.
+#[inline]
+pub(super) fn put_key(out: &mut Vec<u8>, value: &Value, descending: bool) {
+    if value.as_failure().is_some() {
+        return out.extend([0, 0]);
+    }
+    let start = out.len();
+    key::put(out, value);
+    if descending {
+        out[start..].iter_mut().for_each(|byte| *byte = !*byte);
+    }
+    // Only empty text and a descending NULL start with a zero, and they have no other byte.
+    if out[start] == 0 {
+        out.push(1);
+    }
+}
+
+/// Appends bytes that sort as `keys` say, and gives the first failure among them.
 #[inline]
 pub(super) fn put_sort_keys(
     out: &mut Vec<u8>,
     keys: &[SortKey],
     row: &[Value],
     env: &Env,
-) -> Result<()> {
-    let mut bytes = RowBytes::default();
+) -> Result<Doubt> {
+    let (mut bytes, mut doubt) = (RowBytes::default(), None);
     for SortKey { expr, descending, nulls_first } in keys {
-        let value = expr.value(row, env)?;
+        let value = match expr.value(row, env) {
+            Ok(value) => value,
+            Err(error) => {
+                Cow::Owned(Value::Failed(doubt.get_or_insert(expr.defer(error)?).clone()))
+            }
+        };
         bytes.count(&value)?;
         if descending != nulls_first {
-            out.push(u8::from(value.is_null() != *nulls_first));
+            out.push(u8::from(value.is_null() != *nulls_first && value.as_failure().is_none()));
         }
-        let start = out.len();
-        key::put(out, &value);
-        if *descending {
-            out[start..].iter_mut().for_each(|byte| *byte = !*byte);
-        }
+        put_key(out, &value, *descending);
     }
-    Ok(())
+    Ok(doubt)
 }
 
 impl Records {

@@ -16,7 +16,7 @@ use super::pile::Pile;
 use super::records::{Entry, Records};
 use super::spill::{Pace, Shelf, Spill, share_bytes};
 use super::{Flow, Out, Row, ScanPlan, parallel};
-use crate::expr::slots_of;
+use crate::expr::{defer, slots_of};
 use crate::scratch::is_for_want_of_room;
 use crate::tree::Versions;
 use crate::{Comparison, Env, Expr, Rewrite, Slots};
@@ -84,8 +84,8 @@ impl Rescan {
         if plan.path.is_indirect() || !slots_of(read).is_empty() {
             return None;
         }
-        // A row that is passed over must have had no error to give.
-        let safe = plan.filter.iter().take_while(|it| !(it.can_fail(&slots) || it.is_volatile()));
+        let safe = plan.filter.iter().take_while(|it| !it.is_volatile());
+        let safe = safe.filter(|it| !it.can_fail(&slots));
         let is_own = |side: &Expr| side.reads_any(&slots) && side.slots().is_subset(&slots);
         let is_outer = |side: &Expr| !(side.reads_any(&slots) || side.slots().is_empty());
         let fixed = safe.clone().filter(|it| is_own(it) && it.never_fails()).cloned().collect();
@@ -125,11 +125,12 @@ impl Rescan {
         })
     }
 
-    /// `None` if neither memory nor the disk has room. The statement is then only slower.
+    /// `None` if neither memory nor the disk has room, or a key fails. The statement is then only slower.
     fn try_to_build(&self, plan: &ScanPlan, row: &Row, env: &Env) -> Result<Option<Table>> {
         match self.build(plan, &mut row.clone(), env) {
             Err(error) if is_for_want_of_room(&error) => env.check().map(|()| None),
-            table => table.map(Some),
+            Err(error) => defer(error).map(|_| None),
+            Ok(table) => Ok(Some(table)),
         }
     }
 

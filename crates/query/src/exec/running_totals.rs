@@ -6,17 +6,17 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use daybook_value::{Accumulator, Result, Type, Value, key};
+use daybook_value::{Accumulator, Result, Type, Value};
 use hashbrown::HashMap;
 use parking_lot::{Condvar, Mutex};
 use smallvec::SmallVec;
 
 use super::group::{accumulate_all, start};
-use super::records::{Records, head_of, values_in};
+use super::records::{Records, head_of, put_key, values_in};
 use super::sorted::Sorted;
 use super::spill::{Pace, Spill, share_bytes};
 use super::{Halt, Row, Stream, parallel};
-use crate::expr::slots_of;
+use crate::expr::{or_failed, slots_of};
 use crate::limits::RowBytes;
 use crate::tree::{AggregateCall, Grouping};
 use crate::{Env, Slot};
@@ -47,7 +47,7 @@ impl Total {
         let accumulators = self.accumulators.as_ref().map_err(Clone::clone)?;
         grouping.keys.iter().zip(&self.keys).for_each(|(slot, it)| row[slot.0] = it.clone());
         for (accumulator, (slot, _)) in accumulators.iter().zip(&grouping.calls) {
-            row[slot.0] = accumulator.finish()?;
+            row[slot.0] = or_failed(accumulator.finish())?;
         }
         Ok(())
     }
@@ -90,7 +90,7 @@ impl Totals {
                     key.clear();
                     for value in values_in(&grouping.keys, row) {
                         bytes.count(value)?;
-                        key::put(&mut key, value);
+                        put_key(&mut key, value, false);
                     }
                     let number = register.number(&key, known);
                     if number.is_none_or(|(_, is_new)| is_new) {

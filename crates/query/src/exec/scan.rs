@@ -14,7 +14,7 @@ use super::start::FromStart;
 use super::watch::ScanWatch;
 use super::{Flow, Out, Row, Stream, parts_for};
 use crate::env::Mode;
-use crate::expr::{all_true, slots_of};
+use crate::expr::slots_of;
 use crate::plan::{Path, Shortcut, Tail};
 use crate::tree::{Scan, Versions};
 use crate::{Env, Expr, Slot, Slots};
@@ -28,6 +28,8 @@ pub(crate) struct ScanPlan {
     pub scan: Scan,
     pub path: Path,
     pub filter: Vec<Expr>,
+    /// The conditions that the path stands in for.
+    pub ensured: Vec<Expr>,
     /// Whether the path names one live row by the table's own key.
     pub is_point: bool,
     pub shortcut: Option<Box<Shortcut>>,
@@ -76,6 +78,7 @@ impl ScanPlan {
             scan,
             path,
             filter,
+            ensured: Vec::new(),
             is_point,
             shortcut: None,
             rescan: None,
@@ -111,6 +114,7 @@ impl ScanPlan {
         );
         *self = Self {
             holds: true,
+            ensured: std::mem::take(&mut self.ensured),
             rank: self.rank,
             used: wanted | later,
             wants_until: now.wants_until || later.contains(&self.scan.slots.until()),
@@ -126,6 +130,12 @@ impl ScanPlan {
         let own: Slots = self.scan.slots.all().collect();
         plan.defer(wanted, &(&(&(&self.used | &slots_of(&self.filter)) & &own) - wanted));
         plan
+    }
+
+    /// The same rows by another path.
+    pub(super) fn along(&self, path: Path, filter: Vec<Expr>) -> Self {
+        let plan = Self::new(self.scan.clone(), path, filter, &self.used);
+        Self { holds: self.holds, rank: self.rank, ..plan }
     }
 
     /// Whether it is likely to read few rows, however large the table is.
@@ -180,9 +190,10 @@ impl ScanPlan {
         if !self.admits(version, row, env)? {
             return Ok(false);
         }
+        row.doubt = None;
         for (decoder, tests) in &self.stages {
             decoder.read(&self.scan, version, until, row, env)?;
-            if !all_true(tests, row, env)? {
+            if !row.may_pass(tests, env)? {
                 return Ok(false);
             }
         }
@@ -248,32 +259,41 @@ impl ScanPlan {
     }
 
     fn run_path(&self, row: &mut Row, env: &Env, out: &mut Out) -> Flow {
+        self.try_path(row, env, out).unwrap_or_else(|error| self.run_after(error, row, env, out))
+    }
+
+    /// The outer error is one that came before any row.
+    #[inline]
+    fn try_path(&self, row: &mut Row, env: &Env, out: &mut Out) -> Result<Flow> {
         if self.names_one_row() {
             let mut key = Vec::with_capacity(64);
-            return if self.put_row_key(&mut key, row, env)? {
-                self.fetch(&key, row, env, out)
-            } else {
-                Ok(())
-            };
+            let may_exist = self.put_row_key(&mut key, row, env)?;
+            return Ok(if may_exist { self.fetch(&key, row, env, out) } else { Ok(()) });
         }
         if let Some(by_key) = ByKey::of(self, 1, row, env)? {
-            return by_key
-                .run(row, &mut |version, until, row| self.offer(version, until, row, env, out));
+            return Ok(by_key
+                .run(row, &mut |version, until, row| self.offer(version, until, row, env, out)));
         }
         if self.path.is_indirect() {
             let keys = RowKeys::of(&self.scan, &self.path, row, env)?;
-            return (0..keys.len()).try_for_each(|at| self.read_key(keys.get(at), row, env, out));
+            return Ok(
+                (0..keys.len()).try_for_each(|at| self.read_key(keys.get(at), row, env, out))
+            );
         }
-        self.path.ranges(row, env)?.iter().try_for_each(|range| self.read(range, row, env, out))
+        Ok(self.path.ranges(row, env)?.iter().try_for_each(|range| self.read(range, row, env, out)))
     }
 
     /// Cuts the scan into parts. `work` is the cost of all that its rows will pass through.
-    pub(super) fn open<'a>(
-        &'a self,
-        mut work: f64,
-        row: &mut Row,
-        env: &'a Env,
-    ) -> Result<Stream<'a>> {
+    pub(super) fn open<'a>(&'a self, work: f64, row: &mut Row, env: &'a Env) -> Result<Stream<'a>> {
+        self.open_path(work, row, env).or_else(|error| match self.path.narrows() {
+            true => {
+                Ok(Stream::new(1, move |_, row, out| self.run_after(error.clone(), row, env, out)))
+            }
+            false => Err(error),
+        })
+    }
+
+    fn open_path<'a>(&'a self, mut work: f64, row: &mut Row, env: &'a Env) -> Result<Stream<'a>> {
         if let Some(versions) = self.hashed(row, env)? {
             return Ok(Stream::new(1, move |_, row, out| versions.offer(self, row, env, out)));
         }

@@ -7,7 +7,6 @@ use daybook_value::{Result, SetFunction, SqlError, SqlState, Value};
 
 use super::records::values_in;
 use super::{Flow, Halt, Out, Row, Stream, open, project};
-use crate::expr::all_true;
 use crate::limits::RowBytes;
 use crate::plan::{Planned, Step};
 use crate::tree::{Generator, Source};
@@ -16,10 +15,11 @@ use crate::{Bounds, Comparison, Env, Expr, Slot};
 #[inline]
 fn fill(slots: &[Slot], values: &[Value], row: &mut Row) {
     slots.iter().zip(values).for_each(|(slot, value)| row[slot.0] = value.clone());
+    row.doubt = None;
 }
 
 pub(super) fn filter<'a>(input: Stream<'a>, conditions: &'a [Expr], env: &'a Env) -> Stream<'a> {
-    input.each(move |row, out| if all_true(conditions, row, env)? { out(row) } else { Ok(()) })
+    input.each(move |row, out| if row.may_pass(conditions, env)? { out(row) } else { Ok(()) })
 }
 
 pub(super) fn compute<'a>(
@@ -30,7 +30,7 @@ pub(super) fn compute<'a>(
     input.each(move |row, out| {
         let mut bytes = RowBytes::default();
         for (slot, expr) in assignments {
-            row[slot.0] = bytes.add(expr.eval(row, env)?)?;
+            row[slot.0] = bytes.add(row.work_out(expr, env)?)?;
         }
         out(row)
     })
@@ -86,6 +86,7 @@ pub(super) fn limit<'a>(
         let (mut seen, mut last, mut is_done) = (0_u64, Vec::new(), false);
         let end = offset.saturating_add(count);
         let flow = input.in_order(carried, row, env, &mut |row| {
+            row.require_sure()?;
             seen += 1;
             if seen == end {
                 last = Expr::eval_all(ties, row, env)?;
@@ -111,6 +112,7 @@ pub(super) fn first_rows<'a>(
 ) -> Result<Option<Stream<'a>>> {
     let (mut rows, mut room) = (Vec::<Vec<_>>::new(), env.context.limits.memory_bytes / 16);
     Halt::finish(open(step, row, env)?.in_order(carried, row, env, &mut |row| {
+        row.require_sure()?;
         let bytes = values_in(carried, row).map(|it| size_of_val(it) + it.heap_bytes()).sum();
         room = room.checked_sub(bytes).ok_or(Halt::Enough)?;
         rows.push(values_in(carried, row).cloned().collect());
@@ -145,7 +147,7 @@ pub(super) fn append<'a>(
         (streams[branch].run)(part, row, &mut |row| {
             let mut bytes = RowBytes::default();
             for (slot, output) in slots.iter().zip(&branches[branch].outputs) {
-                row[slot.0] = bytes.add(output.eval(row, env)?)?;
+                row[slot.0] = bytes.add(row.work_out(output, env)?)?;
             }
             out(row)
         })
@@ -271,7 +273,8 @@ fn integer_bounds(bounds: &[(usize, Comparison, Expr)], row: &Row, env: &Env) ->
         }
         low..=high
     };
-    let each =
-        bounds.iter().map(|(column, op, value)| Ok((*column, range(*op, value.eval(row, env)?))));
+    let each = bounds
+        .iter()
+        .map(|(column, op, value)| Ok((*column, range(*op, value.eval_or_failed(row, env)?))));
     each.collect::<Result<_>>().map(Bounds)
 }

@@ -1,6 +1,6 @@
 //! Sorting, on which groups and windows also stand.
 
-use daybook_value::Result;
+use daybook_value::{Result, Value};
 
 use super::records::{Records, compare, head_of, put_sort_keys, values_in};
 use super::sorted::Sorted;
@@ -31,18 +31,26 @@ pub(super) fn open<'a>(
     let group_keys = distinct_on.filter(|_| first.is_none()).unwrap_or(keys.len());
     let rows = sorted(&input, Order { keys, group_keys, first }, carried, row, env)?;
     drop(input);
+    let is_picked_by =
+        |slot: &Slot| keys[..group_keys].iter().any(|it| it.expr.as_slot() == Some(*slot));
+    let unpicked: Vec<_> =
+        carried.iter().copied().filter(|it| distinct_on.is_some() && !is_picked_by(it)).collect();
     rows.into_stream(env, move |rows, row, out| {
         while distinct_on.is_none() || rows.next_group()? {
             let Some(mut record) = rows.next()? else { break };
             row.tick(env)?;
-            record.values.unpack(carried, row);
+            row.unpack(carried, &mut record.values);
+            // If this one is not there, another takes its place.
+            if let Some(failure) = row.doubt.take_if(|_| distinct_on.is_some()) {
+                row.make_unknown(unpicked.iter().copied(), failure);
+            }
             out(row)?;
         }
         Ok(())
     })
 }
 
-/// Packs the `carried` slots of a stream's rows under their keys.
+/// Packs the `carried` slots of a stream's rows, and their doubts, under their keys.
 pub(super) fn sorted(
     input: &Stream,
     order: Order,
@@ -50,28 +58,37 @@ pub(super) fn sorted(
     row: &Row,
     env: &Env,
 ) -> Result<Sorted> {
-    let spill = Spill::new(env);
+    let (spill, width) = (Spill::new(env), carried.len() + 1);
     let (group, rest) = order.keys.split_at(order.group_keys);
     let hands = input.fold(row, env, Hand::default, |hand, part, row| {
         let Hand { records, key, bar, pace } = hand;
         key.clear();
-        put_sort_keys(key, group, row, env)?;
+        let of_group = put_sort_keys(key, group, row, env)?;
         let group_bytes = key.len();
-        put_sort_keys(key, rest, row, env)?;
+        let of_rest = put_sort_keys(key, rest, row, env)?;
+        let doubt = row.doubt.clone().or(of_group).or(of_rest);
+        env.may_keep(&doubt)?;
         if bar.as_ref().is_some_and(|bar| *key >= *bar) {
             return Ok(());
         }
-        records.push(head_of(key), part, key, group_bytes, values_in(carried, row))?;
+        let doubt = doubt.map_or(Value::Null, Value::Failed);
+        records.push(
+            head_of(key),
+            part,
+            key,
+            group_bytes,
+            values_in(carried, row).chain([&doubt]),
+        )?;
         let (bytes, rows) = (records.held_bytes(), records.entries.len());
         match order.first.filter(|count| rows >= count.saturating_mul(2).max(256)) {
             Some(count) if !spill.is_due_before(bytes, records.packed_bytes() / 2) => {
-                hand.trim(count, carried.len())
+                hand.trim(count, width)
             }
-            None => spill.relieve(records, carried.len(), pace),
-            Some(_) => spill.write(std::mem::take(records), carried.len()),
+            None => spill.relieve(records, width, pace),
+            Some(_) => spill.write(std::mem::take(records), width),
         }
     })?;
-    spill.sorted(hands.into_iter().map(|hand| hand.records).collect(), carried.len())
+    spill.sorted(hands.into_iter().map(|hand| hand.records).collect(), width)
 }
 
 /// One thread's rows.

@@ -124,6 +124,18 @@ impl Subquery {
         }
     }
 
+    /// False if it is an uncorrelated IN over several columns, and no row can match the operands
+    /// that have not failed.
+    pub(crate) fn may_have_row(&self, operands: &[Expr], row: &[Value], env: &Env) -> Result<bool> {
+        let env = if self.is_of_policy { env.of_policies() } else { env };
+        let answer = self.free.is_empty().then(|| self.only_answer(env));
+        let Some(Ok(Answer::Rows { whole, .. })) = answer else { return Ok(true) };
+        let values = operands.iter().map(|operand| operand.eval_or_failed(row, env));
+        let values = values.collect::<Result<Vec<_>>>()?;
+        let may_equal = |(own, other): (&Value, &Value)| own.as_failure().is_some() || own == other;
+        Ok(whole.iter().any(|found| values.iter().zip(found).all(may_equal)))
+    }
+
     pub(crate) fn eval(&self, operands: &[Expr], row: &[Value], env: &Env) -> Result<Value> {
         let env = if self.is_of_policy { env.of_policies() } else { env };
         let fresh;

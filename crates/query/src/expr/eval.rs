@@ -6,7 +6,7 @@ use std::cmp::Ordering;
 use daybook_value::{Function, Result, SqlError, SqlState, Timestamp, Type, Value};
 use smallvec::SmallVec;
 
-use super::{Comparison, Constant, Expr, Test};
+use super::{Comparison, Constant, Expr, Test, may_pass, raised};
 use crate::Env;
 use crate::limits::RowBytes;
 
@@ -25,9 +25,9 @@ impl Expr {
     /// `row` must reach as far as the last of [`Expr::slots`].
     #[inline]
     pub fn eval(&self, row: &[Value], env: &Env) -> Result<Value> {
-        match self {
-            Self::Slot(slot) => Ok(row[slot.0].clone()),
-            _ => self.compute(row, env),
+        match self.at_hand(row) {
+            Some(value) => Ok(value.clone()),
+            None => self.compute(row, env),
         }
     }
 
@@ -46,9 +46,9 @@ impl Expr {
     }
 
     #[inline(always)]
-    fn at_hand<'a>(&'a self, row: &'a [Value]) -> Option<&'a Value> {
+    pub(super) fn at_hand<'a>(&'a self, row: &'a [Value]) -> Option<&'a Value> {
         match self {
-            Self::Slot(slot) => Some(&row[slot.0]),
+            Self::Slot(slot) => Some(&row[slot.0]).filter(|it| it.as_failure().is_none()),
             Self::Const(Constant(value)) => Some(value),
             _ => None,
         }
@@ -56,7 +56,12 @@ impl Expr {
 
     /// Its value for a comparison with `other`.
     #[inline(always)]
-    fn side<'a>(&'a self, other: &Self, row: &'a [Value], env: &Env) -> Result<Cow<'a, Value>> {
+    pub(super) fn side<'a>(
+        &'a self,
+        other: &Self,
+        row: &'a [Value],
+        env: &Env,
+    ) -> Result<Cow<'a, Value>> {
         let stand_in = |error| self.beyond_timestamps(other, row).map(Cow::Owned).ok_or(error);
         self.value(row, env).or_else(stand_in)
     }
@@ -98,14 +103,19 @@ impl Expr {
             Self::Quantified { test, all, input, array } => {
                 quantify(test, *all, &*input.value(row, env)?, &*array.value(row, env)?, env)
             }
-            Self::Tentative(condition) => Ok(condition.truth(row, env).unwrap_or(Some(true))),
+            Self::Tentative(condition) => {
+                may_pass(std::slice::from_ref(condition), (row, &mut None), env).map(Some)
+            }
             _ => Ok(self.value(row, env)?.as_bool()),
         }
     }
 
     fn compute(&self, row: &[Value], env: &Env) -> Result<Value> {
         match self {
-            Self::Slot(slot) => Ok(row[slot.0].clone()),
+            Self::Slot(slot) => match &row[slot.0] {
+                Value::Failed(failure) => Err(raised(failure)),
+                value => Ok(value.clone()),
+            },
             Self::Const(Constant(value)) => Ok(value.clone()),
             Self::Param(index) => env.params.get(*index).cloned().ok_or_else(|| no_value(*index)),
             Self::Cast { cast, input } => cast.apply(input.eval(row, env)?, env.context.settings),

@@ -1,5 +1,6 @@
 //! Bound expressions: names and types are resolved, and every conversion is spelt out.
 
+mod deferred;
 mod display;
 mod eval;
 mod fold;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 use daybook_value::{Cast, Dependence, Function, Type, Value};
 
+pub(crate) use deferred::{Doubt, Failure, defer, may_pass, or_failed, raised};
 pub(crate) use eval::all_true;
 pub(crate) use fold::sorted_set;
 
@@ -80,10 +82,9 @@ pub enum Expr {
         query: Arc<Subquery>,
         operands: Vec<Expr>,
     },
-    /// A condition tried early, to drop rows sooner. An error counts as true, and is raised by
-    /// the real test only if the row gets that far.
+    /// True unless the condition rejects the row. The real test comes later.
     Tentative(Box<Expr>),
-    /// A constant term that has been found to fail. No plan may reach it sooner than another.
+    /// A constant term that has been found to fail.
     Failing(Box<Expr>),
     /// `daybook.horizon()`.
     Horizon,
@@ -335,11 +336,6 @@ impl Expr {
         }
     }
 
-    /// The condition itself, if this is only an early try of it.
-    pub(crate) fn tried(&self) -> Option<&Self> {
-        if let Self::Tentative(condition) = self { Some(condition) } else { None }
-    }
-
     pub fn has_subquery(&self) -> bool {
         self.any(|term| matches!(term, Self::Subquery { .. }))
     }
@@ -432,7 +428,6 @@ impl Expr {
     /// Stricter than not [`Expr::can_fail`]: it gives no error on any row, or for any parameters.
     pub(crate) fn never_fails(&self) -> bool {
         let is_total = match self {
-            Self::Tentative(_) => return true,
             Self::Cast { cast, .. } => cast.from.is_integer() && cast.to == Type::NUMERIC,
             Self::Call { function, args } if ["~~", "~~*"].contains(&function.name) => {
                 args[1].as_const().is_some_and(is_sound_pattern)
@@ -446,7 +441,7 @@ impl Expr {
 
     /// Whether it only compares and picks values, and so may be tried on a row that a policy hides.
     pub(crate) fn is_plain(&self) -> bool {
-        self.never_fails() && !self.any(|term| matches!(term, Self::Tentative(_) | Self::Horizon))
+        self.never_fails() && !self.any(|term| matches!(term, Self::Horizon))
     }
 
     /// Replaces each outermost term for which `replacement` gives another.

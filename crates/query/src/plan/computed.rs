@@ -2,8 +2,8 @@
 //!
 //! Each of the index's parts gets a made-up slot, so that a path is found as for plain columns.
 //!
-//! No answer may depend on an index, and an error is an answer. So a condition may rule rows out only
-//! if neither it nor one before it could fail on them. The index's own expressions cannot: every
+//! A partial index leaves out only rows that some condition rejects, and a condition that fails rejects
+//! none. So only one that cannot fail proves the predicate. The index's own expressions cannot: every
 //! live row has been through them.
 
 use crate::{BoundIndex, Expr, Slot, Slots};
@@ -36,11 +36,12 @@ impl Restated {
                 Some(Expr::Slot(parts[number]))
             });
             let is_total = |it: &Expr| unproved.first() == Some(&it) || !may_fail(it, &own);
-            if condition.is_volatile() || !(is_total(condition) || is_total(&seen)) {
+            if condition.is_volatile() {
                 break;
             }
-            let holding = condition.tried().filter(|it| is_total(it)).unwrap_or(condition);
-            unproved.retain(|wanted| !holding.implies(wanted));
+            if is_total(condition) || is_total(&seen) {
+                unproved.retain(|wanted| !condition.implies(wanted));
+            }
             restated.push(seen);
         }
         unproved.is_empty().then_some(Self { parts, own, conditions: restated })

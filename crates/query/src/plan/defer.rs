@@ -13,7 +13,8 @@ const MOST_SURVIVORS: f64 = 0.75;
 pub(super) fn deferred(graph: &Graph, choices: &[Choice], wanted: &Slots) -> Vec<Slots> {
     let first = &graph.relations[choices[0].member];
     let mut later = vec![Slots::new(); choices.len()];
-    let mut left = if first.kind == JoinKind::Inner && first.alone.as_scan().is_some() {
+    let is_scan = first.alone.as_scan().is_some_and(|plan| !plan.scan.is_lateral());
+    let mut left = if first.kind == JoinKind::Inner && is_scan {
         wanted & &first.filled
     } else {
         Slots::new()
@@ -45,5 +46,6 @@ fn reads(graph: &Graph, choice: &Choice) -> Option<Slots> {
         Access::Hash { outer_keys, .. } => outer_keys.iter().collect(),
     };
     let conditions = choice.conditions.iter().chain(&choice.afterwards).chain(&relation.last);
+    let conditions = conditions.chain(&choice.fallible_keys);
     Some(&slots_of(conditions.chain(keys)) | &relation.node.free(&[]))
 }

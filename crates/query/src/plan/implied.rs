@@ -26,7 +26,6 @@ pub(super) fn bring_out_keys(conditions: &mut Vec<Expr>, is_key: impl Fn(&Expr) 
             _ => {}
         }
     }
-    // Last, so that one which can fail is tested only on rows where its OR has tested it.
     conditions.append(&mut implied);
 }
 

@@ -1,8 +1,4 @@
 //! Planning a join: sorting out its conditions, and building the steps of the order chosen.
-//!
-//! A condition that can fail, such as a division, is tested for real only on finished rows, which
-//! are the same in every plan. Earlier it is [`Expr::Tentative`]. That goes for a key too: a row
-//! whose key fails is tried with every row of the other side.
 
 use daybook_value::Result;
 
@@ -10,6 +6,7 @@ use super::defer::deferred;
 use super::implied::{asked_of_one, bring_out_keys};
 use super::join_order::{Access, Choice, Edge, Graph, Relation, is_key_of};
 use super::scan::scan_step;
+use super::sound::sound_in;
 use super::{JoinStep, Method, Op, Planner, Step, Wanted, cost};
 use crate::exec::Decoder;
 use crate::expr::slots_of;
@@ -42,35 +39,34 @@ impl Planner<'_> {
         slots.extend(slots_of(members.iter().flat_map(|member| &member.on).chain(&filter)));
         slots.extend(members.iter().flat_map(|member| member.node.free(&[])));
         let sorter = Sorter { filled: &filled, varying: &varying };
-        let (edges, mut last) = sorter.sort_out(filter);
-        let graph = self.graph(members, edges, &sorter, &slots, wanted.ordered)?;
+        let (edges, last) = sorter.sort_out(filter);
+        let graph = Self { is_in_join: true, ..self }.graph(
+            members,
+            edges,
+            &sorter,
+            &slots,
+            wanted.ordered,
+        )?;
         let (choices, in_order) = graph.choose(wanted.ordered);
         let first = &graph.relations[0];
         let written_order =
             (wanted.ordered && first.kind == JoinKind::Inner).then(|| first.alone.order.clone());
         let gives_few = in_order && wanted.first.is_some_and(|it| it <= MOST_LOOKED_UP_ROWS);
+        let sound = graph.sound.clone();
         let (mut step, identities) = self.build(graph, choices, slots, [!in_order, gives_few])?;
-        let can_fail = !last.is_empty();
+        step = step.filtered(last);
+        step.ends_join = true;
         if !in_order {
-            // A row that a LIMIT never reaches must give no error, so the real tests follow the
-            // sort. Each row that is sorted passes them, or fails.
-            if last.iter().any(Expr::is_volatile) {
-                step = step.filtered(std::mem::take(&mut last));
-            } else if last.iter().any(Expr::has_correlated_subquery) {
-                let each =
-                    last.iter().map(|it| Expr::Coalesce(vec![it.clone(), Expr::constant(false)]));
-                step = step.filtered(vec![Expr::Tentative(Box::new(Expr::And(each.collect())))]);
-            }
-            let carried = Vec::from_iter(&(&wanted.slots | &slots_of(&last)) & &varying);
+            let carried = Vec::from_iter(&wanted.slots & &varying);
             let keys = identities.into_iter().map(Expr::Slot).map(SortKey::ascending).collect();
             step = step.sorted(keys, None, carried, wanted.first);
         }
-        step.order = match written_order.filter(|order| !order.is_empty()) {
-            Some(order) => order,
-            None if can_fail => Vec::new(),
-            None => step.order,
-        };
-        Ok(step.filtered(last))
+        // This order is one plan's alone, and a failed value may stand where no sort would put it.
+        step.order.truncate(
+            step.order.iter().take_while(|it| !wanted.ordered || sound.contains(it)).count(),
+        );
+        step.order = written_order.filter(|order| !order.is_empty()).unwrap_or(step.order);
+        Ok(step)
     }
 
     fn graph(
@@ -82,7 +78,13 @@ impl Planner<'_> {
         ordered: bool,
     ) -> Result<Graph> {
         let mut relations = Vec::<Relation>::new();
+        let draws = |it: &Member| it.node.draws() || it.on.iter().any(Expr::is_volatile);
+        let sound = if members.iter().any(draws) { Slots::new() } else { sound_in(&members) };
         for (index, Member { node, kind, on, ordinal }) in members.into_iter().enumerate() {
+            let ordered = match kind {
+                JoinKind::Inner | JoinKind::Left => ordered,
+                JoinKind::Semi | JoinKind::Anti => self.may_doubt_some(&node, &on, &sound),
+            };
             let (mut on, last) = sorter.sort_out(on);
             let lateral = sorter.members_of(&node.free(&[]));
             let mut after = lateral.clone();
@@ -101,7 +103,6 @@ impl Planner<'_> {
                 .extract_if(.., |edge| edge.members == [index])
                 .map(|edge| edge.condition)
                 .collect();
-            let ordered = ordered && matches!(kind, JoinKind::Inner | JoinKind::Left);
             let wanted = Wanted {
                 slots: slots.clone(),
                 filter: local.clone(),
@@ -145,7 +146,7 @@ impl Planner<'_> {
         }
         let wanted = Wanted { ordered, ..Wanted::in_order(slots.clone()) };
         self.narrow_by_later_members(&mut relations, &edges, &wanted)?;
-        Ok(Graph { relations, edges })
+        Ok(Graph { relations, edges, sound })
     }
 
     /// Plans a subquery in FROM a second way: to be run for each row of the members before it,
@@ -158,20 +159,13 @@ impl Planner<'_> {
         mut wanted: Wanted,
     ) -> Result<Option<(Step, Vec<usize>)>> {
         let own = node.filled();
-        let is_key = |edge: &&Edge| {
-            let tried = edge.condition.tried();
-            edge.members.last() == Some(&index)
-                && matches!(tried.unwrap_or(&edge.condition), Expr::Compare { op: Comparison::Eq, .. })
-                // Only its outer side may fail.
-                && tried.is_none_or(|it| !it.can_fail(&own) && is_key_of(it, &own))
-        };
+        let is_key =
+            |edge: &&Edge| edge.members.last() == Some(&index) && is_key_of(&edge.condition, &own);
         let keys: Vec<_> = edges.iter().filter(is_key).collect();
         if self.is_second_try || keys.is_empty() || matches!(node, Node::Scan(_)) {
             return Ok(None);
         }
-        wanted.filter.extend(
-            keys.iter().map(|edge| edge.condition.tried().unwrap_or(&edge.condition).clone()),
-        );
+        wanted.filter.extend(keys.iter().map(|edge| edge.condition.clone()));
         let after = keys
             .iter()
             .flat_map(|edge| &edge.members)
@@ -200,32 +194,41 @@ impl Planner<'_> {
         let mut relations: Vec<_> = graph.relations.into_iter().map(Some).collect();
         let (mut outer, mut earlier): (Option<Step>, Vec<Slot>) = (None, Vec::new());
         for (choice, later) in choices.into_iter().zip(later) {
-            let Choice { member, access, mut conditions, guards, afterwards, rows, cost, .. } =
-                choice;
+            let Choice {
+                member,
+                access,
+                mut conditions,
+                ensured,
+                fallible_keys,
+                afterwards,
+                rows,
+                cost,
+                ..
+            } = choice;
             let relation = relations[member].take().expect("each member is chosen once");
-            let (kind, ordinal) = (relation.kind, relation.ordinal);
+            let Relation { kind, ordinal, draws_by_row, .. } = relation;
             let mut carried = Vec::from_iter(&slots & &relation.filled);
             conditions.extend(relation.last.iter().cloned());
             let is_keyed = matches!(access, Access::Keyed { .. });
-            let is_guarded = !guards.is_empty();
             let (mut inner, method, mut whole) =
-                self.inner_side(relation, access, &slots, [numbered, is_guarded])?;
+                inner_side(relation, access, ensured, &slots, numbered);
             if identities[member] == [ordinal] {
                 if let (true, Op::Scan(plan)) = (is_keyed, &mut inner.op) {
                     // Each lookup gives other rows, so their numbers could not be compared.
                     plan.rank = Some(ordinal);
-                    if let Some(Step { op: Op::Scan(plan), .. }) = &mut whole {
-                        plan.rank = Some(ordinal);
-                    }
                 } else {
                     // Marks depend on the cuts into parts, so those of two runs cannot be compared.
                     let runs_once = outer.is_none() || matches!(method, Method::Hash { .. });
+                    let number = |input| Op::Number {
+                        input,
+                        slot: ordinal,
+                        carried: carried.clone(),
+                        is_shown: false,
+                    };
                     inner = inner.then(cost::ROW, |input| match runs_once {
                         true => Op::Mark { input, slot: ordinal },
-                        false => Op::Number { input, slot: ordinal, carried: carried.clone() },
+                        false => number(input),
                     });
-                    let number =
-                        |input| Op::Number { input, slot: ordinal, carried: carried.clone() };
                     whole = whole.map(|whole| whole.then(cost::ROW, number));
                 }
                 carried.push(ordinal);
@@ -249,13 +252,14 @@ impl Planner<'_> {
                         kind,
                         method,
                         conditions,
-                        guards,
+                        fallible_keys,
                         whole,
                         carried,
                         outer_carried,
                         deferred,
                         gives_few,
                         is_repeatable,
+                        draws_by_row,
                     };
                     Step { order, ..Step::new(Op::Join(Box::new(join)), rows, cost) }
                 }
@@ -269,38 +273,40 @@ impl Planner<'_> {
         }
         Ok((outer.expect("the join has members"), identities.concat()))
     }
+}
 
-    /// With `is_guarded`, a side that takes values from the outer row also has steps that do not.
-    fn inner_side(
-        self,
-        relation: Relation,
-        access: Access,
-        slots: &Slots,
-        [numbered, is_guarded]: [bool; 2],
-    ) -> Result<(Step, Method, Option<Step>)> {
-        let Relation { node, local, alone, driven, .. } = relation;
-        let whole = |node, local| match (node, alone.as_scan()) {
-            // The same path again, now also reading the row's identity.
-            (Node::Scan(scan), Some(plan)) if numbered => Step {
-                rows: alone.rows,
-                ..scan_step(scan, plan.path.clone(), local, slots, 0.0, alone.cost)
-            },
-            _ => alone,
-        };
-        Ok(match (access, node) {
-            (Access::Keyed { path, merges, versions, cost }, Node::Scan(scan)) => {
-                let whole = is_guarded.then(|| whole(Node::Scan(scan.clone()), local.clone()));
-                let method = if merges { Method::Merge } else { Method::Loop };
-                (scan_step(scan, *path, local, slots, versions, cost), method, whole)
+/// `ensured` are the join's conditions that `access` stands in for. Also gives [`JoinStep::whole`].
+fn inner_side(
+    relation: Relation,
+    access: Access,
+    ensured: Vec<Expr>,
+    slots: &Slots,
+    numbered: bool,
+) -> (Step, Method, Option<Step>) {
+    let Relation { node, local, alone, driven, .. } = relation;
+    let whole = |node, local| match (node, alone.as_scan()) {
+        // The same path again, now also reading the row's identity.
+        (Node::Scan(scan), Some(plan)) if numbered => Step {
+            rows: alone.rows,
+            ..scan_step(scan, plan.path.clone(), local, slots, 0.0, alone.cost)
+        },
+        _ => alone,
+    };
+    match (access, node) {
+        (Access::Keyed { path, merges, versions, cost }, Node::Scan(scan)) => {
+            let mut step = scan_step(scan, *path, local, slots, versions, cost);
+            if let Op::Scan(plan) = &mut step.op {
+                plan.ensured.extend(ensured);
             }
-            (Access::Driven, node) if let Some((step, _)) = driven => {
-                (step, Method::Loop, is_guarded.then(|| whole(node, local)))
-            }
-            (Access::Hash { outer_keys, inner_keys }, node) => {
-                (whole(node, local), Method::Hash { outer_keys, inner_keys }, None)
-            }
-            (_, node) => (whole(node, local), Method::Loop, None),
-        })
+            (step, if merges { Method::Merge } else { Method::Loop }, None)
+        }
+        (Access::Driven, node) if let Some((step, _)) = driven => {
+            (step, Method::Loop, Some(whole(node, local)))
+        }
+        (Access::Hash { outer_keys, inner_keys }, node) => {
+            (whole(node, local), Method::Hash { outer_keys, inner_keys }, None)
+        }
+        (_, node) => (whole(node, local), Method::Loop, None),
     }
 }
 
@@ -327,7 +333,7 @@ impl Sorter<'_> {
         (0..self.filled.len()).filter(|&member| !self.filled[member].is_disjoint(slots)).collect()
     }
 
-    /// The conditions to test as early as possible, and those to test last.
+    /// The conditions to test as early as possible, and those that draw or are costly, to test last.
     fn sort_out(&self, mut conditions: Vec<Expr>) -> (Vec<Edge>, Vec<Expr>) {
         bring_out_keys(&mut conditions, |condition| self.is_key(condition));
         let (mut edges, mut last) = (Vec::new(), Vec::new());
@@ -336,12 +342,6 @@ impl Sorter<'_> {
             if condition.is_volatile()
                 || condition.has_correlated_subquery() && !self.is_key(&condition)
             {
-                last.push(condition);
-            } else if condition.can_fail(self.varying) && !condition.has_correlated_subquery() {
-                edges.push(Edge {
-                    condition: Expr::Tentative(Box::new(condition.clone())),
-                    members,
-                });
                 last.push(condition);
             } else {
                 for &member in members.iter().filter(|_| members.len() > 1) {
@@ -353,7 +353,7 @@ impl Sorter<'_> {
                 edges.push(Edge { condition, members });
             }
         }
-        edges.sort_by_key(|edge| matches!(edge.condition, Expr::Tentative(_)));
+        edges.sort_by_key(|edge| edge.condition.can_fail(self.varying));
         (edges, last)
     }
 

@@ -3,8 +3,12 @@
 //! Each likely member is tried as the first, and the others are added greedily. An order whose
 //! rows would not come as written pays for the sort that puts them back.
 
+use itertools::Either::{Left, Right};
+use itertools::Itertools;
+
 use super::path::{lookups_by_arm, paths};
 use super::scan::path_cost;
+use super::sound::is_sound;
 use super::step::selectivity;
 use super::{Path, Step, Tail, cost};
 use crate::expr::slots_of;
@@ -25,6 +29,8 @@ pub(super) struct Graph {
     pub relations: Vec<Relation>,
     /// The conditions that are not one inner member's own.
     pub edges: Vec<Edge>,
+    /// The slots that never hold a failed value.
+    pub sound: Slots,
 }
 
 pub(super) struct Edge {
@@ -81,9 +87,10 @@ pub(super) struct Choice {
     pub access: Access,
     /// What a match must pass, beyond what `access` ensures.
     pub conditions: Vec<Expr>,
-    /// The outer sides of the keys that `access` uses and that may fail, on either side. If there
-    /// are any, `conditions` has everything.
-    pub guards: Vec<Expr>,
+    /// Those that it ensures.
+    pub ensured: Vec<Expr>,
+    /// See [`super::JoinStep::fallible_keys`]. They do not depend on `access`.
+    pub fallible_keys: Vec<Expr>,
     /// What the joined rows must pass.
     pub afterwards: Vec<Expr>,
     /// The rows after this turn, and what the turn costs.
@@ -256,18 +263,30 @@ impl Graph {
             || matches!(&relation.node, Node::Scan(scan) if !scan.versions.is_history() && covers_key(scan, from_earlier.map(|key| key.inner)));
 
         let (access, ensured, cost) = access(progress, relation, &conditions, &keys, fan_out);
-        let is_used = |key: &&Key| matches!(access, Access::Driven) || ensured.contains(&key.place);
-        let risky = keys.iter().filter(|key| conditions[key.place].tried().is_some());
-        let guards: Vec<_> = risky.filter(is_used).map(|key| key.outer.clone()).collect();
-        let conditions = conditions
-            .into_iter()
-            .enumerate()
-            .filter(|(place, _)| !(guards.is_empty() && ensured.contains(place)))
-            .map(|(_, c)| c)
-            .collect();
+        let may_fail = keys
+            .iter()
+            .flat_map(|it| [it.outer, it.inner])
+            .any(|side| !is_sound(side, &self.sound));
+        let equality =
+            |key: &Key| Expr::compare(Comparison::Eq, key.outer.clone(), key.inner.clone());
+        let fallible_keys = keys.iter().filter(|_| may_fail).map(equality).collect();
+        let (ensured, conditions) =
+            conditions.into_iter().enumerate().partition_map(|(place, it)| {
+                if ensured.contains(&place) { Left(it) } else { Right(it) }
+            });
         let afterwards = afterwards.into_iter().map(|edge| edge.condition.clone()).collect();
         let rows = (progress.rows * kept).clamp(0.1, 1e30);
-        Choice { member, access, conditions, guards, afterwards, rows, cost, follows_from_earlier }
+        Choice {
+            member,
+            access,
+            conditions,
+            ensured,
+            fallible_keys,
+            afterwards,
+            rows,
+            cost,
+            follows_from_earlier,
+        }
     }
 
     /// How many of a member's rows one outer row's keys are likely to match.
@@ -350,12 +369,7 @@ fn access(
         && !matches!(scan.versions, Versions::Diff(_))
     {
         let local = relation.local.len();
-        let mut all = [relation.local.as_slice(), conditions].concat();
-        for key in keys {
-            if let Some(condition) = conditions[key.place].tried() {
-                all[local + key.place] = condition.clone();
-            }
-        }
+        let all = [relation.local.as_slice(), conditions].concat();
         for path in paths(scan, &all).chain(lookups_by_arm(scan, conditions)) {
             let ensured: Vec<_> =
                 path.ensured.iter().filter_map(|place| place.checked_sub(local)).collect();
@@ -406,7 +420,6 @@ pub(super) fn is_key_of(condition: &Expr, own: &Slots) -> bool {
 
 fn keys_of<'a>(conditions: &'a [Expr], own: &Slots) -> Vec<Key<'a>> {
     let key = |(place, condition): (usize, &'a Expr)| {
-        let condition = condition.tried().unwrap_or(condition);
         let Expr::Compare { op: Comparison::Eq, left, right } = condition else { return None };
         let is_inner = |side: &Expr| side.reads_any(own) && side.slots().is_subset(own);
         let (outer, inner) = [(left, right), (right, left)]

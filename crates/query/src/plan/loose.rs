@@ -9,26 +9,23 @@ use crate::{Comparison, Env, Expr, Slot, Slots};
 pub(crate) struct LooseBound {
     pub op: Comparison,
     pub value: Expr,
-    /// To the column's type, if the comparison is in a finer one.
-    rounding: Option<Cast>,
+    /// To the column's type, from the finer one that the comparison is in.
+    rounding: Cast,
 }
 
 impl LooseBound {
-    /// From a comparison that casts the column, or that is only tried because its value may fail.
+    /// From a comparison that casts the column.
     pub(super) fn on(slot: Slot, condition: &Expr, own: &Slots) -> Vec<Self> {
-        let Expr::Compare { op, left, right } = condition.tried().unwrap_or(condition) else {
+        let Expr::Compare { op, left, right } = condition else {
             return Vec::new();
         };
         let mut bounds = Vec::new();
         for (side, op, value) in [(left, *op, right), (right, op.flipped(), left)] {
-            let rounding = match side.as_widened_slot() {
-                Some((widened, cast)) if widened == slot => {
-                    let back = Cast::resolve(cast.to, cast.from, Coercion::Assignment);
-                    Some(back.expect("each finer type can be assigned to the coarser"))
-                }
-                _ if side.as_slot() == Some(slot) && condition.tried().is_some() => None,
-                _ => continue,
+            let Some((_, cast)) = side.as_widened_slot().filter(|it| it.0 == slot) else {
+                continue;
             };
+            let rounding = Cast::resolve(cast.to, cast.from, Coercion::Assignment)
+                .expect("each finer type can be assigned to the coarser");
             let ops: &[_] = match op {
                 _ if !is_fixed(value, own) || value.has_correlated_subquery() => &[],
                 Comparison::Lt | Comparison::LtEq => &[Comparison::LtEq],
@@ -45,9 +42,8 @@ impl LooseBound {
     /// `None` if there is no limit for this row.
     pub(super) fn limit(&self, row: &[Value], env: &Env) -> Option<Value> {
         let value = self.value.eval(row, env).ok()?;
-        let Some(rounding) = &self.rounding else { return Some(value) };
         let has_zone = matches!(value, Value::TimestampTz(_));
-        Some(match rounding.apply(value, env.context.settings).ok()? {
+        Some(match self.rounding.apply(value, env.context.settings).ok()? {
             // Where clocks change, a date's midnight can fall on the day before or after.
             Value::Date(date) if has_zone && date.is_finite() => {
                 Value::Date(Date(date.0 + if self.op == Comparison::LtEq { 1 } else { -1 }))

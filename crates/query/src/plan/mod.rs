@@ -15,6 +15,7 @@ mod loose;
 mod path;
 mod scan;
 mod shape;
+mod sound;
 mod span;
 mod step;
 mod top;
@@ -23,7 +24,7 @@ mod unnest;
 use daybook_value::{Result, Type, Value};
 
 pub(crate) use explain::explain;
-pub(crate) use path::{Path, Tail};
+pub(crate) use path::{Path, Tail, is_fixed, paths};
 pub(crate) use shape::Shape;
 pub(crate) use span::Span;
 pub(crate) use step::{JoinStep, Method, Op, Planned, Step, cost};
@@ -43,6 +44,8 @@ pub(crate) struct Planner<'a> {
     /// Set while planning a second way to run a join's member, whose own members then get none.
     /// Otherwise nested subqueries would take exponential time to plan.
     is_second_try: bool,
+    /// Set while planning the members of a join that has several.
+    is_in_join: bool,
 }
 
 /// What a node's consumer needs of it.
@@ -82,11 +85,11 @@ impl Wanted {
 
 impl<'a> Planner<'a> {
     pub fn new(env: &'a Env<'a>) -> Self {
-        Self { env: Some(env), is_second_try: false }
+        Self { env: Some(env), is_second_try: false, is_in_join: false }
     }
 
     pub fn blind() -> Self {
-        Self { env: None, is_second_try: false }
+        Self { env: None, is_second_try: false, is_in_join: false }
     }
 
     pub fn branch(self, branch: Branch) -> Result<Planned> {
@@ -128,7 +131,7 @@ impl<'a> Planner<'a> {
                 let carried = carried(&input, &wanted.slots);
                 let input = self.plan(*input, Wanted::in_order(wanted.slots))?;
                 Ok(input
-                    .then(cost::ROW, |input| Op::Number { input, slot, carried })
+                    .then(cost::ROW, |input| Op::Number { input, slot, carried, is_shown: true })
                     .filtered(held))
             }
             Node::Recursive { slots, seed, round, work, distinct } => {
@@ -207,7 +210,18 @@ impl<'a> Planner<'a> {
     fn group(self, mut input: Node, mut grouping: Grouping, mut wanted: Wanted) -> Result<Step> {
         let results = grouping.calls.iter().map(|(slot, _)| *slot).collect();
         let can_pass = !(grouping.keys.is_empty() || grouping.has_spellings);
-        let held = wanted.hold_back(|condition| can_pass && !condition.reads_any(&results));
+        let mut held = wanted.hold_back(|condition| can_pass && !condition.reads_any(&results));
+        // A doubt below would lose the group's results, by which another condition might reject it.
+        let keys = grouping.keys.iter().copied().collect();
+        let is_risky = |it: &&mut Expr| {
+            it.can_fail(&keys)
+                || !it.reads_any(&keys)
+                || it.children().any(|side| side.reads_any(&keys) && side.has_subquery())
+        };
+        for condition in wanted.filter.iter_mut().filter(is_risky) {
+            let tried = Expr::Tentative(Box::new(condition.clone()));
+            held.push(std::mem::replace(condition, tried));
+        }
         let is_whole = wanted.filter.is_empty() && !grouping.keys.is_empty();
         let is_harmless =
             |call: &AggregateCall| call.never_fails() && call.exprs().all(Expr::never_fails);
@@ -283,6 +297,7 @@ impl<'a> Planner<'a> {
         window.calls.retain(|(slot, _)| wanted.slots.contains(slot));
         self.fold(window.calls.iter_mut().flat_map(|(_, call)| &mut call.args));
         wanted.slots.extend(slots_of(window.calls.iter().flat_map(|(_, call)| call.exprs())));
+        wanted.slots.extend(slots_of(&window.partition));
         let carried = carried(&input, &wanted.slots);
         wanted.slots.extend(slots_of(window.exprs()));
         let input = self.plan(input, Wanted { ordered: true, first: None, top: None, ..wanted })?;

@@ -52,7 +52,7 @@ pub(crate) enum Tail {
 }
 
 /// Whether an expression has one value throughout a scan that fills `own`.
-pub(super) fn is_fixed(expr: &Expr, own: &Slots) -> bool {
+pub(crate) fn is_fixed(expr: &Expr, own: &Slots) -> bool {
     !(expr.reads_any(own) || expr.is_volatile() || expr.has_failing_constant())
 }
 
@@ -72,7 +72,7 @@ pub(super) fn bound_on<'e>(
 }
 
 /// The table's own path, then one for each index that the conditions narrow.
-pub(super) fn paths(scan: &Scan, conditions: &[Expr]) -> impl Iterator<Item = Path> {
+pub(crate) fn paths(scan: &Scan, conditions: &[Expr]) -> impl Iterator<Item = Path> {
     all_paths(scan, conditions)
         .filter(|path| path.index.is_none() || path.narrows() || path.is_partial())
 }
@@ -328,8 +328,7 @@ fn list_on(slot: Slot, condition: &Expr, own: &Slots) -> Option<Expr> {
         Expr::Quantified { test: Test::Compare(Comparison::Eq), all: false, input, array } => {
             (input.as_slot() == Some(slot) && is_fixed(array, own)).then(|| Expr::clone(array))
         }
-        // A scan goes on past a comparison that is NULL, to what may fail.
-        Expr::Or(parts) if !condition.can_fail(own) => {
+        Expr::Or(parts) if !condition.is_volatile() => {
             let equal = |part: &Expr| {
                 bound_on(slot, part, own)
                     .filter(|(op, _)| *op == Comparison::Eq)

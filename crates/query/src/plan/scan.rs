@@ -1,6 +1,8 @@
 //! Choosing how to read one table.
 
 use daybook_value::Result;
+use itertools::Either::{Left, Right};
+use itertools::Itertools;
 
 use super::join_order::is_key_of;
 use super::path::{MOST_ARMS, bound_on, paths};
@@ -127,7 +129,7 @@ impl<'a> Planner<'a> {
         let mut found = Vec::new();
         'conditions: for condition in conditions {
             let Expr::Or(parts) = condition else { continue };
-            if parts.len() > MOST_ARMS || condition.can_fail(&scan.slots.all().collect()) {
+            if parts.len() > MOST_ARMS || condition.is_volatile() {
                 continue;
             }
             let mut arms = Vec::new();
@@ -238,9 +240,10 @@ pub(super) fn scan_step(
         bounds.any(|(op, _)| op == Comparison::Eq)
     };
     let fixed = scan.table.key.iter().take_while(is_fixed).count();
-    let rest =
-        conditions.into_iter().enumerate().filter(|(place, _)| !path.ensured.contains(place));
-    let mut filter: Vec<_> = rest.map(|(_, condition)| condition).collect();
+    let (ensured, mut filter): (Vec<_>, Vec<_>) =
+        conditions.into_iter().enumerate().partition_map(|(place, condition)| {
+            if path.ensured.contains(&place) { Left(condition) } else { Right(condition) }
+        });
     let is_counted = |it: &&Expr| !matches!((it, &path.tail), (Expr::Or(_), Tail::Either(_)));
     let rows = versions * filter.iter().filter(is_counted).map(selectivity).product::<f64>();
     filter.splice(0..0, path.rechecks.iter().cloned());
@@ -250,8 +253,7 @@ pub(super) fn scan_step(
     if scan.versions.is_history() && !scan.table.key.is_empty() {
         order.push(scan.slots.position());
     }
-    Step {
-        order,
-        ..Step::new(Op::Scan(Box::new(ScanPlan::new(scan, path, filter, wanted))), rows, cost)
-    }
+    let mut plan = ScanPlan::new(scan, path, filter, wanted);
+    plan.ensured = ensured;
+    Step { order, ..Step::new(Op::Scan(Box::new(plan)), rows, cost) }
 }

@@ -7,7 +7,7 @@ use daybook_format::{Position, Timestamp};
 use daybook_value::{Result, Value};
 
 use crate::tree::Scan;
-use crate::{Comparison, Env, Expr, Slots};
+use crate::{Comparison, Env, Expr};
 
 /// No zone is further from UTC, in either direction, than this many days.
 const ZONE_DAYS: i64 = 2;
@@ -24,21 +24,14 @@ impl Span {
     /// `None` if the conditions leave every position.
     pub(super) fn of(scan: &Scan, conditions: &[Expr], env: &Env) -> Result<Option<Self>> {
         let all = Self { after: Position::ORIGIN, through: env.reader.position() };
-        let (mut span, own): (_, Slots) = (all, scan.slots.all().collect());
-        for condition in conditions {
-            let test = if let Expr::Tentative(inner) = condition { &**inner } else { condition };
-            match bound(scan, test, env)? {
-                Some((op, equal)) => {
-                    if !op.holds(std::cmp::Ordering::Less) {
-                        span.after = span.after.max(equal.after);
-                    }
-                    if !op.holds(std::cmp::Ordering::Greater) {
-                        span.through = span.through.min(equal.through);
-                    }
-                }
-                // A row that a later condition drops must still raise this one's error.
-                None if condition.can_fail(&own) || condition.is_volatile() => break,
-                None => {}
+        let mut span = all;
+        for condition in conditions.iter().take_while(|it| !it.is_volatile()) {
+            let Some((op, equal)) = bound(scan, condition, env)? else { continue };
+            if !op.holds(std::cmp::Ordering::Less) {
+                span.after = span.after.max(equal.after);
+            }
+            if !op.holds(std::cmp::Ordering::Greater) {
+                span.through = span.through.min(equal.through);
             }
         }
         Ok((span != all).then_some(span))

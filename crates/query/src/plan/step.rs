@@ -40,8 +40,10 @@ pub(crate) struct Step {
     pub order: Vec<Slot>,
     /// The rows given so far, when EXPLAIN ANALYZE counts them.
     pub seen: AtomicU64,
-    /// Whether it may fail for a row that a view leaves out.
-    pub is_fenced: bool,
+    /// If it may fail for a row that a view leaves out, the slots that it gives.
+    pub fenced: Option<Vec<Slot>>,
+    /// Its rows have passed all the conditions of a join.
+    pub ends_join: bool,
 }
 
 #[derive(Debug)]
@@ -107,10 +109,12 @@ pub(crate) enum Op {
         rows: usize,
         carried: Vec<Slot>,
     },
+    /// Unless `is_shown`, the numbers serve only to restore an order.
     Number {
         input: Box<Step>,
         slot: Slot,
         carried: Vec<Slot>,
+        is_shown: bool,
     },
     /// Gives the rows rising numbers with gaps, which threads can do independently. Another run
     /// may give other numbers.
@@ -140,9 +144,9 @@ pub(crate) struct JoinStep {
     pub method: Method,
     /// What a pair must also pass to be a match.
     pub conditions: Vec<Expr>,
-    /// The outer sides of keys that may fail. A pair for which one does is left to `conditions`.
-    pub guards: Vec<Expr>,
-    /// Stands in for `inner` where a guard fails. A hash table needs none.
+    /// Each key, as `outer = inner`, if a side of any may fail.
+    pub fallible_keys: Vec<Expr>,
+    /// If `inner` is a subquery with the keys inside it, its steps without them, for when one fails.
     pub whole: Option<Step>,
     /// The inner side's wanted slots.
     pub carried: Vec<Slot>,
@@ -153,6 +157,8 @@ pub(crate) struct JoinStep {
     pub gives_few: bool,
     /// No member draws values, so a second run of either side gives the same rows.
     pub is_repeatable: bool,
+    /// The inner side, or a condition, draws anew for each outer row.
+    pub draws_by_row: bool,
 }
 
 impl JoinStep {
@@ -178,7 +184,6 @@ pub(super) fn selectivity(condition: &Expr) -> f64 {
     match condition {
         Expr::Compare { op: Comparison::Eq, .. } | Expr::Same(..) | Expr::IsNull(_) => 0.05,
         Expr::In { set, .. } => (0.05 * set.len() as f64).min(0.5),
-        Expr::Tentative(inner) => selectivity(inner),
         Expr::Not(inner) => 1.0 - selectivity(inner),
         Expr::And(parts) => parts.iter().map(selectivity).product(),
         _ => 0.4,
@@ -189,7 +194,15 @@ impl Step {
     pub(super) fn new(op: Op, rows: f64, cost: f64) -> Self {
         // Products of many guesses must stay finite.
         let (rows, cost) = (rows.min(1e30), cost.min(1e35));
-        Self { op, rows, cost, order: Vec::new(), seen: AtomicU64::new(0), is_fenced: false }
+        Self {
+            op,
+            rows,
+            cost,
+            order: Vec::new(),
+            seen: AtomicU64::new(0),
+            fenced: None,
+            ends_join: false,
+        }
     }
 
     /// A step above this one that keeps its rows and their order, and costs `each` for a row.
@@ -238,14 +251,17 @@ impl Step {
     }
 
     pub fn as_scan(&self) -> Option<&ScanPlan> {
-        if let (Op::Scan(scan), false) = (&self.op, self.is_fenced) { Some(scan) } else { None }
+        if let (Op::Scan(scan), None) = (&self.op, &self.fenced) { Some(scan) } else { None }
     }
 
     /// A scan that is not worth threads, and so can be run without being opened.
     pub fn as_small_scan(&self, env: &Env) -> Option<&ScanPlan> {
         let is_small = self.cost < 2.0 * cost::PART || env.cores() == 1;
         self.as_scan().filter(|scan| {
-            is_small && scan.shortcut.is_none() && env.mode != crate::env::Mode::Analyze
+            is_small
+                && scan.shortcut.is_none()
+                && !scan.scan.is_lateral()
+                && env.mode != crate::env::Mode::Analyze
         })
     }
 

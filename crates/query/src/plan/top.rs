@@ -26,7 +26,7 @@ pub(crate) struct Top {
     /// Constants or parameters: the rows skipped, and those then taken.
     pub numbers: [Expr; 2],
     /// Whether one of several rows that tie is as good as another, unless its value is spelt otherwise.
-    takes_any: bool,
+    pub takes_any: bool,
 }
 
 impl Top {

@@ -3,7 +3,7 @@
 use daybook_value::Result;
 
 use super::Planner;
-use crate::expr::SubqueryKind;
+use crate::expr::{SubqueryKind, defer};
 use crate::tree::{Join, JoinKind, Member, Node};
 use crate::{Comparison, Expr, Rewrite, Slot, Subquery};
 
@@ -84,21 +84,34 @@ impl Planner<'_> {
                 if let Some(env) = self.env.filter(|_| query.free.is_empty())
                     && (query.draws || query.estimated_rows(env)? <= LISTED_ROWS)
                 {
-                    let lists = operands.iter().zip(query.columns(env)?);
-                    flat.filter.extend(
-                        lists.map(|(operand, set)| Expr::In {
-                            input: Box::new(operand.clone()),
-                            set,
-                        }),
-                    );
-                    // Each field being in its list is not enough for a row to be.
-                    flat.filter.extend((operands.len() > 1).then_some(condition));
-                    return Ok(());
+                    match query.columns(env) {
+                        Ok(sets) => {
+                            let list = |(operand, set): (&Expr, _)| Expr::In {
+                                input: Box::new(operand.clone()),
+                                set,
+                            };
+                            flat.filter.extend(operands.iter().zip(sets).map(list));
+                            // Each field being in its list is not enough for a row to be.
+                            flat.filter.extend((operands.len() > 1).then_some(condition));
+                            return Ok(());
+                        }
+                        Err(error) if query.draws => return Err(error),
+                        // As a join, it fails only for the rows that come to need what failed.
+                        Err(error) => drop(defer(error)?),
+                    }
                 }
                 let pairs = operands.iter().cloned().zip(query.outputs.iter().cloned());
                 let on =
                     pairs.map(|(left, right)| Expr::compare(Comparison::Eq, left, right)).collect();
-                self.add_member(member_of(query, kind, on), flat)
+                let mut member = member_of(query, kind, on);
+                let mut exprs = query.node.nodes().flat_map(Node::exprs);
+                if query.free.is_empty() && exprs.any(Expr::has_subquery) {
+                    // Its own subqueries must become joins, and so fail, just as they would in a list.
+                    self.fold(&mut member.on);
+                    flat.members.push(member);
+                    return Ok(());
+                }
+                self.add_member(member, flat)
             }
             _ => {
                 flat.filter.extend(condition.conjuncts());

@@ -4,6 +4,7 @@ mod agreement;
 mod cliffs;
 mod database;
 mod distorted;
+mod failures;
 mod limits;
 mod nesting;
 mod plans;

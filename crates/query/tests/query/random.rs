@@ -31,11 +31,17 @@ pub struct Generator {
     /// Whether to use what PostgreSQL lacks, or leaves to chance: `history()`, `diff()`, LIMIT
     /// without a total order, and ties in windows and in ordered aggregates.
     daybook_only: bool,
+    odd_value: Option<&'static str>,
 }
 
 impl Generator {
     pub fn new(seed: u64, daybook_only: bool) -> Self {
-        Self { rng: ChaCha8Rng::seed_from_u64(seed), aliases: 0, daybook_only }
+        Self { rng: ChaCha8Rng::seed_from_u64(seed), aliases: 0, daybook_only, odd_value: None }
+    }
+
+    /// Makes some integers this, for one value of their column, which is `@` in it.
+    pub fn with_odd_value(self, odd_value: &'static str) -> Self {
+        Self { odd_value: Some(odd_value), ..self }
     }
 
     fn pick<'a>(&mut self, choices: &[&'a str]) -> &'a str {
@@ -52,6 +58,10 @@ impl Generator {
             0 => format!("({column} + {small})"),
             1 => format!("({column} % {small})"),
             2 => format!("coalesce({column}, {})", self.column(scope, &["b"])),
+            3 if let Some(value) = self.odd_value => {
+                let (at, value) = (self.rng.random_range(0..12), value.replace('@', &column));
+                format!("CASE WHEN {column} = {at} THEN {value} ELSE {column} END")
+            }
             _ => column,
         }
     }

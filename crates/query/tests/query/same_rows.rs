@@ -9,7 +9,7 @@ use crate::database::{Database, answer};
 use crate::distorted::Distorted;
 use crate::random::{Generator, TABLES, seeds};
 
-const CHANGES: &str = "
+pub const CHANGES: &str = "
     INSERT INTO one SELECT a, b + 1, c, d FROM one WHERE a % 3 = 0;
     DELETE FROM two WHERE d = 1;
     INSERT INTO two SELECT a, b + 2, 'w4', d FROM two WHERE a % 4 = 1;

@@ -1,5 +1,7 @@
 //! One group's running state.
 
+use std::sync::Arc;
+
 use super::Kind;
 use super::collection::Collection;
 use super::moments::{ExactMoments, FloatMoments, Statistic};
@@ -25,6 +27,7 @@ enum State {
     /// Wider than an interval, so that overflow cannot depend on the order of the rows.
     Interval(Box<[i128; 3]>),
     Collection(Box<Collection>),
+    Failed(Arc<SqlError>),
 }
 
 impl Accumulator {
@@ -46,7 +49,7 @@ impl Accumulator {
     pub fn update(&mut self, mut args: &[Value], context: &Context) -> Result<()> {
         match (&mut self.state, args.first()) {
             (State::Collection(collection), _) => return collection.push(args, context),
-            (_, Some(Value::Null)) => return Ok(()),
+            (State::Failed(_), _) | (_, Some(Value::Null)) => return Ok(()),
             (_, None) => {}
             (State::Value(so_far), Some(value)) => combine(self.kind, so_far, value)?,
             (State::Exact(moments), Some(value)) => moments.push(&exact(value)?)?,
@@ -57,10 +60,18 @@ impl Accumulator {
         Ok(())
     }
 
+    /// Makes its result a [`Value::Failed`], whatever else is added. The first error stays.
+    pub fn fail(&mut self, error: Arc<SqlError>) {
+        if !matches!(self.state, State::Failed(_)) {
+            self.state = State::Failed(error);
+        }
+    }
+
     /// Adds the rows that `later` saw.
     pub fn merge(&mut self, later: Self) -> Result<()> {
         match (&mut self.state, later.state) {
-            (State::Value(_), State::Value(Value::Null)) => {}
+            (State::Failed(_), _) | (State::Value(_), State::Value(Value::Null)) => {}
+            (state, failed @ State::Failed(_)) => *state = failed,
             (State::Value(so_far), State::Value(value)) => combine(self.kind, so_far, &value)?,
             (State::Exact(moments), State::Exact(other)) => moments.merge(&other)?,
             (State::Float(moments), State::Float(other)) => {
@@ -84,6 +95,7 @@ impl Accumulator {
     pub fn save(&self) -> [Value; 2] {
         let state = match &self.state {
             State::Value(value) => value.clone(),
+            State::Failed(error) => Value::Failed(Arc::clone(error)),
             State::Exact(moments) => {
                 Value::Array([moments.sum.clone().into(), moments.squares.clone().into()].into())
             }
@@ -99,6 +111,7 @@ impl Accumulator {
         let [count, state] = saved;
         self.count = count.as_int().ok_or_else(wrong)?;
         match (&mut self.state, state) {
+            (state, Value::Failed(error)) => *state = State::Failed(error),
             (State::Value(so_far), value) => *so_far = value,
             (State::Exact(moments), Value::Array(ref both)) if let [sum, squares] = &**both => {
                 **moments = ExactMoments { sum: exact(sum)?, squares: exact(squares)? }
@@ -115,6 +128,7 @@ impl Accumulator {
     pub fn finish(&self) -> Result<Value> {
         let count = self.count;
         Ok(match (&self.state, self.kind) {
+            (State::Failed(error), _) => Value::Failed(Arc::clone(error)),
             (_, Kind::Count) => Value::Int(count),
             (State::Collection(collection), _) => collection.finish()?,
             _ if count == 0 => Value::Null,

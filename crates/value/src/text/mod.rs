@@ -200,6 +200,7 @@ fn write_untyped(out: &mut Vec<u8>, value: &Value, zone: &TimeZone) {
         Value::Numeric(value) => value.write(out),
         Value::Text(text) => out.extend_from_slice(text.as_bytes()),
         Value::Padded(text) | Value::Json(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Failed(error) => unreachable!("a query gave out its failure as a value: {error}"),
         Value::Enum(label) => out.extend_from_slice(label.text.as_bytes()),
         Value::Bytes(bytes) => {
             out.extend_from_slice(b"\\x");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use daybook_catalog::Table;
 use daybook_format::row::{self, Cell};
-use daybook_query::{Env, Target};
+use daybook_query::{Env, Expr, Target};
 use daybook_value::{Result, Value};
 use smallvec::SmallVec;
 
@@ -81,10 +81,8 @@ impl Point {
         {
             return Ok(true);
         }
-        for test in target.residual() {
-            if !test.is_true(&old, env)? {
-                return Ok(true);
-            }
+        if !Expr::all_hold(target.residual(), &old, env)? {
+            return Ok(true);
         }
         let mut new = assignments.apply(&old, (run, env), staging)?;
         policies::require(&staging.rules.policies.updated, (table, &new), env)?;

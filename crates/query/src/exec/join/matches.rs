@@ -3,6 +3,7 @@
 use daybook_value::Result;
 use parking_lot::Mutex;
 
+use super::offer_stray;
 use super::table::inner_width;
 use crate::Env;
 use crate::exec::packing::Packed;
@@ -87,7 +88,7 @@ impl<'m, 'a> Matches<'m, 'a> {
 
 /// An inner row's number, and whether its key failed. Rows have those only if keys may fail.
 fn trailer(join: &JoinStep, mut values: Packed) -> (usize, bool) {
-    join.carried.iter().for_each(|_| drop(values.next_value()));
+    (0..=join.carried.len()).for_each(|_| drop(values.next_value()));
     (values.next_number(), values.next_value().is_true())
 }
 
@@ -109,7 +110,7 @@ impl<'a> Strays<'a> {
 
     #[inline]
     pub fn note(&self, record: Record) -> Result<()> {
-        if self.join.guards.is_empty() || self.all.is_none() && !record.key.is_empty() {
+        if self.join.fallible_keys.is_empty() || self.all.is_none() && !record.key.is_empty() {
             return Ok(());
         }
         let (number, has_failed) = trailer(self.join, record.values);
@@ -196,11 +197,11 @@ impl<'a> Candidates<'a> {
                 && *number < trailer(self.join, *values).0
             {
                 failed = later;
-                self.offer_one(&mut Packed::whole(earlier), row, found)?;
+                self.offer_stray(earlier, row, found)?;
             }
             self.offer_one(values, row, found)
         })?;
-        failed.iter().try_for_each(|(_, it)| self.offer_one(&mut Packed::whole(it), row, found))
+        failed.iter().try_for_each(|(_, it)| self.offer_stray(it, row, found))
     }
 
     pub fn offer_all(&self, row: &mut Row, found: &mut Out) -> Flow {
@@ -208,17 +209,24 @@ impl<'a> Candidates<'a> {
         for part in 0..all.parts() {
             let mut merger = all.part(part, self.env)?;
             while let Some(mut record) = merger.next_if(|_| true)? {
-                self.offer_one(&mut Packed::whole(record.values.next_bytes()), row, found)?;
+                self.offer_stray(record.values.next_bytes(), row, found)?;
             }
         }
         Ok(())
     }
 
+    fn offer_stray(&self, values: &[u8], row: &mut Row, found: &mut Out) -> Flow {
+        self.offer_one(&mut Packed::whole(values), row, &mut |row| {
+            offer_stray(self.join, row, self.env, found)
+        })
+    }
+
     #[inline]
     fn offer_one(&self, values: &mut Packed, row: &mut Row, found: &mut Out) -> Flow {
         row.tick(self.env)?;
-        values.unpack(&self.join.carried, row);
-        (self.join.carried.len()..inner_width(self.join)).for_each(|_| drop(values.next_value()));
+        row.unpack(&self.join.carried, values);
+        (self.join.carried.len() + 1..inner_width(self.join))
+            .for_each(|_| drop(values.next_value()));
         found(row)
     }
 }

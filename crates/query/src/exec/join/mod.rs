@@ -12,14 +12,14 @@ use itertools::Itertools;
 
 pub(super) use self::keys::{Keys, hash_keys, put_keys};
 pub(super) use self::table::Table;
-use self::table::{Inner, arrival};
+use self::table::{FAILED_KEY, Inner, arrival};
 use super::merge::Merge;
 use super::watch::Sieve;
 use super::{Flow, Halt, Out, Row, Stream, open_for};
 use crate::Env;
 use crate::env::Mode;
-use crate::expr::all_true;
-use crate::plan::{JoinStep, Method};
+use crate::expr::{Failure, defer, raised};
+use crate::plan::{JoinStep, Method, cost};
 use crate::tree::JoinKind;
 
 pub(super) fn open<'a>(
@@ -36,7 +36,7 @@ pub(super) fn open<'a>(
             let table = match Table::build(inner, (inner_keys, wanted), join, row, env)? {
                 Inner::Held(table) => table,
                 Inner::Spilled(spill)
-                    if join.guards.is_empty() && join.outer.rises_in(outer_keys) =>
+                    if join.fallible_keys.is_empty() && join.outer.rises_in(outer_keys) =>
                 {
                     return streamed::by_walking(join, outer, outer_keys, spill.finish()?, env);
                 }
@@ -54,9 +54,11 @@ pub(super) fn open<'a>(
                 let mut key = Vec::new();
                 let earlier = std::mem::replace(&mut row.sieve, sieve.clone());
                 let flow = (outer.run)(part, row, &mut |row| {
-                    let (matches, failed) = match table.find(outer_keys, &mut key, row, env) {
-                        Err(_) if !join.guards.is_empty() => (table.all(), &[][..]),
-                        matches => (matches?, &table.failed[..]),
+                    let (matches, failed, has_key) = match table
+                        .find(outer_keys, &mut key, row, env)
+                    {
+                        Err(_) if !join.fallible_keys.is_empty() => (table.all(), &[][..], false),
+                        matches => (matches?, &table.failed[..], true),
                     };
                     pair(join, row, env, out, |row, found| {
                         matches
@@ -64,8 +66,11 @@ pub(super) fn open<'a>(
                             .merge_by(failed, |a, b| arrival(a) < arrival(b))
                             .try_for_each(|entry| {
                                 row.tick(env)?;
-                                table.pile.record(entry).values.unpack(&join.carried, row);
-                                found(row)
+                                row.unpack(&join.carried, &mut table.pile.record(entry).values);
+                                match has_key && entry.head != FAILED_KEY {
+                                    true => found(row),
+                                    false => offer_stray(join, row, env, found),
+                                }
                             })
                     })
                 });
@@ -85,22 +90,39 @@ pub(super) fn open<'a>(
                 (outer.run)(part, row, &mut |row| {
                     pair(join, row, env, out, |row, found| {
                         key.clear();
-                        let version =
-                            if scan.put_prefix(&mut key, row, env)? { get(&key)? } else { None };
+                        let version = match scan.put_prefix(&mut key, row, env) {
+                            Ok(true) => get(&key)?,
+                            Ok(false) => None,
+                            Err(error) => return scan.run_after(error, row, env, found),
+                        };
                         scan.offer_found(&key, version, row, env, found)
                     })
                 })
             })
         }
         _ => outer.each(move |row, out| {
-            pair(join, row, env, out, |row, found| match join.inner.as_small_scan(env) {
+            let inner = join.whole.as_ref().filter(|_| lacks_key(join, row, env));
+            let inner = inner.inspect(|whole| env.waste((whole.cost / cost::SCAN) as usize));
+            let inner = inner.unwrap_or(&join.inner);
+            pair(join, row, env, out, |row, found| match inner.as_small_scan(env) {
                 Some(scan) => scan.run(row, env, found),
-                None => {
-                    super::open(&join.inner, row, env)?.in_order(&join.carried, row, env, found)
-                }
+                None => super::open(inner, row, env)?.in_order(&join.carried, row, env, found),
             })
         }),
     })
+}
+
+/// Whether the outer side of a key fails for this row.
+fn lacks_key(join: &JoinStep, row: &Row, env: &Env) -> bool {
+    let mut outer_sides = join.fallible_keys.iter().filter_map(|key| key.children().next());
+    outer_sides.any(|side| side.value(row, env).is_err())
+}
+
+/// Offers a pair that a hash table could not compare, because a key of one side has failed.
+#[cold]
+fn offer_stray(join: &JoinStep, row: &mut Row, env: &Env, found: &mut Out) -> Flow {
+    env.waste(1);
+    if row.may_pass(&join.fallible_keys, env)? { found(row) } else { Ok(()) }
 }
 
 /// Joins one outer row with the candidates that `search` puts in it.
@@ -110,49 +132,100 @@ fn pair(
     row: &mut Row,
     env: &Env,
     out: &mut Out,
-    search: impl FnOnce(&mut Row, &mut Out) -> Flow,
+    mut search: impl FnMut(&mut Row, &mut Out) -> Flow,
 ) -> Flow {
-    match &join.whole {
-        Some(whole) if join.guards.iter().any(|key| key.value(row, env).is_err()) => {
-            pair_among(join, row, env, out, |row, found| {
-                super::open(whole, row, env)?.in_order(&join.carried, row, env, found)
-            })
+    match row.doubt.take() {
+        None => pair_sure(join, row, env, out, search),
+        Some(failure) => pair_doubtful(join, failure, row, env, out, &mut search),
+    }
+}
+
+/// The outer row's error takes the place of any other, which might quote what a view hides.
+#[cold]
+fn pair_doubtful(
+    join: &JoinStep,
+    failure: Failure,
+    row: &mut Row,
+    env: &Env,
+    out: &mut Out,
+    search: &mut dyn FnMut(&mut Row, &mut Out) -> Flow,
+) -> Flow {
+    if join.draws_by_row {
+        row.make_unknown(join.carried.iter().copied(), failure);
+        return out(row);
+    }
+    let mut is_from_above = false;
+    let mut give = |row: &mut Row| {
+        row.doubt = Some(failure.clone());
+        out(row).inspect_err(|_| is_from_above = true)
+    };
+    match pair_sure(join, row, env, &mut give, search) {
+        Err(Halt::Failed(error)) if !is_from_above => {
+            Err(defer(error).map(|_| raised(&failure))?.into())
         }
-        _ => pair_among(join, row, env, out, search),
+        flow => flow,
     }
 }
 
 #[inline]
-fn pair_among(
+fn pair_sure(
     join: &JoinStep,
     row: &mut Row,
     env: &Env,
     out: &mut Out,
     search: impl FnOnce(&mut Row, &mut Out) -> Flow,
 ) -> Flow {
-    if join.kind == JoinKind::Inner && join.conditions.is_empty() {
-        return search(row, out);
+    match join.kind {
+        JoinKind::Inner if join.conditions.is_empty() => search(row, out),
+        JoinKind::Inner => search(row, &mut |row| {
+            if row.may_pass(&join.conditions, env)? { out(row) } else { Ok(()) }
+        }),
+        JoinKind::Left => pair_left(join, row, env, out, search),
+        // The first match settles it, or leaves it in doubt.
+        JoinKind::Semi | JoinKind::Anti => {
+            let mut first = None;
+            Halt::finish(search(row, &mut |row| {
+                first = row.may_pass(&join.conditions, env)?.then(|| row.doubt.take());
+                if first.is_some() { Err(Halt::Enough) } else { Ok(()) }
+            }))?;
+            let is_kept = first.is_some() == (join.kind == JoinKind::Semi);
+            row.doubt = first.flatten();
+            if is_kept || row.doubt.is_some() { out(row) } else { Ok(()) }
+        }
     }
-    let only_tests = matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
-    let mut matched = false;
+}
+
+#[inline]
+fn pair_left(
+    join: &JoinStep,
+    row: &mut Row,
+    env: &Env,
+    out: &mut Out,
+    search: impl FnOnce(&mut Row, &mut Out) -> Flow,
+) -> Flow {
+    let (mut is_matched, mut doubt, mut is_keyless) = (false, None, false);
     let flow = search(row, &mut |row| {
-        if !all_true(&join.conditions, row, env)? {
+        if !row.may_pass(&join.conditions, env)? {
             return Ok(());
         }
-        matched = true;
-        if only_tests { Err(Halt::Enough) } else { out(row) }
-    });
-    if only_tests {
-        Halt::finish(flow)?;
-    } else {
-        flow?;
-    }
-    match (join.kind, matched) {
-        (JoinKind::Semi, true) | (JoinKind::Anti, false) => out(row),
-        (JoinKind::Left, false) => {
-            join.carried.iter().for_each(|slot| row[slot.0] = Value::Null);
-            out(row)
+        is_matched |= row.doubt.is_none();
+        if row.doubt.is_some() && doubt.is_none() {
+            doubt.clone_from(&row.doubt);
+            is_keyless = lacks_key(join, row, env);
         }
-        _ => Ok(()),
+        if is_keyless { Err(Halt::Enough) } else { out(row) }
+    });
+    // With no key, every match would be in doubt. One row stands for them all.
+    if let Some(failure) = doubt.take_if(|_| is_keyless) {
+        Halt::finish(flow)?;
+        row.make_unknown(join.carried.iter().copied(), failure);
+        return out(row);
     }
+    flow?;
+    if is_matched {
+        return Ok(());
+    }
+    join.carried.iter().for_each(|slot| row[slot.0] = Value::Null);
+    row.doubt = doubt;
+    out(row)
 }

@@ -55,7 +55,7 @@ pub(super) fn open<'a>(
             }
             row.tick(env)?;
             let mut own = Packed::whole(record.values.next_bytes());
-            own.unpack(&join.outer_carried, row);
+            row.unpack(&join.outer_carried, &mut own);
             join.deferred.iter().try_for_each(|scan| row.restore_held(scan, &mut own))?;
             let matches = record.values.next_bytes();
             pair(join, row, env, out, |row, found| {
@@ -117,6 +117,7 @@ impl Joining<'_> {
                 let (number, mut values) = (numbering.next(part).to_be_bytes(), Keys::new());
                 own.clear();
                 values_in(&join.outer_carried, row).for_each(|value| put_whole(&mut own, value));
+                put_whole(&mut own, &row.doubt_as_value());
                 join.deferred.iter().for_each(|scan| row.save_held(scan, &mut own));
                 stored = match hash_keys(&mut values, keys, row, env) {
                     Ok(Some(_)) => {
@@ -125,7 +126,7 @@ impl Joining<'_> {
                         keyed.push(by_key, &key, key.len() - number.len(), &[&own])
                     }
                     Ok(None) => self.add(keyless, &number, &own, Matches::NONE),
-                    Err(error) if join.guards.is_empty() => return Err(error.into()),
+                    Err(error) if join.fallible_keys.is_empty() => return Err(error.into()),
                     Err(_) => {
                         self.has_failed_key.store(true, Relaxed);
                         self.add(keyless, &number, &own, Matches::ALL)
@@ -149,7 +150,7 @@ impl Joining<'_> {
 
     fn add(&self, hand: &mut Hand, number: &[u8], own: &[u8], matches: &[u8]) -> Result<()> {
         let needs_match = matches!(self.join.kind, JoinKind::Inner | JoinKind::Semi);
-        if needs_match && self.join.guards.is_empty() && matches == Matches::NONE {
+        if needs_match && self.join.fallible_keys.is_empty() && matches == Matches::NONE {
             return Ok(());
         }
         hand.push(&self.by_number, number, number.len(), &[own, matches])

@@ -42,7 +42,7 @@ pub(super) fn by_lookups<'a>(
     inner: Runs,
     env: &'a Env,
 ) -> Result<Stream<'a>> {
-    let strays = Strays::new(join, !join.guards.is_empty(), env);
+    let strays = Strays::new(join, !join.fallible_keys.is_empty(), env);
     let shelf = Shelf::new(inner, env, |record| strays.note(record))?;
     let candidates = Candidates::new(Spill::new(env), strays)?;
     Ok(outer.each(move |row, out| {
@@ -70,7 +70,7 @@ fn search(
     match hash {
         Ok(Some(_)) => candidates.offer_found(|each| find(key, each), row, found),
         Ok(None) => candidates.offer_found(|_| Ok(()), row, found),
-        Err(error) if join.guards.is_empty() => Err(error.into()),
+        Err(error) if join.fallible_keys.is_empty() => Err(error.into()),
         Err(_) => candidates.offer_all(row, found),
     }
 }

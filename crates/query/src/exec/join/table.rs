@@ -31,10 +31,10 @@ pub(super) enum Inner<'a> {
     Spilled(Spill<'a>),
 }
 
-/// The values of a record. If a key may fail, the carried ones are followed by the row's number
-/// and by whether its key did.
+/// The values of a record. The carried ones are followed by the row's doubt and, if a key may fail,
+/// by its number and whether its key did.
 pub(super) fn inner_width(join: &JoinStep) -> usize {
-    join.carried.len() + if join.guards.is_empty() { 0 } else { 2 }
+    join.carried.len() + if join.fallible_keys.is_empty() { 1 } else { 3 }
 }
 
 /// Numbers that rise as the rows do, from one thread's rows.
@@ -92,9 +92,8 @@ pub(in crate::exec) struct Table {
     all: OnceLock<Vec<Entry>>,
 }
 
-/// The heads of the rows that have no key. They are kept only if a key may fail.
-const FAILED_KEY: [u64; 2] = [0, 1];
-const NULL_KEY: [u64; 2] = [0, 2];
+/// The head of a row whose key failed.
+pub(super) const FAILED_KEY: [u64; 2] = [0, 1];
 
 pub(super) fn arrival(entry: &Entry) -> (u32, (u32, u32)) {
     (entry.part, entry.at)
@@ -134,24 +133,22 @@ impl Table {
             start,
             |(records, key, numbering, pace, counted, recent), part, row| {
                 let mut values = Keys::new();
-                let head = match (hash_keys(&mut values, keys, row, env), join.guards.is_empty()) {
-                    (Ok(Some(hash)), _)
-                        if wanted.as_ref().is_some_and(|it| !it.contains(&hash)) =>
-                    {
-                        return Ok(());
+                let head = match hash_keys(&mut values, keys, row, env) {
+                    Ok(Some(hash)) if wanted.as_ref().is_none_or(|it| it.contains(&hash)) => {
+                        [hash, 0]
                     }
-                    (Ok(Some(hash)), _) => [hash, 0],
-                    (none, true) => return none.map(drop),
-                    (Ok(None), false) => NULL_KEY,
-                    (Err(_), false) => FAILED_KEY,
+                    Ok(_) => return Ok(()),
+                    Err(error) if join.fallible_keys.is_empty() => return Err(error),
+                    Err(_) => FAILED_KEY,
                 };
                 put_keys(key, &values);
-                let key = if head[1] == 0 { &key[..] } else { &[] };
-                let carried = values_in(&join.carried, row);
-                if join.guards.is_empty() {
-                    if wants_one && recent.has(head[0], key, records) {
-                        return Ok(());
-                    }
+                let key = if head == FAILED_KEY { &[] } else { &key[..] };
+                if wants_one && head != FAILED_KEY && recent.has(head[0], key, records) {
+                    return Ok(());
+                }
+                let doubt = row.doubt_as_value();
+                let carried = values_in(&join.carried, row).chain([&doubt]);
+                if join.fallible_keys.is_empty() {
                     records.push(head, part, key, key.len(), carried)?;
                 } else {
                     let more =

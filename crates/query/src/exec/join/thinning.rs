@@ -24,7 +24,7 @@ pub(super) fn outer_hashes(
     let pays = inner.rows > MANY_ROWS as f64 + TIMES_SMALLER * outer.rows
         && inner.rows * cost::HASH_BUILD > TIMES_SMALLER * outer.cost;
     // In the other modes, a second run would be counted, or hold up its thread.
-    if !(pays && join.is_repeatable && join.guards.is_empty() && env.mode == Mode::Parallel) {
+    if !(pays && join.is_repeatable && env.mode == Mode::Parallel) {
         return None;
     }
     let (mut hashes, row) = (HashSet::new(), &mut row.clone());

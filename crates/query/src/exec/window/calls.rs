@@ -8,6 +8,7 @@ use super::sliding::Sliding;
 use super::store::Store;
 use crate::exec::Row;
 use crate::exec::group::accumulate;
+use crate::expr::or_failed;
 use crate::tree::{Edge, WindowCall, WindowFunction};
 use crate::{Env, Expr, Slot};
 
@@ -27,6 +28,14 @@ struct Place {
     group: usize,
 }
 
+/// What a call keeps from one row to the next.
+#[derive(Default)]
+struct Running {
+    sliding: Option<Sliding>,
+    /// The first row that has a tile, and the number of tiles.
+    tiles: Option<(usize, usize)>,
+}
+
 impl<S: Store> Partition<'_, S> {
     fn load(&mut self, index: usize) -> Result<()> {
         self.store.load(index, self.inputs, self.row)?;
@@ -40,16 +49,17 @@ impl<S: Store> Partition<'_, S> {
         expr.eval(self.row, self.env)
     }
 
-    /// Stores the result for each row of the call at this `place`.
+    /// Stores the result for each row of the call at this `place`. After one fails, so do the rest.
     pub fn work_out(&mut self, call: &WindowCall, place: usize) -> Result<()> {
-        if call.function == WindowFunction::Ntile {
-            return self.tiles(&call.args[0], place);
-        }
-        let mut running = None;
+        let (mut running, mut failed) = (Running::default(), None);
         for group in 0..self.store.groups() {
             for index in self.store.start_of(group)?..self.store.start_of(group + 1)? {
                 self.row.tick(self.env)?;
-                let result = self.result(call, Place { index, group }, &mut running)?;
+                let result = match failed {
+                    Some(failure) => Value::Failed(failure),
+                    None => or_failed(self.result(call, Place { index, group }, &mut running))?,
+                };
+                failed = result.as_failure().cloned();
                 self.store.push_result(place, result)?;
             }
         }
@@ -57,28 +67,18 @@ impl<S: Store> Partition<'_, S> {
     }
 
     /// As in PostgreSQL, the numbering starts at the first row whose argument is not NULL.
-    fn tiles(&mut self, argument: &Expr, place: usize) -> Result<()> {
-        let (count, mut start) = (self.store.rows(), None);
-        for index in 0..count {
-            self.row.tick(self.env)?;
-            if start.is_none() {
-                let given = self.at(argument, index)?;
-                let tiles = positive(&given, "ntile", SqlState::INVALID_ARGUMENT_FOR_NTILE)?;
-                start = tiles.map(|tiles| (index, tiles));
-            }
-            let tile = start.map(|(first, tiles)| tile_of(index - first, count, tiles));
-            let tile = tile.map_or(Value::Null, |tile| Value::Int(tile as i64 + 1));
-            self.store.push_result(place, tile)?;
+    fn tile(&mut self, argument: &Expr, index: usize, running: &mut Running) -> Result<Value> {
+        if running.tiles.is_none() {
+            let given = self.at(argument, index)?;
+            let tiles = positive(&given, "ntile", SqlState::INVALID_ARGUMENT_FOR_NTILE)?;
+            running.tiles = tiles.map(|tiles| (index, tiles));
         }
-        Ok(())
+        let count = self.store.rows();
+        let tile = running.tiles.map(|(first, tiles)| tile_of(index - first, count, tiles));
+        Ok(tile.map_or(Value::Null, |tile| Value::Int(tile as i64 + 1)))
     }
 
-    fn result(
-        &mut self,
-        call: &WindowCall,
-        place: Place,
-        running: &mut Option<Sliding>,
-    ) -> Result<Value> {
+    fn result(&mut self, call: &WindowCall, place: Place, running: &mut Running) -> Result<Value> {
         let (Place { index, group }, count, args) =
             (place, self.store.rows(), call.args.as_slice());
         let number = |from_zero: usize| Value::Int(from_zero as i64 + 1);
@@ -92,7 +92,7 @@ impl<S: Store> Partition<'_, S> {
             WindowFunction::CumeDist => {
                 return Ok((self.store.start_of(group + 1)? as f64 / count as f64).into());
             }
-            WindowFunction::Ntile => unreachable!("tiles are numbered all at once"),
+            WindowFunction::Ntile => return self.tile(&args[0], index, running),
             WindowFunction::Aggregate(function) => {
                 return self.aggregate(function, call, place, running);
             }
@@ -127,10 +127,11 @@ impl<S: Store> Partition<'_, S> {
         function: &Aggregate,
         call: &WindowCall,
         place: Place,
-        running: &mut Option<Sliding>,
+        running: &mut Running,
     ) -> Result<Value> {
         let frame = self.frame(call, place)?;
-        running.get_or_insert_with(|| Sliding::new(function)).over(function, frame, |sum, index| {
+        let sliding = running.sliding.get_or_insert_with(|| Sliding::new(function));
+        sliding.over(function, frame, |sum, index| {
             self.load(index)?;
             accumulate(sum, &call.args, call.filter.as_ref(), self.row, self.env)
         })

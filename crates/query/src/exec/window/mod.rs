@@ -5,12 +5,15 @@ mod sliding;
 mod store;
 
 use daybook_value::Result;
+use parking_lot::Mutex;
 
 use self::calls::Partition;
 use self::store::{Held, Store, Taped};
+use super::doubt::DoubtfulGroups;
 use super::sort::{Order, sorted};
 use super::spill::Spill;
 use super::{Flow, Out, Row, Stream};
+use crate::expr::slots_of;
 use crate::tree::{SortKey, Window};
 use crate::{Env, Slot};
 
@@ -29,13 +32,16 @@ pub(super) fn open<'a>(
         .chain(window.order.iter().cloned())
         .collect();
     // What the calls read comes first in each record, so that it can be unpacked alone.
-    let read = crate::expr::slots_of(window.calls.iter().flat_map(|(_, call)| call.exprs()));
+    let read = slots_of(window.calls.iter().flat_map(|(_, call)| call.exprs()));
     let (inputs, others): (Vec<_>, Vec<_>) = carried.iter().partition(|slot| read.contains(slot));
     let (input_count, slots) = (inputs.len(), [inputs, others].concat());
     let order = Order { keys: &keys, group_keys: window.partition.len(), first: None };
+    let parts = Vec::from_iter(slots_of(&window.partition));
+    let doubtful = Mutex::default();
+    let input = DoubtfulGroups::watch(&doubtful, input, (&parts, &keys), env);
     let rows = sorted(&input, order, &slots, row, env)?;
     drop(input);
-    rows.into_stream(env, move |rows, row, out| {
+    let rows = rows.into_stream(env, move |rows, row, out| {
         let (mut held, mut taped) = (Default::default(), None);
         let (slots, calls) = ([&slots[..input_count], &slots], window.calls.len());
         let spill = Spill::new(env);
@@ -55,7 +61,8 @@ pub(super) fn open<'a>(
                 return Ok(());
             }
         }
-    })
+    })?;
+    Ok(doubtful.into_inner().mark(rows, parts, &window.calls))
 }
 
 /// Works out one partition, and then gives its rows. `inputs` are the first of the `slots`.
