@@ -187,7 +187,10 @@ fn conditions_on_position_time_and_day_narrow_a_scan_and_keep_its_rows() {
         }
     }
     assert!(narrowed > 80 && rows > 300_000, "{narrowed} narrowed scans gave {rows} rows");
-    // An earlier condition's error is not hidden.
-    let failing = "SELECT * FROM history('t') WHERE 1 / v > 0 AND _time::date > '1980-01-01'";
-    assert_eq!(database.run(failing).unwrap_err().code.as_str(), "22012");
+    // A condition fails just for the rows in the span.
+    let failing =
+        |test| format!("SELECT * FROM history('t') WHERE 1 / v > 0 AND _time::date {test}");
+    assert_eq!(database.rows(&failing("> '1980-01-01'")), [""; 0]);
+    assert_eq!(database.rows(&failing("+ 0 > '1980-01-01'")), [""; 0]);
+    assert_eq!(database.run(&failing("< '1980-01-01'")).unwrap_err().code.as_str(), "22012");
 }
