@@ -112,6 +112,10 @@ impl Occasion for Recording<'_> {
         value
     }
 
+    fn has_role(&self, group: &str, kinds: &str) -> Result<bool> {
+        self.session.has_role(group, kinds)
+    }
+
     fn notes_lookups(&self) -> bool {
         true
     }
@@ -127,6 +131,8 @@ pub(super) struct Recorded<'a> {
     pub policies: &'a Policies,
     pub viewer: Viewer<'a>,
     pub login: &'a str,
+    /// As in 0.5.0, nobody has a role that does not exist. That is now an error.
+    pub allows_missing_roles: bool,
 }
 
 impl Occasion for Recorded<'_> {
@@ -144,5 +150,12 @@ impl Occasion for Recorded<'_> {
 
     fn setting(&self, name: &str) -> Option<Value> {
         self.policies.settings.get(&name.to_ascii_lowercase())?.as_deref().map(Value::text)
+    }
+
+    fn has_role(&self, group: &str, kinds: &str) -> Result<bool> {
+        if self.allows_missing_roles && self.viewer.today.role_named(group).is_none() {
+            return Ok(false);
+        }
+        self.viewer.today.has_role(self.viewer.role, group, kinds)
     }
 }
