@@ -32,16 +32,18 @@ A join tested each risky condition twice, the second time after its sort. Lists 
 
 ## What went wrong on the way
 
-The last four were found by `query/tests/query/failures.rs`. It runs generated queries with and without indexes, under false estimates and from disk.
+`query/tests/query/failures.rs` found all but the first two of these. It runs generated queries with and without indexes, under false estimates and from disk.
 If one gives rows, they must stay the same with NULL, 0, 2 or 7 in place of the failed value.
 
 - A failed key that was pushed into a grouped subquery made its sums unknown, so a condition on a sum no longer dropped the group. The subquery is run whole for that row.
+- Threads met a group's errors in any order, so its message varied. A group now keeps the least by code and text.
 - An `IN` inside an `IN` became a join only if the outer one was small enough for a list.
 - A hashed rescan raised the error of its own key.
 - `DISTINCT ON` made a doubtful row's keys unknown, so that a second sort moved it.
 - A condition with a failing uncorrelated subquery passed for one that cannot fail, and went below a grouping.
+- One false estimate used up the limit on tries, below. An estimate now counts for at most 250,000.
 
-After those, 24,000 seeds had one outcome each: 8,382 failed and 4,875 had rows.
+Before that limit had its present form, 24,000 seeds gave no second outcome: 8,382 queries failed, and 4,875 had rows.
 Of 3,573 such queries on 0.5.0, 509 had failed and now answer, and no rows changed. Three had answered and now fail. Each has `min` and `max` under a condition with a failing subquery, which a walk along a key can miss and a scan cannot.
 
 ## Cost

@@ -209,6 +209,11 @@ impl SqlError {
         Self::new(SqlState::INTERNAL_ERROR, message)
     }
 
+    /// Chooses between errors that threads may meet in any order.
+    pub fn goes_before(&self, other: &Self) -> bool {
+        (self.code.0, &self.message) < (other.code.0, &other.message)
+    }
+
     #[must_use]
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
         self.0.detail = Some(detail.into());

@@ -162,7 +162,10 @@ impl DoubtfulGroups {
     fn note(&mut self, keys: &[Slot], row: &Row, failure: &Failure) -> Result<()> {
         let key: Vec<_> = values_in(keys, row).cloned().collect();
         self.patterns.insert(key.iter().map(|part| part.as_failure().is_some()).collect());
-        self.by_key.entry(key).or_insert_with(|| failure.clone());
+        let known = self.by_key.entry(key).or_insert_with(|| failure.clone());
+        if failure.goes_before(known) {
+            known.clone_from(failure);
+        }
         // If these fill the memory, their own error says more than that of the limit.
         daybook_memory::check().map_err(|_| raised(failure))
     }

@@ -60,9 +60,9 @@ impl Accumulator {
         Ok(())
     }
 
-    /// Makes its result a [`Value::Failed`], whatever else is added. The first error stays.
+    /// Makes its result a [`Value::Failed`], whatever else is added.
     pub fn fail(&mut self, error: Arc<SqlError>) {
-        if !matches!(self.state, State::Failed(_)) {
+        if !matches!(&self.state, State::Failed(known) if known.goes_before(&error)) {
             self.state = State::Failed(error);
         }
     }
@@ -70,8 +70,8 @@ impl Accumulator {
     /// Adds the rows that `later` saw.
     pub fn merge(&mut self, later: Self) -> Result<()> {
         match (&mut self.state, later.state) {
+            (_, State::Failed(error)) => self.fail(error),
             (State::Failed(_), _) | (State::Value(_), State::Value(Value::Null)) => {}
-            (state, failed @ State::Failed(_)) => *state = failed,
             (State::Value(so_far), State::Value(value)) => combine(self.kind, so_far, &value)?,
             (State::Exact(moments), State::Exact(other)) => moments.merge(&other)?,
             (State::Float(moments), State::Float(other)) => {

@@ -22,6 +22,9 @@ use crate::expr::{Failure, defer, raised};
 use crate::plan::{JoinStep, Method, cost};
 use crate::tree::JoinKind;
 
+/// The most that one estimate counts for, so that a wrong one cannot use up a statement's tries.
+const MOST_GUESSED_ROWS: f64 = 250_000.0;
+
 pub(super) fn open<'a>(
     join: &'a JoinStep,
     work: f64,
@@ -102,7 +105,9 @@ pub(super) fn open<'a>(
         }
         _ => outer.each(move |row, out| {
             let inner = join.whole.as_ref().filter(|_| lacks_key(join, row, env));
-            let inner = inner.inspect(|whole| env.waste((whole.cost / cost::SCAN) as usize));
+            let inner = inner.inspect(|whole| {
+                env.waste((whole.cost / cost::SCAN).min(MOST_GUESSED_ROWS) as usize)
+            });
             let inner = inner.unwrap_or(&join.inner);
             pair(join, row, env, out, |row, found| match inner.as_small_scan(env) {
                 Some(scan) => scan.run(row, env, found),
