@@ -123,7 +123,7 @@ async fn only_a_receipt_from_before_version_five_may_be_of_an_answer_since_corre
         receipt.answer.rows.clear();
         let error = receipt.reproduce(&log, Arc::new(SimDisk::new(1))).unwrap_err();
         match error {
-            ReceiptError::MaybeCorrected(_) => assert!(may_be, "{release}"),
+            ReceiptError::MaybeCorrected(..) => assert!(may_be, "{release}"),
             ReceiptError::Refuted("answer") => assert!(!may_be, "{release}"),
             other => panic!("{release}: {other}"),
         }
