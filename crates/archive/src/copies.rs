@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use daybook_format::protocol::Stretch;
-use daybook_format::{ClusterId, Hash, Position};
+use daybook_format::{ClusterId, Hash, Position, Tip};
 use daybook_proof::{Entries, EntriesError, PublicKeys};
 
 use crate::{Archive, Log, Objects};
@@ -46,6 +46,10 @@ impl<L: Log, O: Objects + Sync, I: Iterator<Item = Archive<O>>> Log for Copies<'
             Some(stretch) => Ok(stretch),
             None => self.log.entries(after, last).await,
         }
+    }
+
+    async fn own_tip(&self, position: Position) -> Result<Tip, EntriesError> {
+        self.log.own_tip(position).await
     }
 
     async fn checkpoint(&self, size: Position, root: Hash) -> Result<String, EntriesError> {

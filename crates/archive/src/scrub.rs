@@ -24,6 +24,8 @@ const STEP_BYTES: u64 = 32 << 20;
 const STEP_PARTS: usize = 100;
 /// One page of S3's listing.
 const WATCHED_PARTS: usize = 1000;
+/// Several full packets, since a link may drop only those.
+const TRIAL_BYTES: usize = 32 << 10;
 /// Writers' clocks may differ. A note from further in the future is not believed.
 const CLOCK_SLACK: Duration = Duration::from_secs(DAY);
 
@@ -53,7 +55,8 @@ impl Note {
 
 /// Shows that a write to the archive ends. It writes an empty note, unless there is one.
 pub(crate) async fn try_a_write(objects: &impl Objects) -> Result<(), ArchiveError> {
-    objects.create(CHECKED, file::encode(Kind::Checked, &Note::default(), &[])).await.map(drop)
+    let note = file::encode(Kind::Checked, &Note::default(), &[vec![0; TRIAL_BYTES]]);
+    objects.create(CHECKED, note).await.map(drop)
 }
 
 /// What checking has found.
@@ -83,12 +86,14 @@ pub enum Extent {
 pub struct Scrub<'a, O, L> {
     writer: &'a Writer<'a, O, L>,
     pub(crate) extent: Extent,
+    /// Is told of each lost part before it is written again, which may take minutes.
+    pub(crate) on_loss: &'a dyn Fn(ArchiveError),
     pub checked: Checked,
 }
 
 impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
     pub fn new(writer: &'a Writer<'a, O, L>, extent: Extent) -> Self {
-        Self { writer, extent, checked: Checked::default() }
+        Self { writer, extent, on_loss: &drop, checked: Checked::default() }
     }
 
     /// Reads the newest parts that have been touched, and those of its [`Extent`]. Damage that
@@ -194,6 +199,7 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
                 return Err(ArchiveError::PlainLoss(part_name(after)));
             }
             Err(error @ ArchiveError::Damaged { damage, .. }) if error.is_loss() => {
+                (self.on_loss)(error);
                 let start = match end.take() {
                     Some(end) => end,
                     None => self.writer.end_at(after).await?,
@@ -228,6 +234,10 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
         damage: Damage,
     ) -> Result<End, ArchiveError> {
         let (writer, name) = (self.writer, part_name(end.tip.position));
+        // The part may only seem lost, and be all that is left of another history.
+        if writer.log.own_tip(head.reached.position).await? != head.reached {
+            return Err(ArchiveError::OtherHistory(head.reached.position));
+        }
         let last = self.end_of(head, end.tip.position).await?;
         if damage != Damage::Missing {
             writer.replace(&name, &writer.gather(Kind::Part, &end, last).await?.1).await?;

@@ -2,14 +2,15 @@
 //!
 //! Nobody waits for a projection whose path to the archive hangs, however many there are. One asks for
 //! the turn only once a write of its own has just succeeded, and all try that side by side. What each
-//! says of its turn runs out by its own clock, unless it begins another step.
+//! says of its turn runs out by its own clock, unless it begins another step. Only its own
+//! write shows a projection whether the storage is slow for it too.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// A step keeps the turn for twice what its like last took, within these bounds.
-const LENGTH: [Duration; 2] = [Duration::from_secs(6), Duration::from_secs(120)];
+/// How long a step keeps the turn. A join may get twice what the last took, within these bounds.
+pub(crate) const TURN_LENGTH: [Duration; 2] = [Duration::from_secs(6), Duration::from_secs(120)];
 
 /// What a projection tells the others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,25 +35,5 @@ impl Turn {
             Self::Asked => Self::Held,
             _ => self,
         }
-    }
-}
-
-/// How long an uploader's steps took. Only one that nobody overtook shows that the storage is slow
-/// for all.
-#[derive(Default)]
-pub(crate) struct Pace {
-    step: Duration,
-    join: Duration,
-}
-
-impl Pace {
-    pub fn note(&mut self, took: Duration, is_join: bool) {
-        self.step = took;
-        self.join = if is_join { took } else { self.join };
-    }
-
-    pub fn turn_length(&self, is_join: bool) -> Duration {
-        let expected = if is_join { self.join.max(self.step) } else { self.step };
-        (2 * expected).clamp(LENGTH[0], LENGTH[1])
     }
 }

@@ -44,10 +44,21 @@ impl Upkeep {
         writer: &Writer<'_, impl Objects, impl Log>,
         now: Duration,
     ) -> Result<(), ArchiveError> {
+        self.step_telling(writer, now, &drop).await
+    }
+
+    /// The same, and tells of each lost part as soon as it is found.
+    pub async fn step_telling(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        now: Duration,
+        on_loss: &dyn Fn(ArchiveError),
+    ) -> Result<(), ArchiveError> {
         let is_behind = std::mem::take(&mut self.checked.is_behind);
         self.stepped_at = now;
         let extent = if !is_behind && now < self.paid_at { Extent::Glance } else { Extent::Share };
         let mut scrub = Scrub::new(writer, extent);
+        scrub.on_loss = on_loss;
         scrub.checked = Checked { read_bytes: 0, ..self.checked.clone() };
         let outcome = scrub.step(now, Position::UNCOMMITTED).await;
         self.checked = scrub.checked;

@@ -14,7 +14,7 @@ use crate::head::Head;
 use crate::reach::{Sound, small_parts_end};
 use crate::scrub::try_a_write;
 use crate::small::Small;
-use crate::turn::{Pace, Turn};
+use crate::turn::{TURN_LENGTH, Turn};
 use crate::{ArchiveError, Damage, End, Log, Objects, Part, Writer, objects};
 
 /// Between small parts, and so about what the loss of the whole site loses.
@@ -63,13 +63,15 @@ pub struct Uploader {
     /// Since when the head has stood still, although there was work.
     still_since: Duration,
     was_level: bool,
+    is_held_up: bool,
     /// Whether it [yields to](Turn::yields_to) another. Keep it fresh while this one
     /// [is waiting](Self::is_waiting).
     pub yields: bool,
     is_asking: bool,
     /// `Some` if the last step had the turn: whether it was to add a part.
     adding: Option<bool>,
-    pace: Pace,
+    /// What its last join took, unless another has since overtaken it.
+    join_took: Duration,
     /// Since when it has said that there are small parts after the same part.
     unjoined_since: Duration,
     /// `Some` while the head is as this uploader left it.
@@ -86,6 +88,12 @@ impl Uploader {
 
     pub fn is_uploading(&self) -> bool {
         self.own.is_some()
+    }
+
+    /// Whether there was work at the last step, and the head did not move. Such a step does not
+    /// show that an earlier failure has passed.
+    pub fn is_held_up(&self) -> bool {
+        self.is_held_up
     }
 
     /// Whether it may be about to step in.
@@ -112,16 +120,20 @@ impl Uploader {
             None if self.is_asking => Turn::Asked,
             _ => Turn::None,
         };
-        (turn, self.pace.turn_length(is_join))
+        let [least, most] = TURN_LENGTH;
+        (turn, if is_join { (2 * self.join_took).clamp(least, most) } else { least })
     }
 
     /// How long the last step took.
     pub fn note_took(&mut self, took: Duration) {
         match (&self.own, self.adding) {
-            (Some(_), Some(is_join)) => self.pace.note(took, is_join),
-            (Some(_), None) => {}
-            (None, _) => self.pace = Pace::default(),
+            (Some(_), Some(true)) => self.join_took = took,
+            (Some(_), _) => {}
+            (None, _) => self.join_took = Duration::ZERO,
         }
+        // An upload takes two writes. One that would not have finished by now has no reason to ask.
+        let waited = self.looked_at.unwrap_or_default().saturating_sub(self.still_since);
+        self.is_asking &= took < UPLOAD_GAP || waited >= 2 * took;
     }
 
     /// Whether [`Uploader::step`] should be called now.
@@ -162,6 +174,7 @@ impl Uploader {
         let mut own = own.filter(|_| is_same);
         let has_work = commit > head.reached.position || is_join_due;
         let is_level = commit == head.reached.position && !has_work;
+        self.is_held_up = has_work && is_same;
         // Time in which there was nothing to do is not held against whoever should do it.
         if std::mem::replace(&mut self.was_level, is_level) {
             self.still_since = now;
@@ -209,6 +222,7 @@ impl Uploader {
         if wanted.reached.position > head.reached.position || wanted.joined > head.joined {
             let (raised, is_ours) = wanted.raise(writer.objects, false).await?;
             self.see(raised, now);
+            self.is_held_up = false;
             if raised.reached == wanted.reached {
                 self.vouched = Some(raised.reached);
             }

@@ -11,6 +11,7 @@ use crate::file::{File, Kind, part_name};
 use crate::head::Head;
 use crate::objects::{self, list_parts};
 use crate::part::{BLOCK_BYTES, Part};
+use crate::small::Small;
 use crate::stored::{Header, Stored};
 use crate::{ArchiveError, Damage, Keyring, Objects};
 
@@ -28,6 +29,11 @@ pub trait Log {
 
     /// As [`Entries::read`].
     async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError>;
+
+    /// The tip at a position, from the log itself and never from a copy.
+    async fn own_tip(&self, position: Position) -> Result<Tip, EntriesError> {
+        Ok(self.entries(position, position).await?.after)
+    }
 
     /// The signed note for the entries up to `size`, whose `root` the writer has computed.
     async fn checkpoint(&self, size: Position, root: Hash) -> Result<String, EntriesError>;
@@ -127,7 +133,23 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         };
         let furthest =
             if head.reached.position > end.tip.position { head.reached } else { end.tip };
+        self.check_small_parts(end.tip.position).await?;
         Ok((end, furthest))
+    }
+
+    /// Refuses a log that lacks the end of the small parts past `joined`. The next parts will
+    /// have them deleted, and a head that was lost or is behind does not speak for them.
+    async fn check_small_parts(&self, joined: Position) -> Result<(), ArchiveError> {
+        for small in Small::list(self.objects, joined, usize::MAX).await?.iter().rev() {
+            match small.read(self.objects, self.log.cluster()).await {
+                Ok(Stored { header, .. }) if header.check_signature(self.log.keys()).is_ok() => {
+                    return self.check_history(header.after).await;
+                }
+                Ok(_) | Err(ArchiveError::Damaged { .. } | ArchiveError::Cold(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// The end of the part that follows `after`, unless it is lost or cold.

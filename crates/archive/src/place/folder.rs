@@ -137,7 +137,10 @@ impl Folder {
             // Listings pass over a name that ends in `#` and a number.
             let unfinished = root.join(format!("{own_name}#{}", rand::random::<u64>()));
             let mut file = File::create_new(&unfinished)?;
-            let written = file.write_all(&bytes).and_then(|()| file.sync_all());
+            let written = file.write_all(&bytes);
+            // The sync may never return.
+            drop(bytes);
+            let written = written.and_then(|()| file.sync_all());
             drop(file);
             let named = written.and_then(|()| match replaces {
                 true => fs::rename(&unfinished, &target).map(|()| true),

@@ -193,6 +193,43 @@ fn a_log_that_is_behind_the_archive_or_has_another_history_adds_nothing() {
 }
 
 #[test]
+fn another_history_adds_and_deletes_nothing_once_the_head_is_lost() {
+    for commit in [2, LENGTH] {
+        let mut world = World::new(0);
+        let empty = world.bucket.contents.lock().files.clone();
+        {
+            let mut processes = [world.process(0)];
+            for _ in 0..5 {
+                world.commit(1);
+                world.run(&mut processes, 2, || {});
+            }
+        }
+        // Only the small parts then tell whose history it is.
+        world.bucket.contents.lock().files.retain(|name, _| name.starts_with("recent/"));
+        world.bucket.contents.lock().files.extend(empty);
+        let small = world.names("recent/");
+        world.log = MadeLog::new("b");
+        world.commit(commit);
+        world.run(&mut [world.process(0), world.process(3)], 90, || {});
+        assert!(!small.is_empty() && !world.errors.borrow().is_empty());
+        assert_eq!((world.names("recent/"), world.names("part-")), (small, vec![]));
+    }
+}
+
+#[test]
+fn a_part_that_seems_lost_is_not_written_again_from_another_history() {
+    let mut world = World::new(0);
+    archived(&world);
+    let name = world.names("part-").swap_remove(3);
+    world.bucket.contents.lock().files.get_mut(&name).unwrap().0 = "unread".into();
+    world.log = MadeLog::new("b");
+    world.commit(LENGTH);
+    world.run(&mut [world.process(3)], 20, || {});
+    assert_eq!(world.bucket.contents.lock().files[&name].0, "unread");
+    assert!(matches!(world.errors.borrow().last(), Some(ArchiveError::Unmended { .. })));
+}
+
+#[test]
 fn one_of_several_uploads_and_lists_nothing_and_another_steps_in() {
     let world = &World::new(0);
     let mut processes: Vec<_> = (0..3).map(|rank| world.process(rank)).collect();

@@ -149,6 +149,19 @@ fn one_steps_in_as_soon_however_many_hang() {
 }
 
 #[test]
+fn one_whose_own_path_gets_ever_slower_is_overtaken() {
+    let world = &World::new(0);
+    let all = Projection::all(world, 3);
+    let mut processes = start(&all);
+    run(world, &mut processes, 3);
+    for second in 0..60 {
+        all[0].delay.set(Duration::from_millis(200 * second));
+        assert!(run(world, &mut processes, 1) <= 14, "after {second} s");
+    }
+    assert!(run(world, &mut processes, 10) <= 1);
+}
+
+#[test]
 fn on_slow_storage_one_is_left_to_upload_alone() {
     let world = &World::new(0);
     let all = Projection::all(world, 12);

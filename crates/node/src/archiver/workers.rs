@@ -16,6 +16,7 @@ use daybook_projection::Projection;
 use daybook_proof::{EntriesError, Evidence, Name, PublicKeys};
 use daybook_runtime::block_on;
 use daybook_snapshots::{InLog, OwnRows, Stock, commit_in_touch};
+use daybook_store::Reader;
 use futures_util::future::join_all;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -163,7 +164,7 @@ struct Worker {
 }
 
 impl Worker {
-    /// Calls `step` again and again. It returns `None` if nothing was due.
+    /// Calls `step` again and again. It returns `None` if it has learnt nothing of the place's health.
     fn run(
         &self,
         which: usize,
@@ -187,16 +188,27 @@ impl Worker {
                     Err(error) => (Some(Err(error)), OPEN_GAP),
                 },
             };
-            if let Some(failure) = outcome.map(|it| it.err().map(Failure::from)) {
-                let before =
-                    gauges.change(|it| std::mem::replace(&mut it.failures[which], failure.clone()));
-                if let (None, Some(Failure { text, .. })) = (before, failure) {
-                    tracing::warn!(archive = self.url, problem = text, "archiving is held up");
-                }
-            }
+            outcome.into_iter().for_each(|outcome| self.note(&gauges, which, outcome));
             drop(gauges);
             std::thread::sleep(gap);
         }
+    }
+
+    fn note(&self, gauges: &Gauges, which: usize, outcome: Result<(), ArchiveError>) {
+        let failure = outcome.err().map(Failure::from);
+        let before =
+            gauges.change(|it| std::mem::replace(&mut it.failures[which], failure.clone()));
+        if let (None, Some(Failure { text, .. })) = (before, failure) {
+            tracing::warn!(archive = self.url, problem = text, "archiving is held up");
+        }
+    }
+
+    /// How far the log is known not to have replaced the key that this writes with. `None` once it
+    /// has, and these threads are about to be replaced too.
+    fn keyed_upto(&self) -> Option<Position> {
+        let rows = self.around.projection.view().latest();
+        let settings = super::settings::read(&rows, &self.around.membership).ok()??;
+        (settings.key_ids.first().copied() == self.keys.ids().next()).then(|| rows.position())
     }
 
     fn writer<'a, L>(&'a self, objects: &'a Place, log: &'a L) -> Writer<'a, Place, L> {
@@ -215,6 +227,8 @@ impl Worker {
             };
             let now = Some(started.elapsed()).filter(|&now| uploader.is_due(now, commit))?;
             looked_at = Instant::now();
+            let keyed = self.keyed_upto()?;
+            let commit = if uploader.is_uploading() { commit.min(keyed) } else { commit };
             let (turn, length) = uploader.turn(now, commit);
             let tell = |turn| gauges.change(|it| it.turn = Some((turn, Instant::now() + length)));
             // It tells before it asks, so of two that ask at once, at least one hears the other.
@@ -229,7 +243,7 @@ impl Worker {
                 state.report.is_uploading = uploader.is_uploading();
                 state.note_mended(uploader.mended.drain(..));
             });
-            Some(outcome)
+            Some(outcome).filter(|it| it.is_err() || !uploader.is_held_up())
         });
     }
 
@@ -263,6 +277,7 @@ impl Worker {
             }
             stock.review(around.projection.store(), around.membership.roster().has_caches());
             let registry = registry.filter(|it| snapshotter.is_due(it.now()))?;
+            self.keyed_upto()?;
             let writer = self.writer(objects, around);
             let had_deleted = snapshotter.undeleted().is_none();
             let outcome = block_on(snapshotter.step(&writer, &registry, around.seat()));
@@ -278,6 +293,7 @@ impl Worker {
         self.run(UPKEEP, |place, gauges| {
             self.around.commit()?;
             let now = SystemTime::UNIX_EPOCH.elapsed().ok().filter(|&now| upkeep.is_due(now))?;
+            self.keyed_upto()?;
             // It falls to the uploader, which has shown that it can reach the archive. While there
             // is nothing to upload there may be none, so the first in line does it too.
             if !gauges.change(|state| state.report.is_uploading) && self.around.seat().rank > 0 {
@@ -287,7 +303,8 @@ impl Worker {
             let open = |url| Archive::open(Place::open(Path::new(url))?, self.keys.clone());
             let log = Copies::new(&*self.around, self.others.iter().flat_map(open));
             let had_deleted = upkeep.undeleted.is_none();
-            let outcome = blocking(upkeep.step(&self.writer(place, &log), now));
+            let on_loss = |loss| self.note(gauges, UPKEEP, Err(loss));
+            let outcome = blocking(upkeep.step_telling(&self.writer(place, &log), now, &on_loss));
             if let Some(problem) = upkeep.undeleted.as_ref().filter(|_| had_deleted) {
                 tracing::info!(archive = self.url, problem, "joined small parts are left in place");
             }
