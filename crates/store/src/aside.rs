@@ -9,8 +9,7 @@ use daybook_format::probe;
 
 use crate::folder::{FileId, io_error};
 use crate::layout::MANIFEST;
-use crate::store::REPAIR;
-use crate::transfer::IMPORT;
+use crate::store::{EMPTIED, REPAIR};
 use crate::{Result, Store};
 
 fn list(disk: &dyn Disk) -> Result<Vec<String>> {
@@ -26,11 +25,11 @@ pub(crate) fn is_table_aside(name: &str) -> bool {
 }
 
 impl Store {
-    /// Whether the folder has tables that no manifest, copy or repair accounts for.
+    /// Whether the folder has tables and no manifest, though none was removed on purpose.
     pub fn has_lost_manifest(disk: &dyn Disk) -> Result<bool> {
         let names = list(disk)?;
         Ok(names.iter().any(|name| is_table(name))
-            && !names.iter().any(|name| matches!(&**name, MANIFEST | IMPORT | REPAIR)))
+            && !names.iter().any(|name| matches!(&**name, MANIFEST | EMPTIED)))
     }
 
     /// Empties a store that [`Store::open`] refused as damaged, and keeps its files under other names.

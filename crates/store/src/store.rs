@@ -22,6 +22,8 @@ use crate::{Caching, Options, Result, StoreError, View};
 
 /// An empty file that is there from before damage takes the durable position away until it is back.
 pub(crate) const REPAIR: &str = "repair";
+/// An empty file that stands for the manifest of the origin, while a full disk has no room for that.
+pub(crate) const EMPTIED: &str = "emptied";
 
 /// What a step did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,7 +157,11 @@ impl Shared {
         let is_new = !self.is_follower
             && self.layout().head.tip.position == Position::ORIGIN
             && self.folder.read_small(MANIFEST)?.is_none();
-        if is_new { self.commit(|_| {}) } else { Ok(()) }
+        if is_new {
+            self.commit(|_| {})?;
+            self.folder.remove_small(EMPTIED)?;
+        }
+        Ok(())
     }
 
     fn write_manifest(&self, layout: Layout) -> Result<Arc<Layout>> {
@@ -234,6 +240,10 @@ impl Store {
         if manifest.is_none() && Self::has_lost_manifest(&*disk)? {
             let (file, problem) = (MANIFEST.into(), "it is missing".into());
             return Err(StoreError::Damaged { file, problem });
+        }
+        if manifest.is_some() && !matches!(folder.read_small(EMPTIED), Ok(None)) {
+            // A reader's folder cannot be changed.
+            _ = folder.remove_small(EMPTIED);
         }
         let layout = manifest.as_ref().map(|bytes| Layout::decode(bytes, &folder)).transpose()?;
         let layout = layout.unwrap_or_default();
@@ -354,11 +364,13 @@ impl Store {
     pub fn reset(&self) -> Result<()> {
         self.0.folder.replace_small(REPAIR, &[])?;
         match self.0.replace(Layout::default(), None) {
-            // No manifest means the origin too, and the old one's space will hold the new.
-            Err(StoreError::DiskFull { .. }) => self.0.folder.remove_small(MANIFEST)?,
+            // The old manifest's space will hold the new.
+            Err(StoreError::DiskFull { .. }) => self.0.folder.replace_small(EMPTIED, &[])?,
             outcome => return outcome,
         }
-        self.0.replace(Layout::default(), None)
+        self.0.folder.remove_small(MANIFEST)?;
+        self.0.replace(Layout::default(), None)?;
+        self.0.folder.remove_small(EMPTIED)
     }
 
     /// How much more its disk takes, if that is known.

@@ -80,8 +80,11 @@ fn a_damaged_manifest_is_refused_until_set_aside() {
 
 #[test]
 fn the_tables_of_a_store_that_lost_its_manifest_outlast_its_refill() {
-    for is_missing in [false, true] {
+    for (is_missing, beside) in
+        [(false, None), (true, None), (true, Some("import")), (true, Some("repair"))]
+    {
         let (mut node, mut model) = filled(1, 200);
+        beside.into_iter().for_each(|name| node.disk.replace(name, &[]).unwrap());
         let mut tables = node.disk.list().unwrap();
         tables.retain(|name| name.ends_with(".run"));
         let contents = Vec::from_iter(tables.iter().map(|name| node.disk.read(name).unwrap()));
