@@ -88,10 +88,10 @@ pub trait Disk: Debug + Send + Sync {
         }
     }
 
-    /// Writes over the start of such a file, which needs no room, and syncs nothing. One that is
+    /// Writes into such a file in place, and syncs nothing. One that is
     /// missing is made. So is one that is too damaged to open or write, once it has been set aside.
-    fn overwrite(&self, name: &str, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
-        let write = |file: Arc<dyn File>| file.write_at(0, bytes).map(|()| file);
+    fn overwrite(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
+        let write = |file: Arc<dyn File>| file.write_at(offset, bytes).map(|()| file);
         match self.open(name).and_then(write) {
             Err(error) if is_damage(&error) => self.set_aside(name)?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}

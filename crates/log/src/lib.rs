@@ -20,6 +20,7 @@ mod incarnations;
 mod mend;
 mod message;
 mod offline;
+mod others;
 mod quarantine;
 mod raft;
 mod record;

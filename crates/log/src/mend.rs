@@ -1,8 +1,9 @@
 //! Starting with holes in the open segments: filling them from peers before taking part.
 //!
-//! Damaged is not absent. A hole is given up, with everything after it, only when an entry on one
+//! Damaged is not absent. A hole is given up, with everything after it, when an entry on one
 //! of its sides is known never to have committed. Committed entries that go with it are on a peer,
 //! and the replica then starts unconfirmed, like any other whose disk has forgotten something.
+//! It is also given up if the others have a leader without it, and only the archives keep it waiting.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::driver::Outbox;
 use crate::message::Message;
+use crate::others::{Company, Others, PATIENCE};
 use crate::serve::Loans;
 use crate::storage::frame::Slice;
 use crate::storage::{Borrower, Hole, Scan, Shelf, is_chained};
@@ -32,6 +34,9 @@ pub struct Mending {
     fetch: EntryFetch,
     /// About the first hole.
     question: Option<Question>,
+    others: Others,
+    /// When entries last came.
+    gained_at: Time,
 }
 
 #[derive(Debug)]
@@ -49,9 +54,18 @@ impl Question {
 }
 
 impl Mending {
-    pub fn new(config: Config, scan: Scan, mut rng: ChaCha8Rng) -> Self {
+    pub fn new(config: Config, scan: Scan, mut rng: ChaCha8Rng, now: Time) -> Self {
         let (loans, fetch) = (Loans::default(), EntryFetch::new(rng.random()));
-        Self { config, scan, rng, loans, fetch, question: None }
+        Self {
+            config,
+            scan,
+            rng,
+            loans,
+            fetch,
+            question: None,
+            others: Others::new(now),
+            gained_at: now,
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -59,12 +73,16 @@ impl Mending {
     }
 
     pub fn handle(&mut self, now: Time, input: Input) -> Result<(), LogError> {
+        self.others.hear(&input);
         match input {
             Input::Peer { from, message: PeerMessage(Message::Pull(pull)) } => {
                 self.loans.hear(now, Borrower::Peer(from), pull);
             }
             Input::Peer { from, message: PeerMessage(Message::Piece(piece)) } => {
                 for found in self.fetch.take(now, from, piece) {
+                    if let Found::Blocks(_) = found {
+                        self.gained_at = now;
+                    }
                     self.take_answer(from, found)?;
                 }
             }
@@ -79,6 +97,7 @@ impl Mending {
     }
 
     pub fn end_step(&mut self, now: Time, out: &mut Outbox) {
+        self.leave_to_others(now);
         if let Some(hole) = self.scan.holes.front() {
             let after = self.question.get_or_insert(Question::after(hole.before)).filled.position;
             let wanted =
@@ -89,6 +108,18 @@ impl Mending {
         }
         self.fetch.pulls().for_each(|(to, pull)| out.pull(to, pull));
         self.loans.advance(now, out, |wanted| shelf(&self.scan, wanted, self.config.sizes));
+    }
+
+    /// A leader that sends nothing, and has no damage there, has left the entries to the archives.
+    /// It gives its floor only to a replica that takes part.
+    fn leave_to_others(&mut self, now: Time) {
+        if self.others.look(&self.config, now) == Some(Company::Sufficient)
+            && now.since(self.gained_at) >= PATIENCE
+            && let (Some(question), Some(&hole)) = (&self.question, self.scan.holes.front())
+            && question.refusals.values().all(Option::is_some)
+        {
+            self.give_up(hole);
+        }
     }
 
     fn take_answer(&mut self, from: LogId, found: Found) -> Result<(), LogError> {

@@ -11,11 +11,11 @@ use daybook_format::{
 };
 
 use crate::incarnations::Incarnations;
-use crate::storage::Scan;
 use crate::storage::frame::{self, Slice, Stamp};
 use crate::storage::sealed::{Draft, Summary};
 use crate::storage::segment::Segment;
 use crate::storage::vote::{self, Ballot, Vote};
+use crate::storage::{Scan, end};
 use crate::{FLOOR_FILES, Floor, LogError, MAX_REPLICAS, Sizes};
 
 /// The entry that starts a cluster. Give every replica's folder the same one.
@@ -277,11 +277,13 @@ impl LogReader {
         if let Some(segment) = self.scan.rejected.last() {
             return Err(segment.damaged(segment.after.next()));
         }
-        if self.cluster().is_none() {
+        let Some(cluster) = self.cluster() else {
             return Err(LogError::Damaged { position: Position::ORIGIN, file: vote::FILE.into() });
-        }
+        };
+        let had = end::load(&*catalog.disk, cluster)?;
         match catalog.open.front().filter(|_| tip == Tip::ORIGIN) {
             Some(segment) if segment.used_bytes() == 0 => Err(segment.damaged(tip.position.next())),
+            _ if tip.position < had => Err(self.scan.lost_end()),
             _ => Ok(tip),
         }
     }

@@ -201,8 +201,7 @@ fn check_lone(scan: &Scan, had: Position) -> Result<(), LogError> {
     // A segment is sealed only once a later one has been written to.
     let (sealed, open) = (scan.catalog.sealed_end(), &scan.catalog.open);
     if sealed > Position::ORIGIN && open.iter().all(|segment| segment.used_bytes() == 0) {
-        let file = open.back().map_or("an open segment that is missing".into(), |it| it.name());
-        return Err(LogError::Damaged { position: sealed.next(), file });
+        return Err(scan.lost_end());
     }
     (scan.last.position >= had).then_some(()).ok_or(LogError::Forgotten { had })
 }
@@ -226,7 +225,8 @@ impl Phase {
             check_lone(&scan, end::load(&*data, config.cluster)?)?;
         }
         let marker = Marker::open(&*marker, config)?;
-        let mending = Mending::new(config.clone(), scan, ChaCha8Rng::seed_from_u64(config.seed));
+        let mending =
+            Mending::new(config.clone(), scan, ChaCha8Rng::seed_from_u64(config.seed), now.time);
         Self::of(Box::new(mending), Box::new(marker), now)
     }
 

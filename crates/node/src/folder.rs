@@ -69,11 +69,7 @@ fn parse_label(line: &str) -> (&str, Option<ClusterVersion>) {
 
 /// `None` if it is missing or damaged.
 pub fn read_label(disk: &dyn Disk) -> io::Result<Option<String>> {
-    let text = match disk.read(LABEL) {
-        // A bad sector is damage, as wrong bytes are.
-        Err(error) if daybook_disk::is_damage(&error) => Vec::new(),
-        text => text?.unwrap_or_default(),
-    };
+    let text = disk.read_unless_damaged(LABEL)?;
     Ok(match String::from_utf8_lossy(&text).lines().collect::<Vec<_>>()[..] {
         [line, again] if line == again => Some(line.into()),
         _ => None,

@@ -109,11 +109,7 @@ impl TreeFiles {
         for (&id, tile) in tiles {
             let (name, offset) = self.place(id);
             let bytes: Vec<u8> = tile.iter().flat_map(|hash| hash.0).collect();
-            let file = match self.disk.open(&name) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => self.disk.create(&name),
-                opened => opened,
-            };
-            file.and_then(|file| file.write_at(offset, &bytes)).map_err(failed(&name))?;
+            self.disk.overwrite(&name, offset, &bytes).map_err(failed(&name))?;
             written.insert(name);
         }
         for name in &written {

@@ -79,6 +79,12 @@ impl Keeper {
         Ok(self.trees().any(|tree| tree.size() < last))
     }
 
+    /// `last` is the end of a confirmed replica's log. A tree that was saved past it is another
+    /// log's. It has signed nothing, so it is not noted as wrong.
+    pub fn check_end(&mut self, last: Position) -> Result<(), TreeError> {
+        self.trees().try_for_each(|tree| tree.check_end(last))
+    }
+
     pub fn scrub(&mut self, log: &dyn Entries) -> Result<(), TreeError> {
         self.noting(|it| it.trees().try_for_each(|tree| tree.scrub(log)))
     }

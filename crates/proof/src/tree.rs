@@ -125,6 +125,14 @@ impl Tree {
         self.mended
     }
 
+    /// Drops a saved tree that goes past `last`, the end of a log which has lost nothing.
+    pub(crate) fn check_end(&mut self, last: Position) -> Result<(), TreeError> {
+        match !self.is_joined && self.size() > last {
+            true => Err(self.start_again(TreeError::OtherLog(self.size()))),
+            false => Ok(()),
+        }
+    }
+
     fn join(&mut self, log: &dyn Entries) -> Result<(), TreeError> {
         if self.size() < log.floor() {
             reached("trim-tree-starts-at-floor");

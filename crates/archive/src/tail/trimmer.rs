@@ -5,6 +5,7 @@
 //! [`crate::Settings::check_successor`] relies on that.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use daybook_disk::Disk;
 use daybook_format::probe::planted;
@@ -72,13 +73,16 @@ pub struct Trimmer<A: Access> {
     watch: Mutex<Watch>,
     /// Locked while the watch is saved.
     unsaved_bytes: Mutex<usize>,
+    /// For a floor.
+    has_room: AtomicBool,
 }
 
 impl<A: Access> Trimmer<A> {
     pub fn new(shelves: Arc<Shelves<A>>, disk: Arc<dyn Disk>) -> Self {
         let watch = Watch::load(&*disk, shelves.cluster, None);
         shelves.follow(&watch);
-        Self { shelves, disk, watch: Mutex::new(watch), unsaved_bytes: Mutex::default() }
+        let (unsaved_bytes, has_room) = Default::default();
+        Self { shelves, disk, watch: Mutex::new(watch), unsaved_bytes, has_room }
     }
 
     pub fn watch(&self) -> Watch {
@@ -101,6 +105,12 @@ impl<A: Access> Trimmer<A> {
         let is_news = (&known.settings, &known.parent) != (&watch.settings, &watch.parent);
         if is_news {
             self.shelves.follow(&watch);
+        }
+        // Once the disk is full, it is too late. After a failure, the next search tries again.
+        let may_trim =
+            watch.settings.as_ref().is_some_and(|it| it.places.len() >= Settings::COPIES);
+        if may_trim && !self.has_room.load(Relaxed) {
+            self.has_room.store(Floor::reserve(&*self.disk).is_ok(), Relaxed);
         }
         *self.watch.lock() = watch;
         *self.unsaved_bytes.lock() += bytes;
@@ -188,8 +198,10 @@ impl<A: Access> Trimmer<A> {
         };
         // Its own archives take the parent's place only once they have given all of that back.
         let surplus = match watch.parent {
-            Some(_) => Some(Surplus { after: Position::ORIGIN, tip: floor }),
-            None => Surplus::find(&*self.disk, self.shelves.cluster, floor, keep_bytes)?,
+            Some(_) if floor != Tip::ORIGIN => {
+                Some(Surplus { after: Position::ORIGIN, tip: floor })
+            }
+            _ => Surplus::find(&*self.disk, self.shelves.cluster, floor, keep_bytes)?,
         };
         let limit = joined.min(watch.searched).min(spared.max(floor.position));
         let Some(surplus) = surplus.filter(|it| it.tip.position <= limit) else {

@@ -28,6 +28,7 @@ pub enum Chore {
     },
     Allocate(Allocation),
     Scrub(ReadJob),
+    SyncEnd(Arc<dyn Disk>),
     Raise {
         disk: Arc<dyn Disk>,
         raising: Raising,
@@ -66,6 +67,8 @@ impl Chore {
                 raising.run(&*disk, &sizes).map_or_else(ChoreDone::Failed, ChoreDone::Raised)
             }
             Self::Scrub(job) => ChoreDone::Scrubbed(job.run()),
+            Self::SyncEnd(disk) => super::end::sync(&*disk)
+                .map_or_else(ChoreDone::Failed, |()| ChoreDone::Tidied { has_spare: false }),
         }
     }
 }

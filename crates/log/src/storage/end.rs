@@ -2,7 +2,7 @@
 //!
 //! A segment that has lost its last frames looks like a shorter log. No peer can say otherwise, nor
 //! after a reboot can the marker. This is written after each sync of a segment, so it never claims too
-//! much. It is synced only once the log is idle, so a power cut may leave it a little behind.
+//! much. It is synced in the background once the log is idle, so a power cut may leave it a little behind.
 
 use daybook_disk::Disk;
 use daybook_format::{ClusterId, Position};
@@ -19,10 +19,17 @@ pub fn load(disk: &dyn Disk, cluster: ClusterId) -> Result<Position, LogError> {
     Ok(found.filter(|it| it.0 == cluster).map_or(Position::ORIGIN, |it| it.1))
 }
 
-pub fn save(disk: &dyn Disk, end: (ClusterId, Position), is_idle: bool) -> Result<(), LogError> {
-    match disk.overwrite(FILE, &record::encode(&end)).map_err(LogError::io("write", FILE)) {
-        Ok(file) if is_idle => file.sync().map_err(LogError::sync(FILE)).and(sync_folder(disk)),
+/// A full disk that has no room for it goes without.
+pub fn save(disk: &dyn Disk, end: (ClusterId, Position)) -> Result<(), LogError> {
+    match disk.overwrite(FILE, 0, &record::encode(&end)).map_err(LogError::io("write", FILE)) {
         Err(error) if !error.is_disk_full() => Err(error),
         _ => Ok(()),
     }
+}
+
+/// One that does not open is left to the next save.
+pub fn sync(disk: &dyn Disk) -> Result<(), LogError> {
+    let Ok(file) = disk.open(FILE) else { return Ok(()) };
+    file.sync().map_err(LogError::sync(FILE))?;
+    sync_folder(disk)
 }

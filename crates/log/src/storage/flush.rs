@@ -129,6 +129,7 @@ impl Storage {
         }
         if let Some(stretch) = done.synced.last() {
             self.counters.syncs += 1;
+            self.upkeep.is_end_due |= self.config.replicas == 1 && stretch.entries.is_empty();
             self.commit_on_disk = done.commit;
             self.durable = self.agreed_part(&done.synced, stretch.after);
         }

@@ -287,6 +287,13 @@ impl Scan {
         segment.or_else(|| self.catalog.find(position)).map(|segment| segment.damaged(position))
     }
 
+    /// For a log that is known to have gone further.
+    pub fn lost_end(&self) -> LogError {
+        let file = self.catalog.open.back().map(Segment::name);
+        let file = file.unwrap_or("an open segment that is missing".into());
+        LogError::Damaged { position: self.last.position.next(), file }
+    }
+
     /// The state at the end of the log, which must have no holes.
     pub fn summary(&self) -> Summary {
         let (term, time) = self.endings[&self.last.position];

@@ -40,11 +40,12 @@ impl Survey {
         let is_foreign = |it: &Segment| {
             is_all_marked && !it.is_sealed() && cluster.is_some_and(|id| !it.is_marked(id))
         };
-        let (mut rejected, mut segments): (Vec<_>, Vec<_>) =
-            Segment::list(&*disk)?.into_iter().partition(is_foreign);
+        let mut listed = Segment::list(&*disk)?;
         if let Some(floor) = &floor {
-            segments.retain(|segment| !segment.is_below(floor.tip().position));
+            listed.retain(|segment| !segment.is_below(floor.tip().position));
         }
+        let (mut rejected, mut segments): (Vec<_>, Vec<_>) =
+            listed.into_iter().partition(is_foreign);
         loop {
             let (mut catalog, overlapped) = Catalog::of(disk.clone(), floor.clone(), &segments);
             let unfit = match newest_summary(&catalog, cluster)? {

@@ -21,6 +21,8 @@ pub struct Upkeep {
     /// For the parts of a damaged segment that cannot be read.
     fetch: EntryFetch,
     pub spare: Spare,
+    /// Whether a lone replica has fallen idle since its [end](super::end) was synced.
+    pub is_end_due: bool,
     /// For each damaged segment, by the position before it, a position that cannot be read.
     pub damaged: BTreeMap<Position, Position>,
     /// For each segment whose last copy was given up, by the position before it.
@@ -66,6 +68,7 @@ impl Upkeep {
             state,
             fetch,
             spare,
+            is_end_due: false,
             damaged,
             obstacles: BTreeMap::new(),
             setbacks,
@@ -167,6 +170,9 @@ impl Storage {
     }
 
     fn choose_chore(&mut self, now: Time) -> Option<Chore> {
+        if std::mem::take(&mut self.upkeep.is_end_due) {
+            return Some(Chore::SyncEnd(self.catalog.disk.clone()));
+        }
         if now < self.upkeep.resting_until {
             return self.scrub(now);
         }

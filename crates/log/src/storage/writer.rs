@@ -193,7 +193,7 @@ impl WriteJob {
         sync()?;
         done.synced = entries;
         let Some((cluster, last)) = self.lone.zip(done.synced.last()) else { return Ok(()) };
-        end::save(&*self.disk, (cluster, last.after.position), last.entries.is_empty())
+        end::save(&*self.disk, (cluster, last.after.position))
     }
 }
 

@@ -36,6 +36,8 @@ const SAVE_GAP: Duration = Duration::from_secs(10);
 pub(crate) struct TreeGauges {
     /// How far the log is both committed and on this replica's disk.
     settled: AtomicU64,
+    /// Where the log ends, or 0 unless the replica is confirmed.
+    confirmed_end: AtomicU64,
     status: Mutex<TreeStatus>,
 }
 
@@ -75,6 +77,8 @@ impl Prover {
 
     pub fn heard(&self, status: &Status) {
         self.gauges.settled.store(status.commit.min(status.durable).get(), Relaxed);
+        let end = if status.confirmed { status.last.get() } else { 0 };
+        self.gauges.confirmed_end.store(end, Relaxed);
     }
 
     /// Returns whether the tree will answer. If not, the core says that it cannot.
@@ -110,6 +114,9 @@ impl Worker {
             }
             let (now, settled) = (Instant::now(), Position::new(self.gauges.settled.load(Relaxed)));
             if now >= grow_at {
+                if let end @ 1.. = self.gauges.confirmed_end.load(Relaxed) {
+                    told(self.keeper.check_end(Position::new(end)), &self.log);
+                }
                 let has_more = told(self.keeper.grow(&self.log, settled), &self.log) == Some(true);
                 grow_at = if has_more { now } else { now + GROW_GAP };
             }

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_disk::{Disk, File};
+use daybook_disk::{Disk, File, is_damage};
 use daybook_format::probe::{planted, reached};
 use daybook_format::witness::{Epoch, FromWitness, Life, ToWitness};
 use daybook_format::{ClusterId, LogId, ProjectionId, Time};
@@ -88,6 +88,14 @@ impl Done {
 impl Witness {
     /// Blocks on the disk. `memory` is the log replica's own folder for markers.
     pub fn open(config: &Config, data: &dyn Disk, memory: &dyn Disk) -> io::Result<Self> {
+        match Self::open_as_it_is(config, data, memory) {
+            Err(error) if is_damage(&error) => Ring::renew(data)?,
+            opened => return opened,
+        }
+        Self::open_as_it_is(config, data, memory)
+    }
+
+    fn open_as_it_is(config: &Config, data: &dyn Disk, memory: &dyn Disk) -> io::Result<Self> {
         let owner = xxh3_64_with_seed(&config.cluster.0, config.id.0.into());
         let marked = memory.read(MARKER)?;
         let marker_file =

@@ -109,6 +109,14 @@ impl Ring {
         Ok(())
     }
 
+    /// Moves each file's bytes to a new one, which may take the writes that it has refused.
+    pub fn renew(disk: &dyn Disk) -> io::Result<()> {
+        NAMES.into_iter().try_for_each(|name| match disk.read(name)? {
+            Some(bytes) => disk.replace(name, &bytes),
+            None => Ok(()),
+        })
+    }
+
     /// `None` if it does not fit, or the last write failed.
     pub fn appending(&self, frame: &Frame) -> Option<Write> {
         let (offset, seed) = self.end?;

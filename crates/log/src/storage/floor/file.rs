@@ -1,19 +1,22 @@
 //! The floor's two files.
 //!
 //! They are alike, and are overwritten in place, one after the other. So the floor survives a torn
-//! write or a lost file, and can rise on a full disk, which is when that matters most.
+//! write or a lost file, and can rise on a full disk, which is when that matters most. Their
+//! room is taken beforehand, under other names.
 
 use bytes::Bytes;
-use daybook_disk::Disk;
+use daybook_disk::{Disk, is_damage};
 use daybook_format::probe::planted;
 use daybook_format::{ClusterId, Position, Tip};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::sealed::Summary;
-use crate::storage::segment::{open_if_present, read_span, sync_folder};
+use crate::storage::segment::{open_if_present, read_span, remove_if_present, sync_folder};
 use crate::{LogError, Sizes, record};
 
 pub const FILES: [&str; 2] = ["floor", "floor-copy"];
+const ROOMS: [&str; 2] = ["floor.room", "floor-copy.room"];
+const ROOM_BYTES: usize = 128 << 10;
 
 /// All that a replica keeps of the entries that it leaves to the archives. They are committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,32 +49,65 @@ impl Floor {
         summary
     }
 
-    /// The higher intact copy. Another cluster's is none, so what lies below it counts as lost.
+    /// The higher intact copy. Another cluster's is none, so what lies below it counts as lost. One
+    /// that is too damaged to open is an error only if it may be the only one.
     pub(crate) fn load(
         disk: &dyn Disk,
         cluster: Option<ClusterId>,
     ) -> Result<Option<Self>, LogError> {
-        let mut copies = Vec::<Self>::new();
+        let (mut copies, mut unopened) = (Vec::<Self>::new(), None);
         for name in FILES {
-            let Some(file) = open_if_present(disk, name)? else { continue };
+            let file = match open_if_present(disk, name) {
+                Err(error) if matches!(&error, LogError::Io { source, .. } if is_damage(source)) => {
+                    unopened = Some(error);
+                    continue;
+                }
+                file => file?,
+            };
+            let Some(file) = file else { continue };
             let size = file.size().map_err(LogError::io("read", name))?;
             copies.extend(record::decode(&read_span(&*file, name, 0..size)?, name)?);
         }
         copies.retain(|floor| cluster.is_none_or(|id| floor.cluster == id));
-        Ok(copies.into_iter().max_by_key(|floor| floor.tip().position))
+        let highest = copies.into_iter().max_by_key(|floor| floor.tip().position);
+        unopened.filter(|_| highest.is_none()).map_or(Ok(highest), Err)
     }
 
+    /// Takes the room of a first floor, unless that has been done. It may run beside the replica.
+    pub fn reserve(disk: &dyn Disk) -> std::io::Result<()> {
+        let names = disk.list()?;
+        let is_new = |(name, room): &(&str, &str)| !names.iter().any(|it| it == name || it == room);
+        let mut rooms = FILES.into_iter().zip(ROOMS).filter(is_new);
+        rooms.try_for_each(|(_, room)| disk.replace(room, &vec![0; ROOM_BYTES]))
+    }
+
+    /// A full disk may have to make do with one copy, until it has been trimmed.
     pub(crate) fn save(&self, disk: &dyn Disk, sizes: &Sizes) -> Result<(), LogError> {
-        let mut bytes = record::encode(self);
-        bytes.resize(bytes.len().next_multiple_of(sizes.block_bytes), 0);
-        for name in FILES {
-            let file = open_if_present(disk, name)?.map_or_else(|| disk.create(name), Ok);
-            let file = file.map_err(LogError::io("create", name))?;
-            file.write_at(0, &bytes).map_err(LogError::io("write", name))?;
-            if !planted("trim-floor-not-synced") {
-                file.sync().map_err(LogError::sync(name))?;
+        let size = |name| disk.open(name).and_then(|file| file.size()).unwrap_or(0);
+        for (name, room) in FILES.into_iter().zip(ROOMS).filter(|it| size(it.1) > 0) {
+            match open_if_present(disk, name) {
+                Ok(None) => disk.rename(room, name).map_err(LogError::io("rename", room))?,
+                _ => remove_if_present(disk, room)?,
             }
         }
-        sync_folder(disk)
+        let (bytes, mut names) = (record::encode(self), FILES);
+        let write = |name, offset, bytes: &[u8]| {
+            let file = disk.overwrite(name, offset, bytes).map_err(LogError::io("write", name))?;
+            match planted("trim-floor-not-synced") {
+                true => Ok(()),
+                false => file.sync().map_err(LogError::sync(name)),
+            }
+        };
+        let padded = bytes.len().next_multiple_of(sizes.block_bytes) as u64;
+        let pad = |name| match size(name).max(bytes.len() as u64) {
+            size if size < padded => write(name, size, &vec![0; (padded - size) as usize]),
+            _ => Ok(()),
+        };
+        names.sort_by_key(|name| size(name) < bytes.len() as u64);
+        write(names[0], 0, &bytes)?;
+        match write(names[1], 0, &bytes).and_then(|()| names.into_iter().try_for_each(pad)) {
+            Err(error) if !error.is_disk_full() => Err(error),
+            _ => sync_folder(disk),
+        }
     }
 }

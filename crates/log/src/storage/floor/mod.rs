@@ -39,12 +39,17 @@ impl Storage {
         }
         let cluster = self.config.cluster;
         let newest = self.catalog.find(tip.position).filter(|it| it.is_sealed());
-        self.raising = match self.floor().filter(|floor| floor.tip() == tip) {
-            Some(floor) => Some(Raising::Sweep {
-                after,
-                floor: Arc::new(Floor::new(cluster, floor.summary(), note)),
-            }),
-            None => newest.map(|newest| Raising::Trim { cluster, after, newest, tip, note }),
+        let last = tip.position;
+        self.raising = match self.floor() {
+            Some(floor) if floor.tip() == tip => {
+                let floor = Arc::new(Floor::new(cluster, floor.summary(), note));
+                Some(Raising::Sweep { after, last, floor })
+            }
+            // The leader has given a higher one, with its own note, while these were read back.
+            Some(floor) if floor.tip().position > last => {
+                Some(Raising::Sweep { after, last, floor: floor.clone() })
+            }
+            _ => newest.map(|newest| Raising::Trim { cluster, after, newest, tip, note }),
         };
     }
 

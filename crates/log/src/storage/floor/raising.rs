@@ -15,8 +15,8 @@ use crate::{LogError, Sizes};
 pub enum Raising {
     /// The archives have been seen to hold `after + 1..=tip`, and `newest` should end there.
     Trim { cluster: ClusterId, after: Position, newest: Segment, tip: Tip, note: Bytes },
-    /// The same, up to the floor as it is.
-    Sweep { after: Position, floor: Arc<Floor> },
+    /// The same for `after + 1..=last`, which the floor has already passed.
+    Sweep { after: Position, last: Position, floor: Arc<Floor> },
     /// The leader's, which this log does not lead to.
     Install(Arc<Floor>),
 }
@@ -32,12 +32,12 @@ impl Raising {
     /// Returns the floor that is now durable, or `None` if it has changed nothing.
     pub fn run(self, disk: &dyn Disk, sizes: &Sizes) -> Result<Option<Arc<Floor>>, LogError> {
         let (position, files) = (self.position(), Segment::list(disk)?);
-        let (after, floor) = match self {
-            Self::Sweep { after, floor } => (after, floor),
+        let (after, last, floor) = match self {
+            Self::Sweep { after, last, floor } => (after, last, floor),
             Self::Trim { cluster, after, newest, tip, note } => {
                 let summary = sealed::read_summary(disk, &newest).ok().flatten();
                 let Some(summary) = summary.filter(|it| it.tip == tip) else { return Ok(None) };
-                (after, Arc::new(Floor::new(cluster, summary, note)))
+                (after, position, Arc::new(Floor::new(cluster, summary, note)))
             }
             Self::Install(floor) => {
                 // These can never commit, and would pass for what follows the floor. The newest
@@ -46,11 +46,11 @@ impl Raising {
                     remove_if_present(disk, &segment.name())?;
                     sync_folder(disk)?;
                 }
-                (position, floor)
+                (position, position, floor)
             }
         };
         floor.save(disk, sizes)?;
-        for segment in files.iter().filter(|it| it.after >= after && it.is_below(position)) {
+        for segment in files.iter().filter(|it| it.after >= after && it.is_below(last)) {
             remove_if_present(disk, &segment.name())?;
         }
         sync_folder(disk).map(|()| Some(floor))

@@ -1,0 +1,83 @@
+//! Every fault of a whole file of the floor, and a floor that rises on a full disk.
+
+use daybook_disk::{Disk, SimDisk};
+use daybook_format::{ClusterId, Position, Tip};
+use daybook_log::{FLOOR_FILES, Floor, Input, Sizes, Surplus, Trim};
+
+use crate::cluster::{CLUSTER, Cluster, OTHER_CLUSTER};
+
+fn filled(id: ClusterId, replicas: usize) -> Cluster {
+    let mut cluster = Cluster::installed(id, replicas, 0, Sizes::tiny()).started().with_clients();
+    while cluster.status(0).sealed_segments < 5 {
+        cluster.write(50);
+    }
+    cluster.is_writing = false;
+    cluster.run(2000);
+    cluster
+}
+
+/// Has the first replica unlink its oldest segment, and returns its floor.
+fn trim(cluster: &mut Cluster) -> Position {
+    let (disk, id) = (cluster.machines[0].disk.clone(), cluster.id);
+    let floor = cluster.replica(0).floor().map_or(Tip::ORIGIN, |it| it.tip());
+    let surplus = Surplus::find(&disk, id, floor, 0).unwrap().unwrap();
+    cluster.give(0, Input::Trim(Trim { surplus, note: "note".into() }));
+    cluster.until("it has trimmed", 2000, |it| it.status(0).floor == surplus.tip.position);
+    let next = Surplus::find(&disk, id, surplus.tip, 0).unwrap().unwrap();
+    assert_eq!(next.after, surplus.tip.position, "a file is left below the floor");
+    next.after
+}
+
+fn restart(cluster: &mut Cluster, floor: Position) {
+    cluster.kill(0);
+    cluster.try_start(0).unwrap();
+    assert_eq!(cluster.status(0).floor, floor);
+}
+
+#[test]
+fn no_fault_of_one_copy_stops_a_replica_or_lowers_its_floor_and_each_is_mended() {
+    let mut other = filled(OTHER_CLUSTER, 1);
+    (0..3).for_each(|_| _ = trim(&mut other));
+    let read = |disk: &SimDisk, name| disk.read(name).unwrap().unwrap();
+    let faults = ["missing", "empty", "flipped", "older", "foreign", "unopenable"];
+    let cases = faults.into_iter().flat_map(|fault| (0..8).map(move |bits| (fault, bits)));
+    for (fault, bits) in cases {
+        let (name, twin) = (FLOOR_FILES[bits & 1], FLOOR_FILES[!bits & 1]);
+        let mut cluster = filled(CLUSTER, 1 + (bits & 2));
+        let disk = cluster.machines[0].disk.clone();
+        trim(&mut cluster);
+        let (older, mut floor) = (read(&disk, name), trim(&mut cluster));
+        match fault {
+            "missing" => disk.remove(name).unwrap(),
+            "empty" => disk.replace(name, &[]).unwrap(),
+            "flipped" => assert!(disk.flip_bit(name, 20, 0)),
+            "older" => disk.replace(name, &older).unwrap(),
+            "foreign" => disk.replace(name, &read(&other.machines[0].disk, name)).unwrap(),
+            _ => disk.spoil_inode(name).unwrap(),
+        }
+        match bits & 4 {
+            0 => restart(&mut cluster, floor),
+            _ => floor = trim(&mut cluster),
+        }
+        disk.remove(twin).unwrap();
+        restart(&mut cluster, floor);
+        cluster.heal_and_check();
+    }
+}
+
+#[test]
+fn a_full_disk_takes_its_first_floor_and_starts_with_one_copy() {
+    let mut cluster = filled(CLUSTER, 3);
+    let disk = cluster.machines[0].disk.clone();
+    Floor::reserve(&disk).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    let floor = trim(&mut cluster);
+    for name in FLOOR_FILES {
+        disk.remove(name).unwrap();
+        disk.set_capacity(Some(disk.used_bytes()));
+        restart(&mut cluster, floor);
+        disk.set_capacity(None);
+        restart(&mut cluster, floor);
+    }
+    cluster.heal_and_check();
+}
