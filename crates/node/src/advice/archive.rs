@@ -13,10 +13,21 @@ pub fn archives(survey: &Survey) -> Vec<Advice> {
         .iter()
         .flat_map(|archive| [damage(archive), hold_up(archive), no_snapshot(archive)])
         .flatten()
+        .chain(only_caches(survey))
         .chain(survey.nodes.iter().filter_map(untrimmed))
         .chain(survey.nodes.iter().filter_map(unsupplied))
         .chain(survey.nodes.iter().find_map(dependent))
         .collect()
+}
+
+fn only_caches(survey: &Survey) -> Option<Advice> {
+    let serving = survey.nodes.iter().filter(|it| it.is_serving()).filter_map(Report::projection);
+    serving.map(|it| it.cache.is_some()).min()?.then(|| {
+        advice(
+            "Only caches are serving, and they add nothing to an archive.",
+            "Losing every node now would lose their writes. Start a full projection.",
+        )
+    })
 }
 
 fn dependent(node: &Report) -> Option<Advice> {

@@ -35,6 +35,8 @@ pub struct Tenant<R: Reach> {
     behind: Option<(Duration, u64)>,
     unlent_since: Option<Duration>,
     unread_since: Option<Duration>,
+    /// Since when it has had nothing to rest on, and could not take the newest snapshot.
+    refused_since: Option<Duration>,
     /// A snapshot whose manifest this step has found damaged.
     spoiled: Option<Loan>,
     /// The snapshot that it has called damaged, until it no longer meets damage.
@@ -57,6 +59,7 @@ impl<R: Reach> Tenant<R> {
             behind,
             unlent_since,
             unread_since: None,
+            refused_since: None,
             spoiled: None,
             doubted,
             tried,
@@ -101,11 +104,18 @@ impl<R: Reach> Tenant<R> {
         let (loan, learned) = (shelf.as_ref().map(|it| &it.loan), self.learn().await);
         let moved = self.adopt_first(self.successors(loan, is_failing));
         let moved = moved.or_else(|_| self.adopt_first(self.successors(loan, true)));
+        let is_refused = loan.is_none() && moved.is_err();
+        self.refused_since = is_refused.then(|| self.refused_since.unwrap_or(now()));
         if matches!(moved, Ok(true)) || self.projection.store().is_adopting(&self.offered) {
             return Ok(());
         }
         let Some(loan) = loan else {
-            if self.adopt_first(self.before_spoiled().into_iter().collect())? {
+            // An older one means a longer replay, so a failure that is not damage must have lasted.
+            let unfit = match self.refused_since.is_some_and(|it| now() - it >= LONGEST_UNLENT) {
+                true => self.successors(None, true),
+                false => Vec::from_iter(self.spoiled.clone()),
+            };
+            if self.adopt_first(unfit.into_iter().filter_map(|it| self.before(it)).collect())? {
                 return Ok(());
             }
             return learned.and(moved).and(Err("no archive has a snapshot yet".into()));
@@ -165,9 +175,8 @@ impl<R: Reach> Tenant<R> {
         archives.map(|it| Loan::successors(loan, is_failing, &it.0, &it.1)).unwrap_or_default()
     }
 
-    fn before_spoiled(&self) -> Option<Loan> {
-        let (spoiled, (settings, registers)) =
-            (self.spoiled.clone()?, self.known.archives(self.cluster)?);
+    fn before(&self, spoiled: Loan) -> Option<Loan> {
+        let (settings, registers) = self.known.archives(self.cluster)?;
         let register = &registers[settings.places.iter().position(|it| *it == spoiled.place)?];
         Some(Loan { named: register.kept().rfind(|it| *it != spoiled.named)?, ..spoiled })
     }
