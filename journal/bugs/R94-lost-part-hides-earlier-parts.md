@@ -6,4 +6,6 @@
 
 **Cause.** An archived entry is served only with a proof, and theirs passes through the lost part.
 
+**Why no fix was built,** by reading. The next part's edge has one hash over the earlier entries and the lost ones together, and the chain runs through the lost ones too. So nothing that is left ties the earlier parts to the floor. Only their signatures remain, which a fork has too.
+
 **Test.** `recovery/lost_part_hides_earlier_parts`, which is expected to fail.

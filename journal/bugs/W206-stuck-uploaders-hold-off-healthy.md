@@ -11,11 +11,14 @@
 **Fix.** Nobody counts the others any more.
 
 - A projection asks for the turn only after a small write of its own has succeeded. All try that at once, so hung ones never ask. The lowest of those that ask wins.
-- What it says of its turn runs out by its own clock: after 6 s, or twice what its last such step took, if nobody overtook that. It alone knows whether its storage is slow.
+- What it says of its turn runs out by its own clock: after 6 s, or for a join twice what its last one took, if nobody overtook that.
+- One whose own write was slow waits as long as an upload would take it.
+
+The `opsfix2` tester, a model, broke a first version twice. There every slow step lengthened the next turn, so an uploader whose own mount slowed was never overtaken. And the trial write fitted in one packet, so it passed on a link that drops full ones. It now has 32 KiB.
 
 **What was weighed.** Letting all step in at a fixed time is simpler, and brings W196 back. An election by creating a file would let a winner hang with the win.
 
-**Cost.** One small write from each waiting projection at a hand-over. A projection whose path fails only after that write costs one more turn. `/health` has a new field, which 0.5.0 ignores and never sets, so the two releases do not wait for each other.
+**Cost.** One small write from each waiting projection at a hand-over. A projection whose path fails only after that write, or only for larger ones, costs one more turn. `/health` has a new field, which 0.5.0 ignores and never sets, so the two releases do not wait for each other.
 
 | Longest stand of `head`, with five of seven hung; debug builds, one run | |
 |---|---|
@@ -24,4 +27,4 @@
 
 W196's two scripts each lost 1 s.
 
-**Tests.** `crates/archive/tests/uploading/turns.rs`, and the timed `archives/stuck_uploaders_hold_off_healthy`.
+**Tests.** `crates/archive/tests/uploading/turns.rs`, and the timed `archives/stuck_uploaders_hold_off_healthy`, `slowing_uploader_keeps_turn` and `small_write_passes_large_hangs`.
