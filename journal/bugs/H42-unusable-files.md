@@ -11,7 +11,6 @@
 | A bad frame below the leader's floor kept a replica out while no archive answered | A mending replica hears no floor | If the others have a leader and send nothing for 5 s, it goes on as an old disk |
 | After a reboot, one unopenable file kept five replicas down | It waited for a leader, and the election for it | Once a majority has run for 5 s, it sets the file aside |
 | Another log's tree head stopped signing (R82) | A tree beyond the log's end was taken for a log that is catching up | A confirmed replica has lost nothing, so it drops that tree |
-| `verify` called an old segment below the floor damaged (R106, by `operator2`) | It was judged before the floor was applied | The order is turned round |
 
 **Why going on as an old disk is safe.** The replica starts unconfirmed, as it would if the file were missing. That is within the rule that only a minority is old or damaged. If most replicas have an unopenable file, no majority runs, and nothing is set aside.
 
