@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `HeldHome::clear` removes the folder, where it should empty it. `init` uses it too.
 
-**Fix.** It empties the folder, and leaves a link or a mount point in place.
+**Fix.** It empties the folder, and leaves a link or a mount point in place. `bundles` is still removed whole: a first version left a dead link there, which `a_founding_that_stops_at_the_bundles_can_run_again` caught.
 
 **Test.** `operations/second_restore_leaves_its_disk`.

@@ -123,8 +123,10 @@ impl HeldHome {
             return Err(NodeError::Unfinished { path, command });
         }
         for name in names {
-            let path = self.home.folder().join(name);
-            match empty(&path) {
+            let path = self.home.folder().join(&name);
+            let cleared =
+                if name == bundle::FOLDER { fs::remove_dir_all(&path) } else { empty(&path) };
+            match cleared {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 outcome => outcome.map_err(ClusterError::file("remove", &path))?,
             }
