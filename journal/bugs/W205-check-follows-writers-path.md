@@ -7,7 +7,8 @@
 **Cause.** Since [W183](W183-numbers-saved-for-names.md) every write has names, and only a quoted constant is kept from them. 0.5.0 refused the lookup, and its checks saw numbers.
 
 **Fix.** No cast in a check, a default or a policy has names, and `format_type` there goes through such a cast. A built-in type still converts. Any other name or OID is an error, and never a number.
-A new definition with a `regclass`, a `regnamespace`, `to_regclass` or its like, or `daybook.table_id` is refused when it is made.
+A new definition with any such type, or a function that goes by the path, is refused when it is made.
+At first `regtype`, `pg_get_serial_sequence` and `pg_table_is_visible` were accepted, as the `labelfix2` tester, a model, showed.
 A new view must give `table_id` its table's schema, since a bare name followed the reader's path.
 
 **Not taken.** Whole names for everybody would still let a rename or a drop falsify a stored row's check. Tying a view's `table_id` to its table would have moved 0.5.0's views to `public`, as in W204.
@@ -16,4 +17,4 @@ A new view must give `table_id` its table's schema, since a bare name followed t
 
 **What is left.** One that 0.5.0 stored with `to_regclass` or `table_id` still looks on each session's path. Failing it would stop writes that work today.
 
-**Tests.** `schema/check_and_default_follow_writer` and `schema/definitions_convert_no_names`.
+**Tests.** `schema/check_and_default_follow_writer`, `schema/definitions_convert_no_names`, `schema/accepted_definition_never_works`, `schema/check_still_follows_path` and `upgrades/old_check_spells_no_name`.

@@ -142,7 +142,8 @@ impl Cast {
         let is_built_in =
             |oid| oid == 0 || from == Type::RegType && Type::built_in(oid as u32).is_some();
         let items = value.as_array().unwrap_or(std::slice::from_ref(value));
-        let is_spelt = from.is_oid() && from != Type::Oid && to.is_string();
+        // A cast to `oid` changes nothing, so a binder keeps one only to guard `format_type`.
+        let is_spelt = from.is_oid() && from != Type::Oid && (to.is_string() || to == Type::Oid);
         if is_spelt && !items.iter().filter_map(Value::as_int).all(is_built_in) {
             return Err(SqlError::unsupported(
                 "an object's name in a check, a default or a policy",

@@ -1,7 +1,7 @@
 """A check, a default or a policy converts no name that could depend on its session (P20, P114, P168, P181).
 
-Steps: make each with a lookup of a table or a schema. Then use ones that spell a type, under two paths.
-Expected: the first are refused. The second work for a built-in type, and fail for an enum under every path.
+Steps: make each with a lookup of a table, a schema or a type, under two paths.
+Expected: each is refused.
 A view may spell any type, and may give `table_id` only a whole name.
 CONTROL=1 tries only what must work.
 """
@@ -11,11 +11,7 @@ import os
 import psycopg
 from rig import Cluster, run
 
-SCHEMA = """CREATE TYPE state AS ENUM ('open'); CREATE TABLE rx (s state); INSERT INTO rx VALUES ('open');
-CREATE TABLE spelt (ty bigint CHECK (ty::regtype::text <> 'state'));
-CREATE TABLE formatted (ty bigint CHECK (format_type(ty::oid, 7) IN ('character(3)', 'public.state')));
-CREATE TABLE named (name text CHECK (name::regtype IS NOT NULL))"""
-ENUM = "'public.state'::regtype::bigint"
+SCHEMA = "CREATE TYPE state AS ENUM ('open'); CREATE TABLE rx AS SELECT 'open'::state AS s"
 REFUSED = [
     "CREATE TABLE public.t (rel bigint CHECK (rel::regclass::text <> 'rx'))",
     "CREATE TABLE public.t (name text CHECK (to_regclass(name) IS NOT NULL))",
@@ -23,14 +19,11 @@ REFUSED = [
     "CREATE TABLE public.t (rel bigint DEFAULT daybook.table_id('rx'))",
     "CREATE DOMAIN public.t AS bigint CHECK (VALUE::regnamespace::text <> 'north')",
     "CREATE VIEW public.t AS SELECT daybook.table_id('rx')",
-    f"INSERT INTO public.spelt VALUES ({ENUM})",
-    f"INSERT INTO public.formatted VALUES ({ENUM})",
-    "INSERT INTO public.named VALUES ('state')",
+    "CREATE TABLE public.t (ty bigint CHECK (ty::regtype::text <> 'state'))",
+    "CREATE TABLE public.t (ty bigint CHECK (format_type(ty::oid, 7) <> 'state'))",
 ]
 ACCEPTED = [
-    "INSERT INTO public.spelt VALUES (23), (NULL)",
-    "INSERT INTO public.formatted VALUES (1042)",
-    "INSERT INTO public.named VALUES ('integer')",
+    "CREATE TABLE public.t (who text DEFAULT current_user, rel bigint CHECK (rel::oid <> 0))",
     """CREATE VIEW public.t AS SELECT daybook.table_id('public.rx'), pg_typeof(s)::text AS spelt,
        format_type(pg_typeof(s), NULL) FROM public.rx; SELECT * FROM public.t""",
 ]
@@ -48,7 +41,7 @@ def check() -> list[str]:
                         db.execute(sql)
                     wrong += [f"under '{path}', {sql} succeeded"] * (sql in REFUSED)
                 except psycopg.Error as error:
-                    is_right = sql in REFUSED and error.sqlstate in ("0A000", "42704")
+                    is_right = sql in REFUSED and error.sqlstate == "0A000"
                     wrong += [f"under '{path}', {sql}: {error}"] * (not is_right)
     return wrong
 

@@ -1,11 +1,11 @@
 //! Constants that name an object, such as `'rx'::regclass`.
 //!
 //! A statement looks them up as it runs, on its own path. A view ties them to their objects. No
-//! other definition can, so those convert no name but a built-in type's, constant or not.
+//! other definition can, so a new one may convert no name, and an old one only a built-in type's.
 
 use daybook_catalog::{SYSTEM_SCHEMAS, View, name_in_text};
 use daybook_format::Space;
-use daybook_value::{Cast, Coercion, Context, Result, SqlError, SqlState, Type, Value, text};
+use daybook_value::{Cast, Coercion, Context, Result, SqlError, SqlState, Type, text};
 
 use crate::bind::{Binder, Purpose, is_catalog_name};
 use crate::{Bound, Expr, Typed};
@@ -17,7 +17,7 @@ impl Bound {
     /// For a new definition that is no view.
     pub fn check_names_nothing(&self, what: &str) -> Result<()> {
         match self.classes.iter().find(|(view, _)| *view == NO_VIEW) {
-            None if self.uses_names => {
+            None if self.uses_names || self.uses_type_names => {
                 Err(SqlError::unsupported(format_args!("an object's name as a value in {what}"))
                     .with_detail("It would depend on each session's search_path.")
                     .with_hint("Use the OID, or the name as text."))
@@ -46,25 +46,22 @@ impl Binder<'_> {
     }
 
     /// The OID that `format_type` is given. A definition's must be one that a cast can spell.
-    pub(super) fn type_to_spell(&mut self, oid: Expr) -> Result<Expr> {
+    pub(super) fn type_to_spell(&self, oid: Expr) -> Result<Expr> {
         if !self.has_no_names() {
             return Ok(oid);
         }
-        let oid = Typed { expr: oid, ty: Type::RegType };
-        let name =
-            Typed { expr: self.coerce(oid, Type::Text, Coercion::Explicit)?, ty: Type::Text };
-        self.coerce(name, Type::RegType, Coercion::Explicit)
+        let mut cast = Cast::resolve(Type::RegType, Type::Oid, Coercion::Explicit)?;
+        cast.finds_names = false;
+        Ok(Expr::Cast { cast, input: Box::new(oid) })
     }
 
     /// Call for each function of the host, since some look a name up as a cast does.
     pub(in crate::bind) fn note_lookup(&mut self, function: &str, args: &[Typed]) -> Result<()> {
-        let ("table_id" | "to_regclass" | "to_regtype" | "to_regnamespace", [name]) =
-            (function, args)
-        else {
-            return Ok(());
-        };
-        self.uses_names |= self.has_no_names();
-        let written = name.expr.as_const().and_then(Value::as_str).and_then(name_in_text);
+        let uses_path = function == "table_id"
+            || ["to_reg", "pg_get_"].iter().any(|it| function.starts_with(it))
+            || function.ends_with("_is_visible");
+        self.uses_names |= uses_path && self.has_no_names();
+        let written = args.first().and_then(|it| name_in_text(it.expr.as_const()?.as_str()?));
         self.refuse_new(
             self.has_no_names() && function == "table_id" && matches!(written, Some((None, _))),
             "daybook.table_id of a name without its schema, in a definition,",

@@ -1,0 +1,47 @@
+"""A check or a policy that 0.5.0 stored spells only built-in types, for everybody (P20, P114, P181).
+
+Needs DAYBOOK_FIFTH, the binary of 0.5.0.
+Steps: 0.5.0 stores ones that spell a type. Upgrade, and use each under two paths.
+Expected: a built-in type passes. An enum's row is never saved.
+CONTROL=1 leaves the enum out.
+"""
+
+import os
+from contextlib import suppress
+
+import psycopg
+import rig
+from rig import Cluster, run
+
+NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FIFTH"]
+TYPES = ["integer", "bpchar[]"] + ["public.state"] * (os.environ.get("CONTROL") != "1")
+SCHEMA = """CREATE TYPE state AS ENUM ('open'); CREATE ROLE clerk;
+CREATE TABLE spelt (ty bigint CHECK (ty::regtype::text <> 'state'));
+CREATE TABLE formatted (ty bigint CHECK (format_type(ty::oid, NULL) <> 'state'));
+CREATE TABLE guarded (ty bigint); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
+CREATE POLICY p ON guarded USING (ty::regtype::text <> 'state');
+GRANT ALL ON spelt, formatted, guarded TO clerk"""
+
+
+def check() -> list[str]:
+    wrong, rig.DAYBOOK = [], OLD
+    with Cluster() as c:
+        c.connect().execute(SCHEMA)
+        c.stop(*c.ports)
+        rig.DAYBOOK = NEW
+        c.start(*c.ports)
+        c.settle()
+        db = c.connect()
+        for path in "public", "":
+            db.execute(f"SET ROLE clerk; SET search_path = '{path}'")
+            for table in "spelt", "formatted", "guarded":
+                saved = []
+                for ty in TYPES:
+                    with suppress(psycopg.DatabaseError):
+                        db.execute(f"INSERT INTO public.{table} VALUES ('{ty}'::regtype::bigint)")
+                        saved.append(ty)
+                wrong += [f"under '{path}', {table} took {saved}"] * (saved != TYPES[:2])
+    return wrong
+
+
+run(check)
