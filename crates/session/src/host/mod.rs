@@ -269,6 +269,26 @@ impl SessionHost<'_> {
         }
     }
 
+    /// The log knows a table by the name that has committed, which this transaction may have given away.
+    fn check_names_have_committed(&self, args: &[Value]) -> Result<()> {
+        if self.today.version() != Position::UNCOMMITTED {
+            return Ok(());
+        }
+        let committed = self.job.shared().catalogs.of(self.view.snapshot())?;
+        for name in args.iter().filter_map(Value::as_str) {
+            let [was, is] = [&committed, self.catalog].map(|it| self.table_called(it, name));
+            if was?.zip(is?).is_some_and(|(was, is)| was.id != is.id) {
+                let what = format_args!(
+                    "the changes of \"{name}\", in the transaction that gave it that name,"
+                );
+                return Err(
+                    daybook_value::SqlError::unsupported(what).with_hint("Ask after COMMIT.")
+                );
+            }
+        }
+        Ok(())
+    }
+
     fn check_may_read_reads(&self, today: &Catalog) -> Result<()> {
         today.check(self.job.role(), spaces::READ_LOG, "daybook.reads", Privileges::SELECT)?;
         today.check_never_guarded(self.job.role(), "the record of reads")
@@ -325,6 +345,7 @@ impl Host for SessionHost<'_> {
             return rows.rows(self.view.edition()?, id, args, bounds, emit);
         }
         if SystemNames::has(id) {
+            self.check_names_have_committed(args)?;
             return self.with_log(|log| log.rows(id, args, bounds, emit));
         }
         (TABLES[id as usize].rows)(self, args, bounds, emit)

@@ -97,6 +97,12 @@ impl Progress {
         txn.put(key(name), value).map_err(write_error)
     }
 
+    /// The table that the work has written, if `job` comes under other settings than it had.
+    pub fn target_unless_alike(&self, job: &Job) -> Option<Space> {
+        let was = self.meaning.as_ref().filter(|was| !was.circumstances.hold_for(job))?;
+        was.records.first().map(|&(id, _)| Space(id))
+    }
+
     /// Refuses to go on with a statement that no longer means what it did in the earlier parts.
     pub fn check_meaning(&self, job: &Job, plan: &Plan, read: &Catalog) -> Result<()> {
         let Some(was) = &self.meaning else { return Ok(()) };

@@ -10,11 +10,14 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value, interrupt};
 use daybook_write::not_for_parts;
 
+use crate::errors::unless_final;
 use crate::fate::Replaces;
 use crate::parts::{Parts, Progress};
+use crate::plans::Plan;
 use crate::request::SettingsRead;
 use crate::session::{Freshness, Session, Then, TransactionStatus};
 use crate::settings::Scopes;
+use crate::statement::Action;
 use crate::syntax::{self, Operand};
 use crate::{Call, Column, Layout, Outcome, Tag, TrueAt};
 
@@ -84,6 +87,7 @@ impl Session {
         let (mut progress, mut position) = self.progress_of(parts, floor).await?;
         // Finished work is answered even if its tables have gone.
         if progress.next.is_none() {
+            self.check_same_target(parts, sql, &progress).await?;
             self.usage.note_statement(true);
             return Ok((progress.rows, position));
         }
@@ -116,6 +120,31 @@ impl Session {
             };
         }
         Ok((progress.rows, position))
+    }
+
+    /// Under another path the same text is other work, which must not pass for done.
+    async fn check_same_target(
+        &mut self,
+        parts: &Arc<Parts>,
+        sql: &str,
+        done: &Progress,
+    ) -> Result<()> {
+        let Some(call) = unless_final(self.call_of_parts(parts, sql).await)? else { return Ok(()) };
+        let (Some(was), Action::Planned(source)) =
+            (done.target_unless_alike(&self.job(call.clone())), call.action())
+        else {
+            return Ok(());
+        };
+        let today = self.catalog(true).await?;
+        if let Plan::Write(write) = &self.plan(source, Arc::clone(&today)).await?.plan
+            && let Some((was, is)) = today.table_by_id(was).zip(write.target())
+            && was.schema != is.table.schema
+        {
+            let message =
+                format!("\"{}\" is the name of work on another schema's table", parts.name);
+            return Err(SqlError::invalid_parameter(message).with_hint("Give new work a new name."));
+        }
+        Ok(())
     }
 
     async fn call_of_parts(&mut self, parts: &Arc<Parts>, sql: &str) -> Result<Call> {
