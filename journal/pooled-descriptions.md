@@ -9,14 +9,15 @@ PgBouncer does carry one thing for each client: the `DateStyle` that was last re
 |---|---|
 | Position | The catalog's version at the client's first description |
 | Path | A hash of the path then in effect |
-| Client | 0, or a random number under which a projection keeps later positions and paths for single texts |
+| Client | 0, or a random number under which a projection keeps the shapes of renewed texts |
+| Typed at | The version that a projection must have reached to know its parameters' types, or 0 if it was told none |
 
 The client's description of a text is one of the shapes that the text has had since that position. Those come from the catalog's history, so any projection can find them.
 A text is *renewed* when it is described while it has more than one. Clients that began between the same two changes of the catalog share a mark until then.
 
-A projection that has forgotten a renewal, or whose horizon has passed the old definition, refuses once more. A client with no mark may hold any retained shape.
+A projection that has forgotten a renewal, or whose horizon has passed a change of schema after the mark, refuses once more. A client with no mark may hold any retained shape.
 Marks begin at cluster version 7, since 0.5.0 would refuse PgBouncer's `SET`.
 
 **Not taken.** Listing the renewed texts in the mark: PgBouncer silently skips a value of more than about 125 bytes. Ending a stale client's connection: drivers do not retry that.
 
-**Not covered.** A client that keeps an old and a new description of one text at once, and the columns of a shared `FETCH` or `EXECUTE`.
+[W187](bugs/W187-pooled-statement-after-alter.md) lists what this does not cover.

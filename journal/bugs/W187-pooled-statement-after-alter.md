@@ -17,11 +17,26 @@ Each refusal is the one on which drivers prepare again.
 **Measured,** once, through PgBouncer 1.26.2 with eight asyncpg clients on three connections. Before, nearly every try failed from the first `ALTER` to the end of the run.
 Now the four clients inside `BEGIN` got four `0A000` in all for each `ALTER`, and the others none. JDBC misread 8 of 40 results before, and none now.
 
-**What failed.** At first a load was still refused for another client's old query on its connection.
+**What failed.** At first a load was still refused for another client's old query on its connection. The `poolfix2` tester, a model, then found these, and each was seen to pass through PgBouncer 1.26.2 or, for the load, 1.18:
+
+| Fault | Now | Script |
+|---|---|---|
+| Before version 7 there was no guard at all | The old one stays until then | `upgrade_unguards_pooled_argument` |
+| A renewal kept a position, though a repeat's or a transaction's own shape is at none | It keeps the shape | `rolled_back_alter_misleads_pool`, `repeat_misleads_pooled_result`, `pooled_work_table_refused` |
+| A table that had hidden another expired unseen | Any expired change after the mark counts | `expired_shadow_saves_other_value` |
+| A load with no cache was refused, even with no pooler | With no mark, only a query that was described under a name counts | `uncached_enum_copy_refused` |
+| After a restart, a text had no shape under the mark's path | The present path is tried | |
+| A shared `FETCH` stuck, and an `EXECUTE` was misread | A hash of their columns is kept for each client | |
+| libpq was refused for types that it was never told, and JDBC for a dropped table's past | Neither is | |
+
+The last three need the newer PgBouncer, so the project has no script for them.
 
 **Cost.** A cached lookup of the plan for each turn. Clients with different marks cost PgBouncer a `SET` when a connection changes hands. Neither was timed.
 
 **What is left.** A pooler that does not follow prepared statements lets one client run another's `S_1`, which may have any text. The connection receives exactly the bytes of one direct client, so no server can tell.
-The manual says to turn them off there. `statements/other_pooler_misreads_past` shows it.
+The manual says to turn them off there. `statements/other_pooler_misreads_past` shows it, and `other_loader_clears_stale_copy` does for a load.
+A client that holds an old and a new statement of one text sends the same bytes for both (`second_prepare_revives_stale`).
+A first mark vouches for all that its client had before. That is wrong for one that stayed connected through the upgrade, or that sets `DateStyle` in PgBouncer's own spelling (`set_date_style_drops_mark`).
+Starting every mark at the horizon would close that, and refuse ordinary work after each restart.
 
 **Tests.** In `statements`: `pooled_binary_unchecked`, `pooled_result_misread_after_alter` and `pooled_clients_recover_after_alter`.

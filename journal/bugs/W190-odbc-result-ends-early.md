@@ -12,4 +12,7 @@
 
 **Cost.** Such a program must connect again. One whose result had all been fetched is not affected.
 
+**What is left.** With autocommit off, the result also ends early after an error that the driver answers with a whole `ROLLBACK`, as the `poolfix2` tester, a model, showed (`statements/odbc_result_ends_at_conflict`).
+Ending the connection there would cost every retry of a `40001` its connection, and was not built.
+
 **Test.** `statements/odbc_result_ends_early`.

@@ -156,6 +156,20 @@ impl Statement {
         self.0.told.lock().is_promised = true;
     }
 
+    /// Call with the unnamed statement that this one replaces. With no cache, asyncpg has a text
+    /// described, and then parses it again to run it by that description.
+    pub fn succeed(&self, before: &Self) {
+        let told = before.0.told.lock().clone();
+        if let (Action::Planned(new), Action::Planned(old)) = (&self.0.action, &before.0.action)
+            && told.parameters.is_some()
+            && !told.was_bound
+            && new.sql == old.sql
+            && new.declared_types() == old.declared_types()
+        {
+            *self.0.told.lock() = told;
+        }
+    }
+
     pub(crate) fn was_described(&self) -> bool {
         self.0.told.lock().sent.is_some()
     }

@@ -70,9 +70,14 @@ impl Session {
         let mut possible = vec![wanted, prepared];
         let told = match &query.0.action {
             Action::Planned(source) if statement.is_shared() && self.goes_by_marks(source) => {
-                self.shapes_told(source, Described::Parameters).await?.ok_or_else(|| {
-                    stale("The types that a binary argument may have had are not known.")
-                })?
+                match self.shapes_told(source, Described::Parameters).await? {
+                    None if self.guest.was_told_types() => {
+                        return Err(stale(
+                            "The types that a binary argument may have had are not known.",
+                        ));
+                    }
+                    shapes => shapes.unwrap_or_default(),
+                }
             }
             _ => Arc::default(),
         };

@@ -8,7 +8,6 @@ use daybook_copy::Format;
 use daybook_value::{Column, Result};
 
 use super::Session;
-use super::pooled::Described;
 use crate::copy::CopyFrom;
 use crate::errors::unless_final;
 use crate::plans::{Plan, Source};
@@ -43,7 +42,7 @@ impl Session {
         if let Some(probe) = self.probe_made_elsewhere(copy).await? {
             let today = unless_final(self.plan(&probe, Arc::clone(catalog)).await)?;
             let Some(today) = today.and_then(|it| it.columns.clone()) else { return Ok(false) };
-            let told = self.shapes_told(&probe, Described::Columns).await?;
+            let told = self.shapes_probed(&probe).await?;
             let is_stale = |told: &[Column]| misleads(told, &today, &copy.columns);
             return Ok(told.is_none_or(|all| all.iter().any(|it| is_stale(&it.columns))));
         }
@@ -86,7 +85,7 @@ impl Session {
             return Ok(None);
         }
         let probe = self.with_text(&sql, |shared, sql| shared.sources.get(sql, &[])).await?;
-        Ok(self.goes_by_marks(&probe).then_some(probe))
+        Ok((!self.was_probed_afresh(&probe)).then_some(probe))
     }
 }
 

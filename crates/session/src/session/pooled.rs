@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daybook_catalog::bearers;
-use daybook_format::Position;
+use daybook_format::{ClusterVersion, Position};
 use daybook_query::ReadPoint;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
@@ -34,13 +34,17 @@ impl Session {
     ) -> Result<Option<Statement>> {
         let turn = self.guest.turn;
         let is_taken = statement.0.told.lock().taken.is_some_and(|it| it.0 == turn);
-        if is_taken && freshness == Freshness::Local {
+        // Until there are marks, what the connection has told anyone is the only guard.
+        if is_taken && freshness == Freshness::Local
+            || !self.shared().has_version(ClusterVersion::SEVENTH)
+        {
             return Ok(None);
         }
         let taken = Some((turn, self.shared().local_catalog()?.version()));
         let Action::Planned(source) = &statement.0.action else {
             let mut told = statement.0.told.lock();
-            (told.taken, told.parameters) = (taken, None);
+            *told = Default::default();
+            told.taken = taken;
             return Ok(None);
         };
         let prepared = self.prepare_source(Arc::clone(source), freshness).await?;
@@ -58,9 +62,18 @@ impl Session {
             return Ok(Expected::Unsure);
         }
         let expected = statement.expected();
-        let Action::Planned(source) = call.action() else { return Ok(expected) };
-        if !call.returns_rows() || statement.was_described() || !self.goes_by_marks(source) {
+        if !call.returns_rows() || statement.was_described() {
             return Ok(expected);
+        }
+        let Action::Planned(source) = call.action() else {
+            return self.expected_of_command(statement).await;
+        };
+        if !self.goes_by_marks(source) {
+            return Ok(expected);
+        }
+        // It fits only the past, where its columns have been found never to differ.
+        if statement.awaits_position() && source.has_given_types && call.is_query() {
+            return Ok(Expected::Any);
         }
         let told = self.shapes_told(source, Described::Columns).await?.unwrap_or_default();
         let is_sure = !told.is_empty() && told.iter().all(|it| expected.allows(&it.columns));

@@ -40,8 +40,10 @@ impl Connection {
             .map(|_| declared_type(fields.u32()?))
             .collect::<Result<Vec<_>>>()?;
         fields.end()?;
+        let mut before = None;
         if name.is_empty() {
-            self.replace_statement(name, None);
+            before = self.session.replace_statement(name, None);
+            self.held.note_replaced(name, before.clone());
         }
         self.session.check_new_statement(name, sql.len())?;
         let will_be_described = next_if(input, tag::DESCRIBE)
@@ -53,6 +55,7 @@ impl Connection {
             pin!(self.session.prepare(sql, &declared, freshness)),
         )
         .await?;
+        before.inspect(|before| statement.succeed(before));
         self.replace_statement(name, Some(statement));
         self.out.signal(Signal::ParseComplete);
         Ok(())
@@ -178,6 +181,8 @@ impl Connection {
         let typed = self.session.with_parameters_typed(&statement).await?;
         if is_pooled {
             self.session.note_shared_description(&typed, true).await?;
+        } else {
+            self.session.note_probe(&typed, !name.is_empty())?;
         }
         self.out.parameter_description(typed.parameters());
         statement.note_parameters(typed.parameters());

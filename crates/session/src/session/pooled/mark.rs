@@ -25,11 +25,28 @@ pub(super) struct Mark {
     pub age: Age,
     /// What its renewals are kept under. 0 until it has one, so that most clients share a mark.
     pub client: u64,
+    /// A projection that is short of this may not know every type that it was told for a parameter.
+    /// `ORIGIN` if it has been told none.
+    pub typed_at: Position,
+}
+
+impl Mark {
+    pub fn new(age: Age) -> Self {
+        Self { age, client: 0, typed_at: Position::ORIGIN }
+    }
+
+    pub fn identify(&mut self) -> u64 {
+        if self.client == 0 {
+            self.client = daybook_runtime::random::<u64>().max(1);
+        }
+        self.client
+    }
 }
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{PREFIX}{:x}-{:x}-{:x}", self.age.since.get(), self.age.path, self.client)
+        let Self { age: Age { since, path }, client, typed_at } = self;
+        write!(f, "{PREFIX}{:x}-{path:x}-{client:x}-{:x}", since.get(), typed_at.get())
     }
 }
 
@@ -39,6 +56,8 @@ pub struct Guest {
     pub(super) mark: Option<Mark>,
     /// Counts the moments at which the connection may have changed hands.
     pub(super) turn: u64,
+    /// The last query of a table that asyncpg had described for a load, if it gave that no name.
+    pub(super) unnamed_probe: Option<u128>,
     /// The script under way is spelt as asyncpg's `copy_records_to_table` spells it.
     pub is_asyncpgs_copy: bool,
 }
@@ -46,6 +65,10 @@ pub struct Guest {
 impl Guest {
     pub fn end_turn(&mut self) {
         self.turn += 1;
+    }
+
+    pub fn was_told_types(&self) -> bool {
+        self.mark.is_some_and(|it| it.typed_at != Position::ORIGIN)
     }
 
     pub fn add_mark(&self, stamp: Text) -> Text {
@@ -56,10 +79,12 @@ impl Guest {
     pub fn arrive<'a>(&mut self, date_style: &'a str) -> &'a str {
         let (rest, mark) = date_style.split_once(PREFIX).unwrap_or((date_style, ""));
         let mut numbers = mark.split('-').map_while(|it| u64::from_str_radix(it, 16).ok());
-        self.mark = match [(); 3].map(|()| numbers.next()) {
-            [Some(since), Some(path), Some(client)] => {
-                Some(Mark { age: Age { since: Position::new(since), path }, client })
-            }
+        self.mark = match [(); 4].map(|()| numbers.next()) {
+            [Some(since), Some(path), Some(client), Some(typed_at)] => Some(Mark {
+                age: Age { since: Position::new(since), path },
+                client,
+                typed_at: Position::new(typed_at),
+            }),
             _ => None,
         };
         rest

@@ -5,23 +5,25 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, SearchPath};
 use daybook_format::{ClusterVersion, Position};
-use daybook_query::ReadPoint;
 use daybook_store::Reader;
 use daybook_value::{Column, Result, Type};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
 use super::mark::{Age, Mark};
 use super::{MAX_DEFINITIONS, definitions_of};
 use crate::errors::unless_final;
 use crate::plans::{Plan, Planned, Source};
 use crate::statement::{Action, has_fixed_past};
+use crate::syntax::Command;
 use crate::transaction::Work;
 use crate::{Expected, Session, Statement};
 
-const MAX_RENEWALS: usize = 1 << 18;
+const RENEWAL_BYTES: u64 = 32 << 20;
 const MAX_PATHS: usize = 1 << 12;
+const MAX_COMMANDS: usize = 1 << 16;
+const MAX_PROBES: usize = 1 << 12;
 const HISTORY_BYTES: u64 = 16 << 20;
 
 pub struct Shape {
@@ -60,8 +62,8 @@ type HistoryKey = (TextId, Age, Position);
 #[derive(Clone)]
 struct ByMemory;
 
-impl Weighter<HistoryKey, Shapes> for ByMemory {
-    fn weight(&self, _: &HistoryKey, shapes: &Shapes) -> u64 {
+impl<Key> Weighter<Key, Shapes> for ByMemory {
+    fn weight(&self, _: &Key, shapes: &Shapes) -> u64 {
         let bytes = |it: &Shape| size_of_val(&*it.parameters) + size_of_val(&*it.columns);
         (128 + shapes.iter().flat_map(|all| all.iter()).map(bytes).sum::<usize>()) as u64
     }
@@ -70,7 +72,11 @@ impl Weighter<HistoryKey, Shapes> for ByMemory {
 /// What the marks of a projection's clients refer to.
 pub struct Descriptions {
     paths: Cache<u64, SearchPath>,
-    renewals: Cache<(u64, TextId, Described), Age>,
+    /// The one shape that a client was last told, where its mark does not show that.
+    renewals: Cache<(u64, TextId, Described), Shapes, ByMemory>,
+    commands: Cache<(u64, TextId), u64>,
+    /// When each of asyncpg's queries of a table was first described under a name.
+    probes: Cache<TextId, Age>,
     histories: Cache<HistoryKey, Shapes, ByMemory>,
 }
 
@@ -78,7 +84,9 @@ impl Default for Descriptions {
     fn default() -> Self {
         Self {
             paths: Cache::new(MAX_PATHS),
-            renewals: Cache::new(MAX_RENEWALS),
+            renewals: Cache::with_weighter(4096, RENEWAL_BYTES, ByMemory),
+            commands: Cache::new(MAX_COMMANDS),
+            probes: Cache::new(MAX_PROBES),
             histories: Cache::with_weighter(4096, HISTORY_BYTES, ByMemory),
         }
     }
@@ -91,32 +99,114 @@ impl Session {
         statement: &Statement,
         has_parameters: bool,
     ) -> Result<()> {
-        let Action::Planned(source) = &statement.0.action else { return Ok(()) };
+        let Action::Planned(source) = &statement.0.action else {
+            return self.note_shared_command(statement).await;
+        };
         if !self.goes_by_marks(source) {
             return Ok(());
         }
         let now = self.age_of(statement)?;
-        let mut mark = *self.guest.mark.get_or_insert(Mark { age: now, client: 0 });
+        let version = self.shared().local_catalog()?.version();
+        let mut mark = self.guest.mark.unwrap_or(Mark::new(now));
+        if has_parameters && mark.typed_at == Position::ORIGIN {
+            mark.typed_at = version;
+        }
+        self.guest.mark = Some(mark);
         let columns = statement.0.description.clone().ok().flatten().unwrap_or_default();
         for part in
             [Described::Columns].into_iter().chain(has_parameters.then_some(Described::Parameters))
         {
-            let known = self.shapes_told(source, part).await?;
+            let known = self.shapes_on_record(source, part).await?;
             if matches!(known.as_deref(), Some([only]) if only.is(statement.parameters(), &columns))
             {
                 continue;
             }
-            if mark.client == 0 {
-                mark.client = daybook_runtime::random::<u64>().max(1);
+            mark.identify();
+            if has_parameters {
+                mark.typed_at = version;
             }
             // Should the renewal be forgotten, nothing else would show that the paths differ.
             if mark.age.path != now.path && known.is_none_or(|all| !all.is_empty()) {
                 mark.age.path = 0;
             }
             self.guest.mark = Some(mark);
-            self.shared().descriptions.renewals.insert((mark.client, id_of(source), part), now);
+            let told =
+                Shape { parameters: statement.parameters().into(), columns: Arc::clone(&columns) };
+            self.shared()
+                .descriptions
+                .renewals
+                .insert((mark.client, id_of(source), part), Some([told].into()));
         }
         Ok(())
+    }
+
+    /// The columns of a `FETCH` or an `EXECUTE` have no history, so a hash of them is kept.
+    async fn note_shared_command(&mut self, statement: &Statement) -> Result<()> {
+        let Some((text, columns)) = self.shared_command(statement).await? else { return Ok(()) };
+        let now = self.age_of(statement)?;
+        let client = self.guest.mark.get_or_insert(Mark::new(now)).identify();
+        self.shared().descriptions.commands.insert((client, text), hash_of(&columns));
+        Ok(())
+    }
+
+    pub(super) async fn expected_of_command(&mut self, statement: &Statement) -> Result<Expected> {
+        let Some((text, columns)) = self.shared_command(statement).await? else {
+            return Ok(Expected::Any);
+        };
+        let told = self
+            .guest
+            .mark
+            .and_then(|it| self.shared().descriptions.commands.get(&(it.client, text)));
+        Ok(match told.is_none_or(|told| told == hash_of(&columns)) {
+            true => Expected::Columns(columns),
+            false => Expected::Unsure,
+        })
+    }
+
+    async fn shared_command(
+        &mut self,
+        statement: &Statement,
+    ) -> Result<Option<(TextId, Arc<[Column]>)>> {
+        let Action::Command(command @ (Command::Fetch { .. } | Command::Execute { .. })) =
+            &statement.0.action
+        else {
+            return Ok(None);
+        };
+        if !statement.is_shared() {
+            return Ok(None);
+        }
+        let columns = unless_final(Box::pin(self.describe_statement(statement)).await)?.flatten();
+        Ok(columns.map(|it| (xxh3_128(format!("{command:?}").as_bytes()), it)))
+    }
+
+    /// Call when a statement that is not shared is described. A pooler that does not follow
+    /// statements gives no mark, so only this shows that asyncpg may be keeping a table's types.
+    pub fn note_probe(&mut self, statement: &Statement, is_named: bool) -> Result<()> {
+        let Action::Planned(source) = &statement.0.action else { return Ok(()) };
+        if !source.sql.ends_with("\" LIMIT 1") {
+            return Ok(());
+        }
+        let (text, probes) = (id_of(source), &self.shared().descriptions.probes);
+        if is_named && probes.get(&text).is_none() {
+            probes.insert(text, self.age_of(statement)?);
+        }
+        self.guest.unnamed_probe = (!is_named).then_some(text);
+        Ok(())
+    }
+
+    /// The shapes that asyncpg may have kept from such a query, which this connection does not hold.
+    pub(in crate::session) async fn shapes_probed(&self, probe: &Arc<Source>) -> Result<Shapes> {
+        if self.guest.mark.is_some() {
+            return self.shapes_told(probe, Described::Columns).await;
+        }
+        match self.shared().descriptions.probes.get(&id_of(probe)) {
+            Some(age) => self.shapes_from(probe, age).await,
+            None => Ok(Some(Arc::default())),
+        }
+    }
+
+    pub(in crate::session) fn was_probed_afresh(&self, probe: &Source) -> bool {
+        self.guest.unnamed_probe == Some(id_of(probe)) && self.guest.mark.is_none()
     }
 
     /// No later than the catalog that a statement was prepared with.
@@ -152,15 +242,35 @@ impl Session {
         source: &Arc<Source>,
         part: Described,
     ) -> Result<Shapes> {
-        let (known, text) = (&self.shared().descriptions, id_of(source));
+        match (self.shapes_on_record(source, part).await?, self.guest.mark) {
+            // It was described under another path, and that renewal is not known here.
+            (Some(shapes), Some(Mark { age, .. })) if shapes.is_empty() => {
+                let path = self.path_id(&*self.shared().local_catalog()?);
+                self.shapes_from(source, Age { path, ..age }).await
+            }
+            (shapes, _) => Ok(shapes),
+        }
+    }
+
+    async fn shapes_on_record(&self, source: &Arc<Source>, part: Described) -> Result<Shapes> {
         let latest = self.shared().projection.view().latest();
-        let today = self.shared().catalogs.of(&latest)?;
-        let path = self.path_id(&today);
+        let path = self.path_id(&*self.shared().catalogs.of(&latest)?);
+        let renewal =
+            |client| self.shared().descriptions.renewals.get(&(client, id_of(source), part));
         let age = match self.guest.mark {
-            Some(Mark { age, client }) => known.renewals.get(&(client, text, part)).unwrap_or(age),
+            Some(mark) if mark.typed_at > latest.position() => return Ok(None),
+            Some(mark) if let Some(told) = renewal(mark.client) => return Ok(told),
+            Some(mark) => mark.age,
             None => Age { since: latest.horizon(), path },
         };
-        let key = (text, age, today.version());
+        self.shapes_from(source, age).await
+    }
+
+    async fn shapes_from(&self, source: &Arc<Source>, age: Age) -> Result<Shapes> {
+        let (known, latest) =
+            (&self.shared().descriptions, self.shared().projection.view().latest());
+        let today = self.shared().catalogs.of(&latest)?;
+        let key = (id_of(source), age, today.version());
         if let Some(shapes) = known.histories.get(&key) {
             return Ok(shapes);
         }
@@ -182,6 +292,13 @@ impl Session {
         let (has_changed, latest) =
             (since < catalog.version(), self.shared().projection.view().latest());
         let horizon = latest.horizon();
+        // The schema that it began with has expired.
+        if has_changed
+            && since < horizon
+            && self.shared().catalogs.of(&latest.view().at(horizon)?)?.version() > since
+        {
+            return Ok(None);
+        }
         due.extend(has_changed.then(|| since.max(horizon)));
         loop {
             if let Some(then) = unless_final(self.plan_under(source, path.clone(), catalog).await)?
@@ -197,10 +314,6 @@ impl Session {
                     let latest = latest.clone();
                     let starts = self.caller().on_thread(move || definitions_of(&latest, &new));
                     for start in starts.await??.into_iter().flatten().filter(|it| *it > since) {
-                        // The definition before it has expired.
-                        if start <= horizon {
-                            return Ok(None);
-                        }
                         due.extend((!done.contains(&start)).then_some(start));
                     }
                 }
@@ -210,7 +323,7 @@ impl Session {
                 return Ok(None);
             }
             done.insert(position);
-            catalog = self.definitions_at(Some(ReadPoint::AsOf(position))).await?;
+            catalog = self.shared().catalogs.definitions(&latest.view().at(position)?)?;
         }
     }
 }
@@ -219,6 +332,15 @@ fn names_in(planned: &Planned) -> impl Iterator<Item = String> {
     let target = if let Plan::Write(write) = &planned.plan { write.target() } else { None };
     let read = planned.plan.bound().relations.iter().map(|used| used.name.clone());
     read.chain(target.map(|it| it.table.name.clone()))
+}
+
+fn hash_of(columns: &[Column]) -> u64 {
+    let mut hash = Xxh3::new();
+    for column in columns {
+        hash.update(column.name.as_bytes());
+        hash.update(&u64::from(column.ty.oid()).to_be_bytes());
+    }
+    hash.digest()
 }
 
 fn id_of(source: &Source) -> TextId {

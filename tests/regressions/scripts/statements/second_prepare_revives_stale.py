@@ -1,0 +1,44 @@
+"""Behind a newer PgBouncer, preparing a text again also clears the client's older statement of it (P107, P108).
+
+Steps: an asyncpg client holds statements from `prepare()`. Two columns are widened. It runs the same texts by
+`execute()` and `fetchval()`, and then the statements that it holds.
+Expected: 60, or `0A000`. Got: 60 is saved as 0, and the driver cannot decode the row.
+CONTROL=1 leaves out the second use of the texts.
+"""
+
+import asyncio
+import os
+
+from rig import Cluster, run
+from sharing import connect, outcome, sharing_pgbouncer
+
+CONTROL = os.environ.get("CONTROL") == "1"
+INSERT, SELECT = "INSERT INTO rx VALUES ($1, $2, 2.5)", "SELECT mg FROM rx WHERE id = 1"
+
+
+async def work(c: Cluster, port: int) -> list[str]:
+    admin, db = c.connect(), await connect(c, port)
+    admin.execute("CREATE TABLE rx (id int PRIMARY KEY, dose bigint, mg real)")
+    insert, select = await db.prepare(INSERT), await db.prepare(SELECT)
+    await insert.fetch(1, 60)
+    assert await select.fetchval() == 2.5
+    admin.execute("ALTER TABLE rx ALTER dose TYPE numeric, ALTER mg TYPE float8")
+    if not CONTROL:
+        await outcome(db.execute(INSERT, 2, 60))
+        await outcome(db.fetchval(SELECT))
+    await outcome(insert.fetch(3, 60))
+    rows = admin.execute("SELECT dose::float8 FROM rx WHERE dose <> 60")
+    wrong = [f"60 was acknowledged, and the table has {dose}" for (dose,) in rows]
+    try:
+        mg = await outcome(select.fetchval())
+    except Exception as error:  # noqa: BLE001
+        mg = repr(error)
+    return wrong + [f"2.5 was read as {mg}"] * (mg not in (2.5, "0A000"))
+
+
+def check() -> list[str]:
+    with Cluster() as c, sharing_pgbouncer(c) as port:
+        return asyncio.run(work(c, port))
+
+
+run(check)
