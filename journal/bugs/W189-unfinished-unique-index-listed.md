@@ -9,6 +9,8 @@
 **Fix.** The one list of a table's indexes, from which the catalog tables are made, leaves out a unique one until it is valid, as PostgreSQL shows none before its commit.
 `pg_index` alone has it, as neither valid nor unique. So the migration sends its statement again, which finishes the build or reports the duplicate.
 
+I first hid its name from `ALTER TABLE ... SET SCHEMA` too, which uses the same list to find clashes. Reading that caller showed it.
+
 Two other ways were weighed and not built. Dropping the index after a cancel cannot cover a lost projection, and would lose a long build that can now be resumed.
 Enforcing an unfinished index would take a scan of the table for each write.
 

@@ -6,7 +6,7 @@ use daybook_catalog::{Catalog, QualifiedName, Relation, RoleId, SearchPath, name
 use daybook_query::is_catalog_name;
 use daybook_value::{ObjectNames, Result, SqlError, SqlState, Type, quote_identifier};
 
-use crate::objects::{Oid, index_oid, indexes, oid_of};
+use crate::objects::{Oid, begun_indexes, index_oid, is_listed, oid_of};
 use crate::privileges::no_schema;
 use crate::sequences::sequences;
 use crate::tables::TABLES;
@@ -63,7 +63,8 @@ impl ObjectNames for Names {
 /// The OID and name of a relation, and of each of its indexes and sequences.
 pub fn classes_of(relation: &Relation) -> impl Iterator<Item = (Oid, String)> {
     let parts = relation.as_table().into_iter().flat_map(move |table| {
-        let indexes = indexes(table).map(|it| (index_oid(table.id, it.space), it.name.clone()));
+        let indexes =
+            begun_indexes(table).map(|it| (index_oid(table.id, it.space), it.name.clone()));
         indexes.chain(sequences(relation).into_iter().map(|it| (it.oid, it.name.into_owned())))
     });
     let own = (oid_of(relation.id()), relation.name().to_owned());
@@ -101,7 +102,9 @@ impl<'a> Listing<'a> {
             || self.catalog.relation_by_id(self.catalog.table_with_part(schema, &name)?.id);
         let relation = self.catalog.relation_in(schema, &name).or_else(holder)?;
         let found = classes_of(relation).find(|class| class.1 == name)?;
-        self.sees(relation.id()).then_some(found.0)
+        let mut indexes = relation.as_table().into_iter().flat_map(|table| &table.indexes);
+        let is_hidden = indexes.any(|index| index.name == name && !is_listed(index));
+        (self.sees(relation.id()) && !is_hidden).then_some(found.0)
     }
 
     pub(crate) fn existing_class(self, text: &str) -> Result<Oid> {
@@ -114,12 +117,9 @@ impl<'a> Listing<'a> {
         if let Some(table) = TABLES.iter().find(|table| table.oid == oid) {
             return Some(QualifiedName::new("pg_catalog", table.name));
         }
-        let listed = self.relation(oid).into_iter().chain(self.relations()).find_map(|relation| {
+        self.relation(oid).into_iter().chain(self.relations()).find_map(|relation| {
             let (_, name) = classes_of(relation).find(|class| class.0 == oid)?;
             Some(QualifiedName::new(relation.schema(), name))
-        });
-        listed.or_else(|| {
-            self.index(oid).map(|(table, it)| QualifiedName::new(&table.schema, &it.name))
         })
     }
 }

@@ -68,10 +68,14 @@ pub fn index_oid(table: Space, space: Space) -> Oid {
     oid_of(space) + if space == table { OWN_KEY } else { 0 }
 }
 
-/// A table's indexes, starting with its key. A unique one that is unfinished is left out, since
-/// whoever found it would rely on it.
+/// A unique index that is unfinished is not, since whoever found it would rely on it.
+pub fn is_listed(index: &Index) -> bool {
+    index.valid || !index.unique
+}
+
+/// A table's listed indexes, starting with its key.
 pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
-    begun_indexes(table).filter(|index| index.valid || !index.unique)
+    begun_indexes(table).filter(|index| is_listed(index))
 }
 
 pub fn begun_indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
