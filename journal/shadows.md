@@ -14,7 +14,12 @@ So it passes over a merged or speculated commit whose state is not there yet. It
 Nineteen rewrites each have a switch and a note that they ran, in debug builds only. `no_rewrite_changes_a_row_or_its_place` runs each random query with none, with all, and without each that ran.
 False estimates make small tables reach the rewrites that are meant for large ones. Of 600 queries, 561 had rows, and the rarest rewrite ran 43 times.
 
-Folded constants, direct plans, spans, sliding windows and spills have no switch here. Nor do lifted literals.
+Folded constants, direct plans, spans, sliding windows and spills have no switch here.
+
+## Lifted literals
+
+`queries/lifted_literals_bind_as_written` puts each of many literals in each place of a statement. It sends that as it is, and again with one real parameter, which keeps the literals from being lifted.
+One difference is left, and the script allows it: a text that is too long for its column gets `22001` as written, but passes when lifted if no row is given it. Nothing wrong is saved.
 
 ## What they catch
 
