@@ -31,6 +31,7 @@ pub struct Cast {
     /// False in a check, a default or a policy, where each session would find other names. Only
     /// built-in types' are then converted.
     pub finds_names: bool,
+    keeps_padding: bool,
     coercion: Coercion,
 }
 
@@ -100,7 +101,23 @@ impl Cast {
         // Only an explicit cast to a string differs, by truncating. Others should compare equal.
         let coercion =
             if to.is_string() { coercion.max(Coercion::Assignment) } else { Coercion::Assignment };
-        Ok(Self { from, to, zone: None, labels: None, finds_names: true, coercion })
+        Ok(Self {
+            from,
+            to,
+            zone: None,
+            labels: None,
+            finds_names: true,
+            keeps_padding: false,
+            coercion,
+        })
+    }
+
+    /// The cast as a text of SQL means it.
+    #[must_use]
+    pub fn under(self, reading: crate::Reading) -> Self {
+        let [from, to] = [self.from, self.to].map(|it| it.element().unwrap_or(it));
+        let shows_padding = matches!((from, to), (Type::Bpchar(_), Type::Bytea | Type::Json));
+        Self { keeps_padding: shows_padding && reading >= crate::Reading::Fifth, ..self }
     }
 
     pub fn exists(from: Type, to: Type, coercion: Coercion) -> bool {
@@ -161,12 +178,21 @@ impl Cast {
             self.check_needs_no_name(&value)?;
         }
         guarded(value.own_bytes(), || {
+            let value = if self.keeps_padding { with_padding_as_text(value) } else { value };
             let value = convert(value, self.from, self.to, context)?;
             match &self.labels {
                 Some(labels) => labels.resolve(value),
                 None => apply_modifier(value, self.to, self.coercion),
             }
         })
+    }
+}
+
+fn with_padding_as_text(value: Value) -> Value {
+    match value {
+        Value::Padded(text) => Value::text(text),
+        Value::Array(all) => Value::Array(all.iter().cloned().map(with_padding_as_text).collect()),
+        other => other,
     }
 }
 

@@ -13,11 +13,13 @@ pub enum Reading {
     Third,
     /// `generate_subscripts` counts an `int2vector` from 0. It is stored from cluster version 6.
     Fourth,
+    /// `char(n)` keeps its padding as `bytea` or `json`. It is stored from cluster version 7.
+    Fifth,
 }
 
 impl Reading {
     /// That of a new statement.
-    pub const LATEST: Self = Self::Fourth;
+    pub const LATEST: Self = Self::Fifth;
 
     /// That of a definition that was stored without one.
     pub fn first() -> Self {

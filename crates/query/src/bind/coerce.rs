@@ -83,7 +83,7 @@ impl Binder<'_> {
         if from == to {
             return Ok(expr);
         }
-        let mut cast = Cast::resolve(from, to, coercion)?;
+        let mut cast = Cast::resolve(from, to, coercion)?.under(self.reading());
         self.limit_names(&mut cast);
         if from == Type::Unknown
             && let Some(Value::Text(written)) = expr.as_const()

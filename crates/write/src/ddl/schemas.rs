@@ -1,8 +1,10 @@
 //! `CREATE`, `ALTER` and `DROP SCHEMA`, and moving a relation to another.
 
 use daybook_catalog::{NewObjects, Privileges, Relation, RoleId, SYSTEM_SCHEMAS, Schema, spaces};
+use daybook_format::{ClusterVersion, key};
 use daybook_pgcatalog::classes_of;
 use daybook_query::{Carried, Edition, identifier};
+use daybook_store::Reader;
 use daybook_value::{Reading, Result, SqlError, SqlState};
 use sqlparser::ast;
 use sqlparser::keywords::Keyword;
@@ -177,7 +179,12 @@ impl Editor<'_, '_> {
 
     /// That of a new definition: the latest that every member knows.
     pub(super) fn reading(&self) -> Result<Reading> {
-        Ok(if self.has_schemas()? { Reading::LATEST } else { Reading::Third })
+        let stored = self.run.txn.snapshot().view().latest().get(key::VERSION)?;
+        Ok(match stored.map(|found| ClusterVersion::decode(&found.value)).transpose()? {
+            Some(version) if version >= ClusterVersion::SEVENTH => Reading::Fifth,
+            Some(ClusterVersion::SIXTH) => Reading::Fourth,
+            _ => Reading::Third,
+        })
     }
 
     pub(super) fn require_schemas(&self) -> Result<()> {
