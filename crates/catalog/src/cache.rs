@@ -85,9 +85,11 @@ impl CatalogCache {
         }
         let today = self.of(&snapshot.view().latest())?;
         let kept = path.in_effect(role, &then, &today);
-        let is_skipped =
-            |name: &str| then.relation_names.contains_key(name) && kept.iter().all(|it| it != name);
-        if path.names(role, &today).any(is_skipped) { self.of(snapshot) } else { Ok(then) }
+        let needs_id = |name: &str| {
+            then.relation_names.contains_key(name)
+                && (kept.iter().all(|it| it != name) || today.schema(name).is_none())
+        };
+        if path.names(role, &today).any(needs_id) { self.of(snapshot) } else { Ok(then) }
     }
 
     /// It holds no lock while it reads. A read may wait for a peer's answer, which only the thread

@@ -80,8 +80,10 @@ impl SearchPath {
             return Self::default();
         }
         let may_use = |it: &Schema| today.holds(role, it.id, Privileges::USAGE);
-        let existed = |name: &str| {
-            catalog.relation_names.contains_key(name) || catalog.schema(name).is_some()
+        // A schema keeps its grants when it is renamed or dropped.
+        let existed = |name: &str| match catalog.schema(name) {
+            Some(it) => !catalog.is_whole() || today.access(it.id).is_none() || may_use(it),
+            None => catalog.relation_names.contains_key(name),
         };
         let is_usable = |name: &&str| {
             matches!(*name, "pg_catalog" | "information_schema")

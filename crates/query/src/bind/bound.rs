@@ -107,26 +107,29 @@ impl RelationUse {
     }
 
     /// Whether the viewer may read these of its cells.
-    pub fn check(
+    pub fn check(&self, viewer: Viewer, cells: impl Iterator<Item = u16>) -> Result<()> {
+        self.check_by(viewer, cells, Route::Direct)
+    }
+
+    /// The same, if a policy reads it.
+    pub fn check_lookup(&self, viewer: Viewer, cells: impl Iterator<Item = u16>) -> Result<()> {
+        self.check_by(viewer, cells, Route::View).map_err(|it| it.with_detail("A policy reads it."))
+    }
+
+    /// `own` is the route by which the viewer itself would read it.
+    fn check_by(
         &self,
         Viewer { today, role }: Viewer,
         cells: impl Iterator<Item = u16>,
+        own: Route,
     ) -> Result<()> {
         // No grant may be able to give a view back what it has lost of the past.
         let is_past = |&view: &Space| today.is_dropped(view) || today.is_dropped(self.id);
         let needs_no_view = |view: &Space| is_past(view) && today.reads_whole(role, self.id);
         let view = self.through.filter(|view| !needs_no_view(view));
-        let (reader, route) =
-            view.map_or((role, Route::Direct), |view| (today.reader(view), Route::View));
+        let (reader, route) = view.map_or((role, own), |view| (today.reader(view), Route::View));
         let decision = today.decide_columns(reader, self.id, (Privileges::SELECT, cells), route);
         decision.map_err(|it| it.error(&self.name))
-    }
-
-    /// The same, if a policy reads it.
-    pub fn check_lookup(&self, viewer: Viewer, cells: impl Iterator<Item = u16>) -> Result<()> {
-        let (reader, needed) = (viewer.reader(self.through), (Privileges::SELECT, cells));
-        let decision = viewer.today.decide_columns(reader, self.id, needed, Route::View);
-        decision.map_err(|it| it.error(&self.name).with_detail("A policy reads it."))
     }
 }
 
