@@ -13,6 +13,8 @@ pub enum Edition {
     Replayed,
     /// While 0.4.0 may still be running beside this build: its answers, or a refusal.
     Interim,
+    /// For the replay of a receipt that 0.5.0 may have signed: its rules for policies.
+    EarlierPolicies,
     Current,
 }
 
@@ -28,7 +30,7 @@ impl Edition {
 
     /// Whether it has the answers that 0.5.0 corrected.
     pub fn is_corrected(self) -> bool {
-        self == Self::Current
+        matches!(self, Self::EarlierPolicies | Self::Current)
     }
 
     /// Whether it has the refusals that 0.5.0 added.

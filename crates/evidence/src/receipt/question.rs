@@ -146,8 +146,10 @@ impl Question {
             Ok((catalog, path))
         };
         let earlier = earlier.unwrap_or_default().open(snapshot, edition, names_at)?;
-        let mut binder =
-            Binder::new(catalog, &names, declared).with_viewer(viewer).with_earlier(&earlier);
+        let mut binder = Binder::new(catalog, &names, declared)
+            .with_viewer(viewer)
+            .with_policies_of(edition)
+            .with_earlier(&earlier);
         let (plan, bound) = (binder.query(&query)?, binder.finish()?);
         bound.check_storable(edition, "a receipt")?;
         let time = snapshot.stamp(snapshot.position())?.time;

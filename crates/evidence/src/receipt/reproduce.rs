@@ -130,12 +130,13 @@ impl Receipt {
         catalog: &Catalog,
         edition: Edition,
     ) -> Result<Today, ReceiptError> {
-        let Err(cause) = self.answer_by(log, states, catalog, (edition, false)) else {
+        let Err(cause) = self.answer_by(log, states, catalog, edition) else {
             return Ok(Today::Same);
         };
         if self.policies.is_none()
+            || edition != Edition::Current
             || has_version(&later.latest(), ClusterVersion::SEVENTH)
-            || self.answer_by(log, states, catalog, (edition, true)).is_err()
+            || self.answer_by(log, states, catalog, Edition::EarlierPolicies).is_err()
         {
             return Err(cause);
         }
@@ -147,7 +148,7 @@ impl Receipt {
         log: &dyn LogCopy,
         (snapshot, later): (&Snapshot, &View),
         catalog: &Catalog,
-        (edition, allows_missing_roles): (Edition, bool),
+        edition: Edition,
     ) -> Result<(), ReceiptError> {
         let (later, today, recorded) =
             (&later.latest(), &CatalogCache::default().of(&later.latest())?, &mut None);
@@ -157,7 +158,7 @@ impl Receipt {
                 policies,
                 viewer: Viewer { today, role },
                 login: &self.role,
-                allows_missing_roles,
+                allows_missing_roles: edition == Edition::EarlierPolicies,
             });
             Ok::<_, ReceiptError>(Present { snapshot: later, now: policies.time()?, occasion })
         });

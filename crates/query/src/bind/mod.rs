@@ -116,6 +116,8 @@ pub struct Binder<'a> {
     purpose: Purpose,
     reading: Reading,
     viewer: Option<Viewer<'a>>,
+    /// See [`crate::Edition::EarlierPolicies`].
+    has_earlier_policies: bool,
     guards: Guards,
     /// In the binder of a policy's condition: that, after those whose lookups led to it.
     open_policies: Vec<Condition>,
@@ -222,6 +224,7 @@ impl<'a> Binder<'a> {
             purpose: Purpose::Statement,
             reading: Reading::LATEST,
             viewer: None,
+            has_earlier_policies: false,
             guards: Guards::default(),
             open_policies: Vec::new(),
             outer_view: None,

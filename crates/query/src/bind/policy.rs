@@ -14,7 +14,7 @@ use crate::limits::MAX_NESTING;
 use crate::parse::too_deep;
 use crate::policy::{Guarded, PolicyNames, Term};
 use crate::tree::Node;
-use crate::{Expr, RowTest, TableSlots, Typed, Viewer, parse_expr};
+use crate::{Edition, Expr, RowTest, TableSlots, Typed, Viewer, parse_expr};
 
 /// What a row is tested for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +54,11 @@ impl<'a> Binder<'a> {
         Self { viewer, ..self }
     }
 
+    #[must_use]
+    pub fn with_policies_of(self, edition: Edition) -> Self {
+        Self { has_earlier_policies: edition == Edition::EarlierPolicies, ..self }
+    }
+
     /// What a row must pass for all of `aims`. `None` if the viewer is not under the table's policies.
     pub fn row_test(&mut self, table: &Table, aims: &[Aim]) -> Result<Option<Arc<RowTest>>> {
         let Some(guard) = self.guard(table) else { return Ok(None) };
@@ -73,6 +78,7 @@ impl<'a> Binder<'a> {
             test.terms.extend(terms.map(|test| Term { test, policy: name.cloned() }));
             done.push(choices);
         }
+        test.ends_at_error = self.has_earlier_policies;
         test.lookups = self.guards.tables[earlier..].iter().map(|it| it.table.id).collect();
         test.places =
             slots_of(test.terms.iter().map(|it| &it.test)).iter().map(|it| it.0).collect();
@@ -119,7 +125,9 @@ impl<'a> Binder<'a> {
         (own.outer_view, own.terms) = (self.open_view(), self.terms);
         own.governed = Some(self.catalog);
         own.open_policies.clone_from(&self.open_policies);
-        let latest = today.governed_table(table.id).map_or(table, Arc::as_ref);
+        own.has_earlier_policies = self.has_earlier_policies;
+        let latest = today.governed_table(table.id).filter(|_| !self.has_earlier_policies);
+        let latest = latest.map_or(table, Arc::as_ref);
         let test = crate::with_stack(|| own.bind_condition(condition, table, latest));
         let test = test.map_err(|error| match error.code {
             // Nothing keeps what the policy of a dropped table reads.

@@ -17,6 +17,8 @@ pub struct RowTest {
     pub places: Vec<usize>,
     /// What its subqueries read, directly or not.
     pub(crate) lookups: Vec<Space>,
+    /// As in 0.5.0, a permissive policy that fails on a row keeps the others from admitting it.
+    pub(crate) ends_at_error: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -33,10 +35,10 @@ fn is_of_values(error: &SqlError) -> bool {
 
 /// One permissive policy that admits the row is enough, whichever others fail on it.
 #[inline]
-fn passes(test: &Expr, row: &[Value], env: &Env) -> Result<bool> {
+fn passes(test: &Expr, row: &[Value], env: &Env, ends_at_error: bool) -> Result<bool> {
     match (test.is_true(row, env), test) {
-        (Err(error), Expr::Or(arms)) if is_of_values(&error) => {
-            let mut each = arms.iter().map(|arm| passes(arm, row, env));
+        (Err(error), Expr::Or(arms)) if is_of_values(&error) && !ends_at_error => {
+            let mut each = arms.iter().map(|arm| passes(arm, row, env, false));
             each.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))
         }
         (Err(error), _) if is_of_values(&error) => Ok(false),
@@ -67,7 +69,7 @@ impl RowTest {
     #[inline]
     fn first_unmet(&self, row: &[Value], env: &Env) -> Result<Option<&Term>> {
         for term in &self.terms {
-            if !passes(&term.test, row, env.of_policies())? {
+            if !passes(&term.test, row, env.of_policies(), self.ends_at_error)? {
                 return Ok(Some(term));
             }
         }

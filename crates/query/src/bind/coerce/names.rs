@@ -35,7 +35,7 @@ impl Binder<'_> {
     /// Whether the text is a definition's, and no stored view's.
     fn has_no_names(&self) -> bool {
         self.purpose != Purpose::Statement && self.views.is_empty()
-            || !self.open_policies.is_empty()
+            || !self.open_policies.is_empty() && !self.has_earlier_policies
     }
 
     /// Call for every cast.
