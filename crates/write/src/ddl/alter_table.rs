@@ -197,7 +197,10 @@ impl Editor<'_, '_> {
         table.checks.retain(|check| !reading.contains(check));
         table.indexes.retain(|index| !has_it(index));
         table.remove_column(place);
-        self.catalog.access_mut(id).columns.remove(&cell);
+        if self.catalog.access_mut(id).columns.remove(&cell).is_some() {
+            // That revokes the column's past.
+            self.follow_up().everywhere = true;
+        }
         self.catalog.put_relation(table);
         self.drop_disowned_sequences();
         self.drop_views(self.views_broken(id), &change, cascade)
