@@ -9,6 +9,6 @@ and what it came upon as it ran, such as the feed's tables and the answers of `p
 **No cluster version was needed.** The grounds follow all that 0.5.0 reads of a record, and it ignores them. `upgrades/stored_answers_cross_releases` shows both directions.
 
 **The broad rule stays for unknown grounds:** older records, a constraint's details, and a view that asks about privileges. It refuses if the role has lost anything, unless the record's relations can all be read whole.
-So an older record's repeat can now get `40003` where planning again gave its rows: under a policy or a grant on columns, after the role has lost something else.
+An older record's grounds are first sought by planning it again, if one retained catalog gives its plan.
 
 **Rejected.** A digest of the rows that a view read would tell, past the horizon, whether they still stand. Every first try would pay a second scan for it, to spare a rare repeat a `40003`.

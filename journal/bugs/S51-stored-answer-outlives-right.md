@@ -13,5 +13,6 @@
 **Cost.** A reload and an expired view give `40003` even if no row that mattered has changed. Below the horizon that cannot be known, and a policy's lookup is already treated so.
 
 **What failed.** Counting the request's own entry as a change would refuse the retry of any request that writes a staff row and then reads, or that updates another column of it.
+The first comparison missed a receipt, an added column's default and the columns of the lookup's own policy, which `own_change_still_outlives_lookup` shows.
 
 **A lead that could not happen.** A slow result judged an uncommitted role by its id in today's catalog. That was reached only once the login had lost `SUPERUSER`, which refuses anyway. The permit now asks just that.

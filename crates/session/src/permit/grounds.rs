@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Guard, Privileges, Relation, RoleId, Route, View, spaces};
 use daybook_format::Space;
-use daybook_query::{Bound, RelationUse, Viewer};
+use daybook_query::{Bound, Guards, RelationUse, Viewer};
 use daybook_value::{Result, SqlError, SqlState};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -30,6 +30,8 @@ pub enum Ground {
     /// The table was under these policies, or under no row security. If it `decides` which other rows
     /// are shown, seeing more of it may hide those.
     Policies { id: Space, through: Option<Space>, digest: Option<Digest>, decides: bool },
+    /// A policy read a column in this type. The same text may admit other rows in another.
+    Typed { id: Space, cell: u16, ty: Digest },
     /// The role had `SELECT` on the table itself.
     Select(Space),
     /// The table's feed could be read.
@@ -66,7 +68,7 @@ pub struct Judge<'a> {
     pub views: &'a [Arc<View>],
 }
 
-/// Those of a bound statement. `then` allowed it, and is needed only if it reads a view.
+/// Those of a bound statement. `then` allowed it, and is needed only for a view or a policy.
 pub fn grounds_of(bound: &Bound, then: Option<&Catalog>) -> Grounds {
     let (guards, mut all) = (&bound.guards, Grounds::new());
     for used @ &RelationUse { id, through, .. } in &bound.relations {
@@ -85,6 +87,13 @@ pub fn grounds_of(bound: &Bound, then: Option<&Catalog>) -> Grounds {
             bound.hides_rows && through.is_some() || guards.lookups.iter().any(|it| it.id == id);
         all.insert(Ground::Policies { id, through, digest: guard.map(digest_of_guard), decides });
     }
+    for (id, cell) in cells_of_policies(guards) {
+        all.extend(then.and_then(|it| type_in(it, id, cell)).map(|ty| Ground::Typed {
+            id,
+            cell,
+            ty,
+        }));
+    }
     let query = |view: &View, used| {
         let sources = bound.relations.iter().filter(|it| it.through == Some(view.id));
         let sources = sources.map(|it| it.id).collect();
@@ -101,8 +110,20 @@ pub fn grounds_of(bound: &Bound, then: Option<&Catalog>) -> Grounds {
     }
     all.extend(guards.views.iter().map(|view| query(view, ViewUse::ByPolicy)));
     let asks_privileges = bound.host_calls.iter().any(|call| call.name.ends_with("_privilege"));
-    all.extend((asks_privileges && !bound.views.is_empty()).then_some(Ground::AllPrivileges));
+    all.extend(
+        (asks_privileges
+            && bound.views.iter().any(|it| it.sql.to_lowercase().contains("_privilege")))
+        .then_some(Ground::AllPrivileges),
+    );
     all
+}
+
+/// Each column that they read, of their own rows or of their lookups, with its table.
+pub fn cells_of_policies(guards: &Guards) -> impl Iterator<Item = (Space, u16)> {
+    let policies = guards.by_table().flat_map(|(_, guard)| guard.into_iter().flatten());
+    let own = policies.flat_map(|policy| policy.conditions()).map(|condition| &condition.table);
+    let own = own.flat_map(|table| table.columns.iter().map(|&(cell, _)| (table.id, cell)));
+    own.chain(guards.columns.iter().map(|it| (it.table, it.cell)))
 }
 
 impl Ground {
@@ -133,6 +154,9 @@ impl Ground {
                     true => Ok(()),
                     false => Err(daybook_query::policies_changed(name_in(today, id))),
                 }
+            }
+            Self::Typed { id, cell, ty } => {
+                require(type_in(today, id, cell).is_none_or(|it| it == ty))
             }
             Self::Select(id) => today.check(role, id, name_in(today, id), Privileges::SELECT),
             Self::Feed(id) if today.allows(role, spaces::FEED, Privileges::SELECT) => {
@@ -172,6 +196,7 @@ impl Ground {
                 *id
             }
             Self::Lock(id)
+            | Self::Typed { id, .. }
             | Self::Select(id)
             | Self::Feed(id)
             | Self::Picked(id)
@@ -210,6 +235,11 @@ pub(super) fn is_widened(old: &View, today: &Catalog, uses_zone: bool) -> bool {
 
 pub fn view_in(catalog: &Catalog, id: Space) -> Option<&Arc<View>> {
     catalog.relation_by_id(id).and_then(Relation::as_view)
+}
+
+fn type_in(catalog: &Catalog, table: Space, cell: u16) -> Option<Digest> {
+    let table = catalog.governed_table(table)?;
+    Some(digest(&table.columns[table.place_of_cell(cell)?].ty))
 }
 
 fn name_in(today: &Catalog, id: Space) -> &str {

@@ -4,6 +4,7 @@
 
 mod broad;
 mod grounds;
+mod monotone;
 mod needs;
 mod widening;
 
@@ -20,11 +21,10 @@ use daybook_query::Bound;
 use daybook_value::{Result, SqlError, SqlState};
 
 pub(crate) use self::broad::check_nothing_lost;
-pub(crate) use self::grounds::{Ground, Grounds, Judge, view_in};
+pub(crate) use self::grounds::{Ground, Grounds, Judge, cells_of_policies, view_in};
 use self::grounds::{ViewUse, grounds_of};
 pub use self::needs::Needs;
 use crate::caller::Caller;
-use crate::fate::Fate;
 use crate::job::Job;
 use crate::request::Relied;
 use crate::settings::ActingRole;
@@ -48,8 +48,6 @@ pub struct Permit {
     standing: Option<Arc<Standing>>,
     /// The entry of its transaction, if that changed the catalog.
     committed_by: Option<Position>,
-    /// That of the commit which its rows are the answer to.
-    pub(crate) fate: Fate,
 }
 
 /// How things stood when a statement began, and what it has come upon since.
@@ -131,7 +129,8 @@ impl Permit {
         let has_standing = committed.is_some()
             || needs.finds_grounds()
             || needs.shows_sessions
-            || !needs.bound.views.is_empty();
+            || !needs.bound.views.is_empty()
+            || !needs.bound.guards.is_empty();
         let standing = has_standing.then(|| {
             let (allowed_by, committed) = (Arc::clone(today), committed.cloned());
             Arc::new(Standing { allowed_by, committed, found: found.map(Mutex::new) })
@@ -143,7 +142,6 @@ impl Permit {
             allowed_at: committed.unwrap_or(today).version(),
             standing,
             committed_by: None,
-            fate: Fate::Unwritten,
         }
     }
 
@@ -168,6 +166,9 @@ impl Permit {
         let (Needs { bound, .. }, standing) = (&*self.needs, self.standing.as_deref());
         let noted = standing.and_then(|it| Some(it.found.as_ref()?.lock().clone()));
         let Found { mut grounds, mut views } = noted.unwrap_or_default();
+        let is_denial = |it: &Ground| matches!(it, Ground::HasRole { answer: false, .. });
+        let is_asked_apart = bound.host_calls.iter().any(|call| call.name == "pg_has_role");
+        grounds.retain(|it| !is_denial(it) || is_asked_apart || !self.needs.only_widens());
         grounds.extend(grounds_of(bound, standing.map(|it| &*it.allowed_by)));
         grounds.extend(self.needs.shows_records.then_some(Ground::Log(spaces::READ_LOG)));
         let was_superuser = standing.is_some_and(|it| it.allowed_by.is_superuser(self.caller.role));
@@ -194,11 +195,7 @@ impl Permit {
     }
 
     /// The same for rows whose statement has ended, which no cancel can reach.
-    pub async fn check_output(&self) -> Result<()> {
-        self.check_uncanceled().await.map_err(|error| self.fate.qualify(error))
-    }
-
-    async fn check_uncanceled(&self) -> Result<()> {
+    pub async fn check_uncanceled(&self) -> Result<()> {
         let (shared, floor) =
             (&self.caller.engine.0, self.committed_by.unwrap_or(Position::ORIGIN));
         let snapshot = self.caller.waits.read(&shared.projection, ReadAt::AtLeast(floor)).await?;
@@ -233,7 +230,10 @@ impl Permit {
             if before.is_some_and(|today| ground.check(Judge { today, ..judge }).is_err()) {
                 continue;
             }
-            let Ground::Query { used: ViewUse::Current, .. } = ground else { return Err(denial) };
+            let is_own = |id| self.needs.bound.views.iter().any(|view| view.id == id);
+            if !matches!(ground, Ground::Query { id, used: ViewUse::Current, .. } if is_own(id)) {
+                return Err(denial);
+            }
             let message = "a view was replaced while this query was reading it";
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 .with_hint("Run the query again."));

@@ -1,12 +1,15 @@
 //! What a plan reads, as far as is known before it runs.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use daybook_catalog::Catalog;
 use daybook_evidence::read_log::ReadLogNames;
 use daybook_format::Space;
 use daybook_query::{Bound, RelationUse};
 use daybook_system::SystemNames;
 
+use super::grounds::{Grounds, grounds_of};
+use super::monotone::only_widen;
 use crate::host::is_activity;
 use crate::request::Relied;
 
@@ -21,6 +24,7 @@ pub struct Needs {
     pub(super) shows_sessions: bool,
     /// It reads the records of reads.
     pub(crate) shows_records: bool,
+    pub(super) only_widens: OnceLock<bool>,
 }
 
 impl Needs {
@@ -28,7 +32,24 @@ impl Needs {
         let reads = |has: fn(u32) -> bool| bound.virtual_tables.iter().any(|&(id, _)| has(id));
         let (shows_sessions, shows_records) = (reads(is_activity), reads(ReadLogNames::has));
         let shows_more = calls_receipt || shows_records || reads(SystemNames::has);
-        Arc::new(Self { bound, meaning, shows_more, shows_sessions, shows_records })
+        Arc::new(Self {
+            bound,
+            meaning,
+            shows_more,
+            shows_sessions,
+            shows_records,
+            only_widens: OnceLock::new(),
+        })
+    }
+
+    /// Whether no new row of a lookup, and no new membership, can make its policies hide a row.
+    pub(crate) fn only_widens(&self) -> bool {
+        !self.shows_more && *self.only_widens.get_or_init(|| only_widen(&self.bound.guards))
+    }
+
+    /// Its grounds under `then`, if it need not run to give them.
+    pub(crate) fn fixed_grounds(&self, then: &Catalog) -> Option<Grounds> {
+        (!self.finds_grounds() && !self.shows_sessions).then(|| grounds_of(&self.bound, Some(then)))
     }
 
     /// Whether some of its grounds are known only as it runs.

@@ -231,6 +231,12 @@ impl Record {
         }
     }
 
+    /// Whether a policy read a table for one of its steps.
+    pub fn has_lookups(&self) -> bool {
+        let circumstances = self.steps.iter().flat_map(|step| &step.circumstances);
+        circumstances.flat_map(|it| &it.policies).any(|used| !used.lookups.is_empty())
+    }
+
     pub fn is_closed(&self) -> bool {
         self.error.as_ref().is_some_and(|error| error.code == SqlState::REQUEST_CLOSED)
     }

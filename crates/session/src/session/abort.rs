@@ -83,14 +83,14 @@ impl Session {
         fate.qualify(error)
     }
 
-    /// That of the commits whose answers are waiting. [`Session::wait_for_records`] forgets it.
-    pub fn fate_of_output(&self) -> Fate {
-        self.untold.of(Replaces::Output)
+    /// That of the commits whose answers are in this part, until [`Session::note_told`].
+    pub fn fate_of(&self, part: Replaces) -> Fate {
+        self.untold.of(part)
     }
 
     /// A `REVOKE` or the horizon can stop a repeat half way. No client retries those errors, so they
     /// would say that a request which has committed had failed.
-    fn unless_committed_earlier(&self, error: SqlError) -> SqlError {
+    pub fn unless_committed_earlier(&self, error: SqlError) -> SqlError {
         if [SqlState::INSUFFICIENT_PRIVILEGE, SqlState::BEFORE_HORIZON].contains(&error.code)
             && let Ok(Some((record, position))) = self.repeated_request()
             && record.has_succeeded()

@@ -1,35 +1,48 @@
 //! Whether a request has itself changed what a statement's policies looked up. A repeat seeks such
 //! changes only in later entries.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use daybook_format::{KeyRange, Space, row};
 use daybook_store::Reader;
 use daybook_value::Result;
-use xxhash_rust::xxh3::Xxh3;
 
 use super::run::Attempt;
 use crate::job::Job;
+use crate::permit::cells_of_policies;
 use crate::plans::{Plan, Planned};
+
+/// A statement that saw more is taken to have seen none.
+const MAX_SEEN: usize = 256;
 
 /// What a statement's policies saw of its transaction's writes.
 pub struct OwnLookups {
     planned: Arc<Planned>,
     ranges: Vec<KeyRange>,
-    seen: Option<u128>,
+    seen: Changes,
 }
+
+/// For each key that is written, whether it is new, and the columns that are looked up, unless it is deleted.
+type Changes = BTreeMap<Vec<u8>, (bool, Option<Vec<u8>>)>;
 
 impl Attempt {
     /// Call once a statement has run. `None` if its policies looked nothing up.
     pub(super) fn own_lookups(&self, job: &Job, planned: &Arc<Planned>) -> Option<OwnLookups> {
-        let lookups = Some(&planned.guards().lookups).filter(|it| !it.is_empty())?;
+        // A receipt's query has lookups that the plan does not know.
+        let lookups = Some(&planned.guards().lookups)
+            .filter(|it| !it.is_empty() || planned.needs.reads_committed_past())?;
         let (planned, ranges) = (Arc::clone(planned), job.settings_read.lookups());
-        let mut own = OwnLookups { planned, ranges, seen: None };
+        let mut own = OwnLookups { planned, ranges, seen: Changes::new() };
         // Its policies did not see what it wrote itself. That cannot be told from earlier writes.
         let target = if let Plan::Write(plan) = &own.planned.plan { plan.target() } else { None };
         let has_own =
             target.is_some_and(|it| lookups.iter().any(|to| self.reaches(it.table.id, to.id)));
-        own.seen = self.digest_of_writes(&own).ok().flatten().filter(|_| !has_own);
+        own.seen = self
+            .changes_to(&own)
+            .ok()
+            .filter(|it| !has_own && it.len() <= MAX_SEEN)
+            .unwrap_or_default();
         Some(own)
     }
 
@@ -49,31 +62,40 @@ impl Attempt {
 
     /// Writes that come to nothing do not count, since the role could make them again.
     pub(super) fn has_changed(&self, own: &OwnLookups) -> bool {
-        !self.digest_of_writes(own).is_ok_and(|now| now.is_none() || now == own.seen)
+        let is_harmless = |(key, now @ (is_new, _)): (&Vec<u8>, &(bool, _))| match own.seen.get(key)
+        {
+            Some(seen) => seen == now,
+            None => *is_new && own.planned.needs.only_widens(),
+        };
+        !self.changes_to(own).is_ok_and(|now| now.iter().all(is_harmless))
     }
 
-    /// Of the pending writes that change a key or a column that was looked up, if there are any.
-    fn digest_of_writes(&self, own: &OwnLookups) -> Result<Option<u128>> {
-        let mut digest = None;
+    /// The pending writes that change a key or a column that was looked up.
+    fn changes_to(&self, own: &OwnLookups) -> Result<Changes> {
+        let (guards, mut changes) = (own.planned.guards(), Changes::new());
+        let mut cells = BTreeSet::new();
         for (key, new) in own.ranges.iter().flat_map(|range| self.txn.pending_in(range)) {
-            let guards = own.planned.guards();
+            if cells.is_empty() {
+                cells.extend(cells_of_policies(guards));
+            }
             let mut tables = guards.lookups.iter().filter_map(|it| self.catalog.table_by_id(it.id));
-            let table = tables.find(|it| Some(it.space()) == Space::of(key)).map(|it| it.id);
+            let table = tables.find(|it| Some(it.space()) == Space::of(key));
             let read = |value: &[u8]| -> Result<Vec<u8>> {
                 let Some(table) = table else { return Ok(value.to_vec()) };
                 let mut read = Vec::new();
-                for used in guards.columns.iter().filter(|it| it.table == table) {
-                    let cell = row::cells(value).nth(used.cell.into()).transpose()?;
-                    row::put_cell(&mut read, cell.flatten());
+                for column in table.columns.iter().filter(|it| cells.contains(&(table.id, it.cell)))
+                {
+                    let cell = row::cells(value).nth(column.cell.into()).transpose()?;
+                    row::put_cell(&mut read, cell.unwrap_or(column.missing.as_deref()));
                 }
                 Ok(read)
             };
             let old = self.txn.snapshot().get(key)?.map(|it| read(&it.value)).transpose()?;
             let new = new.map(read).transpose()?;
             if old != new {
-                std::hash::Hash::hash(&(key, new), digest.get_or_insert_with(Xxh3::new));
+                changes.insert(key.to_vec(), (old.is_none(), new));
             }
         }
-        Ok(digest.map(|it| it.digest128()))
+        Ok(changes)
     }
 }

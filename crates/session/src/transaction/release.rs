@@ -78,7 +78,6 @@ impl Work {
                 }
                 if let (Some(permit), Fate::Committed(position)) = (&mut outcome.permit, self.fate)
                 {
-                    permit.fate = self.fate;
                     permit.note_commit(position);
                 }
                 outcome

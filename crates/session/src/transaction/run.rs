@@ -216,11 +216,14 @@ impl Attempt {
                 self.show_counters(&planned)?;
                 let permit = Permit::begin(job, &planned.needs, self.catalogs());
                 let result = self.perform_plan(order, (source, &planned), &permit, pace);
-                // A change of schema is bound only as it runs, so no plan says whose value it quotes.
-                let is_unaccounted =
-                    result.as_ref().is_err_and(|it| it.code.as_str().starts_with("22"))
-                        && matches!(&planned.plan, Plan::Write(plan) if plan.target().is_none());
-                if order.fingerprint.is_some() && !is_unaccounted {
+                // No plan says which values a change of schema or a table's own expression may quote.
+                let is_unaccounted = result
+                    .as_ref()
+                    .is_err_and(|it| it.code.as_str().starts_with("22"))
+                    && matches!(&planned.plan, Plan::Write(plan) if plan.target().is_none_or(|it| has_expressions(it.table)));
+                if is_unaccounted {
+                    self.permits.remove(&job.number);
+                } else if order.fingerprint.is_some() {
                     self.permits.insert(job.number, (permit, self.own_lookups(job, &planned)));
                 }
                 result
@@ -567,6 +570,10 @@ fn take_keys<'r>(plan: &ReadPlan, row: &'r [Value], locks: &mut Vec<Lock>) -> Re
             .with_hint("Add a LIMIT, or have the table's owner use LOCK TABLE."));
     }
     Ok(shown)
+}
+
+fn has_expressions(table: &daybook_catalog::Table) -> bool {
+    !table.checks.is_empty() || table.columns.iter().any(|column| column.generated.is_some())
 }
 
 pub fn stamp_too_early() -> SqlError {

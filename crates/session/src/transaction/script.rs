@@ -79,6 +79,10 @@ impl Script for Work {
             return Err(self.fail_commit(error));
         }
         if let Some(repeat) = self.run.own().and_then(Attempt::repeat) {
+            // A policy's lookups are today's, and no change of a row waits for this projection.
+            if repeat.record.has_lookups() && !self.attempts.is_fresh() {
+                return Ok(Finish::RunAgain);
+            }
             match repeat.commit() {
                 None => {
                     return Err(

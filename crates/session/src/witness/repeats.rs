@@ -33,11 +33,21 @@ impl Job {
         };
         let at = apart.unwrap_or(repeat.position.previous());
         let shows_rows = answer.as_ref().is_ok_and(Effect::shows_rows);
+        let can_be_planned = shows_rows
+            && !self.has_several_positions(source)
+            && !has_past_names(source)
+            && !changes_schema(repeat);
         // While a projection recovers, its own view may be older than the run's.
         let view = self.shared().projection.serving_view();
         let latest = view.as_ref().unwrap_or(snapshot.view()).latest();
-        let stored =
-            Stored { job: self, repeat, at, today: self.shared().catalogs.of(&latest)?, latest };
+        let stored = Stored {
+            can_be_planned,
+            job: self,
+            repeat,
+            at,
+            today: self.shared().catalogs.of(&latest)?,
+            latest,
+        };
         let error = answer.as_ref().err();
         let is_recorded = error.is_some_and(|it| may_quote_rows(it.code.as_str()));
         let is_of_rows = match error.filter(|it| is_recorded || may_be_of_value(it)) {

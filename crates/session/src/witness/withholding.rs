@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Privileges, RecordOf, Route, spaces};
 use daybook_format::{Position, Space};
+use daybook_query::Viewer;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState};
 
@@ -23,6 +24,8 @@ pub(super) struct Stored<'a> {
     pub repeat: &'a Repeat,
     /// The position that it read.
     pub at: Position,
+    /// It gave rows, and its names are those of that position.
+    pub can_be_planned: bool,
     pub latest: Snapshot,
     pub today: Arc<Catalog>,
 }
@@ -31,14 +34,20 @@ impl Stored<'_> {
     /// The inner error says why it is withheld.
     pub fn permit(&self) -> Result<Result<Permit>> {
         let (Self { job, today, .. }, role) = (self, self.job.role());
-        let found = self.repeat.grounds().map(|grounds| self.with_views(grounds)).transpose()?;
+        let planned = self.repeat.grounds().is_none().then(|| self.planned_grounds()).flatten();
+        let found = self
+            .repeat
+            .grounds()
+            .or(planned.as_ref())
+            .map(|grounds| self.with_views(grounds))
+            .transpose()?;
         let verdict = match &found {
             _ if !self.has_same_lookups()? => {
                 Err(denied("a policy may no longer admit the first try's rows"))
             }
             _ if today.is_superuser(role) => Ok(()),
             // Until that position expires, the role can ask the view for the same rows.
-            _ if self.at < self.latest.horizon() && self.is_picked_by_view() => {
+            _ if self.at < self.latest.horizon() && self.is_picked_by_view(found.as_ref()) => {
                 Err(denied("a view may no longer show the first try's rows"))
             }
             Some(Found { grounds, .. })
@@ -56,6 +65,24 @@ impl Stored<'_> {
         };
         let verdict = job.caller.check_acting_as(role, today).and(verdict);
         Ok(verdict.map(|()| Permit::of_repeat(job, found, today)))
+    }
+
+    /// Those of an older record's rows, if one retained catalog gives the first try's plan.
+    fn planned_grounds(&self) -> Option<Grounds> {
+        let Self { job, repeat, .. } = self;
+        let Action::Planned(source) = job.call.action() else { return None };
+        let at = |position| self.catalog_at(position).ok().flatten();
+        let (then, rights) = (at(self.at).filter(|_| self.can_be_planned)?, at(repeat.true_at())?);
+        // With other schemas, a grant or its own new table may have given a name another meaning.
+        if rights.version() != then.version() && rights.schemas().nth(1).is_some() {
+            return None;
+        }
+        let rules = match repeat.policies() {
+            Some(used) => at(used.version).filter(|it| it.version() == used.version)?,
+            None => Arc::clone(&rights),
+        };
+        let viewer = repeat.policies().map(|_| Viewer { today: &rules, role: job.role() });
+        source.plan_for(&then, &job.path(&then, &rights), viewer).ok()?.needs.fixed_grounds(&rules)
     }
 
     fn with_views(&self, grounds: &Grounds) -> Result<Found> {
@@ -78,9 +105,9 @@ impl Stored<'_> {
 
     /// Whether a view chose among rows that the role cannot read itself. An older record says only
     /// that there was a view.
-    fn is_picked_by_view(&self) -> bool {
+    fn is_picked_by_view(&self, found: Option<&Found>) -> bool {
         let is_hidden = |id| !self.today.reads_whole(self.job.role(), id);
-        let Some(grounds) = self.repeat.grounds() else {
+        let Some(Found { grounds, .. }) = found else {
             let all = self.repeat.relations().into_iter().flatten();
             let mut beneath = all.filter(|it| it.through.is_some()).map(|it| Space(it.id));
             return beneath.any(|id| view_in(&self.today, id).is_none() && is_hidden(id));

@@ -78,6 +78,8 @@ pub struct Connection {
     cut_short: Output,
     /// That of the commits whose answers are in those two, once they are long.
     unsent_fate: Fate,
+    /// The same for the last request that has ended, unless it left a transaction open.
+    last_fate: Fate,
     stall: Stall,
     held: Held,
     /// For the message that is arriving, or that was the last to be waited for.
@@ -104,6 +106,7 @@ impl Connection {
             out: Output::default(),
             cut_short: Output::default(),
             unsent_fate: Fate::default(),
+            last_fate: Fate::default(),
             stall: Stall::default(),
             held: Held::default(),
             message: Share::default(),
@@ -279,7 +282,7 @@ impl Connection {
             self.place_released();
         }
         if self.cut_short.len_bytes() + self.out.len_bytes() > UNCHECKED_BYTES {
-            self.unsent_fate = self.unsent_fate.max(self.session.fate_of_output());
+            self.unsent_fate = self.unsent_fate.max(self.session.fate_of(Replaces::Output));
         }
         self.wait_for_records().await.map_err(Fault::Fatal)?;
         self.is_flush_due = false;
@@ -321,9 +324,9 @@ impl Connection {
             (0, b"C") => Fault::Statement(denial),
             (0, b"CZ") => {
                 self.flow = Flow::Simple;
-                Fault::Statement(denial)
+                Fault::Statement(self.last_fate.qualify(denial))
             }
-            _ => Fault::Fatal(fate.qualify(denial)),
+            _ => Fault::Fatal(self.session.unless_committed_earlier(fate.qualify(denial))),
         };
         self.cut_short.truncate(0);
         self.out.truncate(0);
@@ -428,6 +431,12 @@ impl Connection {
     fn ready(&mut self) {
         self.report_parameters();
         self.close_ended_portals();
+        if self.out.len_bytes() > UNCHECKED_BYTES {
+            self.last_fate = match self.session.status() {
+                TransactionStatus::Idle => self.session.fate_of(Replaces::Request),
+                _ => Fate::Unwritten,
+            };
+        }
         self.session.rest();
         self.out.ready(self.session.status());
         (self.is_ready, self.is_flush_due) = (true, true);

@@ -111,7 +111,7 @@ impl Output {
                 }
             }
             let Some((_, permit)) = out.permits.get(next) else { break };
-            verdict = Box::pin(permit.check_output()).await;
+            verdict = Box::pin(permit.check_uncanceled()).await;
             next += 1;
         }
         unless_stalled(stream, stall, stall_limit, AsyncWrite::poll_flush).await.map(|()| verdict)

@@ -17,6 +17,7 @@ WRITE = f"UPDATE rx SET dose = 1 RETURNING {WIDE}"
 #: Each with the code that it must end with.
 CASES = [
     (WRITE, "40003"),
+    (f"{WRITE}, $1::int", "40003"),
     (f"BEGIN; {WRITE}; COMMIT", "40003"),
     (f"BEGIN; {WRITE}; SELECT 1", "42501"),
     (f"BEGIN; DECLARE c CURSOR FOR SELECT {WIDE} FROM rx; FETCH ALL c", "42501"),
@@ -44,7 +45,10 @@ def check() -> list[str]:
         for sql, code in CASES:
             db.execute("GRANT ALL ON rx, other TO clerk; UPDATE rx SET dose = 0")
             link = pq.PGconn.connect(c.conninfo(user="clerk", password="pw").encode())
-            link.send_query(sql.encode())
+            if "$1" in sql:
+                link.send_query_params(sql.encode(), [b"1"])
+            else:
+                link.send_query(sql.encode())
             link.set_single_row_mode()
             assert take_row(link) == "row", sql
             db.execute(f"REVOKE ALL ON {'other' if CONTROL else 'rx'} FROM clerk")
