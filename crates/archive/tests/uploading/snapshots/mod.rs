@@ -159,7 +159,9 @@ fn damage_is_acted_on_though_newer_snapshots_overtake_the_reading() {
     site.take_snapshot(&mut processes);
     let first = site.registry.latest().register.kept().last().unwrap();
     let name = site.manifest(&first).unwrap().piece_names().next().unwrap();
-    world.bucket.contents.lock().files.get_mut(&name).unwrap().0 = "decayed".into();
+    // Another size would show in the listing, before any reading.
+    let decayed = vec![0; world.bucket.contents.lock().files[&name].0.len()];
+    world.bucket.contents.lock().files.get_mut(&name).unwrap().0 = decayed.into();
     world.pass(6 * 86_400_000);
     let is_replaced = (0..600).any(|_| {
         site.registry.request();
