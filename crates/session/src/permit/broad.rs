@@ -68,3 +68,13 @@ pub(crate) fn check_nothing_lost((then, today): (&Catalog, &Catalog), role: Role
     }
     Ok(())
 }
+
+/// The same, and that it holds every other privilege that it did, since a view may have asked.
+pub(crate) fn check_no_grant_lost((then, today): (&Catalog, &Catalog), role: RoleId) -> Result<()> {
+    let is_lost = |id, one| then.holds(role, id, one) && !today.holds(role, id, one);
+    let mut all = then.accesses().map(|(id, _)| id).filter(|&id| !today.is_dropped(id));
+    if all.any(|id| Privileges::all().iter().any(|one| is_lost(id, one))) {
+        return Err(lost_privilege());
+    }
+    check_nothing_lost((then, today), role)
+}

@@ -44,7 +44,8 @@ pub enum Ground {
     Superuser,
     /// A view showed only some of this table's rows. That matters once their position has expired.
     Picked(Space),
-    /// A view asked which privileges the role had. Only the catalog of that time can tell what is lost.
+    /// A view asked which privileges the role had, or read `pg_catalog`.
+    /// Only the catalog of that time can tell what is lost.
     AllPrivileges,
     /// A view had this query, which read these relations.
     Query { id: Space, digest: Digest, sources: Vec<Space>, used: ViewUse },
@@ -109,12 +110,13 @@ pub fn grounds_of(bound: &Bound, then: Option<&Catalog>) -> Grounds {
         all.insert(query(view, if is_past { ViewUse::Past } else { ViewUse::Current }));
     }
     all.extend(guards.views.iter().map(|view| query(view, ViewUse::ByPolicy)));
-    let asks_privileges = bound.host_calls.iter().any(|call| call.name.ends_with("_privilege"));
-    all.extend(
-        (asks_privileges
-            && bound.views.iter().any(|it| it.sql.to_lowercase().contains("_privilege")))
-        .then_some(Ground::AllPrivileges),
-    );
+    let asks_privileges = bound.host_calls.iter().any(|call| call.name.ends_with("_privilege"))
+        && bound.views.iter().any(|view| view.sql.to_lowercase().contains("_privilege"));
+    let reads_catalog = bound
+        .virtual_tables
+        .iter()
+        .any(|(id, view)| *id >= daybook_pgcatalog::FIRST_ID && view.is_some());
+    all.extend((asks_privileges || reads_catalog).then_some(Ground::AllPrivileges));
     all
 }
 
@@ -174,6 +176,7 @@ impl Ground {
             Self::Picked(_) | Self::AllPrivileges => Ok(()),
             Self::Query { id, digest, ref sources, used } => {
                 let needs_no_view = used != ViewUse::ByPolicy
+                    && (!sources.is_empty() || used == ViewUse::Past || today.owns(role, id))
                     && sources.iter().all(|&source| today.reads_whole(role, source));
                 if needs_no_view || judge.shows_as_much(id, digest, used) {
                     return Ok(());

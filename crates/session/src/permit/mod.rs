@@ -20,7 +20,7 @@ use daybook_projection::ReadAt;
 use daybook_query::Bound;
 use daybook_value::{Result, SqlError, SqlState};
 
-pub(crate) use self::broad::check_nothing_lost;
+pub(crate) use self::broad::{check_no_grant_lost, check_nothing_lost};
 pub(crate) use self::grounds::{Ground, Grounds, Judge, cells_of_policies, view_in};
 use self::grounds::{ViewUse, grounds_of};
 pub use self::needs::Needs;
@@ -218,7 +218,12 @@ impl Permit {
         if let Some(Standing { allowed_by, committed, found }) = self.standing.as_deref()
             && (found.is_none() || grounds.contains(&Ground::AllPrivileges))
         {
-            check_nothing_lost((committed.as_ref().unwrap_or(allowed_by), today), role)?;
+            let check = if grounds.contains(&Ground::AllPrivileges) {
+                check_no_grant_lost
+            } else {
+                check_nothing_lost
+            };
+            check((committed.as_ref().unwrap_or(allowed_by), today), role)?;
         }
         let known = |ground: Ground| match self.committed() {
             Some(_) => ground.known_to(before.unwrap_or(today)),

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, RecordOf, Route, spaces};
+use daybook_catalog::{Catalog, Privileges, RecordOf, RoleId, Route, spaces};
 use daybook_format::{Position, Space};
 use daybook_query::Viewer;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState};
 
 use crate::job::Job;
-use crate::permit::{Found, Ground, Grounds, Judge, Permit, check_nothing_lost, view_in};
+use crate::permit::{
+    Found, Ground, Grounds, Judge, Permit, check_no_grant_lost, check_nothing_lost, view_in,
+};
 use crate::request::{Part, Relied, Repeat};
 use crate::statement::Action;
 
@@ -52,7 +54,7 @@ impl Stored<'_> {
             }
             Some(Found { grounds, .. })
                 if grounds.contains(&Ground::AllPrivileges)
-                    && !self.has_lost_nothing(self.at)? =>
+                    && !self.has_kept(self.at, check_no_grant_lost)? =>
             {
                 Err(denied(MAY_HAVE_LOST))
             }
@@ -159,13 +161,21 @@ impl Stored<'_> {
 
     /// Whether the role can read all that it could at any position from `first` to the record's.
     pub fn has_lost_nothing(&self, first: Position) -> Result<bool> {
+        self.has_kept(first, check_nothing_lost)
+    }
+
+    fn has_kept(
+        &self,
+        first: Position,
+        check: fn((&Catalog, &Catalog), RoleId) -> Result<()>,
+    ) -> Result<bool> {
         let (role, mut last) = (self.job.role(), self.repeat.position);
         for _ in 0..MAX_CATALOGS {
             let Some(then) = self.catalog_at(last)? else { break };
             if then.role(role).is_none() {
                 return Ok(true);
             }
-            if check_nothing_lost((&then, &self.today), role).is_err() {
+            if check((&then, &self.today), role).is_err() {
                 break;
             }
             if then.version() <= first {
