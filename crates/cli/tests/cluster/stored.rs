@@ -112,8 +112,8 @@ async fn stored_folders_and_receipts_verify() {
 }
 
 #[tokio::test]
-async fn only_a_receipt_from_before_version_five_may_be_of_an_answer_since_corrected() {
-    for (release, may_be) in [("0.3.0", true), ("0.4.0", false)] {
+async fn a_false_old_receipt_fails_and_names_the_next_release_that_corrected_answers() {
+    for (release, next) in [("0.3.0", "0.4.0"), ("0.4.0", "0.6.0")] {
         let record = Path::new(RECORDS).join(release);
         let cluster = unpack(&record).await;
         let disk = RealDisk::read_only(cluster.dir().join("log1")).unwrap();
@@ -123,8 +123,11 @@ async fn only_a_receipt_from_before_version_five_may_be_of_an_answer_since_corre
         receipt.answer.rows.clear();
         let error = receipt.reproduce(&log, Arc::new(SimDisk::new(1))).unwrap_err();
         match error {
-            ReceiptError::MaybeCorrected(..) => assert!(may_be, "{release}"),
-            ReceiptError::Refuted("answer") => assert!(!may_be, "{release}"),
+            ReceiptError::MaybeCorrected(cause, named)
+                if matches!(*cause, ReceiptError::Refuted("answer")) =>
+            {
+                assert_eq!(named, next)
+            }
             other => panic!("{release}: {other}"),
         }
     }
