@@ -6,6 +6,6 @@
 
 **Cause.** The drop revokes those grants, but did not wait as `REVOKE` does.
 
-**Fix and cost.** It waits for every projection, if the column had grants.
+**Fix and cost.** It waits for every projection, if the column had grants. So does the drop of a view that was ever replaced, which closes its past, as the `poolfix2` tester found.
 
-**Test.** `access/dropped_column_outlives_its_grant`.
+**Tests.** `access/dropped_column_outlives_its_grant` and `access/dropped_column_grant_lingers`.

@@ -140,6 +140,10 @@ fn with_editor(
 ) -> Result<Outcome> {
     let mut editor = Editor { run, before, catalog: before.clone(), outcome: Outcome::of(command) };
     edit(&mut editor)?;
+    // A dropped view that was ever replaced has no query for its grants to stand for.
+    if before.views().any(|it| it.was_replaced && editor.catalog.relation_by_id(it.id).is_none()) {
+        editor.follow_up().everywhere = true;
+    }
     let has_changed = keys::write_catalog(editor.run.txn, before, &mut editor.catalog)?;
     editor.check_size()?;
     let catalog = has_changed.then(|| editor.catalog.uncommitted().into());
