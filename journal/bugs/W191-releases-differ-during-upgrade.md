@@ -14,3 +14,5 @@ The other answers are corrections to PostgreSQL's, so they hold at once, and the
 Its answers differ by the corrections in the changelog, and those queries showed no other.
 
 **Tests.** `upgrades/version_5_stores_new_sql` and `upgrades/upgrade_changes_unlisted_answers`. `upgrades/stored_names_run_on_older_releases` tries each name in the source on both old binaries, so it will catch the next one.
+
+**Open.** The `poolfix2` tester found that names inside constants and `USING` pass the list, such as `'pg_cast'::regclass` or a new setting. No fix has been tried. `upgrades/stored_spelling_breaks_fourth` is expected to fail.
