@@ -11,11 +11,14 @@
 
 **What failed.** The search for a later frame first went by its number and ring alone. Seed 1000000000049 then gave a gap with no lost disk, and passes now that the frame must pass its checksum.
 A wiped file first passed for one that was never used, so new files are no longer filled with zeros.
+The `trailfix2` tester, a model, found three more, now mended. 0.5.0 took the new boot number for a power cut (`going_back_makes_gap`). A new tmpfs could pass for the old (`new_tmpfs_passes_for_old`). A disk that took no new file kept the mark of a clean stop (`full_disk_start_hides_refusals`).
+
+**Open.** A zeroed page at the end of a ring's frames could be told from a torn write, and is not: `zeroed_ring_page_leaves_no_gap`.
 
 **Cost.** In a container with no lasting marker folder, each kill leaves a gap for refusals and `batched` reads. A witness scans its 8 MiB at each start.
 
 **Limits.** Nothing on any disk tells these from their harmless twins, or the other way round:
 
-- After a reboot, damage to only the end of a ring looks like a torn write, and an old copy of its files like the ring itself.
+- After a reboot, damage to only the end of a ring looks like a torn write, and an old copy of its files like the ring itself: `old_ring_leaves_no_gap`.
 - A [stream that was born lost](../stream-born-lost.md) still leaves a gap if its writer ends first.
 - A projection whose disk has failed, and which cannot commit, has nowhere to keep its refusals. A gap covers them.

@@ -9,6 +9,6 @@
 
 **Cost.** Such a record does not show which option was misspelt, or what followed `CREATE TABEL`.
 
-**Left.** The log's own entries keep what 0.5.0 stored, so such a password must be changed. One that is typed where the grammar has a name is kept as a name.
+**Left.** The log's own entries keep what 0.5.0 stored, so such a password must be changed. One that is typed where the grammar has a name is kept as a name. Other texts are still searched for known forms, and the `trailfix2` tester added ten: `read_log/password_in_other_slips`.
 
 **Tests.** `access/bare_password_recorded`, and `no_word_is_kept_that_the_grammar_of_roles_does_not_explain`, which tries 7,150 forms.

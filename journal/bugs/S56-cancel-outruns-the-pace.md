@@ -4,13 +4,15 @@
 
 **How it showed.** Eight clients that cancelled each wait for their turn added 117 MiB in 1.8 s. The manual allows 64 MiB, and then 4 MiB a second.
 
-**Cause.** The pace only held output back, and a cancel ended that wait.
+**Cause.** The pace only held output back, so a cancel or a long message got round it.
 
-**Fix.** A cancel skips at most the last 2 s of the wait.
+**Fix.** The session's next statement waits for the turn too. If a cancel ends that wait, the statement fails, and its refusal is recorded without its text.
 
-**Cost.** A role that is further behind than that finds its cancels slow.
+**What failed.** The first fix made the wait deaf to cancels. The `trailfix2` tester, a model, could then not end such a session, and still filled the log by pipelining.
+
+**Cost.** A pipeline of long arguments is now slowed as it runs. Errors about values keep their text, so one cancel can still buy one such refusal.
 
 **The limit that stays.** Every read must be recorded, and the benchmark's own lookups add megabytes a second. Any rate that lets them through fills a disk in the end, as a role's inserts do.
 A quota would refuse a pharmacy's ordinary reads. Trimming bounds the log's disks.
 
-**Test.** `read_log/cancel_outruns_the_pace`.
+**Tests.** In `read_log/`: `cancel_outruns_the_pace`, `one_grant_still_fills_log` and `paced_session_cannot_be_ended`.

@@ -7,7 +7,7 @@
 **Cause.** A file of records is made, written and cleared without a sync until an answer needs one. A start took whatever the power cut tore for damage.
 
 **Fix.** From cluster version 7 each sector of the file has its own checksum and the number of the file's use. One that was not written is sound and stale, and only a bad one is damage.
-A file that was never synced is not yet listed, so no `synced` answer relied on it.
+A file that was never synced is not yet listed, so no `synced` answer relied on it. At first one that was free again got listed with no sync, which the `trailfix2` tester, a model, showed by `read_log/unsynced_new_file_makes_gap`.
 
 **Not taken.** A record of how much was synced is exact only with a second sync before each answer.
 

@@ -56,7 +56,9 @@ pub(crate) fn for_projection(root: &Path) -> Option<(Arc<dyn Disk>, u32)> {
     };
     let disk = private_memory(root).inspect_err(warn).ok()?;
     let folder = fs::metadata(root).inspect_err(warn).ok()?;
-    let identity = format!("{:?}", (folder.dev(), folder.ino(), folder.created().ok()));
+    // A new tmpfs can have the old one's numbers, and before Linux 5.18 it has no times of birth.
+    let mount = rustix::fs::statvfs(root).ok().map(|it| it.f_fsid);
+    let identity = format!("{:?}", (mount, folder.dev(), folder.ino(), folder.created().ok()));
     let hash = daybook_format::KeyHash::of(identity.as_bytes()).0;
     Some((Arc::new(disk), u32::from_le_bytes(*hash.first_chunk()?)))
 }

@@ -22,16 +22,15 @@ impl Boot {
         Self { machine: folder.boot, memory: folder.memory_id }
     }
 
-    /// Its high half is the machine's alone.
-    pub fn number(self) -> u64 {
-        self.machine ^ u64::from(self.memory)
+    /// Its high half is the machine's alone. So is the rest, while a node can still go back to 0.5.0.
+    pub fn number(self, names_memory: bool) -> u64 {
+        self.machine ^ if names_memory { self.memory.into() } else { 0 }
     }
 
-    /// Releases up to 0.5.0 left the machine's number.
     pub fn since(self, left: u64) -> Restart {
         match left {
             0 => Restart::AfterStop,
-            _ if left == self.number() || left == self.machine => Restart::OfProcess,
+            _ if left == self.number(true) || left == self.machine => Restart::OfProcess,
             _ if self.memory != 0 && left >> 32 == self.machine >> 32 => Restart::OfContainer,
             _ => Restart::OfMachine,
         }

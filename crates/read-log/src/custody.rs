@@ -10,7 +10,7 @@ use std::time::Duration;
 use daybook_catalog::{Catalog, CatalogCache, ReadLogMode, spaces};
 use daybook_disk::Disk;
 use daybook_evidence::read_log::{Kind, Name};
-use daybook_format::{Position, Timestamp};
+use daybook_format::{ClusterVersion, Position, Timestamp};
 use daybook_projection::{Config, Projection, Transaction};
 use daybook_runtime::{sleep, spawn_blocking, timeout};
 use daybook_store::{Reader, Snapshot};
@@ -18,6 +18,7 @@ use daybook_value::{Result, SqlError};
 use daybook_write::write_error;
 
 use crate::boot::Restart;
+use crate::entries::has_version;
 use crate::gap::{self, add_gaps_of_restores};
 use crate::keepsake::{Keepsake, KeepsakeFile, numbers};
 use crate::{Outlive, ReadLog, Start, transact, wall_clock};
@@ -215,8 +216,10 @@ impl ReadLog {
             self.may_rely_on_folder() && today.is_ok_and(|today| has_role(&today, WEAKER))
         };
         loop {
+            let is_seventh =
+                has_version(&projection.view().latest(), ClusterVersion::SEVENTH).unwrap_or(false);
             let (file, custody, boot) =
-                (Arc::clone(file), self.custody.subscribe(), self.boot.number());
+                (Arc::clone(file), self.custody.subscribe(), self.boot.number(is_seventh));
             let renew = move || {
                 let is_held = || *custody.borrow() == Custody::Held;
                 file.renew(|| if is_held() { boot } else { file.saved().boot });

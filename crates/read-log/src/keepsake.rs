@@ -57,7 +57,18 @@ impl KeepsakeFile {
         let listed = self.listed.lock();
         let last = self.saved();
         let next = Keepsake { age: last.age + 1, boot: boot(), ..last };
-        if write(&*self.disk, next, &listed).is_ok() {
+        // A disk that takes no new file must not go on saying that the last stop was clean.
+        let overwrite = |error| {
+            let bytes = encode(next, &listed);
+            if next.boot == last.boot
+                || self.disk.read(NAME)?.is_none_or(|it| it.len() != bytes.len())
+            {
+                return Err(error);
+            }
+            let file = self.disk.open(NAME)?;
+            file.write_at(0, &bytes).and_then(|()| file.sync())
+        };
+        if write(&*self.disk, next, &listed).or_else(overwrite).is_ok() {
             *self.saved.lock() = next;
         }
     }
@@ -72,10 +83,14 @@ impl KeepsakeFile {
 }
 
 fn write(disk: &dyn Disk, keepsake: Keepsake, listed: &BTreeSet<u64>) -> io::Result<()> {
+    disk.replace(NAME, &encode(keepsake, listed))
+}
+
+fn encode(keepsake: Keepsake, listed: &BTreeSet<u64>) -> Vec<u8> {
     let Keepsake { folder, age, boot } = keepsake;
     let numbers = [&folder, &age, &boot].into_iter().chain(listed);
     let body: Vec<u8> = numbers.flat_map(|number| number.to_be_bytes()).collect();
-    disk.replace(NAME, &[&body[..], &crc32fast::hash(&body).to_be_bytes()].concat())
+    [&body[..], &crc32fast::hash(&body).to_be_bytes()].concat()
 }
 
 fn decode(bytes: &[u8]) -> Option<(Keepsake, BTreeSet<u64>)> {

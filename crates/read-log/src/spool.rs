@@ -70,8 +70,8 @@ struct Sheets {
     in_use: BTreeMap<u64, Sheet>,
     spares: Vec<Sheet>,
     unsynced: BTreeMap<u64, Arc<dyn File>>,
-    /// Files that the keepsake does not list yet.
-    unlisted: Vec<u64>,
+    /// Files that the keepsake does not list yet. Each is synced first, even if it is free by then.
+    unlisted: BTreeMap<u64, Arc<dyn File>>,
     /// Files to strike off its list, and then remove.
     spent: Vec<u64>,
     /// The last batch that the disk failed to keep. No sync makes anything safe until it commits.
@@ -260,9 +260,10 @@ impl Shared {
         let files = std::mem::take(&mut sheets.unsynced);
         let unlisted = std::mem::take(&mut sheets.unlisted);
         drop(sheets);
-        let mut synced = files.values().try_for_each(|file| file.sync());
+        let idle = unlisted.values().filter(|new| !files.values().any(|it| Arc::ptr_eq(it, new)));
+        let mut synced = files.values().chain(idle).try_for_each(|file| file.sync());
         if !unlisted.is_empty() {
-            let list = |()| self.keepsake.relist(|listed| listed.extend(unlisted));
+            let list = |()| self.keepsake.relist(|listed| listed.extend(unlisted.keys()));
             synced = synced.and_then(|()| self.disk.sync()).and_then(list);
         }
         let mut sheets = self.sheets.lock();
@@ -284,7 +285,7 @@ impl Shared {
     fn remove_spent(&self) {
         let mut sheets = self.sheets.lock();
         let spent = std::mem::take(&mut sheets.spent);
-        sheets.unlisted.retain(|id| !spent.contains(id));
+        sheets.unlisted.retain(|id, _| !spent.contains(id));
         drop(sheets);
         if spent.is_empty() {
             return;
@@ -323,7 +324,8 @@ impl Sheets {
             let outdated = self.spares.extract_if(.., |it| it.has_sectors() != has_sectors);
             self.spent.extend(outdated.map(|it| it.id));
             let create = || {
-                Sheet::create(&*shared.disk, has_sectors).inspect(|new| self.unlisted.push(new.id))
+                Sheet::create(&*shared.disk, has_sectors)
+                    .inspect(|new| _ = self.unlisted.insert(new.id, Arc::clone(&new.file)))
             };
             let sheet = self.spares.pop().map_or_else(create, Ok)?;
             self.in_use.insert(batch, sheet);

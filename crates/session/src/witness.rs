@@ -170,7 +170,8 @@ impl Caller {
         self.engine.0.counts.errors.fetch_add(1, Relaxed);
         self.unsent.forget_unreleased();
         self.read_log().wait_for(Room::Reserve).await;
-        let refused = self.check_local_allowance().ok().and(refused);
+        let is_kept = may_quote_value(&error) || !self.has_skipped_turn();
+        let refused = self.check_local_allowance().ok().and(refused).filter(|_| is_kept);
         let (statement, parameters) =
             refused.as_ref().map(|r| r.statement_and_parameters(&context)).unwrap_or_default();
         let record = Record {

@@ -10,7 +10,7 @@ use daybook_query::sqlparser::dialect::PostgreSqlDialect;
 use daybook_query::sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 use memchr::memchr2_iter;
 
-use super::role_text::{first_unexplained, is_in_name, is_outside_quotes, strip};
+use super::role_text::{first_unexplained, is_in_name, is_outside_strings, strip};
 use super::{Kind, Record};
 
 const WORD: &str = "password";
@@ -29,7 +29,7 @@ impl Record<'_> {
         let (sql, parameters) = (self.statement, self.parameters);
         let is_secret = self.sets_password();
         if self.kind == Kind::Refusal {
-            let statement = &*cut(sql, is_secret);
+            let statement = &*cut(sql, is_secret, self.sqlstate.starts_with("23"));
             let parameters = if statement == sql && !is_secret { parameters } else { &[] };
             return then(&Record { statement, parameters, ..*self });
         }
@@ -211,12 +211,13 @@ fn rewrite(sql: &str, blanks_strings: bool) -> Option<String> {
     rest.as_str().is_empty().then(|| format!("{}{MARK}", kept.trim_end()))
 }
 
-/// A refused text, up to the first place where a password may stand.
-fn cut(sql: &str, sets_password: bool) -> Cow<'_, str> {
+/// A refused text, up to the first place where a password may stand. One that has broken a
+/// constraint was no slip for a statement about a role.
+fn cut(sql: &str, sets_password: bool, is_of_rows: bool) -> Cow<'_, str> {
     let mut blanks = sql.match_indices(BLANK).map(|(place, _)| place + BLANK.len());
     let stray = blanks.find(|&end| follows_stray_quote(&sql[end..]));
     let string = sets_password.then(|| first_string_or_comment(sql)).flatten();
-    let options = first_unexplained(sql).into_iter();
+    let options = first_unexplained(sql).filter(|_| !is_of_rows).into_iter();
     let curly = after_word(sql).find(|rest| rest.starts_with(['‘', '“']));
     let curly = curly.map(|rest| sql.len() - rest.len());
     match options.chain(stray).chain(string).chain(curly).chain(foreign_password(sql)).min() {
@@ -228,9 +229,12 @@ fn cut(sql: &str, sets_password: bool) -> Cow<'_, str> {
 /// Where a password may start in a text that is meant for a shell or another database, outside
 /// its quotes: in a URL, in `PGPASSWORD=` or after `IDENTIFIED BY`.
 fn foreign_password(sql: &str) -> Option<usize> {
-    let places = ["://", "pgpassword", "identified by"].into_iter().flat_map(|it| around(sql, it));
+    let places =
+        ["://", "pgpassword", "rolpassword =", "rolpassword=", " password=", "identified by"]
+            .into_iter()
+            .flat_map(|it| around(sql, it));
     let is_blank = |rest: &str| rest.trim_start_matches([' ', '=']).starts_with(BLANK);
-    let open = places.filter(|(before, rest)| is_outside_quotes(before) && !is_blank(rest));
+    let open = places.filter(|(before, rest)| is_outside_strings(before) && !is_blank(rest));
     open.map(|(_, rest)| sql.len() - rest.len()).min()
 }
 

@@ -40,8 +40,12 @@ pub fn may_have_shown(refusal: &Record<'_>, names: &BTreeSet<String>) -> bool {
         matches!(&*verb, "create" | "alter" | "drop" | "grant" | "revoke" | "set")
     });
     // Its query is a value, which may be computed.
+    let is = |token: &Token, name: &str| match token {
+        Token::SingleQuotedString(text) => text == name,
+        word => name_in(word).is_some_and(|it| it == name),
+    };
     let is_receipt =
-        |it: &[Token]| it[1] == Token::LParen && name_in(&it[0]).is_some_and(|it| it == "receipt");
+        |it: &[Token]| it[1] == Token::Period && is(&it[0], "daybook") && is(&it[2], "receipt");
     // Up to 0.5.0, the record of a `COPY` had its table's name without quotes.
     let copied = sql.strip_prefix("COPY ").and_then(|it| it.strip_suffix(" FROM STDIN"));
     let is_named = |table: &str| {
@@ -51,7 +55,7 @@ pub fn may_have_shown(refusal: &Record<'_>, names: &BTreeSet<String>) -> bool {
     sql.len() + char::MAX_LEN_UTF8 > MAX_REFUSED_BYTES
         || (sql.ends_with(CUT) && !is_about_schema)
         || copied.is_some_and(is_named)
-        || tokens.windows(2).any(is_receipt)
+        || tokens.windows(3).any(is_receipt)
         || has_any_name(&tokens, names)
 }
 

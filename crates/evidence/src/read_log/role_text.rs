@@ -6,7 +6,7 @@
 use super::{BLANK, CUT};
 
 /// What else can be made or altered, and the words that can come first.
-const OTHER_OBJECTS: &str = "table index unique view or materialized recursive sequence schema type \
+const OTHER_OBJECTS: &str = "table index unique view materialized recursive sequence schema type \
     domain policy default temp temporary unlogged global local function procedure routine aggregate \
     trigger constraint event rule extension database tablespace system collation cast operator \
     statistics text foreign server publication subscription language large access";
@@ -23,7 +23,9 @@ pub fn first_unexplained(sql: &str) -> Option<usize> {
     let starts = [0].into_iter().chain(sql.match_indices([';', '\n']).map(|(at, _)| at + 1));
     let rests = starts.filter_map(|start| {
         let (before, mut tokens) = (&sql[..start], Tokens(&sql[start..]));
+        while tokens.take_any("\u{feff} begin commit rollback") {}
         let (verb, rest) = (tokens.next().filter(|it| is_word(it))?, tokens);
+        _ = tokens.take_any("or") && tokens.take_any("replace alter");
         let object = tokens.next()?;
         let is_statement = || !before.ends_with('\n') && is_outside_quotes(before);
         match (is_among(verb, "create alter"), is_among(object, ROLES)) {
@@ -35,6 +37,14 @@ pub fn first_unexplained(sql: &str) -> Option<usize> {
                 }
             }
             (false, true) if !is_among(verb, OTHER_VERBS) && is_statement() => {}
+            // `user` is reserved, so it names no table.
+            _ if is_among(verb, "update") && is_among(object, "user") && is_statement() => {}
+            // The second line of a statement, sent alone.
+            (_, true)
+                if is_among(verb, "with") && !{ tokens }.take_any("as (") && is_statement() =>
+            {
+                tokens = rest;
+            }
             _ if is_joined(verb) && is_statement() => tokens = rest,
             _ => return None,
         }
@@ -43,10 +53,16 @@ pub fn first_unexplained(sql: &str) -> Option<usize> {
     rests.map(|rest| sql.len() - rest.len()).min()
 }
 
-/// Whether no quote or comment can be open after this.
-pub fn is_outside_quotes(before: &str) -> bool {
+fn is_outside_quotes(before: &str) -> bool {
     let is_closed = |quote| before.matches(quote).count().is_multiple_of(2);
-    is_closed('\'') && is_closed('"') && !before.contains("--") && !before.contains("/*")
+    is_outside_strings(before) && is_closed("\"") && is_closed("$$")
+}
+
+/// Whether no plain string or comment can be open after this.
+pub fn is_outside_strings(before: &str) -> bool {
+    before.matches('\'').count().is_multiple_of(2)
+        && !before.contains("--")
+        && !before.contains("/*")
 }
 
 pub fn is_in_name(it: char) -> bool {
@@ -154,7 +170,8 @@ impl<'a> Tokens<'a> {
         while self.0 != CUT && self.take_any(".") && self.take_name() {
             is_setting = true;
         }
-        if !is_setting {
+        let name = rest[..rest.len() - self.0.len()].to_ascii_lowercase();
+        if !is_setting || name.contains("passw") {
             return Some(rest);
         }
         if self.take_any("= to from") {

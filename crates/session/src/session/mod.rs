@@ -334,6 +334,7 @@ impl Session {
         self.resume()?;
         self.caller().check_canceled()?;
         self.settings().check_person_is_known()?;
+        self.caller().keep_pace().await?;
         self.has_queried = true;
         let sets_constraints = matches!(call.action(), Action::Planned(it) if it.sets_constraints);
         if sets_constraints && self.never_writes() {

@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use daybook_read_log::{Outlive, Ticket};
-use daybook_runtime::{sleep_until, timeout};
+use daybook_read_log::{Allowance, Outlive, Ticket};
+use daybook_runtime::{Instant, sleep_until, timeout};
 use daybook_value::Result;
 
 use super::not_recorded;
@@ -21,8 +21,6 @@ use crate::{Replaces, Session};
 const LEAST_WAIT: Duration = Duration::from_secs(1);
 /// A cancel is meant for a later statement, and should not take an earlier one's result with it.
 const CANCEL_GRACE: Duration = Duration::from_millis(250);
-/// A cancel lets a role get only this far ahead of its pace, or the pace would bound nothing.
-const MOST_AHEAD: Duration = Duration::from_secs(2);
 
 /// Each is the ticket of the last such record, or 0.
 #[derive(Default)]
@@ -35,6 +33,7 @@ pub(crate) struct Unsent {
     unreleased: AtomicU64,
     /// The output must wait for its role's turn, after a record that counts against its allowance.
     is_paced: AtomicBool,
+    has_skipped_turn: AtomicBool,
 }
 
 impl Unsent {
@@ -115,17 +114,40 @@ impl Caller {
             }
         }
         self.waits.end_output(next);
-        if unsent.is_paced.swap(false, Relaxed)
-            && let Some(turn) = self.read_log().turn_of(&self.name, self.allowance.get())
-        {
-            Box::pin(sleep_until(turn.checked_sub(MOST_AHEAD).unwrap_or(turn))).await;
+        _ = self.wait_for_turn().await;
+        Ok(())
+    }
+
+    /// Call before a query or a write. To hold only output back would not slow a client that
+    /// pipelines or cancels. A role with no privileges is refused instead.
+    pub async fn keep_pace(&self) -> Result<()> {
+        if self.allowance.get() == Allowance::Usual { self.wait_for_turn().await } else { Ok(()) }
+    }
+
+    /// Whether a cancel has let it go on before its role's turn.
+    pub(super) fn has_skipped_turn(&self) -> bool {
+        self.unsent.has_skipped_turn.load(Relaxed) && self.turn().is_some()
+    }
+
+    fn turn(&self) -> Option<Instant> {
+        self.read_log().turn_of(&self.name, self.allowance.get())
+    }
+
+    async fn wait_for_turn(&self) -> Result<()> {
+        if !self.unsent.is_paced.load(Relaxed) {
+            return Ok(());
+        }
+        let mut waited = Ok(());
+        if let Some(turn) = self.turn() {
             let turn = async {
                 sleep_until(turn).await;
                 Ok(())
             };
-            _ = Box::pin(self.unless_canceled(turn)).await;
+            waited = Box::pin(self.unless_canceled(turn)).await;
         }
-        Ok(())
+        self.unsent.is_paced.store(waited.is_err(), Relaxed);
+        self.unsent.has_skipped_turn.store(waited.is_err(), Relaxed);
+        waited
     }
 
     pub(super) async fn wait_until_safe(&self, ticket: Ticket, outlive: Outlive) -> Result<()> {
