@@ -13,7 +13,7 @@
 A wiped file first passed for one that was never used, so new files are no longer filled with zeros.
 The `trailfix2` tester, a model, found three more, now mended. 0.5.0 took the new boot number for a power cut (`going_back_makes_gap`). A new tmpfs could pass for the old (`new_tmpfs_passes_for_old`). A disk that took no new file kept the mark of a clean stop (`full_disk_start_hides_refusals`).
 
-**Open.** A zeroed page at the end of a ring's frames could be told from a torn write, and is not: `zeroed_ring_page_leaves_no_gap`.
+That tester also showed that a zeroed page at the end of a ring's frames passed for a torn write. It now counts as damage: `zeroed_ring_page_leaves_no_gap`.
 
 **Cost.** In a container with no lasting marker folder, each kill leaves a gap for refusals and `batched` reads. A witness scans its 8 MiB at each start.
 

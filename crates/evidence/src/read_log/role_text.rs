@@ -33,6 +33,7 @@ pub fn first_unexplained(sql: &str) -> Option<usize> {
             (true, false) if !is_among(object, OTHER_OBJECTS) && is_statement() => {
                 // The object may be missing, or joined to the name.
                 if !ROLES.split(' ').any(|role| is_misspelt(object, role)) {
+                    OTHER_OBJECTS.split(' ').all(|it| !is_misspelt(object, it)).then_some(())?;
                     tokens = rest;
                 }
             }

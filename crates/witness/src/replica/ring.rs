@@ -17,6 +17,7 @@ use super::frame;
 const NAMES: [&str; 2] = ["witness-0", "witness-1"];
 /// A sync writes whole pages of the cache, whose size follows that of the write that made them.
 const PAGE_BYTES: usize = 4 << 10;
+const SECTOR_BYTES: usize = 512;
 /// Not zero, so that a file that was never used differs from one that has been wiped.
 const FILLER: u8 = 0xff;
 
@@ -77,6 +78,7 @@ impl Ring {
             both.iter().all(|file| {
                 file.bytes.len() >= file_bytes
                     && (may_be_blank || !file.is_blank())
+                    && !file.ends_in_zeros
                     && !frame::has_any(&file.bytes, is_later)
             })
         });
@@ -146,6 +148,8 @@ struct Opened {
     file: Arc<dyn File>,
     bytes: Vec<u8>,
     frames: Vec<Frame>,
+    /// Its frames break off at a wiped sector, which no torn write over the filler leaves.
+    ends_in_zeros: bool,
 }
 
 impl Opened {
@@ -171,5 +175,8 @@ fn open_file(disk: &dyn Disk, name: &str, mut seed: u64) -> io::Result<Opened> {
         file.write_at(offset, page)?;
     }
     file.sync()?;
-    Ok(Opened { file, bytes, frames })
+    let near = bytes.chunks_exact(SECTOR_BYTES).skip((bytes.len() - rest.len()) / SECTOR_BYTES);
+    let ends_in_zeros = bytes.last() == Some(&FILLER)
+        && near.take(PAGE_BYTES / SECTOR_BYTES).any(|sector| sector == [0; SECTOR_BYTES]);
+    Ok(Opened { file, bytes, frames, ends_in_zeros })
 }

@@ -30,7 +30,7 @@ def check() -> list[str]:
         keys = (base64.b64encode(os.urandom(45_000)) for _ in range(100))
         text = b"".join(b"SELECT FROM t WHERE id = '%s';" % key for key in keys)
         sessions = [c.connect(user="app", password="pw") for _ in range(100)]
-        before, began = size(), time.monotonic()
+        began = time.monotonic()
         for it in sessions:
             if time.monotonic() - began > 20:
                 break
@@ -38,7 +38,8 @@ def check() -> list[str]:
             (it.pgconn.exec_ if CONTROL else it.pgconn.send_query)(text)
             time.sleep(0.1)
         time.sleep(3)
-        added, seconds = size() - before, time.monotonic() - began
+        c.kill(*c.ports)
+        seconds, added = time.monotonic() - began, size()
         allowed = 64 + 4 * seconds
         said = (
             f"the log grew by {added} MiB in {seconds:.0f} s, where the pace allows {allowed:.0f}"

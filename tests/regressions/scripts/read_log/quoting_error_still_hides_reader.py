@@ -1,8 +1,8 @@
 """An error quotes a record, and `readers()` lists nobody (P88).
 
-Steps: a query for patient 8 has a LEFT JOIN whose ON fails on a row of patient 7, and quotes it. One role makes it fail with 42703, one
+Steps: a query for patient 8 has a FULL JOIN whose ON fails on a row of patient 7, and quotes it. One role makes it fail with 42703, one
 with 42601, and a third selects from a view that asks for the receipt of a failing cast.
-Expected: `readers()` of that row lists each as possible. Got: none. CONTROL=1 has each send the failing cast itself.
+Expected: `readers()` of that row lists each that was told of it. Got: not the second. CONTROL=1 has each send the failing cast itself.
 """
 
 import os
@@ -10,7 +10,7 @@ import os
 import psycopg
 from rig import Cluster, run
 
-QUERY = "SELECT rx.id FROM strength s LEFT JOIN rx ON rx.drug = s.drug AND {} WHERE rx.patient = 8"
+QUERY = "SELECT rx.id FROM strength s FULL JOIN rx ON rx.drug = s.drug AND {} WHERE rx.patient = 8"
 CAST = QUERY.format("rx.dose::int >= s.mg")
 OTHER = QUERY.format("CASE WHEN rx.dose = '5' THEN true ELSE {}::text > s.mg::text END")
 CASES = {
