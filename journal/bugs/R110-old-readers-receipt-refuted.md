@@ -1,9 +1,13 @@
-# R110: a true receipt of 0.5.0 for `readers()` or `daybook.reads` can fail its replay
+# R110: true receipts of 0.5.0 for the read log failed their replay
 
-**Found by** the `trailfix2` tester, a model. **It is open,** and no fix has been tried.
+**Found by** the `trailfix2` tester, a model.
 
-**How it shows.** The replay fails, with the pointer to the changelog's corrections. The signatures still verify.
+**How it showed.** Receipts of `readers()` and of two refusals' texts were refuted, though both answers were right.
 
-**Cause,** by reading. The new cutting of passwords, and the new test for a receipt's statement, apply to records at every position. A replay falls back to 0.5.0's rules only for policies.
+**Cause.** The new rules of [S54](S54-bare-password-recorded.md) and [S66](S66-fetch-error-hides-reader.md) apply as records are shown, and were too wide. They took in `CREATE TABEL`, and a table named `receipt`.
 
-**Test.** `upgrades/old_readers_receipt_refuted`, which is expected to fail.
+**Fix.** Both are narrowed: a misspelt object is no role, and a receipt is `daybook.receipt`.
+
+**Left.** A receipt whose answer those rules do change fails, with the hint at corrections. Nothing replays it by 0.5.0's rules.
+
+**Test.** `read_log/old_readers_receipt_refuted`.
