@@ -39,4 +39,7 @@ A client that holds an old and a new statement of one text sends the same bytes 
 A first mark vouches for all that its client had before. That is wrong for one that stayed connected through the upgrade, or that sets `DateStyle` in PgBouncer's own spelling (`set_date_style_drops_mark`).
 Starting every mark at the horizon would close that, and refuse ordinary work after each restart.
 
+**Regressions that are kept.** With one server connection, three of those pass without the marks: two statements of one text, a client from before the upgrade, and one that sets `DateStyle`.
+Each can now save 0 for 60. The old bug was worse: on a larger pool, any stale client could.
+
 **Tests.** In `statements`: `pooled_binary_unchecked`, `pooled_result_misread_after_alter` and `pooled_clients_recover_after_alter`.
