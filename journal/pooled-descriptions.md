@@ -14,8 +14,9 @@ PgBouncer does carry one thing for each client: the `DateStyle` that was last re
 
 The client's description of a text is one of the shapes that the text has had since that position. Those come from the catalog's history, so any projection can find them.
 A text is *renewed* when it is described while it has more than one. Clients that began between the same two changes of the catalog share a mark until then.
+A client with no renewal can hold only a text's first shape, which a projection remembers after it has expired.
 
-A projection that has forgotten a renewal, or whose horizon has passed a change of schema after the mark, refuses once more. A client with no mark may hold any retained shape.
+A projection that has forgotten a renewal refuses once more. So does one that needs expired history, if one of the text's tables changed in it or is not in the path's first schema. A client with no mark may hold any retained shape.
 Marks begin at cluster version 7, since 0.5.0 would refuse PgBouncer's `SET`.
 
 **Not taken.** Listing the renewed texts in the mark: PgBouncer silently skips a value of more than about 125 bytes. Ending a stale client's connection: drivers do not retry that.

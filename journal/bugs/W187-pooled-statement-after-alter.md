@@ -23,13 +23,19 @@ Now the four clients inside `BEGIN` got four `0A000` in all for each `ALTER`, an
 |---|---|---|
 | Before version 7 there was no guard at all | The old one stays until then | `upgrade_unguards_pooled_argument` |
 | A renewal kept a position, though a repeat's or a transaction's own shape is at none | It keeps the shape | `rolled_back_alter_misleads_pool`, `repeat_misleads_pooled_result`, `pooled_work_table_refused` |
-| A table that had hidden another expired unseen | Any expired change after the mark counts | `expired_shadow_saves_other_value` |
+| A table that had hidden another expired unseen | A table that is not in the path's first schema may have been hidden | `expired_shadow_saves_other_value` |
 | A load with no cache was refused, even with no pooler | With no mark, only a query that was described under a name counts | `uncached_enum_copy_refused` |
-| After a restart, a text had no shape under the mark's path | The present path is tried | |
+| After a restart, a text had no shape under the mark's path | The present path is tried, unless another schema has such a table | |
 | A shared `FETCH` stuck, and an `EXECUTE` was misread | A hash of their columns is kept for each client | |
 | libpq was refused for types that it was never told, and JDBC for a dropped table's past | Neither is | |
 
 The last three need the newer PgBouncer, so the project has no script for them.
+
+The `againfix2` tester, a model, found that two of those repairs went too far:
+
+- Any expired change of the catalog, even a new role, refused every older client. asyncpg then resent a used-up iterator, and reported success for no rows.
+  Now only the text's own tables count, and its first shape is remembered (`pooled_batch_confirmed_unsaved`, `horizon_refuses_unchanged_table`, `old_probe_refuses_uncached_load`).
+- The present path was trusted even where two schemas had the table (`forgotten_path_misreads_other_tenant`).
 
 **Cost.** A cached lookup of the plan for each turn. Clients with different marks cost PgBouncer a `SET` when a connection changes hands. Neither was timed.
 

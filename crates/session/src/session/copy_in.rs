@@ -38,7 +38,7 @@ impl Session {
 
     /// Binary data has no types. Drivers learn them from a query of the table, which they
     /// only prepare, and may keep for later loads.
-    async fn has_stale_types(&self, copy: &CopyFrom, catalog: &Arc<Catalog>) -> Result<bool> {
+    async fn has_stale_types(&mut self, copy: &CopyFrom, catalog: &Arc<Catalog>) -> Result<bool> {
         if let Some(probe) = self.probe_made_elsewhere(copy).await? {
             let today = unless_final(self.plan(&probe, Arc::clone(catalog)).await)?;
             let Some(today) = today.and_then(|it| it.columns.clone()) else { return Ok(false) };
@@ -84,8 +84,7 @@ impl Session {
         if self.statements.all().any(is_own) {
             return Ok(None);
         }
-        let probe = self.with_text(&sql, |shared, sql| shared.sources.get(sql, &[])).await?;
-        Ok((!self.was_probed_afresh(&probe)).then_some(probe))
+        self.with_text(&sql, |shared, sql| shared.sources.get(sql, &[])).await.map(Some)
     }
 }
 

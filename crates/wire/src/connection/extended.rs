@@ -55,7 +55,7 @@ impl Connection {
             pin!(self.session.prepare(sql, &declared, freshness)),
         )
         .await?;
-        before.inspect(|before| statement.succeed(before));
+        before.filter(|_| !will_be_described).inspect(|before| statement.succeed(before));
         self.replace_statement(name, Some(statement));
         self.out.signal(Signal::ParseComplete);
         Ok(())

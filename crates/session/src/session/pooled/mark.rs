@@ -5,9 +5,10 @@
 //! client ask for a description again.
 
 use std::fmt;
+use std::sync::Arc;
 
 use daybook_format::Position;
-use daybook_value::Text;
+use daybook_value::{Column, Text};
 
 const PREFIX: &str = ", told-";
 
@@ -56,8 +57,8 @@ pub struct Guest {
     pub(super) mark: Option<Mark>,
     /// Counts the moments at which the connection may have changed hands.
     pub(super) turn: u64,
-    /// The last query of a table that asyncpg had described for a load, if it gave that no name.
-    pub(super) unnamed_probe: Option<u128>,
+    /// The query of a table that asyncpg had described for its next load, if it gave that no name.
+    pub(super) unnamed_probe: Option<(u128, Arc<[Column]>)>,
     /// The script under way is spelt as asyncpg's `copy_records_to_table` spells it.
     pub is_asyncpgs_copy: bool,
 }

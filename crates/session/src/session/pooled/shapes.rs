@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, SearchPath};
+use daybook_catalog::{Catalog, PUBLIC, SearchPath};
 use daybook_format::{ClusterVersion, Position};
 use daybook_store::Reader;
 use daybook_value::{Column, Result, Type};
@@ -78,6 +78,8 @@ pub struct Descriptions {
     /// When each of asyncpg's queries of a table was first described under a name.
     probes: Cache<TextId, Age>,
     histories: Cache<HistoryKey, Shapes, ByMemory>,
+    /// A text's first shape from an age on. A client with no renewal was told no other.
+    firsts: Cache<(TextId, Age), Shapes, ByMemory>,
 }
 
 impl Default for Descriptions {
@@ -88,6 +90,7 @@ impl Default for Descriptions {
             commands: Cache::new(MAX_COMMANDS),
             probes: Cache::new(MAX_PROBES),
             histories: Cache::with_weighter(4096, HISTORY_BYTES, ByMemory),
+            firsts: Cache::with_weighter(4096, HISTORY_BYTES, ByMemory),
         }
     }
 }
@@ -190,23 +193,26 @@ impl Session {
         if is_named && probes.get(&text).is_none() {
             probes.insert(text, self.age_of(statement)?);
         }
-        self.guest.unnamed_probe = (!is_named).then_some(text);
+        let columns = statement.0.description.clone().ok().flatten();
+        self.guest.unnamed_probe = columns.filter(|_| !is_named).map(|it| (text, it));
         Ok(())
     }
 
     /// The shapes that asyncpg may have kept from such a query, which this connection does not hold.
-    pub(in crate::session) async fn shapes_probed(&self, probe: &Arc<Source>) -> Result<Shapes> {
+    pub(in crate::session) async fn shapes_probed(
+        &mut self,
+        probe: &Arc<Source>,
+    ) -> Result<Shapes> {
         if self.guest.mark.is_some() {
             return self.shapes_told(probe, Described::Columns).await;
+        }
+        if let Some((_, columns)) = self.guest.unnamed_probe.take_if(|it| it.0 == id_of(probe)) {
+            return Ok(Some([Shape { parameters: Vec::new(), columns }].into()));
         }
         match self.shared().descriptions.probes.get(&id_of(probe)) {
             Some(age) => self.shapes_from(probe, age).await,
             None => Ok(Some(Arc::default())),
         }
-    }
-
-    pub(in crate::session) fn was_probed_afresh(&self, probe: &Source) -> bool {
-        self.guest.unnamed_probe == Some(id_of(probe)) && self.guest.mark.is_none()
     }
 
     /// No later than the catalog that a statement was prepared with.
@@ -245,8 +251,13 @@ impl Session {
         match (self.shapes_on_record(source, part).await?, self.guest.mark) {
             // It was described under another path, and that renewal is not known here.
             (Some(shapes), Some(Mark { age, .. })) if shapes.is_empty() => {
-                let path = self.path_id(&*self.shared().local_catalog()?);
-                self.shapes_from(source, Age { path, ..age }).await
+                let today = self.shared().local_catalog()?;
+                let planned = unless_final(self.plan(source, Arc::clone(&today)).await)?;
+                if planned.is_some_and(|it| names_in(&it).any(|name| has_namesakes(&today, &name)))
+                {
+                    return Ok(None);
+                }
+                self.shapes_from(source, Age { path: self.path_id(&today), ..age }).await
             }
             (shapes, _) => Ok(shapes),
         }
@@ -263,7 +274,11 @@ impl Session {
             Some(mark) => mark.age,
             None => Age { since: latest.horizon(), path },
         };
-        self.shapes_from(source, age).await
+        let shapes = self.shapes_from(source, age).await?;
+        if shapes.is_none() && self.guest.mark.is_some_and(|it| it.client == 0) {
+            return Ok(self.shared().descriptions.firsts.get(&(id_of(source), age)).flatten());
+        }
+        Ok(shapes)
     }
 
     async fn shapes_from(&self, source: &Arc<Source>, age: Age) -> Result<Shapes> {
@@ -278,6 +293,9 @@ impl Session {
         let Some(path) = path else { return Ok(None) };
         let shapes = Box::pin(self.shapes_since(source, (age.since, &path), today)).await?;
         known.histories.insert(key, shapes.clone());
+        if let Some([_]) = shapes.as_deref() {
+            known.firsts.insert((key.0, age), shapes.clone());
+        }
         Ok(shapes)
     }
 
@@ -296,6 +314,7 @@ impl Session {
         if has_changed
             && since < horizon
             && self.shared().catalogs.of(&latest.view().at(horizon)?)?.version() > since
+            && !self.is_same_at_horizon(source, (since, path), horizon).await?
         {
             return Ok(None);
         }
@@ -326,12 +345,41 @@ impl Session {
             catalog = self.shared().catalogs.definitions(&latest.view().at(position)?)?;
         }
     }
+
+    /// Whether a text is known to have named the same definitions from `since` up to the horizon.
+    async fn is_same_at_horizon(
+        &self,
+        source: &Arc<Source>,
+        (since, path): (Position, &SearchPath),
+        horizon: Position,
+    ) -> Result<bool> {
+        let oldest = self.shared().projection.view().at(horizon)?;
+        let catalog = self.shared().catalogs.definitions(&oldest)?;
+        let planned = self.plan_under(source, path.clone(), Arc::clone(&catalog)).await;
+        let Some(planned) = unless_final(planned)? else { return Ok(false) };
+        let names = BTreeSet::from_iter(names_in(&planned));
+        // A namesake in an earlier schema leaves no trace once it has been dropped and has expired.
+        let may_have_been_hidden = |name: &String| {
+            let found = catalog.resolve(path, None, name);
+            found.is_some_and(|it| path.iter().next() != Some(it.schema()))
+        };
+        if names.iter().any(may_have_been_hidden) {
+            return Ok(false);
+        }
+        let starts = self.caller().on_thread(move || definitions_of(&oldest, &names)).await??;
+        Ok(starts.iter().flatten().all(|start| *start <= since))
+    }
 }
 
 fn names_in(planned: &Planned) -> impl Iterator<Item = String> {
     let target = if let Plan::Write(write) = &planned.plan { write.target() } else { None };
     let read = planned.plan.bound().relations.iter().map(|used| used.name.clone());
     read.chain(target.map(|it| it.table.name.clone()))
+}
+
+fn has_namesakes(catalog: &Catalog, name: &str) -> bool {
+    let others = catalog.schemas().map(|it| &*it.name).filter(|it| *it != PUBLIC);
+    others.chain([PUBLIC]).filter_map(|it| catalog.relation_in(it, name)).nth(1).is_some()
 }
 
 fn hash_of(columns: &[Column]) -> u64 {
