@@ -110,9 +110,7 @@ def check() -> list[str]:
         expect("one that slept through that", asleep, True)
         db.execute(f"CALL daybook.advance_horizon({db.info.parameter_status('daybook.position')})")
         db.execute("CREATE TABLE later (id int)")
-        # Once the old definition has expired, nothing shows which statements it spoilt.
-        if (got := {asleep.ask(sql) for sql in TEXTS}) != {"ok" if CONTROL else "stale"}:
-            wrong.append(f"one that slept past the horizon got {got}")
+        expect("one that slept past the horizon", asleep, True)
         asleep.describe()
         expect("one that was renewed past the horizon", asleep, False)
         saved = db.execute("SELECT dose FROM rx UNION SELECT dose FROM north.rx").fetchall()
