@@ -10,7 +10,9 @@ use daybook_query::sqlparser::dialect::PostgreSqlDialect;
 use daybook_query::sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 use memchr::memchr2_iter;
 
-use super::role_text::{first_unexplained, is_in_name, is_outside_strings, strip};
+use super::role_text::{
+    first_unexplained, is_in_name, is_outside_quotes, is_outside_strings, strip,
+};
 use super::{Kind, Record};
 
 const WORD: &str = "password";
@@ -229,10 +231,10 @@ fn cut(sql: &str, sets_password: bool, is_of_rows: bool) -> Cow<'_, str> {
 /// Where a password may start in a text that is meant for a shell or another database, outside
 /// its quotes: in a URL, in `PGPASSWORD=` or after `IDENTIFIED BY`.
 fn foreign_password(sql: &str) -> Option<usize> {
-    let places =
-        ["://", "pgpassword", "rolpassword =", "rolpassword=", " password=", "identified by"]
-            .into_iter()
-            .flat_map(|it| around(sql, it));
+    let marks = ["://", "pgpassword", "rolpassword =", "rolpassword=", " password="];
+    // A shell puts those in double quotes. These words there are a column's name.
+    let phrases = around(sql, "identified by").filter(|(before, _)| is_outside_quotes(before));
+    let places = marks.into_iter().flat_map(|it| around(sql, it)).chain(phrases);
     let is_blank = |rest: &str| rest.trim_start_matches([' ', '=']).starts_with(BLANK);
     let open = places.filter(|(before, rest)| is_outside_strings(before) && !is_blank(rest));
     open.map(|(_, rest)| sql.len() - rest.len()).min()

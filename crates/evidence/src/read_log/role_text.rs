@@ -54,7 +54,7 @@ pub fn first_unexplained(sql: &str) -> Option<usize> {
     rests.map(|rest| sql.len() - rest.len()).min()
 }
 
-fn is_outside_quotes(before: &str) -> bool {
+pub fn is_outside_quotes(before: &str) -> bool {
     let is_closed = |quote| before.matches(quote).count().is_multiple_of(2);
     is_outside_strings(before) && is_closed("\"") && is_closed("$$")
 }

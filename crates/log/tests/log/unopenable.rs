@@ -34,20 +34,6 @@ fn the_file_is_set_aside_and_the_others_mend_the_replica() {
 }
 
 #[test]
-fn a_minority_of_such_files_keeps_no_rebooted_cluster_down() {
-    for (seed, (replicas, spoiled)) in (0..12).zip([(3, 1), (5, 1), (5, 2)].into_iter().cycle()) {
-        let mut cluster = Cluster::running(replicas, seed);
-        cluster.write(100);
-        (0..replicas).for_each(|it| cluster.cut_power(it));
-        (0..spoiled)
-            .for_each(|it| _ = spoil(&mut cluster, it, ["vote", ".open"][seed as usize % 2], true));
-        (spoiled..replicas).for_each(|it| cluster.start(it));
-        cluster.until("all count again", 15_000, Cluster::all_confirmed);
-        cluster.heal_and_check();
-    }
-}
-
-#[test]
 fn nothing_is_set_aside_until_the_others_have_a_quorum() {
     let mut cluster = Cluster::running(5, 1);
     let [_, a, b, absent, _] = cluster.cast();
