@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::driver::Outbox;
 use crate::message::Message;
-use crate::others::{Company, Others, PATIENCE};
+use crate::others::{Others, PATIENCE};
 use crate::serve::Loans;
 use crate::storage::frame::Slice;
 use crate::storage::{Borrower, Hole, Scan, Shelf, is_chained};
@@ -113,7 +113,7 @@ impl Mending {
     /// A leader that sends nothing, and has no damage there, has left the entries to the archives.
     /// It gives its floor only to a replica that takes part.
     fn leave_to_others(&mut self, now: Time) {
-        if self.others.look(&self.config, now) == Some(Company::Sufficient)
+        if self.others.look(&self.config, now) == Some(true)
             && now.since(self.gained_at) >= PATIENCE
             && let (Some(question), Some(&hole)) = (&self.question, self.scan.holes.front())
             && question.refusals.values().all(Option::is_some)

@@ -11,15 +11,6 @@ use crate::{Config, Input, PeerMessage};
 /// A fault may pass. It gets this long before a replica gives up part of its disk for it.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Company {
-    Minority,
-    /// A majority of the replicas takes part.
-    Majority,
-    /// They have a quorum and a leader, and so hold every committed entry.
-    Sufficient,
-}
-
 #[derive(Debug)]
 pub struct Others {
     /// Since the last look.
@@ -40,16 +31,13 @@ impl Others {
         }
     }
 
-    /// `None` if it is too soon after the last look.
-    pub fn look(&mut self, config: &Config, now: Time) -> Option<Company> {
+    /// Whether they have a quorum and a leader, and so hold every committed entry. `None` if it is
+    /// too soon after the last look.
+    pub fn look(&mut self, config: &Config, now: Time) -> Option<bool> {
         (now.since(self.looked_at) >= config.timing.retry).then_some(())?;
         let Self { heard, .. } = std::mem::replace(self, Self::new(now));
         let confirmed = || heard.values().filter(|(_, ping)| ping.confirmed);
         let has_quorum = |term| confirmed().filter(|it| it.0 == term).count() >= config.majority();
-        Some(match confirmed().any(|&(term, ping)| ping.leads && has_quorum(term)) {
-            true => Company::Sufficient,
-            false if heard.len() >= config.majority() => Company::Majority,
-            false => Company::Minority,
-        })
+        Some(confirmed().any(|&(term, ping)| ping.leads && has_quorum(term)))
     }
 }
