@@ -9,3 +9,5 @@
 | A request of 0.5.0 was withheld for the loss of another table | I had left older records to the broad rule | Their grounds come from planning again, if one retained catalog gives the plan | `upgrades/old_request_withheld_after_upgrade` |
 
 A policy with `NOT EXISTS`, a scalar subquery or a view is not shown to only admit more, so there a new row or group still withholds the rows.
+
+**What failed.** I looked only at the policies' form. The `againfix2` tester, a model, found a view that leaves out what a policy admits, whose rows outlasted a new membership. The views above a policy must now only grow too (`access/joined_group_outlasts_view`).

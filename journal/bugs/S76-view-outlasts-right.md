@@ -8,4 +8,6 @@
 
 **Fix.** Under such a view, the loss of any privilege or membership counts. A replaced view with no sources passes only for its owner.
 
-**Test.** `access/view_still_outlasts_right`.
+**What failed.** That also withheld a view that only lists an enum's labels, as the `againfix2` tester, a model, found. A view of `pg_type` and `pg_enum` alone is now left out. One that also reads a table is not, since privileges decide which types a role sees.
+
+**Tests.** `access/view_still_outlasts_right`, `access/catalog_view_withholds_repeat`.

@@ -33,6 +33,12 @@ use crate::tables::TABLES;
 /// The ids of this crate's tables and functions start here, clear of any other host's.
 pub const FIRST_ID: u32 = 1 << 16;
 
+/// Whether this is `pg_type` or `pg_enum`.
+pub fn lists_types(table: u32) -> bool {
+    let table = table.checked_sub(FIRST_ID).and_then(|place| TABLES.get(place as usize));
+    table.is_some_and(|table| matches!(table.name, "pg_type" | "pg_enum"))
+}
+
 /// The declarations, for binding.
 pub struct PgCatalog;
 

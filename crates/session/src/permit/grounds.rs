@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Guard, Privileges, Relation, RoleId, Route, View, spaces};
+use daybook_catalog::{Catalog, Guard, Privileges, Relation, RoleId, Route, Table, View, spaces};
 use daybook_format::Space;
+use daybook_pgcatalog::{FIRST_ID, lists_types};
 use daybook_query::{Bound, Guards, RelationUse, Viewer};
 use daybook_value::{Result, SqlError, SqlState};
 use serde::{Deserialize, Serialize};
@@ -112,12 +113,27 @@ pub fn grounds_of(bound: &Bound, then: Option<&Catalog>) -> Grounds {
     all.extend(guards.views.iter().map(|view| query(view, ViewUse::ByPolicy)));
     let asks_privileges = bound.host_calls.iter().any(|call| call.name.ends_with("_privilege"))
         && bound.views.iter().any(|view| view.sql.to_lowercase().contains("_privilege"));
-    let reads_catalog = bound
-        .virtual_tables
-        .iter()
-        .any(|(id, view)| *id >= daybook_pgcatalog::FIRST_ID && view.is_some());
+    // A view that only lists types tells no more than a query of the catalog, which is not withheld.
+    let has_sources = bound.relations.iter().any(|it| it.through.is_some());
+    let may_decide = |id| id >= FIRST_ID && (has_sources || !lists_types(id));
+    let reads_catalog =
+        bound.virtual_tables.iter().any(|&(id, view)| view.is_some() && may_decide(id));
     all.extend((asks_privileges || reads_catalog).then_some(Ground::AllPrivileges));
     all
+}
+
+/// Those of all that a role can read of a table, if anything.
+pub fn grounds_of_table(table: &Table, today: &Catalog, role: RoleId) -> Option<[Ground; 2]> {
+    let (id, through) = (table.id, None);
+    let reads = |cell: &u16| {
+        today.decide_columns(role, id, (Privileges::SELECT, [*cell]), Route::Direct).is_ok()
+    };
+    let cells = Vec::from_iter(table.columns.iter().map(|it| it.cell).filter(reads));
+    let digest = today.guard(role, id).as_ref().map(digest_of_guard);
+    (!cells.is_empty()).then_some([
+        Ground::Read { id, through, cells },
+        Ground::Policies { id, through, digest, decides: false },
+    ])
 }
 
 /// Each column that they read, of their own rows or of their lookups, with its table.

@@ -21,7 +21,9 @@ use daybook_query::Bound;
 use daybook_value::{Result, SqlError, SqlState};
 
 pub(crate) use self::broad::{check_no_grant_lost, check_nothing_lost};
-pub(crate) use self::grounds::{Ground, Grounds, Judge, cells_of_policies, view_in};
+pub(crate) use self::grounds::{
+    Ground, Grounds, Judge, cells_of_policies, grounds_of_table, view_in,
+};
 use self::grounds::{ViewUse, grounds_of};
 pub use self::needs::Needs;
 use crate::caller::Caller;
@@ -143,6 +145,15 @@ impl Permit {
             standing,
             committed_by: None,
         }
+    }
+
+    /// Call once its job has run, with the catalog whose privileges applied.
+    pub(crate) fn add_grounds(&mut self, grounds: Grounds, today: &Arc<Catalog>) {
+        let mut found = self.found();
+        found.grounds.extend(grounds);
+        let committed = self.standing.as_ref().and_then(|it| it.committed.clone());
+        let (allowed_by, found) = (Arc::clone(today), Some(Mutex::new(found)));
+        self.standing = Some(Arc::new(Standing { allowed_by, committed, found }));
     }
 
     /// The catalog without its transaction's changes, if there were any.

@@ -4,17 +4,30 @@ use daybook_query::ast::{
     BinaryOperator, Expr, GroupByExpr, InTarget, JoinConstraint, JoinOperator, Query, SetExpr,
     TableFactor,
 };
-use daybook_query::{Guards, parse_expr};
+use daybook_query::{Bound, parse_expr, parse_query};
 
 use crate::plans::LONG_SQL_BYTES;
 
 /// False unless that is plain from their form.
-pub fn only_widen(guards: &Guards) -> bool {
+pub fn only_widen(bound: &Bound) -> bool {
+    let guards = &bound.guards;
     let policies = guards.by_table().flat_map(|(_, guard)| guard.into_iter().flatten());
     let mut texts = policies.flat_map(|policy| policy.conditions()).map(|it| &it.sql);
     guards.views.is_empty()
+        && views_only_grow(bound)
         && texts.all(|sql| {
             sql.len() <= LONG_SQL_BYTES && parse_expr(sql).is_ok_and(|it| stays_true(&it))
+        })
+}
+
+/// A view may leave a row out because a policy beneath it admits another.
+fn views_only_grow(bound: &Bound) -> bool {
+    let mut tables = bound.guards.by_table();
+    !bound.hides_rows
+        || !tables.any(|(used, guard)| used.through.is_some() && guard.is_some())
+        || bound.views.iter().all(|view| {
+            view.sql.len() <= LONG_SQL_BYTES
+                && parse_query(&view.sql).is_ok_and(|it| only_grows(&it))
         })
 }
 

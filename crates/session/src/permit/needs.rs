@@ -42,9 +42,9 @@ impl Needs {
         })
     }
 
-    /// Whether no new row of a lookup, and no new membership, can make its policies hide a row.
+    /// Whether no new row of a lookup, and no new membership, can make its policies or views hide a row.
     pub(crate) fn only_widens(&self) -> bool {
-        !self.shows_more && *self.only_widens.get_or_init(|| only_widen(&self.bound.guards))
+        !self.shows_more && *self.only_widens.get_or_init(|| only_widen(&self.bound))
     }
 
     /// Its grounds under `then`, if it need not run to give them.

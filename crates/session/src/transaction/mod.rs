@@ -12,6 +12,7 @@ mod mending;
 mod moving;
 mod own_lookups;
 mod own_writes;
+mod quoted;
 mod recheck;
 mod recording;
 mod release;

@@ -47,7 +47,7 @@ impl Attempt {
     }
 
     /// Whether a write to one table may change another.
-    fn reaches(&self, target: Space, other: Space) -> bool {
+    pub(super) fn reaches(&self, target: Space, other: Space) -> bool {
         let (mut parents, mut next) = (vec![other], 0);
         while let Some(&child) = parents.get(next) {
             next += 1;

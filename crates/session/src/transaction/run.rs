@@ -214,16 +214,13 @@ impl Attempt {
             Action::Planned(source) => {
                 let Some(planned) = self.plan(order, source, pace)? else { return Ok(None) };
                 self.show_counters(&planned)?;
-                let permit = Permit::begin(job, &planned.needs, self.catalogs());
+                let mut permit = Permit::begin(job, &planned.needs, self.catalogs());
                 let result = self.perform_plan(order, (source, &planned), &permit, pace);
-                // No plan says which values a change of schema or a table's own expression may quote.
-                let is_unaccounted = result
-                    .as_ref()
-                    .is_err_and(|it| it.code.as_str().starts_with("22"))
-                    && matches!(&planned.plan, Plan::Write(plan) if plan.target().is_none_or(|it| has_expressions(it.table)));
-                if is_unaccounted {
-                    self.permits.remove(&job.number);
-                } else if order.fingerprint.is_some() {
+                if order.fingerprint.is_some() {
+                    if let (Plan::Write(plan), Err(error)) = (&planned.plan, &result) {
+                        let quoted = self.grounds_of_error(plan, error, job.role());
+                        permit.add_grounds(quoted, self.catalogs()[0]);
+                    }
                     self.permits.insert(job.number, (permit, self.own_lookups(job, &planned)));
                 }
                 result
@@ -570,10 +567,6 @@ fn take_keys<'r>(plan: &ReadPlan, row: &'r [Value], locks: &mut Vec<Lock>) -> Re
             .with_hint("Add a LIMIT, or have the table's owner use LOCK TABLE."));
     }
     Ok(shown)
-}
-
-fn has_expressions(table: &daybook_catalog::Table) -> bool {
-    !table.checks.is_empty() || table.columns.iter().any(|column| column.generated.is_some())
 }
 
 pub fn stamp_too_early() -> SqlError {

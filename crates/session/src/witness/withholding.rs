@@ -142,7 +142,7 @@ impl Stored<'_> {
         Ok(!used.is_fleeting)
     }
 
-    /// For a record from before 0.6.0, or an error that no plan accounts for.
+    /// For a record from before 0.6.0, or an error that came before any plan.
     fn allows_without_grounds(&self) -> Result<bool> {
         let (Self { repeat, today, .. }, role) = (self, self.job.role());
         let relations =
