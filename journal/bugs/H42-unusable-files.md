@@ -19,3 +19,5 @@
 **What is left.** A replica still reads back all that it missed before it unlinks its old files. A ring that fails while it is open is renewed only at the next start. [Two full disks and a reboot](H14-reboot-beside-full-disks.md) is open.
 
 **Tests.** `crates/log/tests/log/floors.rs` tries every whole-file fault of each copy, at a start and at a trim. The larger test of faults has no archives, so its laggards could not follow a floor. In `recovery/`: `stuck_floor_ends_replica`, `first_floor_on_full_disk`, `full_replica_never_sweeps`, `unwritable_ring_blocks_recovery`, `hole_below_floor_needs_archive`, `reboot_beside_unopenable_file`, and `side_file_faults`, which covers the rings, the trees' heads and the list of archives. `evidence/foreign_tree_head_stops_signing`.
+
+**What the fix broke.** The `diskfix2` tester, a model, gave write errors for two starts, and both sound copies of the floor were set aside for empty files. A file now goes aside only once its successor is written: `recovery/write_errors_lose_floor`.

@@ -89,15 +89,22 @@ pub trait Disk: Debug + Send + Sync {
     }
 
     /// Writes into such a file in place, and syncs nothing. One that is
-    /// missing is made. So is one that is too damaged to open or write, once it has been set aside.
+    /// missing is made. One that is too damaged to open or write is set aside, but only once its
+    /// successor has taken the bytes, since the fault may be the whole disk's, and may pass.
     fn overwrite(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
         let write = |file: Arc<dyn File>| file.write_at(offset, bytes).map(|()| file);
         match self.open(name).and_then(write) {
-            Err(error) if is_damage(&error) => self.set_aside(name)?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            written => return written,
+            Err(error) if is_damage(&error) => {
+                let draft = format!("{name}.new");
+                let file = self.create(&draft).and_then(write)?;
+                self.set_aside(name)?;
+                self.rename(&draft, name).map(|()| file)
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.create(name).and_then(write)
+            }
+            written => written,
         }
-        self.create(name).and_then(write)
     }
 
     /// Durably replaces a small file. A crash leaves the old contents or the new, and perhaps
