@@ -57,3 +57,56 @@ Another model read the changes from 2992496f to 986f03c0.
 | b9c0355c; `an_uploader_waits_longer_for_each_other_that_is_at_work` | Stricter; as strict |
 | Three patterns in `open.txt` allow `40003` | Looser. Two have been put back. `slow_lockers_fill_the_queue` gave both codes for its one bug, so it keeps both, though it does not time the `40003` |
 | W188's fix was taken out | That deleted the fix's own test, and reopened `error_by_replica_in_subquery` and `view_error_tells_hidden_row` |
+
+## From 986f03c0 to 7888f71b
+
+A model that wrote none of these changes read them, and compared new scripts with their finders' originals. It built nothing.
+Scripts marked * were also run: each still shows its bug on 986f03c0.
+
+### Looser
+
+| Change | What now passes | Narrowest fix |
+|---|---|---|
+| `second_prepare_revives_stale` and `set_date_style_drops_mark` are in `open.txt` | 60 saved as 0. Both pass on 986f03c0, so W187's fix caused them | Fix them |
+| `pool_connect_query_loses_person` | `55000` for a setup that worked in 0.5.0 | Keep the finder's form as an open script |
+| `way_back_lacks_archive_key`* | The new `archive set` refuses, and 0.5.0's is used (R101) | The same |
+| `upgrade_changes_unlisted_answers`*, 0557126d | Two releases answer two queries differently at one position, if the changelog says so. Accepting no refusal is stricter | An open script for those two, or amend P141 |
+| `schema_changes.rs`, bd6727b7 | `0A000` for 1.5 against a past integer, where the right answer was required | An open script that asks for the answer |
+| A false receipt of 0.4.0, 262b2e42 | It still fails, but the message says that a correction may be why | Name only corrections that can apply |
+| `hung_writes_fill_memory`* | It counts drafts and measures no memory, so a leak that leaves no draft passes | Bound the memory too |
+| `sharing.py` | It imitates a newer PgBouncer with one connection. The finder ran the real one, with up to 20 | Use the real one when it is present |
+| Cases moved to `old_check_spells_no_name`, deab6a94 | Any error, not only `0A000` or `42704`. The check on `name::regtype` is gone | Require those codes, and put it back |
+| The pattern of `quoting_error_still_hides_reader` | All three roles, though only one shows the bug | Begin it with `by_syntax` |
+| Part of H42's fix was taken out, e1ca2a8d | That deleted the fix's own test, and reopened `reboot_beside_unopenable_file` | Fix it |
+
+### The rest
+
+| Change | Verdict |
+|---|---|
+| `stuck_uploaders_hold_off_healthy`*, `cut_short_unique_index_stays`*, `retired_key_comes_back`*, `fetch_error_hides_reader`*, and the pattern of `slow_projection_holds_busy_row` | Stricter |
+| `tests/upgrade`, `test_pooler.py`, the simulator's gaps and `40001`, a lone replica's file faults, and cases added to other tests | Stricter |
+| `batch_loses_local_reason`*, `odbc_autocommit_reads_stale`*, `versions.rs`, `mended.rs`, `schemas.txt`, and the lost key in `archives.rs` | As strict. Each demands the new behaviour exactly |
+| `power-cut-spares-synced-reads` allows the one gap that a power cut owes. A recovered store may give an I/O error once its simulated disk has crashed | As strict. The tests were wrong |
+| `turns.rs` replaces `an_uploader_waits_longer_for_each_other_that_is_at_work` | As strict. That test demanded W206. A new case allows 14 s of lag, against a goal of 10 |
+| `bad_inode_blocks_restore`* and `stale_plan_refused_after_bind`* imitate the fault and the driver | As strict |
+| Quick backups in `damage.rs` and `mending_stalls_both_archives`; a piece spoiled at its own size, 8c882375 | As strict. New tests cover whole runs and cut pieces |
+| Controls, version numbers, and how two scripts measure the log | As strict |
+| `timed.txt` gains only new scripts | As strict. A fixed one runs only with `--all`, as five older ones now do |
+
+### Promises that got weaker, or gained a caveat
+
+| Where | What changed |
+|---|---|
+| `formats.md`, P141 | An older receipt passes by 0.5.0's rules for policies. Listed corrections apply during an upgrade, though P141 promises the old answers or a refusal |
+| `clients.md` | An argument that does not fit a past type gets `0A000`, and a float is rounded. psqlODBC's connection ends. `connect_query` cannot give a person |
+| `retries.md`, `row-security.md` | A local reason or person in a batch gets `25P01`. More repeats have their rows withheld |
+| `schema.md` | Checks, defaults and policies cannot convert names and OIDs |
+| `sql.md`, `limits.md` | Stronger on the whole, but a plan may decide whose error is given, and past 20 million tries whether there is one |
+| `bulk-work.md` | With no primary key, a row that is inserted meanwhile may or may not be taken. There are two more causes of `22023` |
+| `read-log.md` | A new marker folder after a kill leaves a gap |
+| `backup.md`, `archive.md` | Only `--quick` takes a fraction of a second. An upload under way delays the hand-over by 6 s, or a join by twice the last one's time |
+| `files.md` | More titles are refused, and so are some dumps that an older release began |
+| `operations.md` and other guides | S54 is closed by advice on passwords, since psql's arguments are not Daybook's |
+| Known issues in place of a fix | New: W209, W223, S70, S74, R101, R104, R105, R107, R109 and R110. `clients.md` still says that postgres.js prepares again, against R109 |
+
+Since then, the pattern of `quoting_error_still_hides_reader` and the line on postgres.js are mended. The other looser rows stand. R91's fix was taken out, which reopened its script.

@@ -13,3 +13,5 @@
 **Cost.** One lookup for each step. An entry is archived only once its uploader has applied it.
 
 **Test.** `archives/old_key_reads_after_rotation`.
+
+**Still open.** The `diskfix2` tester, a model, hung a projection's mount across a rotation. It then mended a later part under the old key, since it asks for its keys only before a step: `archives/mended_part_takes_old_key`. No fix has been tried.

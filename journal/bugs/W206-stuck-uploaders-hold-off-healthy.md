@@ -28,3 +28,5 @@ The `opsfix2` tester, a model, broke a first version twice. There every slow ste
 W196's two scripts each lost 1 s.
 
 **Tests.** `crates/archive/tests/uploading/turns.rs`, and the timed `archives/stuck_uploaders_hold_off_healthy`, `slowing_uploader_keeps_turn` and `small_write_passes_large_hangs`.
+
+**Still open, and caused by this fix.** The `diskfix2` tester, a model, gave a slow uploader a backlog. Each step is then a join, which renews its turn, so a healthy one waited 71 s, against 10 before: `archives/slow_joiner_keeps_turn`. It was found too late to mend, and other fixes rest on the turns.

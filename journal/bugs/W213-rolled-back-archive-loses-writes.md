@@ -15,3 +15,5 @@ Mending had the same fault, as that tester read: a part that only seemed lost wo
 **Cost.** A listing and a read at each hand-over.
 
 **Tests.** `archives/rolled_back_archive_loses_writes`, `a_part_that_seems_lost_is_not_written_again_from_another_history` and `another_history_adds_and_deletes_nothing_once_the_head_is_lost`.
+
+**Still open.** With `head` deleted, such a cluster adds a snapshot there, and `status` says only that it lags, as the `diskfix2` tester, a model, found. No entry is lost: `archives/rolled_back_cluster_adds_snapshot`. No fix has been tried.

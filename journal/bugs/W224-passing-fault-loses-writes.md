@@ -11,3 +11,5 @@
 **Cost.** After a reboot, one unopenable file again keeps the cluster down until it is mended or moved.
 
 **Test.** `recovery/passing_fault_loses_writes`.
+
+`recovery/passing_faults_in_turn_lose_writes` showed it on five replicas, with no disk lost.

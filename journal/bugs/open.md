@@ -5,13 +5,11 @@
 | Bug | What was tried |
 |---|---|
 | W11, a lone replica's stale folder | After a reboot no fix is possible. `status` and `up` say so |
-| W182, a dump like one that 0.5.0 loaded | That load's receipt holds no settings. `--again` loads it |
-| W187 | Nothing was built. A stale and a fresh client of a pooler send the same bytes. One idea is to refuse only a text that the projection has described in two shapes |
-| W188 | [A fixed order of joins](W188-error-by-plan-in-subquery.md) broke ordinary queries, and was taken out |
-| W190, a backup beside decay | Reading every byte in each run fixes it, but takes hours: see [W105](W105-backup-misses-damage.md) |
-| W205, S60 | A small fix of the first would bring W183 back for defaults, and of the second would refuse sound policies. Neither was built |
-| W206 | The wait went from 28 s to 14, where 10 is promised |
-| S48, a batch's reason | The rule for local ids would refuse programs that follow the manual, and other clients of a pooler |
+| W187, W221 | A pooled client carries a mark of what it was told. That left some cases, and made three worse on a pool of one connection. Each bug's file has them |
+| W206 | Turns replaced the waits. A slow uploader with a backlog now holds others off for longer |
+| H42, an unopenable file after a reboot | Setting it aside [lost writes](W224-passing-fault-loses-writes.md), and was undone |
+| R85, a feed that names a dropped table | A fix stopped the feed's parts from joining up, and was undone |
+| R91 | Emptying a linked folder erased another cluster's log, and was undone |
 | H42, two full disks and a reboot | [One fix](H14-reboot-beside-full-disks.md) lost more than it gained. What is left changes the rule of quorums |
 | H49, a slow projection's rows | [Making it give way](../slow-projection.md) failed its own inserts and schema changes, and was taken out |
 | R1, catching up after a large entry | No program can meet it |
@@ -25,4 +23,4 @@ With no script that fails:
 - The timed script `disk_barely_fits_copy` failed on a debug build of 0.5.0, and `session_memory` passed its runner's 300 s. Neither is traced.
 - On crowded machines, two timed scripts failed once each: `used_spaces_stall_projections`, which [did not recur](../timed-scripts.md), and `upgrade_sleeps_after_outage`, at 8.6 s against 8.
 - Promise 5's bound was missed twice in six healings of a saturated link: see the `promises5` tester in [the leads](../leads.md). [Two seeds that missed it](two-seeds-missed-catch-up.md) are traced. About one fresh seed in 1,700 still does, mostly with caches.
-- [R8](R8-old-leads.md) and [the latest check](../promise-check-0.6.0-first.md#leads) list faults that were seen once, and each bug's own file says what its fix leaves.
+- [R8](R8-old-leads.md) and the [first](../promise-check-0.6.0-first.md#leads) and [second](../promise-check-0.6.0-second.md#leads) checks list faults that were seen once, and each bug's own file says what its fix leaves.

@@ -123,10 +123,8 @@ impl HeldHome {
             return Err(NodeError::Unfinished { path, command });
         }
         for name in names {
-            let path = self.home.folder().join(&name);
-            let cleared =
-                if name == bundle::FOLDER { fs::remove_dir_all(&path) } else { empty(&path) };
-            match cleared {
+            let path = self.home.folder().join(name);
+            match fs::remove_dir_all(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 outcome => outcome.map_err(ClusterError::file("remove", &path))?,
             }
@@ -149,19 +147,6 @@ impl HeldHome {
         }
         Ok(self.set_flag(&names)?)
     }
-}
-
-/// Removes a folder's contents, and the folder too unless it is a link or a mount point.
-fn empty(folder: &std::path::Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        match entry.file_type()?.is_dir() {
-            true => fs::remove_dir_all(entry.path())?,
-            false => fs::remove_file(entry.path())?,
-        }
-    }
-    _ = fs::remove_dir(folder);
-    Ok(())
 }
 
 /// Writes a new cluster's keys, first data folders, `admin.url` and `cluster.toml`.
