@@ -110,3 +110,4 @@ Scripts marked * were also run: each still shows its bug on 986f03c0.
 | Known issues in place of a fix | New: W209, W223, S70, S74, R101, R104, R105, R107, R109 and R110. `clients.md` still says that postgres.js prepares again, against R109 |
 
 Since then, the pattern of `quoting_error_still_hides_reader` and the line on postgres.js are mended. The other looser rows stand. R91's fix was taken out, which reopened its script.
+Nobody has reviewed 991956ab, in which `pooled_clients_recover_after_alter` requires an untouched statement to run, where it had required a refusal.

@@ -22,7 +22,7 @@ Only errors that values can give wait. A cancel, a failed read and the like are 
 ## What it replaced
 
 A join tested each risky condition twice, the second time after its sort. Lists of keys, spans, partial indexes and hashed rescans each had a rule against conditions that can fail. Those rules are gone, or only order the tests.
-`Expr::Tentative` stays for two uses: thinning the rows below a grouping, and below a view's fence. `bind/fence.rs` still moves a view's columns, since stored lineages depend on that shape.
+`Expr::Tentative` stays for thinning the rows below a grouping. `bind/fence.rs` still moves a view's columns, since stored lineages depend on that shape.
 
 ## Ways not taken
 

@@ -6,7 +6,12 @@ Expected: nothing is added, and the advice stays. Got: a manifest and pieces of 
 CONTROL=1 leaves `head` alone.
 """
 
-import json, os, shutil, time, subprocess
+import json
+import os
+import shutil
+import subprocess
+import time
+
 from rig import Cluster, daybook, run, wait_for
 
 CONTROL = os.environ.get("CONTROL") == "1"
