@@ -1,9 +1,13 @@
-# R111: a report on a large view fails on a row that the view leaves out
+# R111: a large report failed on a row that its join leaves out
 
-**Found by** the `planfix3` tester, a model. **It is open,** and no fix has been tried.
+**Found by** the `planfix3` tester, a model.
 
-**How it shows.** A view casts numeric results, and leaves out over a million of text.
+**How it showed.** A report cast numeric results, and left out over a million of text. It got `22P02`. No release had this.
 
-**Cause,** by reading. Not traced. W188's fix bounds how many doubtful rows it keeps.
+**Cause.** The cast went beneath a view's fence, where its doubtful rows used up the limit on tries.
 
-**Test.** `queries/large_view_fails_on_hidden_row`, which is expected to fail.
+**Fix.** That of [S77](S77-deferred-error-quotes-hidden-row.md).
+
+**Cost.** The same.
+
+**Test.** `queries/large_join_raises_unneeded_error`.

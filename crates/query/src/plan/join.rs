@@ -40,13 +40,7 @@ impl Planner<'_> {
         slots.extend(members.iter().flat_map(|member| member.node.free(&[])));
         let sorter = Sorter { filled: &filled, varying: &varying };
         let (edges, last) = sorter.sort_out(filter);
-        let graph = Self { is_in_join: true, ..self }.graph(
-            members,
-            edges,
-            &sorter,
-            &slots,
-            wanted.ordered,
-        )?;
+        let graph = self.graph(members, edges, &sorter, &slots, wanted.ordered)?;
         let (choices, in_order) = graph.choose(wanted.ordered);
         let first = &graph.relations[0];
         let written_order =

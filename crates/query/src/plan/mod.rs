@@ -44,8 +44,6 @@ pub(crate) struct Planner<'a> {
     /// Set while planning a second way to run a join's member, whose own members then get none.
     /// Otherwise nested subqueries would take exponential time to plan.
     is_second_try: bool,
-    /// Set while planning the members of a join that has several.
-    is_in_join: bool,
 }
 
 /// What a node's consumer needs of it.
@@ -85,11 +83,11 @@ impl Wanted {
 
 impl<'a> Planner<'a> {
     pub fn new(env: &'a Env<'a>) -> Self {
-        Self { env: Some(env), is_second_try: false, is_in_join: false }
+        Self { env: Some(env), is_second_try: false }
     }
 
     pub fn blind() -> Self {
-        Self { env: None, is_second_try: false, is_in_join: false }
+        Self { env: None, is_second_try: false }
     }
 
     pub fn branch(self, branch: Branch) -> Result<Planned> {
