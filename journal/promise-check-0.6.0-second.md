@@ -18,7 +18,7 @@ The first three tried 986f03c0. Each of the others had a change that it did not 
 | `poolfix2` | W187, W190, W191 and R96, with a real PgBouncer 1.26 | 22 | 14 |
 | `diskfix2` | H42, W206, W213, S68 and R91. Not R82, H43, R92, R106, W214, W216 or W217 | 6 | 4 |
 | `againfix2` | The second fixes of W187 and S51. Its build lacked those of the audit trail | 12 | 11 |
-| `planfix3` | W188, S55, W218 and W219. These are its finds of the first 15 minutes | 5 | At least 4 |
+| `planfix3` | W188, S55, W218 and W219 | 6 | 5, and one made worse |
 
 `planfix2` ran nothing. No tester has tried the fixes of the last three's finds, or the second fixes of S48, S50, S54, S56, S67, W182, W209 and W212.
 

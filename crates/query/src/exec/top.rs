@@ -18,9 +18,8 @@ impl Shortcut {
     pub(super) fn rows(&self, row: &mut Row, env: &Env) -> Result<Option<Vec<Held>>> {
         let (offset, count) = simple::limits(&self.top.numbers[0], &self.top.numbers[1], row, env)?;
         let (wanted, mut rows) = (offset.saturating_add(count), Vec::new());
-        // `min` and `max` fail if any row is in doubt, even one that a walk would not reach.
-        let may_miss_doubt =
-            |walk: &Walk| self.top.takes_any && walk.plan.has_failed_part(row, env);
+        // A walk keeps no doubts, and `min` and `max` fail even for a row that it would not reach.
+        let may_miss_doubt = |walk: &Walk| walk.plan.has_failed_part(row, env);
         if wanted > MOST_TOP_ROWS || self.walks.iter().any(may_miss_doubt) {
             return Ok(None);
         }
