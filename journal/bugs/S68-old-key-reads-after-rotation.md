@@ -14,4 +14,6 @@
 
 **Test.** `archives/old_key_reads_after_rotation`.
 
-**Still open.** The `diskfix2` tester, a model, hung a projection's mount across a rotation. It then mended a later part under the old key, since it asks for its keys only before a step: `archives/mended_part_takes_old_key`. No fix has been tried.
+**A check before each step was not enough.** The `diskfix2` tester, a model, hung a projection's mount across a rotation, and it then mended a later part under the old key.
+The check is now made where every part gets its checkpoint: the projection must have applied the part's last entry, and still find its key the newest.
+So mending waits for a projection that lags. Test: `archives/mended_part_takes_old_key`.

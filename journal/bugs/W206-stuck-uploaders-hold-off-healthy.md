@@ -29,4 +29,10 @@ W196's two scripts each lost 1 s.
 
 **Tests.** `crates/archive/tests/uploading/turns.rs`, and the timed `archives/stuck_uploaders_hold_off_healthy`, `slowing_uploader_keeps_turn` and `small_write_passes_large_hangs`.
 
-**Still open, and caused by this fix.** The `diskfix2` tester, a model, gave a slow uploader a backlog. Each step is then a join, which renews its turn, so a healthy one waited 71 s, against 10 before: `archives/slow_joiner_keeps_turn`. It was found too late to mend, and other fixes rest on the turns.
+## The turns no longer decide
+
+The `diskfix2` tester, a model, gave a slow uploader a backlog. Each step was then a join, which renewed its turn, so a healthy one waited 71 s.
+Each projection whose parts alone hung cost 6 s, and one whose applying lagged kept the turn by raising `head` a little each second.
+All three have one cause: the one that waited went by the other's word. Now each has [a deadline of its own](../archive-deadline.md).
+
+**Tests.** `archives/slow_joiner_keeps_turn` is level after 9 s (one run, debug build, load of 100). `turns.rs` has all three cases on a virtual clock.

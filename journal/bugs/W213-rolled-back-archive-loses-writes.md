@@ -16,4 +16,8 @@ Mending had the same fault, as that tester read: a part that only seemed lost wo
 
 **Tests.** `archives/rolled_back_archive_loses_writes`, `a_part_that_seems_lost_is_not_written_again_from_another_history` and `another_history_adds_and_deletes_nothing_once_the_head_is_lost`.
 
-**Still open.** With `head` deleted, such a cluster adds a snapshot there, and `status` says only that it lags, as the `diskfix2` tester, a model, found. No entry is lost: `archives/rolled_back_cluster_adds_snapshot`. No fix has been tried.
+**A snapshot still got in,** with `head` deleted, and `status` said only that the archive lagged. The `diskfix2` tester, a model, found that.
+A publisher compared only the head with the log. An uploader that found files beyond the commit point took itself for ill informed, without limit, or waited a minute for an entry that the log lacked.
+Now a publisher compares the last part and small part too, and files that stay ahead for 20 s are reported as a head would be. That costs two listings for each snapshot.
+Doing so at every look of the sweeper too slowed snapshots until `a_crash_at_any_step_costs_only_time` reached too few. A sweep already waits for a head that names its decision.
+Tests: `archives/rolled_back_cluster_adds_snapshot` and `nor_does_it_add_a_snapshot_once_the_head_is_lost`.

@@ -14,6 +14,7 @@
 
 pub mod bucket;
 mod copies;
+mod deadline;
 mod error;
 mod file;
 mod head;
@@ -52,4 +53,4 @@ pub use tail::{ReadBack, Unsafe};
 pub use turn::Turn;
 pub use upkeep::Upkeep;
 pub use upload::{IDLE_GAP, Uploader};
-pub use write::{End, Log, PART_BYTES, Writer};
+pub use write::{End, Ends, Log, PART_BYTES, Writer};

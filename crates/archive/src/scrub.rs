@@ -25,7 +25,7 @@ const STEP_PARTS: usize = 100;
 /// One page of S3's listing.
 const WATCHED_PARTS: usize = 1000;
 /// Several full packets, since a link may drop only those.
-const TRIAL_BYTES: usize = 32 << 10;
+pub(crate) const TRIAL_BYTES: usize = 32 << 10;
 /// Writers' clocks may differ. A note from further in the future is not believed.
 const CLOCK_SLACK: Duration = Duration::from_secs(DAY);
 

@@ -33,6 +33,11 @@ impl Small {
         Self { name: format!("{PREFIX}{:020}-{first:020}-{sum:032x}", last.get()), after, last }
     }
 
+    /// For trial writes. It is where files may be deleted, and before where any listing starts.
+    pub fn trial_name(cluster: ClusterId) -> String {
+        format!("{PREFIX}0-trial-{cluster}")
+    }
+
     /// Only a name that [`Small::of`] gives. Others' files may lie beside them.
     fn parse(name: String) -> Option<Self> {
         let mut fields = name.strip_prefix(PREFIX)?.split('-');

@@ -11,7 +11,7 @@ use crate::file::{self, File, Kind, part_name};
 use crate::keys::{Lock, TAG_BYTES};
 use crate::{ArchiveError, Damage, Keyring, Objects, PART_BYTES, objects};
 
-const COMPRESSION_LEVEL: i32 = 3;
+pub(crate) const COMPRESSION_LEVEL: i32 = 3;
 /// A part closes at the first entry that fills it, or in older releases, the first stretch.
 const MAX_ENTRIES_BYTES: usize = PART_BYTES + 2 * MAX_BODY_BYTES;
 

@@ -1,9 +1,8 @@
 //! Whose turn it is to upload. It only saves work, since any number may write at once.
 //!
-//! Nobody waits for a projection whose path to the archive hangs, however many there are. One asks for
-//! the turn only once a write of its own has just succeeded, and all try that side by side. What each
-//! says of its turn runs out by its own clock, unless it begins another step. Only its own
-//! write shows a projection whether the storage is slow for it too.
+//! One asks for the turn only once a write of its own has just succeeded, and all try that side by side.
+//! What each says of its turn runs out by its own clock, unless it begins another step. Nobody heeds
+//! it past their own [deadline](crate::deadline).
 
 use std::time::Duration;
 

@@ -2,13 +2,14 @@
 //!
 //! Every projection runs an [`Uploader`]. The one that last raised the head goes on, and the others
 //! step in if the head stands still. Any number may write at once, but they would share one link, and
-//! each make the others slower. So they wait while another has the [`Turn`].
+//! each make the others slower. So they wait while another has the [`Turn`], up to their [`Deadline`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use daybook_format::{Position, Tip};
 
+use crate::deadline::Deadline;
 use crate::file::{HEAD, Kind};
 use crate::head::Head;
 use crate::reach::{Sound, small_parts_end};
@@ -59,6 +60,9 @@ pub struct Uploader {
     sound: Sound,
     /// An end that the log has yet to reach, and since when.
     ahead: Option<(Position, Duration)>,
+    /// The same of the files past the head, which only one that steps in looks at.
+    files_ahead_since: Option<Duration>,
+    deadline: Deadline,
     looked_at: Option<Duration>,
     /// Since when the head has stood still, although there was work.
     still_since: Duration,
@@ -117,6 +121,7 @@ impl Uploader {
         let is_join = self.own.as_ref().is_some_and(|own| own.must_join() || self.is_join_due(now));
         let turn = match &self.own {
             Some(own) if is_join || own.reached.tip.position < commit => Turn::Held,
+            None if self.deadline.has_passed(now) => Turn::Held,
             None if self.is_asking => Turn::Asked,
             _ => Turn::None,
         };
@@ -134,6 +139,19 @@ impl Uploader {
         // An upload takes two writes. One that would not have finished by now has no reason to ask.
         let waited = self.looked_at.unwrap_or_default().saturating_sub(self.still_since);
         self.is_asking &= took < UPLOAD_GAP || waited >= 2 * took;
+    }
+
+    /// Call it after each step that succeeds. `ready` is the last entry that this one could add.
+    pub async fn keep_deadline(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        ready: Position,
+        clock: impl Fn() -> Duration,
+    ) -> Result<(), ArchiveError> {
+        match self.head.filter(|_| self.own.is_none() && self.adding.is_none() && !self.is_asking) {
+            Some(head) => self.deadline.keep(writer, (&head, ready), clock).await,
+            None => Ok(()),
+        }
     }
 
     /// Whether [`Uploader::step`] should be called now.
@@ -159,19 +177,22 @@ impl Uploader {
         // One that has failed in its turn gives the others time to take it.
         if self.adding.take().is_some() && own.is_none() {
             self.still_since = now;
+            self.deadline.lift();
         }
         let was_idle = self.looked_at.replace(now).is_none_or(|then| now >= then + IDLE_GAP);
         let opened = Head::open(writer.objects, writer.log.cluster()).await;
         if opened.as_ref().is_err_and(|it| !matches!(it, ArchiveError::Storage { .. })) {
             self.vouched = None;
         }
-        let (head, damage) = opened?;
+        let (head, damage) = opened.inspect_err(|_| self.deadline.lift())?;
         self.mended.extend(damage.map(|damage| (HEAD.into(), damage)));
         let is_same = self.head == Some(head);
         self.see(head, now);
 
         let is_join_due = self.is_join_due(now);
-        let mut own = own.filter(|_| is_same);
+        // Past the deadline, a head that creeps on does not send it back. A failed try does.
+        let is_late = self.deadline.has_passed(now);
+        let mut own = own.filter(|_| is_same || is_late);
         let has_work = commit > head.reached.position || is_join_due;
         let is_level = commit == head.reached.position && !has_work;
         self.is_held_up = has_work && is_same;
@@ -182,9 +203,8 @@ impl Uploader {
         self.vouched.take_if(|it| it.position > head.reached.position);
         self.ahead.take_if(|(end, _)| commit >= head.reached.position.min(*end));
         if commit < head.reached.position {
-            let (archive, cluster) = (head.reached.position, commit);
-            let is_stuck = now >= self.ahead.get_or_insert((archive, now)).1 + AHEAD_LIMIT;
-            return if is_stuck { Err(ArchiveError::Ahead { archive, cluster }) } else { Ok(()) };
+            let since = self.ahead.get_or_insert((head.reached.position, now)).1;
+            return bear_with_lead(head.reached.position, commit, now - since);
         }
         // Whoever wrote the small parts may be gone, and then nobody reads them again.
         let is_unwatched = own.is_none() && is_level && (was_idle || self.vouched.is_none());
@@ -193,15 +213,16 @@ impl Uploader {
                 < head.reached.position
         {
             self.vouched = None;
-            own = Self::take_over(writer, commit).await?;
+            own = self.take_over(writer, now, commit).await?;
         } else {
             self.vouch(writer, head.reached).await?;
         }
-        if own.is_none() && has_work && !self.yields && self.is_out_of_patience(&head, now, rank) {
+        let is_free = !self.yields && self.is_out_of_patience(&head, now, rank);
+        if own.is_none() && has_work && (is_late || is_free) {
             // The others hear of each stage before the next, which may take long.
-            if has_asked {
+            if has_asked || is_late {
                 self.adding = Some(false);
-                self.own = Self::take_over(writer, commit).await?;
+                self.own = self.take_over(writer, now, commit).await?;
             } else {
                 try_a_write(writer.objects).await?;
                 self.is_asking = true;
@@ -254,24 +275,29 @@ impl Uploader {
     fn see(&mut self, head: Head, now: Duration) {
         let before = self.head.replace(head);
         if before != Some(head) {
-            self.still_since = now;
+            (self.still_since, self.files_ahead_since) = (now, None);
         }
+        self.deadline.see(&head);
         let had_small = before.is_some_and(|it| it.joined == head.joined && it.has_small_parts());
         if !had_small || !head.has_small_parts() {
             self.unjoined_since = now;
         }
     }
 
-    /// `None` if the parts already go past `commit`.
+    /// `None` if the files already go past `commit`.
     async fn take_over(
+        &mut self,
         writer: &Writer<'_, impl Objects, impl Log>,
+        now: Duration,
         commit: Position,
     ) -> Result<Option<Own>, ArchiveError> {
-        let (joined, furthest) = writer.resume().await?;
-        if furthest.position > commit {
-            return Ok(None);
+        let (joined, ends) = writer.resume().await?;
+        if ends.furthest() > commit {
+            let since = *self.files_ahead_since.get_or_insert(now);
+            return bear_with_lead(ends.furthest(), commit, now - since).map(|()| None);
         }
-        writer.check_history(furthest).await?;
+        self.files_ahead_since = None;
+        writer.check_ends(ends).await?;
         let (reached, small) = (joined.clone(), VecDeque::new());
         Ok(Some(Own {
             joined,
@@ -309,6 +335,14 @@ impl Uploader {
         }
         Ok(())
     }
+}
+
+fn bear_with_lead(
+    archive: Position,
+    cluster: Position,
+    lasted: Duration,
+) -> Result<(), ArchiveError> {
+    (lasted < AHEAD_LIMIT).then_some(()).ok_or(ArchiveError::Ahead { archive, cluster })
 }
 
 impl Own {

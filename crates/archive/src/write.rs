@@ -12,7 +12,7 @@ use crate::head::Head;
 use crate::objects::{self, list_parts};
 use crate::part::{BLOCK_BYTES, Part};
 use crate::small::Small;
-use crate::stored::{Header, Stored};
+use crate::stored::{COMPRESSION_LEVEL, Header, Stored};
 use crate::{ArchiveError, Damage, Keyring, Objects};
 
 /// A part is closed once its entries take this much, before compression.
@@ -80,6 +80,17 @@ impl End {
     }
 }
 
+/// Where an archive's head, parts and small parts end. A head that was lost, or is behind, does not
+/// speak for the others.
+#[derive(Clone, Copy, Debug)]
+pub struct Ends([Tip; 3]);
+
+impl Ends {
+    pub fn furthest(&self) -> Position {
+        self.0.iter().map(|it| it.position).max().expect("there are three")
+    }
+}
+
 /// Whether an entry raises the cluster's version past that of the last release with plain parts.
 fn leaves_plain(entry: &[u8]) -> bool {
     let raises =
@@ -111,8 +122,8 @@ pub struct Writer<'a, O, L> {
 
 impl<O: Objects, L: Log> Writer<'_, O, L> {
     /// Where the parts end. That may be short of the truth, which [`Writer::add`] then finds.
-    /// Also returns how far the archive is known to go, with its small parts.
-    pub async fn resume(&self) -> Result<(End, Tip), ArchiveError> {
+    /// [Check the ends](Writer::check_ends) before adding anything.
+    pub async fn resume(&self) -> Result<(End, Ends), ArchiveError> {
         let head = Head::open(self.objects, self.log.cluster()).await?.0;
         let last_part = match head.last_part {
             Some(after) => Some(after),
@@ -131,25 +142,41 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
             (None, Some(after)) if after > head.joined => self.end_at(after).await?,
             (None, _) => End { last_part: head.last_part, ..self.end_at(head.joined).await? },
         };
-        let furthest =
-            if head.reached.position > end.tip.position { head.reached } else { end.tip };
-        self.check_small_parts(end.tip.position).await?;
-        Ok((end, furthest))
+        let ends = Ends([head.reached, end.tip, self.last_small_end(end.tip.position).await?]);
+        Ok((end, ends))
     }
 
-    /// Refuses a log that lacks the end of the small parts past `joined`. The next parts will
-    /// have them deleted, and a head that was lost or is behind does not speak for them.
-    async fn check_small_parts(&self, joined: Position) -> Result<(), ArchiveError> {
-        for small in Small::list(self.objects, joined, usize::MAX).await?.iter().rev() {
-            match small.read(self.objects, self.log.cluster()).await {
-                Ok(Stored { header, .. }) if header.check_signature(self.log.keys()).is_ok() => {
-                    return self.check_history(header.after).await;
-                }
-                Ok(_) | Err(ArchiveError::Damaged { .. } | ArchiveError::Cold(_)) => {}
-                Err(error) => return Err(error),
+    /// Of the sound small parts that go past `position`, or else the origin.
+    async fn last_small_end(&self, position: Position) -> Result<Tip, ArchiveError> {
+        for small in Small::list(self.objects, position, usize::MAX).await?.iter().rev() {
+            if let Some(end) =
+                self.signed_end(small.read(self.objects, self.log.cluster()).await)?
+            {
+                return Ok(end);
             }
         }
-        Ok(())
+        Ok(Tip::ORIGIN)
+    }
+
+    /// The same of the parts that follow `position`, or a later one.
+    async fn last_part_end(&self, position: Position) -> Result<Tip, ArchiveError> {
+        for (after, _) in list_parts(self.objects, position, usize::MAX).await?.into_iter().rev() {
+            let read = Stored::read(self.objects, Some(self.log.cluster()), after).await;
+            if let Some(end) = self.signed_end(read)? {
+                return Ok(end);
+            }
+        }
+        Ok(Tip::ORIGIN)
+    }
+
+    fn signed_end(&self, read: Result<Stored, ArchiveError>) -> Result<Option<Tip>, ArchiveError> {
+        match read {
+            Ok(Stored { header, .. }) => {
+                Ok(header.check_signature(self.log.keys()).ok().map(|()| header.after))
+            }
+            Err(ArchiveError::Damaged { .. } | ArchiveError::Cold(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     /// The end of the part that follows `after`, unless it is lost or cold.
@@ -186,8 +213,18 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         Ok(end)
     }
 
+    /// Refuses a log that lacks any of them.
+    pub async fn check_ends(&self, Ends(ends): Ends) -> Result<(), ArchiveError> {
+        for (at, end) in ends.iter().enumerate() {
+            if !ends[..at].contains(end) {
+                self.check_history(*end).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Refuses a log whose hash at a committed position is not the archive's.
-    pub async fn check_history(&self, tip: Tip) -> Result<(), ArchiveError> {
+    pub(crate) async fn check_history(&self, tip: Tip) -> Result<(), ArchiveError> {
         if tip == Tip::ORIGIN {
             return Ok(());
         }
@@ -197,15 +234,22 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         (walk.tip() == tip).then_some(()).ok_or(ArchiveError::OtherHistory(tip.position))
     }
 
-    /// Refuses an archive that is another cluster's, or has entries that the log lacks. Returns a
-    /// position that it reaches.
-    pub(crate) async fn check_archive(&self) -> Result<Position, ArchiveError> {
+    /// Refuses an archive that is another cluster's, or whose head names entries that the log lacks.
+    pub(crate) async fn check_archive(&self) -> Result<Head, ArchiveError> {
         let (head, _) = Head::read(self.objects).await?;
         if daybook_format::probe::planted("heir-acts-for-parent") {
-            return Ok(head.reached.position);
+            return Ok(head);
         }
         head.check_cluster(self.objects, self.log.cluster())?;
-        self.check_history(head.reached).await.map(|()| head.reached.position)
+        self.check_history(head.reached).await.map(|()| head)
+    }
+
+    /// The same, by the files past the head too. It comes before any work that adds a file.
+    pub(crate) async fn check_to_the_end(&self) -> Result<(), ArchiveError> {
+        let head = self.check_archive().await?;
+        let part = self.last_part_end(head.joined).await?;
+        let small = self.last_small_end(head.reached.position.max(part.position)).await?;
+        self.check_ends(Ends([Tip::ORIGIN, part, small])).await
     }
 
     /// Moves `end` past one more part, which it writes with entries up to `goal` unless another
@@ -282,6 +326,24 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         let mut walk = Walk::new(&fetched, tip);
         let stretch = walk.next(last)?.expect("it is short of the last");
         Ok((stretch, walk.leaves().into()))
+    }
+
+    /// About the size of the part that would follow `after`. It is much of the work of making one.
+    pub(crate) async fn weigh(
+        &self,
+        after: Position,
+        goal: Position,
+    ) -> Result<usize, ArchiveError> {
+        let mut tip =
+            if after == Position::ORIGIN { Tip::ORIGIN } else { self.log.own_tip(after).await? };
+        let (mut room, mut bytes) = (self.part_bytes, 0);
+        while room > 0 && tip.position < goal {
+            let (stretch, _) = self.fetch(tip, goal).await?;
+            let packed = zstd::bulk::compress(stretch.entries.bytes(), COMPRESSION_LEVEL);
+            bytes += packed.expect("there is room").len();
+            (tip, room) = (stretch.after, room.saturating_sub(stretch.entries.len_bytes()));
+        }
+        Ok(bytes)
     }
 
     /// The part that follows `end`. Its bytes do not depend on how the log cuts its answers.

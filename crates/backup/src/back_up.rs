@@ -41,12 +41,12 @@ pub fn back_up(
     let mut scrub = Scrub::new(writer, old_parts);
     let head_damage = blocking(claim(writer.objects, writer.log.cluster(), writer.is_plain))?;
     scrub.checked.mended.extend(head_damage.map(|damage| ("head".into(), damage)));
-    let (mut end, furthest) = blocking(writer.resume())?;
+    let (mut end, ends) = blocking(writer.resume())?;
     let (after, goal) = (end.tip.position, writer.log.commit_point()?);
-    if goal < furthest.position {
-        return Err(BackupError::ClusterBehind { backup: furthest.position, cluster: goal });
+    if goal < ends.furthest() {
+        return Err(BackupError::ClusterBehind { backup: ends.furthest(), cluster: goal });
     }
-    blocking(writer.check_history(furthest))?;
+    blocking(writer.check_ends(ends))?;
 
     let mut added = Added { after, tip: end.tip, goal, ..Added::default() };
     while end.tip.position < goal {

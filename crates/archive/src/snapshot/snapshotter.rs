@@ -153,7 +153,10 @@ impl<R: Rows> Snapshotter<R> {
         if !is_open || now.abs_diff(since) < patience(register, seat, confirms) {
             return Ok(());
         }
-        writer.check_archive().await?;
+        match confirms {
+            true => _ = writer.check_archive().await?,
+            false => writer.check_to_the_end().await?,
+        }
         let (series, piece_bytes) = (register.series, self.piece_bytes);
         let take = |register: &mut Register, applied| {
             let now = registry.now();

@@ -53,7 +53,8 @@ impl Sweeper {
             None => seen.clone(),
         };
         // A restore goes by the archived log, which until then may name only what is to be deleted.
-        if writer.check_archive().await? < seen.written && !planted("decision-not-archived") {
+        let archived = writer.check_archive().await?.reached.position;
+        if archived < seen.written && !planted("decision-not-archived") {
             self.waiting = Some((seen, now));
             return Ok(());
         }

@@ -18,23 +18,40 @@ struct Projection<'a> {
     link: Bucket,
     /// What each write takes.
     delay: Cell<Duration>,
+    /// What a part or a small part takes besides, though a trial write does not.
+    part_delay: Cell<Duration>,
+    /// How many entries it has yet to apply.
+    unapplied: Cell<u64>,
     /// With when it runs out.
     turn: Cell<(Turn, Duration)>,
     is_uploading: Cell<bool>,
+    part_bytes: usize,
 }
 
 impl<'a> Projection<'a> {
     fn all(world: &'a World, count: usize) -> Vec<Self> {
         let new = |_| {
-            let (delay, turn, is_uploading) = Default::default();
-            Self { world, link: world.bucket.link(false, false), delay, turn, is_uploading }
+            let (delay, part_delay, unapplied, turn, is_uploading) = Default::default();
+            let link = world.bucket.link(false, false);
+            Self {
+                world,
+                link,
+                delay,
+                part_delay,
+                unapplied,
+                turn,
+                is_uploading,
+                part_bytes: 1 << 20,
+            }
         };
         (0..count).map(new).collect()
     }
 
-    async fn delayed(&self) -> &Bucket {
+    async fn delayed(&self, name: &str) -> &Bucket {
         let began = self.world.now.get();
-        while self.world.now.get() - began < self.delay.get() {
+        let is_part = ["part-", "recent/00"].iter().any(|it| name.starts_with(it));
+        let delay = || self.delay.get().max(self.part_delay.get() * u32::from(is_part));
+        while self.world.now.get() - began < delay() {
             give_way().await;
         }
         &self.link
@@ -42,13 +59,16 @@ impl<'a> Projection<'a> {
 
     async fn upload(&self, rank: usize, all: &[Self]) {
         let (World { log, keys, now, .. }, mut uploader) = (self.world, Uploader::default());
-        let writer = Writer { objects: self, log, keys, part_bytes: 1 << 20, is_plain: false };
+        let writer =
+            Writer { objects: self, log, keys, part_bytes: self.part_bytes, is_plain: false };
         loop {
             give_way().await;
             let (began, commit) = (now.get(), Position::new(log.commit.get()));
             if !uploader.is_due(began, commit) {
                 continue;
             }
+            let ready = Position::new(commit.get().saturating_sub(self.unapplied.get()));
+            let commit = if uploader.is_uploading() { ready } else { commit };
             let (turn, length) = uploader.turn(began, commit);
             self.turn.set((turn, began + length));
             give_way().await;
@@ -62,6 +82,7 @@ impl<'a> Projection<'a> {
             self.is_uploading.set(uploader.is_uploading());
             let reached = uploader.reached().unwrap_or_default().get();
             self.world.promised.update(|it| it.max(reached));
+            uploader.keep_deadline(&writer, ready, || now.get()).await.unwrap();
         }
     }
 }
@@ -80,11 +101,11 @@ impl Objects for Projection<'_> {
     }
 
     async fn create(&self, name: &str, bytes: Bytes) -> Outcome<bool> {
-        self.delayed().await.create(name, bytes).await
+        self.delayed(name).await.create(name, bytes).await
     }
 
     async fn overwrite(&self, name: &str, bytes: Bytes) -> Outcome<()> {
-        self.delayed().await.overwrite(name, bytes).await
+        self.delayed(name).await.overwrite(name, bytes).await
     }
 
     async fn update(
@@ -92,7 +113,7 @@ impl Objects for Projection<'_> {
         name: &str,
         change: impl Fn(Option<Bytes>) -> Outcome<Option<Bytes>>,
     ) -> Outcome<()> {
-        self.delayed().await.update(name, change).await
+        self.delayed(name).await.update(name, change).await
     }
 
     async fn list(&self, prefix: &str, after: &str, limit: usize) -> Outcome<Vec<Listed>> {
@@ -172,5 +193,50 @@ fn on_slow_storage_one_is_left_to_upload_alone() {
     for _ in 0..40 {
         assert!(run(world, &mut processes, 1) <= 21);
         assert_eq!(uploading(&all), 1);
+    }
+}
+
+#[test]
+fn those_whose_trials_pass_and_whose_parts_hang_cost_no_time_each() {
+    for hung in [2, 20] {
+        let world = &World::new(0);
+        let all = Projection::all(world, hung + 3);
+        let mut processes = start(&all);
+        run(world, &mut processes, 5);
+        all[..hung].iter().for_each(|it| it.part_delay.set(HUNG));
+        assert!(run(world, &mut processes, 30) <= 8, "beside {hung}");
+        assert_eq!(uploading(&all[hung..]), 1);
+        assert!(world.names("recent/").iter().all(|it| !it.contains("trial")));
+        world.check();
+    }
+}
+
+#[test]
+fn one_whose_applying_falls_behind_is_overtaken() {
+    let world = &World::new(0);
+    let all = Projection::all(world, 3);
+    let mut processes = start(&all);
+    run(world, &mut processes, 3);
+    for second in 0..60 {
+        all[0].unapplied.set(second / 3);
+        assert!(run(world, &mut processes, 1) <= 8, "after {second} s");
+    }
+    assert!(run(world, &mut processes, 10) <= 1);
+}
+
+#[test]
+fn a_slow_one_with_a_backlog_is_overtaken() {
+    for seconds in [7, 16, 100] {
+        let world = &World::new(0);
+        let mut all = Projection::all(world, 2);
+        all.iter_mut().for_each(|it| it.part_bytes = 130);
+        let mut processes = start(&all);
+        all[0].part_delay.set(Duration::from_secs(seconds));
+        world.commit(100);
+        run(world, &mut processes[..1], seconds + 1);
+        assert_eq!(world.names("part-").len(), 1);
+        run(world, &mut processes, 8);
+        assert!(run(world, &mut processes, 1) <= 1, "beside parts of {seconds} s");
+        world.check();
     }
 }

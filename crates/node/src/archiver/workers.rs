@@ -75,7 +75,8 @@ impl Surroundings {
         let comes_first = async |member: &Member| {
             let mut alone = (*roster).clone();
             alone.node.retain(|it| it.name == member.name);
-            let survey = timeout(RIVAL_LIMIT, Survey::take(self.cluster(), &alone)).await;
+            let survey =
+                timeout(RIVAL_LIMIT, Survey::take(self.membership.cluster(), &alone)).await;
             let mut reports = survey.iter().flat_map(Survey::archives).map(|it| it.whole);
             reports.any(|it| it.url == url && own.yields_to(it.turn, member.name < me))
         };
@@ -98,26 +99,34 @@ fn unanswered(cause: impl ToString) -> EntriesError {
     EntriesError::Unreadable(cause.to_string())
 }
 
-impl Log for Surroundings {
+impl Log for Worker {
     fn cluster(&self) -> ClusterId {
-        self.membership.cluster()
+        self.around.membership.cluster()
     }
 
     fn keys(&self) -> &PublicKeys {
-        &self.signers
+        &self.around.signers
     }
 
     async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
-        let asking = self.projection.ask_log(Query::Entries { after, last }, ANSWER_LIMIT);
-        match self.runtime.block_on(asking).map_err(unanswered)? {
+        let asking = self.around.projection.ask_log(Query::Entries { after, last }, ANSWER_LIMIT);
+        match self.around.runtime.block_on(asking).map_err(unanswered)? {
             Answer::Entries(stretch) => Ok(stretch),
             _ => Err(unanswered("a log replica answered another question")),
         }
     }
 
+    /// No part is made without one. So however long a step has hung, none gets a retired key.
     async fn checkpoint(&self, size: Position, _: Hash) -> Result<String, EntriesError> {
-        let asking = self.projection.prove(size, Claim::Checkpoint, ANSWER_LIMIT);
-        match self.runtime.block_on(asking).map_err(unanswered)? {
+        let deadline = Instant::now() + ANSWER_LIMIT;
+        while self.keyed_upto().ok_or_else(|| unanswered("the key has been replaced"))? < size {
+            if Instant::now() >= deadline {
+                return Err(unanswered(format!("this projection has yet to apply {size}")));
+            }
+            std::thread::sleep(LOOK_GAP);
+        }
+        let asking = self.around.projection.prove(size, Claim::Checkpoint, ANSWER_LIMIT);
+        match self.around.runtime.block_on(asking).map_err(unanswered)? {
             Evidence::Checkpoint(note) => Ok(note),
             Evidence::Proof(_) => Err(unanswered("a log replica answered another question")),
         }
@@ -227,15 +236,15 @@ impl Worker {
             };
             let now = Some(started.elapsed()).filter(|&now| uploader.is_due(now, commit))?;
             looked_at = Instant::now();
-            let keyed = self.keyed_upto()?;
-            let commit = if uploader.is_uploading() { commit.min(keyed) } else { commit };
+            let ready = self.keyed_upto()?.min(commit);
+            let commit = if uploader.is_uploading() { ready } else { commit };
             let (turn, length) = uploader.turn(now, commit);
             let tell = |turn| gauges.change(|it| it.turn = Some((turn, Instant::now() + length)));
             // It tells before it asks, so of two that ask at once, at least one hears the other.
             tell(turn);
             uploader.yields = uploader.is_waiting(now) && self.around.yields(&self.url, turn);
             tell(turn.after_asking(uploader.yields));
-            let writer = self.writer(place, &*self.around);
+            let writer = self.writer(place, self);
             let outcome = blocking(uploader.step(&writer, now, (commit, self.around.seat().rank)));
             uploader.note_took(looked_at.elapsed());
             gauges.change(|state| {
@@ -243,13 +252,16 @@ impl Worker {
                 state.report.is_uploading = uploader.is_uploading();
                 state.note_mended(uploader.mended.drain(..));
             });
+            let clock = || started.elapsed();
+            let outcome =
+                outcome.and_then(|()| blocking(uploader.keep_deadline(&writer, ready, clock)));
             Some(outcome).filter(|it| it.is_err() || !uploader.is_held_up())
         });
     }
 
     /// Its report is believed even while it is out of touch, so it takes back what no longer holds.
     fn look_without_log(&self, place: &Place, gauges: &Gauges) -> Result<(), ArchiveError> {
-        let outcome = blocking(reached(place, self.around.cluster()));
+        let outcome = blocking(reached(place, self.cluster()));
         if !matches!(outcome, Err(ArchiveError::Storage { .. })) {
             let found = outcome.as_ref().copied().unwrap_or_default();
             gauges.change(|it| {
@@ -268,7 +280,7 @@ impl Worker {
             Snapshotter::new(OwnRows { store, open, keys, stock: stock.clone() }, PIECE_BYTES);
         let mut in_touch_at = Instant::now();
         self.run(SNAPSHOTS, |objects, _| {
-            let registry = InLog::new(&around.projection, around.cluster(), place);
+            let registry = InLog::new(&around.projection, self.cluster(), place);
             if registry.is_some() {
                 in_touch_at = Instant::now();
             } else if in_touch_at.elapsed() >= TERM {
@@ -278,7 +290,7 @@ impl Worker {
             stock.review(around.projection.store(), around.membership.roster().has_caches());
             let registry = registry.filter(|it| snapshotter.is_due(it.now()))?;
             self.keyed_upto()?;
-            let writer = self.writer(objects, around);
+            let writer = self.writer(objects, self);
             let had_deleted = snapshotter.undeleted().is_none();
             let outcome = block_on(snapshotter.step(&writer, &registry, around.seat()));
             if let Some(problem) = snapshotter.undeleted().filter(|_| had_deleted) {
@@ -301,7 +313,7 @@ impl Worker {
                 return None;
             }
             let open = |url| Archive::open(Place::open(Path::new(url))?, self.keys.clone());
-            let log = Copies::new(&*self.around, self.others.iter().flat_map(open));
+            let log = Copies::new(self, self.others.iter().flat_map(open));
             let had_deleted = upkeep.undeleted.is_none();
             let on_loss = |loss| self.note(gauges, UPKEEP, Err(loss));
             let outcome = blocking(upkeep.step_telling(&self.writer(place, &log), now, &on_loss));

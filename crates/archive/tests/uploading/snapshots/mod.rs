@@ -299,3 +299,21 @@ fn a_log_that_was_rolled_back_changes_nothing_in_the_archive() {
     assert_eq!(world.bucket.contents.lock().version, before);
     assert!(matches!(world.errors.borrow().last(), Some(ArchiveError::OtherHistory(_))));
 }
+
+#[test]
+fn nor_does_it_add_a_snapshot_once_the_head_is_lost() {
+    let mut world = World::new(0);
+    world.commit(50);
+    world.run(&mut [world.process(0)], 10, || {});
+    world.bucket.contents.lock().files.remove("head");
+    world.log = MadeLog::new("b");
+    let site = Site::new(&world, &world.log);
+    let mut processes = site.processes();
+    for _ in 0..5 {
+        site.registry.request();
+        site.flush(0);
+        world.run(&mut processes, 10, || {});
+    }
+    assert_eq!([world.names("store/"), world.names("snapshots/")], [[""; 0]; 2]);
+    assert!(world.errors.borrow().iter().any(|it| matches!(it, ArchiveError::Ahead { .. })));
+}
