@@ -88,16 +88,17 @@ pub trait Disk: Debug + Send + Sync {
         }
     }
 
-    /// Writes into such a file in place, and syncs nothing. One that is
-    /// missing is made. One that is too damaged to open or write is set aside, but only once its
-    /// successor has taken the bytes, since the fault may be the whole disk's, and may pass.
+    /// Writes into such a file in place, and leaves it to be synced. One that is missing is made.
+    ///
+    /// One that is too damaged to open or write is replaced by one with these bytes alone, so
+    /// nothing else in it may be needed. The fault may pass, so the successor is durable first.
     fn overwrite(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
         let write = |file: Arc<dyn File>| file.write_at(offset, bytes).map(|()| file);
         match self.open(name).and_then(write) {
             Err(error) if is_damage(&error) => {
                 let draft = format!("{name}.new");
                 let file = self.create(&draft).and_then(write)?;
-                self.set_aside(name)?;
+                file.sync()?;
                 self.rename(&draft, name).map(|()| file)
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {

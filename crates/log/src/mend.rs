@@ -3,7 +3,7 @@
 //! Damaged is not absent. A hole is given up, with everything after it, when an entry on one
 //! of its sides is known never to have committed. Committed entries that go with it are on a peer,
 //! and the replica then starts unconfirmed, like any other whose disk has forgotten something.
-//! It is also given up if the others have a leader without it, and only the archives keep it waiting.
+//! It is also given up if a majority of others holds the log, and only the archives keep it waiting.
 
 use std::collections::BTreeMap;
 
@@ -56,16 +56,8 @@ impl Question {
 impl Mending {
     pub fn new(config: Config, scan: Scan, mut rng: ChaCha8Rng, now: Time) -> Self {
         let (loans, fetch) = (Loans::default(), EntryFetch::new(rng.random()));
-        Self {
-            config,
-            scan,
-            rng,
-            loans,
-            fetch,
-            question: None,
-            others: Others::new(now),
-            gained_at: now,
-        }
+        let others = Others::new(&config, now);
+        Self { config, scan, rng, loans, fetch, question: None, others, gained_at: now }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -97,7 +89,7 @@ impl Mending {
     }
 
     pub fn end_step(&mut self, now: Time, out: &mut Outbox) {
-        self.leave_to_others(now);
+        self.leave_to_others(now, out);
         if let Some(hole) = self.scan.holes.front() {
             let after = self.question.get_or_insert(Question::after(hole.before)).filled.position;
             let wanted =
@@ -112,8 +104,8 @@ impl Mending {
 
     /// A leader that sends nothing, and has no damage there, has left the entries to the archives.
     /// It gives its floor only to a replica that takes part.
-    fn leave_to_others(&mut self, now: Time) {
-        if self.others.look(&self.config, now) == Some(true)
+    fn leave_to_others(&mut self, now: Time, out: &mut Outbox) {
+        if self.others.look(&self.config, now, out) == Some(true)
             && now.since(self.gained_at) >= PATIENCE
             && let (Some(question), Some(&hole)) = (&self.question, self.scan.holes.front())
             && question.refusals.values().all(Option::is_some)

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use daybook_format::pull::{Piece, Pull, WantedEntries};
-use daybook_format::{Batch, Hash, Incarnation, LogId, Position, Term, Time, Timestamp, Tip};
+use daybook_format::{
+    Batch, ClusterVersion, Hash, Incarnation, LogId, Position, Term, Time, Timestamp, Tip,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Floor;
@@ -21,6 +23,12 @@ impl PeerMessage {
     /// Whether to send it where it cannot delay the others.
     pub fn is_bulk(&self) -> bool {
         matches!(self.0, Message::Pull(_) | Message::Piece(_))
+    }
+
+    /// The version that its receiver's build must support, unless every build knows it.
+    pub fn since(&self) -> Option<ClusterVersion> {
+        let is_seventh = matches!(self.0, Message::AskHolding(_) | Message::Holding(_));
+        is_seventh.then_some(ClusterVersion::SEVENTH)
     }
 
     /// The position, if it tells a follower that the leader cannot vouch for one.
@@ -60,6 +68,20 @@ pub(crate) enum Message {
     AskTip(Position),
     /// The answer. It has no hash if the entry cannot be read.
     Tip(Position, Option<Hash>),
+    /// From a replica that takes no part: how much of the log have you synced?
+    AskHolding(u64),
+    /// The answer, which only a confirmed replica gives.
+    Holding(Holding),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holding {
+    pub ask: u64,
+    pub term: Term,
+    /// Its disk holds the log of that term's leader up to here.
+    pub durable: Position,
+    /// Where its log ends, if it is that leader.
+    pub leader_last: Option<Position>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,11 +1,14 @@
-//! What a replica that takes no part hears of the others.
+//! How a replica that takes no part finds out that the others need nothing from its disk.
+//!
+//! A leader and a quorum do not show that, since a confirmed replica may lag by any amount.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use daybook_format::{LogId, Term, Time};
+use daybook_format::{LogId, Position, Term, Time};
 
-use crate::message::{Message, Ping, Says};
+use crate::driver::Outbox;
+use crate::message::{Holding, Message};
 use crate::{Config, Input, PeerMessage};
 
 /// A fault may pass. It gets this long before a replica gives up part of its disk for it.
@@ -13,31 +16,43 @@ pub const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub struct Others {
+    /// Differs for each process, so an answer is later than all that this replica has acknowledged.
+    ask: u64,
     /// Since the last look.
-    heard: BTreeMap<LogId, (Term, Ping)>,
+    heard: BTreeMap<LogId, Holding>,
+    /// The latest leader's term, and where its log ended when it first answered.
+    goal: Option<(Term, Position)>,
     looked_at: Time,
 }
 
 impl Others {
-    pub fn new(now: Time) -> Self {
-        Self { heard: BTreeMap::new(), looked_at: now }
+    pub fn new(config: &Config, now: Time) -> Self {
+        Self { ask: config.seed, heard: BTreeMap::new(), goal: None, looked_at: now }
     }
 
     pub fn hear(&mut self, input: &Input) {
-        if let Input::Peer { from, message: PeerMessage(message) } = input
-            && let Message::Raft { term, says: Says::Ping(ping), .. } = message
+        if let &Input::Peer { from, message: PeerMessage(Message::Holding(holding)) } = input
+            && holding.ask == self.ask
         {
-            self.heard.insert(*from, (*term, *ping));
+            self.heard.insert(from, holding);
+            if let Some(last) = holding.leader_last
+                && self.goal.is_none_or(|(term, _)| term < holding.term)
+            {
+                self.goal = Some((holding.term, last));
+            }
         }
     }
 
-    /// Whether they have a quorum and a leader, and so hold every committed entry. `None` if it is
-    /// too soon after the last look.
-    pub fn look(&mut self, config: &Config, now: Time) -> Option<bool> {
+    /// Whether a majority, without this replica, has synced every committed entry that it may have
+    /// had. `None` if it is too soon after the last look.
+    pub fn look(&mut self, config: &Config, now: Time, out: &mut Outbox) -> Option<bool> {
         (now.since(self.looked_at) >= config.timing.retry).then_some(())?;
-        let Self { heard, .. } = std::mem::replace(self, Self::new(now));
-        let confirmed = || heard.values().filter(|(_, ping)| ping.confirmed);
-        let has_quorum = |term| confirmed().filter(|it| it.0 == term).count() >= config.majority();
-        Some(confirmed().any(|&(term, ping)| ping.leads && has_quorum(term)))
+        self.looked_at = now;
+        config.peers().for_each(|peer| out.peer(peer, Message::AskHolding(self.ask)));
+        let heard = std::mem::take(&mut self.heard).into_values();
+        let holds = |it: &Holding| {
+            self.goal.is_some_and(|(term, last)| it.term == term && it.durable >= last)
+        };
+        Some(heard.filter(holds).count() >= config.majority())
     }
 }

@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::driver::Outbox;
 use crate::hard_state::Marker;
 use crate::mend::Mending;
+use crate::others::Others;
 use crate::quarantine::Quarantine;
 use crate::running::Running;
 use crate::storage::{Scan, Storage, end};
@@ -90,7 +91,10 @@ impl Replica {
             }
             Phase::Quarantine(mut quarantine) => {
                 inputs.for_each(|input| quarantine.handle(input));
-                match quarantine.advance(&self.config, now.time)? {
+                let mut out = Outbox::default();
+                let is_over = quarantine.advance(&self.config, now.time, &mut out)?;
+                effects.append(&mut out.0);
+                match is_over {
                     true => Phase::first(&self.config, quarantine.data, quarantine.marker, now)?,
                     false => Phase::Quarantine(quarantine),
                 }
@@ -217,7 +221,8 @@ impl Phase {
             Err(LogError::Io { action: "open", file, source })
                 if config.replicas > 1 && is_damage(&source) =>
             {
-                return Ok(Self::Quarantine(Quarantine::new(data, marker, file, now.time)));
+                let others = Others::new(config, now.time);
+                return Ok(Self::Quarantine(Quarantine::new(data, marker, file, others)));
             }
             scan => scan?,
         };

@@ -52,6 +52,10 @@ impl Running {
                 Message::Raft { term, incarnation, says } => {
                     self.raft.receive(core, from, term, incarnation, says)?
                 }
+                Message::AskHolding(ask) if core.me.confirmed => {
+                    core.out.peer(from, Message::Holding(self.raft.holding(core, ask)))
+                }
+                Message::AskHolding(_) | Message::Holding(_) => {}
                 Message::AskTip(position) => self.vouch(from, position),
                 Message::Tip(at, hash) => core.storage.catch_up.hear_tip(from, at, hash),
                 Message::Pull(pull) => self.loans.hear(core.now.time, Borrower::Peer(from), pull),

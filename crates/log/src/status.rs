@@ -130,8 +130,10 @@ impl fmt::Display for Trouble {
             ),
             Self::Unopenable { file } => write!(
                 f,
-                "{file} is too damaged to open; start the other replicas, and it is set aside once they \
-                 have a leader. If they cannot elect one, repair the file system"
+                "{file} is too damaged to open; start the other replicas, and it is set aside once a \
+                 majority has the whole log without it. If none can, repair the file system. If the \
+                 file is really lost, start this replica with an empty folder, but never do that for a \
+                 fault that may pass"
             ),
             Self::ClocksDisagree => write!(
                 f,

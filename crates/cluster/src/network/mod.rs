@@ -217,6 +217,11 @@ impl Network {
         self.connected_projections().into_iter().filter(|&id| !roster.caches(id)).collect()
     }
 
+    /// Whether that peer's build supported this version when it last connected.
+    pub fn supports(&self, peer: Peer, version: ClusterVersion) -> bool {
+        self.0.versions.lock().get(&peer).is_some_and(|agreed| *agreed >= version)
+    }
+
     /// The newest version that every member supports, if all of them are connected.
     pub fn common_version(&self) -> Option<ClusterVersion> {
         let (connected, membership) = (self.connected(), &self.0.membership);

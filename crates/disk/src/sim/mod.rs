@@ -104,6 +104,11 @@ impl SimDisk {
         self.0.lock().fail_next_read = fail;
     }
 
+    /// Which of the next writes fail as at a bad sector: one bit for each, the lowest first.
+    pub fn fail_writes(&self, which: u64) {
+        self.0.lock().failing_writes = which;
+    }
+
     pub fn spoil_next_write(&self, fault: WriteFault) {
         self.0.lock().next_write_fault = Some(fault);
     }
@@ -243,6 +248,10 @@ impl File for SimFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.changing()?;
+        let later = state.failing_writes >> 1;
+        if std::mem::replace(&mut state.failing_writes, later) & 1 == 1 {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
         let end = offset + bytes.len() as u64;
         if let Err(full) = state.check_room(&self.inode, end) {
             let mut contents = self.inode.lock();

@@ -44,6 +44,8 @@ pub(super) struct State {
     pub crashed: bool,
     pub fail_next_sync: bool,
     pub fail_next_read: bool,
+    /// One bit for each of the next writes, the lowest first.
+    pub failing_writes: u64,
     /// Files that no longer open, under any name.
     pub spoiled: Vec<Inode>,
     /// Names that cannot be removed.
@@ -68,6 +70,7 @@ impl State {
             crashed: false,
             fail_next_sync: false,
             fail_next_read: false,
+            failing_writes: 0,
             spoiled: Vec::new(),
             locked: Default::default(),
             next_write_fault: None,

@@ -138,12 +138,16 @@ impl Follower {
         whole.map(|(_, bytes)| Batch::new(bytes.into()))
     }
 
+    /// Synced entries past `matched` may be an old leader's. Reporting them would let this
+    /// leader count a copy of its own entries that does not exist.
+    pub fn durable(&self, core: &Core) -> Position {
+        core.held().min(self.matched)
+    }
+
     /// Acknowledges, if there is news. Entries are acknowledged only once they are synced.
     pub fn advance(&mut self, core: &mut Core) {
         let Some((leader, to)) = self.leader else { return };
-        // Synced entries past `matched` may be an old leader's. Reporting them would let this
-        // leader count a copy of its own entries that does not exist.
-        let durable = core.held().min(self.matched);
+        let durable = self.durable(core);
         core.confirm_if_ready(durable);
         core.me.confirmed |= planted("catch-up-then-vote")
             && self.matched > Position::ORIGIN

@@ -37,7 +37,7 @@ pub use leader::Leader;
 
 use crate::core::{Core, Latencies, Member, ignores_incarnations, is_clearly_slower};
 use crate::hard_state::HardState;
-use crate::message::{Ping, Says};
+use crate::message::{Holding, Ping, Says};
 use crate::serve::{Bequest, KeyTable};
 use crate::storage::vote::Vote;
 use crate::{LogError, Measurements, Role, Trouble};
@@ -102,6 +102,12 @@ impl Raft {
             None if self.election.is_campaigning() => Role::Candidate,
             None => Role::Follower,
         }
+    }
+
+    pub(crate) fn holding(&self, core: &Core, ask: u64) -> Holding {
+        let leader_last = self.leader.as_ref().map(|_| core.storage.last().position);
+        let durable = if self.leader.is_some() { core.held() } else { self.follower.durable(core) };
+        Holding { ask, term: core.term(), durable, leader_last }
     }
 
     pub fn trouble(&self, core: &Core) -> Option<Trouble> {

@@ -2,9 +2,10 @@
 
 use daybook_disk::{Disk, SimDisk};
 use daybook_format::{ClusterId, Position, Tip};
-use daybook_log::{FLOOR_FILES, Floor, Input, Sizes, Surplus, Trim};
+use daybook_log::{FLOOR_FILES, Floor, Input, Role, Sizes, Surplus, Trim};
 
 use crate::cluster::{CLUSTER, Cluster, OTHER_CLUSTER};
+use crate::sick_disks::fill;
 
 fn filled(id: ClusterId, replicas: usize) -> Cluster {
     let mut cluster = Cluster::installed(id, replicas, 0, Sizes::tiny()).started().with_clients();
@@ -16,13 +17,13 @@ fn filled(id: ClusterId, replicas: usize) -> Cluster {
     cluster
 }
 
-/// Has the first replica unlink its oldest segment, and returns its floor.
-fn trim(cluster: &mut Cluster) -> Position {
-    let (disk, id) = (cluster.machines[0].disk.clone(), cluster.id);
-    let floor = cluster.replica(0).floor().map_or(Tip::ORIGIN, |it| it.tip());
+/// Has a replica unlink its oldest segment, and returns its floor.
+fn trim(cluster: &mut Cluster, machine: usize) -> Position {
+    let (disk, id) = (cluster.machines[machine].disk.clone(), cluster.id);
+    let floor = cluster.replica(machine).floor().map_or(Tip::ORIGIN, |it| it.tip());
     let surplus = Surplus::find(&disk, id, floor, 0).unwrap().unwrap();
-    cluster.give(0, Input::Trim(Trim { surplus, note: "note".into() }));
-    cluster.until("it has trimmed", 2000, |it| it.status(0).floor == surplus.tip.position);
+    cluster.give(machine, Input::Trim(Trim { surplus, note: "note".into() }));
+    cluster.until("it has trimmed", 2000, |it| it.status(machine).floor == surplus.tip.position);
     let next = Surplus::find(&disk, id, surplus.tip, 0).unwrap().unwrap();
     assert_eq!(next.after, surplus.tip.position, "a file is left below the floor");
     next.after
@@ -37,7 +38,7 @@ fn restart(cluster: &mut Cluster, floor: Position) {
 #[test]
 fn no_fault_of_one_copy_stops_a_replica_or_lowers_its_floor_and_each_is_mended() {
     let mut other = filled(OTHER_CLUSTER, 1);
-    (0..3).for_each(|_| _ = trim(&mut other));
+    (0..3).for_each(|_| _ = trim(&mut other, 0));
     let read = |disk: &SimDisk, name| disk.read(name).unwrap().unwrap();
     let faults = ["missing", "empty", "flipped", "older", "foreign", "unopenable"];
     let cases = faults.into_iter().flat_map(|fault| (0..8).map(move |bits| (fault, bits)));
@@ -45,8 +46,8 @@ fn no_fault_of_one_copy_stops_a_replica_or_lowers_its_floor_and_each_is_mended()
         let (name, twin) = (FLOOR_FILES[bits & 1], FLOOR_FILES[!bits & 1]);
         let mut cluster = filled(CLUSTER, 1 + (bits & 2));
         let disk = cluster.machines[0].disk.clone();
-        trim(&mut cluster);
-        let (older, mut floor) = (read(&disk, name), trim(&mut cluster));
+        trim(&mut cluster, 0);
+        let (older, mut floor) = (read(&disk, name), trim(&mut cluster, 0));
         match fault {
             "missing" => disk.remove(name).unwrap(),
             "empty" => disk.replace(name, &[]).unwrap(),
@@ -57,7 +58,7 @@ fn no_fault_of_one_copy_stops_a_replica_or_lowers_its_floor_and_each_is_mended()
         }
         match bits & 4 {
             0 => restart(&mut cluster, floor),
-            _ => floor = trim(&mut cluster),
+            _ => floor = trim(&mut cluster, 0),
         }
         disk.remove(twin).unwrap();
         restart(&mut cluster, floor);
@@ -71,7 +72,7 @@ fn a_full_disk_takes_its_first_floor_and_starts_with_one_copy() {
     let disk = cluster.machines[0].disk.clone();
     Floor::reserve(&disk).unwrap();
     disk.set_capacity(Some(disk.used_bytes()));
-    let floor = trim(&mut cluster);
+    let floor = trim(&mut cluster, 0);
     for name in FLOOR_FILES {
         disk.remove(name).unwrap();
         disk.set_capacity(Some(disk.used_bytes()));
@@ -80,4 +81,29 @@ fn a_full_disk_takes_its_first_floor_and_starts_with_one_copy() {
         restart(&mut cluster, floor);
     }
     cluster.heal_and_check();
+}
+
+#[test]
+fn what_follows_a_hole_below_the_floor_is_kept_until_a_majority_of_others_has_it() {
+    let mut cluster = Cluster::running(3, 1);
+    let [leader, holder, laggard, ..] = cluster.cast();
+    cluster.machines[holder].is_upkeep_held = true;
+    cluster.write(100);
+    let disk = cluster.machines[holder].disk.clone();
+    let oldest = disk.list().unwrap().into_iter().find(|it| it.ends_with(".open")).unwrap();
+    let past_hole = cluster.status(holder).last;
+    cluster.write(1000);
+    for machine in [leader, laggard] {
+        while trim(&mut cluster, machine) < past_hole {}
+    }
+    fill(&mut cluster, laggard);
+    cluster.write(20);
+    cluster.kill(holder);
+    assert!(disk.flip_bit(&oldest, 130, 0));
+    cluster.machines[holder].is_upkeep_held = false;
+    cluster.start(holder);
+    cluster.run(10_000);
+    assert_eq!(cluster.status(holder).role, Role::Mending);
+    cluster.machines[laggard].disk.set_capacity(None);
+    cluster.until("it counts again", 10_000, Cluster::all_confirmed);
 }

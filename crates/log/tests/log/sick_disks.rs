@@ -8,7 +8,7 @@ use crate::cluster::Cluster;
 
 const HUNG_MS: u64 = 600_000;
 
-fn fill(cluster: &mut Cluster, machine: usize) {
+pub fn fill(cluster: &mut Cluster, machine: usize) {
     let disk = &cluster.machines[machine].disk;
     disk.set_capacity(Some(disk.used_bytes()));
     cluster.until("the disk is full", 20_000, |it| {

@@ -1,9 +1,10 @@
 //! A vote or an open segment whose inode is damaged.
 
-use daybook_disk::Disk;
+use daybook_disk::{Disk, SimDisk};
 use daybook_log::Trouble;
 
 use crate::cluster::Cluster;
+use crate::sick_disks::fill;
 
 /// Spoils the last file whose name ends so, and returns that name.
 fn spoil(cluster: &mut Cluster, machine: usize, ending: &str, reboots: bool) -> String {
@@ -47,4 +48,25 @@ fn nothing_is_set_aside_until_the_others_have_a_quorum() {
     cluster.start(absent);
     cluster.until("all count again", 5000, Cluster::all_confirmed);
     cluster.heal_and_check();
+}
+
+#[test]
+fn nothing_is_set_aside_while_a_peer_that_completes_the_quorum_lags() {
+    for replicas in [3, 5] {
+        let mut cluster = Cluster::running(replicas, 1);
+        cluster.write(100);
+        let cast = cluster.cast();
+        let (holders, laggards) = cast[1..replicas].split_at(replicas / 2);
+        laggards.iter().for_each(|&it| fill(&mut cluster, it));
+        cluster.write(20);
+        holders.iter().for_each(|&it| _ = spoil(&mut cluster, it, ".open", false));
+        cluster.run(10_000);
+        for &machine in holders {
+            assert!(matches!(cluster.status(machine).troubles[..], [Trouble::Unopenable { .. }]));
+        }
+        // The leader's disk is lost, and the fault passes.
+        cluster.swap_disk(cast[0], SimDisk::new(0));
+        holders.iter().for_each(|&it| cluster.swap_disk(it, cluster.machines[it].disk.copy(0)));
+        cluster.heal_and_check();
+    }
 }

@@ -4,8 +4,10 @@
 //! write or a lost file, and can rise on a full disk, which is when that matters most. Their
 //! room is taken beforehand, under other names.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use daybook_disk::{Disk, is_damage};
+use daybook_disk::{Disk, File, is_damage};
 use daybook_format::probe::planted;
 use daybook_format::{ClusterId, Position, Tip};
 use serde::{Deserialize, Serialize};
@@ -91,23 +93,48 @@ impl Floor {
             }
         }
         let (bytes, mut names) = (record::encode(self), FILES);
-        let write = |name, offset, bytes: &[u8]| {
-            let file = disk.overwrite(name, offset, bytes).map_err(LogError::io("write", name))?;
-            match planted("trim-floor-not-synced") {
-                true => Ok(()),
-                false => file.sync().map_err(LogError::sync(name)),
-            }
+        let sync = |name, file: Arc<dyn File>| match planted("trim-floor-not-synced") {
+            true => Ok(()),
+            false => file.sync().map_err(LogError::sync(name)),
         };
+        let write = |name| {
+            sync(name, disk.overwrite(name, 0, &bytes).map_err(LogError::io("write", name))?)
+        };
+        // Padding only takes room for a later floor, so a file that refuses it stays as it is.
         let padded = bytes.len().next_multiple_of(sizes.block_bytes) as u64;
-        let pad = |name| match size(name).max(bytes.len() as u64) {
-            size if size < padded => write(name, size, &vec![0; (padded - size) as usize]),
-            _ => Ok(()),
+        let pad = |name| {
+            let file = disk.open(name).ok()?;
+            let size = file.size().ok().filter(|&size| size < padded)?;
+            file.write_at(size, &vec![0; (padded - size) as usize]).ok()?;
+            Some(sync(name, file))
         };
         names.sort_by_key(|name| size(name) < bytes.len() as u64);
-        write(names[0], 0, &bytes)?;
-        match write(names[1], 0, &bytes).and_then(|()| names.into_iter().try_for_each(pad)) {
+        write(names[0])?;
+        match write(names[1]).and_then(|()| names.into_iter().filter_map(pad).collect()) {
             Err(error) if !error.is_disk_full() => Err(error),
-            _ => sync_folder(disk),
+            Ok(()) | Err(_) => sync_folder(disk),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use daybook_disk::SimDisk;
+
+    use super::*;
+
+    #[test]
+    fn no_write_errors_lose_the_floor_even_with_a_power_cut() {
+        let floor = Floor::new(ClusterId([7; 16]), Summary::default(), "note".into());
+        for (errors, cut) in (0..256).flat_map(|errors| (0..32).map(move |cut| (errors, cut))) {
+            let disk = SimDisk::new(errors * 32 + cut);
+            floor.save(&disk, &Sizes::tiny()).unwrap();
+            disk.fail_writes(errors);
+            disk.crash_after(cut);
+            _ = floor.save(&disk, &Sizes::tiny());
+            disk.lose_power();
+            let left = Floor::load(&disk, None).unwrap();
+            assert_eq!(left.as_ref(), Some(&floor), "errors {errors:b}, cut after {cut}");
         }
     }
 }

@@ -1,0 +1,17 @@
+# W226: a replica gave up entries that only the leader had
+
+**Found by** reading the fixes of [H42](H42-unusable-files.md), as a lead of the second check of 0.6.0. The `log` fixer, a model, showed it.
+
+**How it showed.** Of three replicas, one had a full disk while 50 rows were acknowledged. A second got `EIO` for its open segment for a few seconds, and set it aside. The leader's disk was then lost, and all 50 rows with it. 0.5.0 does the same. Since H42, a hole below the floor was given up on the same terms.
+
+**Cause.** A replica gave up part of its disk once pings showed a leader and a confirmed majority. That means that one of them has each committed entry. It was taken to mean that all of them do, but a confirmed replica may lag by any amount.
+
+**Fix.** The replica asks its peers how much of their leader's log they have synced. It gives up nothing until a majority has all that the leader had when first asked. The question has a number that differs for each process, so that point is later than everything that this disk acknowledged.
+
+**Not taken.** A ping says whether its sender is ready for entries, which does not say what it holds. Answering the leader as a new incarnation would need no new message, but would cost the replica its confirmation when the fault passes.
+
+**Cost.** Two new messages, which go only to builds of cluster version 7. A damaged replica now waits while no majority of others is up to date: beside one full disk of three, or two of five. It also waits while most of its peers run 0.5.0, which cannot answer. `status` gives the step for a file that is really lost.
+
+**What is left.** A read error at the very end of a segment cannot be told from a torn write. That, and a hole whose last entry never committed, still make the disk an old one at once. It then counts as one of the damaged minority, even if the error would have passed.
+
+**Tests.** `recovery/lagging_peer_vouches_for_lost_file`. In `crates/log/tests/log`: `nothing_is_set_aside_while_a_peer_that_completes_the_quorum_lags` and `what_follows_a_hole_below_the_floor_is_kept_until_a_majority_of_others_has_it`.
