@@ -9,8 +9,9 @@ PgBouncer does carry one thing for each client: the `DateStyle` that was last re
 |---|---|
 | Position | The catalog's version at the client's first description |
 | Path | A hash of the path then in effect |
-| Client | 0, or a random number under which a projection keeps the shapes of renewed texts |
+| Client | 0, or a random number under which a projection keeps the shapes of renewed texts. It also tells whose a named statement is |
 | Typed at | The version that a projection must have reached to know its parameters' types, or 0 if it was told none |
+| Open types | Whether it has had a text described with no declared types, as asyncpg does. Only then does an unnamed statement go by the mark, and a `SET DateStyle` with no stamp keep its age |
 
 The client's description of a text is one of the shapes that the text has had since that position. Those come from the catalog's history, so any projection can find them.
 A text is *renewed* when it is described while it has more than one. Clients that began between the same two changes of the catalog share a mark until then.

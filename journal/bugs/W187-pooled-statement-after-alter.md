@@ -39,13 +39,38 @@ The `againfix2` tester, a model, found that two of those repairs went too far:
 
 **Cost.** A cached lookup of the plan for each turn. Clients with different marks cost PgBouncer a `SET` when a connection changes hands. Neither was timed.
 
-**What is left.** A pooler that does not follow prepared statements lets one client run another's `S_1`, which may have any text. The connection receives exactly the bytes of one direct client, so no server can tell.
-The manual says to turn them off there. `statements/other_pooler_misreads_past` shows it, and `other_loader_clears_stale_copy` does for a load.
-A client that holds an old and a new statement of one text sends the same bytes for both (`second_prepare_revives_stale`).
-A first mark vouches for all that its client had before. That is wrong for one that stayed connected through the upgrade, or that sets `DateStyle` in PgBouncer's own spelling (`set_date_style_drops_mark`).
-Starting every mark at the horizon would close that, and refuse ordinary work after each restart.
+## One rule for the rest
 
-**Regressions that are kept.** With one server connection, three of those pass without the marks: two statements of one text, a client from before the upgrade, and one that sets `DateStyle`.
-Each can now save 0 for 60. The old bug was worse: on a larger pool, any stale client could.
+Three more scripts showed state that was still kept with a connection. Now all of it follows the client.
 
-**Tests.** In `statements`: `pooled_binary_unchecked`, `pooled_result_misread_after_alter` and `pooled_clients_recover_after_alter`.
+| Script | Fault | Now |
+|---|---|---|
+| `other_pooler_misreads_past` | Behind PgBouncer 1.18, one client ran another's `S_1` | A named statement belongs to the client that parsed it. Any other gets the error on which drivers prepare again |
+| `other_loader_clears_stale_copy` | Another client's query of the table vouched for a load | That query is noted in its own client's mark. The projection's list of such queries is gone |
+| `set_date_style_drops_mark` | A `SET` in PgBouncer's spelling passed for a new client | It keeps the mark's age, which is also safe for a newcomer |
+
+**A wrong guess.** The first was thought to have the bytes of one direct client. But 1.18 carries the stamp too, though it does not follow statements.
+
+**Cost.** A client that names a statement gets a mark of its own, so PgBouncer 1.18 sends a `SET` whenever its connection changes hands.
+
+## What is left, and why no server can fix it
+
+In each pair the server gets the same bytes, and the first client must be served.
+
+| Right | Wrong |
+|---|---|
+| A client has a text described before an `ALTER`, drops that statement, has the text described again, and binds the new one | It keeps the first statement too, and binds that (`second_prepare_revives_stale`) |
+| A new client has one text described here and another on a second projection, and binds that one here | A client from before version 7 has one text described here, and binds another by a description from before the `ALTER` |
+| One direct client parses `S_1` and binds it | A pooler that follows neither statements nor `DateStyle` lets a second client bind it |
+
+In the first pair, PgBouncer gives both statements one name, since it names them by their text, and it answers Close itself. The argument is no help: the `bigint` 2 and the `numeric` 0.00 are the same eight bytes.
+A result's Bind has no types at all. The wrong client may keep its old statement for any length of time, so a rule that ever serves the right one serves it too.
+`pooled_clients_recover_after_alter` is the right one. 0.5.0 passed the script on a pool of one connection only by refusing both for good.
+
+Two ways round were weighed, and not built:
+
+- End a client's connection when it is told a second shape. Then each `ALTER` cuts off every client that uses the table, and no driver retries that.
+- Keep the old types until the client has been refused once. That passes the script, but not a client that is refused and still keeps its old statement.
+  It also adds refusals in the middle of a batch, after which asyncpg reports success for rows that it has skipped.
+
+**Tests.** In `statements`: the scripts above, `pooled_binary_unchecked` and `pooled_result_misread_after_alter`.

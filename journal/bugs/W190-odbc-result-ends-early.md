@@ -12,7 +12,7 @@
 
 **Cost.** Such a program must connect again. One whose result had all been fetched is not affected.
 
-**What is left.** With autocommit off, the result also ends early after an error that the driver answers with a whole `ROLLBACK`, as the `poolfix2` tester, a model, showed (`statements/odbc_result_ends_at_conflict`).
-Ending the connection there would cost every retry of a `40001` its connection, and was not built.
+**What failed.** With autocommit off, the result still ended early after an error that the driver answers with a whole `ROLLBACK`, as the `poolfix2` tester, a model, showed.
+The rule now holds for any failed block whose end would close such a cursor. So a `40001` beside a result with unfetched rows costs the connection.
 
-**Test.** `statements/odbc_result_ends_early`.
+**Tests.** In `statements`: `odbc_result_ends_early` and `odbc_result_ends_at_conflict`.

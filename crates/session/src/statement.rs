@@ -46,6 +46,10 @@ pub(crate) struct Told {
     pub parameters: Option<Arc<[Type]>>,
     /// Set if a pooler shares it: the turn that all this is about, and the catalog's version before.
     pub taken: Option<(u64, Position)>,
+    /// The number of the client that gave it its name, which a pooler's other clients may use too.
+    pub owner: Option<u64>,
+    /// It has no name, and its client may go by an earlier description of its text.
+    pub may_have_been_told: bool,
     /// Another is to come with a result.
     is_promised: bool,
     was_bound: bool,
@@ -176,6 +180,10 @@ impl Statement {
 
     pub(crate) fn is_shared(&self) -> bool {
         self.0.told.lock().taken.is_some()
+    }
+
+    pub fn may_have_been_told(&self) -> bool {
+        self.0.told.lock().may_have_been_told
     }
 
     pub fn is_description_promised(&self) -> bool {

@@ -40,6 +40,10 @@ pub enum Signal {
     PortalSuspended = b's',
 }
 
+impl Signal {
+    pub const BYTES: usize = 5;
+}
+
 #[derive(Clone, Copy)]
 #[repr(u8)]
 pub enum CopyDirection {

@@ -34,7 +34,7 @@ impl Session {
         (0..arguments.len()).any(|place| {
             is_undeclared_binary(statement, arguments, place)
                 && (names_position
-                    || statement.is_shared()
+                    || was_told_elsewhere(statement)
                     || statement.parameters()[place] == Type::Unknown)
         })
     }
@@ -69,7 +69,9 @@ impl Session {
         let wanted = planned.as_ref().map_or(prepared, |planned| &planned.parameters);
         let mut possible = vec![wanted, prepared];
         let told = match &query.0.action {
-            Action::Planned(source) if statement.is_shared() && self.goes_by_marks(source) => {
+            Action::Planned(source)
+                if was_told_elsewhere(&statement) && self.goes_by_marks(source) =>
+            {
                 match self.shapes_told(source, Described::Parameters).await? {
                     None if self.guest.was_told_types() => {
                         return Err(stale(
@@ -177,6 +179,10 @@ impl Session {
         let person = &self.settings().person;
         Ok(Err(Box::pin(self.caller().witness_refusal(error, refused, (context, person))).await))
     }
+}
+
+fn was_told_elsewhere(statement: &Statement) -> bool {
+    statement.is_shared() || statement.may_have_been_told()
 }
 
 fn is_undeclared_binary(statement: &Statement, arguments: &[Argument<'_>], place: usize) -> bool {

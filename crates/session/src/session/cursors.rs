@@ -40,6 +40,12 @@ pub(super) struct Cursor {
     has_failed: bool,
 }
 
+impl Cursor {
+    pub fn outlives_rollback(&self) -> bool {
+        self.life == Life::Session
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Life {
     Transaction,

@@ -34,7 +34,7 @@ use daybook_query::ReadPoint;
 use daybook_read_log::wall_clock;
 use daybook_runtime::Instant;
 use daybook_store::Reader;
-use daybook_value::{Context, Result, SqlError, SqlState, Text, Timestamp};
+use daybook_value::{Context, Result, SqlError, SqlState, Timestamp};
 use foldhash::HashMap;
 
 pub use self::browse::Moment;
@@ -103,8 +103,6 @@ pub struct Session {
     baseline: Arc<Settings>,
     /// The settings that the client was last told of.
     reported: Option<Arc<Settings>>,
-    /// The stamp of its labels that a pooler would now take it to have, if that is known.
-    stamp: Option<Text>,
     guest: pooled::Guest,
     positions: Positions,
     /// The last write, until the next transaction takes it.
@@ -151,7 +149,6 @@ impl Session {
             at_fault: None,
             released: Vec::new(),
             is_last_held: false,
-            stamp: None,
             baseline: scopes.baseline(),
             scopes,
             reported: None,
@@ -245,11 +242,10 @@ impl Session {
             self.reported = Some(Arc::clone(current));
         }
         // A connection changes hands only between transactions.
-        if self.status == TransactionStatus::Idle {
-            let stamp = self.guest.add_mark(current.stamp(&self.baseline));
-            if self.stamp.as_ref() != Some(&stamp) {
-                report(STAMP, self.stamp.insert(stamp));
-            }
+        if self.status == TransactionStatus::Idle
+            && let Some(stamp) = self.guest.take_report(current.stamp(&self.baseline))
+        {
+            report(STAMP, &stamp);
         }
         match self.positions.take_unreported() {
             Some(Reported::At(at)) => report(POSITION, itoa::Buffer::new().format(at.get())),
@@ -260,7 +256,7 @@ impl Session {
 
     /// Call when output has been dropped, since reports may have gone with it.
     pub fn forget_reports(&mut self) {
-        (self.reported, self.stamp) = (None, None);
+        (self.reported, self.guest.reported) = (None, None);
         self.positions.report_again();
     }
 

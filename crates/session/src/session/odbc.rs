@@ -72,10 +72,11 @@ impl Session {
             call.action(),
             Action::Command(Command::Commit { .. } | Command::Rollback { .. })
         );
-        if !is_end || self.status != TransactionStatus::Failed || !self.is_beside_result() {
+        if !is_end || self.status != TransactionStatus::Failed {
             return Ok(());
         }
-        for rows in self.cursors.values_mut().filter(|it| it.is_drivers).map(|it| &mut it.rows) {
+        let ended = self.cursors.values_mut().filter(|it| it.is_drivers && !it.outlives_rollback());
+        for rows in ended.map(|it| &mut it.rows) {
             if rows.is_between_batches() || !matches!(Box::pin(rows.next()).await, Ok(None)) {
                 let message = "terminating connection: after an error, psqlODBC would end its open \
                                result early";

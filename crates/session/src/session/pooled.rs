@@ -13,9 +13,10 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 
 pub(super) use self::mark::Guest;
+use self::mark::Mark;
 pub use self::shapes::{Described, Descriptions};
 use super::{Freshness, Session};
-use crate::description::Expected;
+use crate::description::{Expected, stale};
 use crate::errors::unless_final;
 use crate::plans::Plan;
 use crate::statement::Action;
@@ -25,6 +26,41 @@ use crate::{Call, Statement};
 const MAX_DEFINITIONS: usize = 200;
 
 impl Session {
+    /// Call when a client has parsed a statement under a name of its own. A pooler that does not
+    /// follow statements leaves it for the next client, who may mean another by that name.
+    pub fn note_owner(&mut self, statement: &Statement) -> Result<()> {
+        if self.shared().has_version(ClusterVersion::SEVENTH) {
+            let mark = match self.guest.mark {
+                Some(mark) => mark,
+                None => Mark::new(self.age_of(statement)?),
+            };
+            statement.0.told.lock().owner = Some(self.guest.mark.insert(mark).identify());
+        }
+        Ok(())
+    }
+
+    /// Call before a statement is bound or described.
+    pub fn check_owner(&self, statement: &Statement) -> Result<()> {
+        if !self.guest.is_behind_pgbouncer || !self.is_anothers(statement) {
+            return Ok(());
+        }
+        Err(stale("Another client of the pooler prepared the statement of that name.")
+            .with_hint("Turn prepared statements off, or let the pooler follow them."))
+    }
+
+    fn is_anothers(&self, statement: &Statement) -> bool {
+        statement.0.told.lock().owner.is_some_and(|it| self.guest.differs_from(it))
+    }
+
+    /// Call when an unnamed statement has been parsed with no Describe. Its client may go by one
+    /// that it had of the same text, at any time and on any connection.
+    pub fn note_undescribed(&self, statement: &Statement) {
+        let mut told = statement.0.told.lock();
+        told.may_have_been_told = told.parameters.is_none()
+            && self.guest.mark.is_some_and(|it| it.leaves_types_open)
+            && matches!(&statement.0.action, Action::Planned(it) if !it.has_given_types);
+    }
+
     /// Call before a shared statement is bound or described. What it was prepared as, or told an
     /// earlier client, says nothing of this one. Gives the statement that must take its place.
     pub async fn take_shared(
@@ -52,13 +88,13 @@ impl Session {
         Ok(Some(Statement(Arc::new(prepared))))
     }
 
-    /// The columns that the client of a shared statement will take a result for.
+    /// The columns that the client will take a result for, which may have been described elsewhere.
     pub async fn expected_of_shared(
         &mut self,
         statement: &Statement,
         call: &Call,
     ) -> Result<Expected> {
-        if self.has_varying_columns(call).await? {
+        if !statement.may_have_been_told() && self.has_varying_columns(call).await? {
             return Ok(Expected::Unsure);
         }
         let expected = statement.expected();
@@ -82,7 +118,8 @@ impl Session {
 
     /// Whether what a statement has told was told to the present client.
     pub(super) fn is_guests_own(&self, statement: &Statement) -> bool {
-        statement.0.told.lock().taken.is_none_or(|it| it.0 == self.guest.turn)
+        !self.is_anothers(statement)
+            && statement.0.told.lock().taken.is_none_or(|it| it.0 == self.guest.turn)
     }
 
     /// Call before a shared statement, or a portal of it, is described. Its client may go on to run

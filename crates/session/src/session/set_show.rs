@@ -67,11 +67,13 @@ impl Session {
     /// A pooler has given the connection to a client with this `DateStyle`.
     fn change_hands(&mut self, date_style: &str, tag: &'static str) -> Result<Outcome> {
         let date_style = self.guest.arrive(date_style);
-        if !Settings::is_stamp(date_style) {
+        if Settings::is_stamp(date_style) {
+            self.guest.is_behind_pgbouncer |= self.is_changing_hands;
+        } else {
             self.change(false, |settings| settings.set(STAMP, date_style))?;
         }
         // The pooler learns the connection's stamp only from a report.
-        self.stamp = None;
+        self.guest.reported = None;
         let baseline = Arc::clone(&self.baseline);
         let (own, given) = (self.settings().stamp(&baseline), self.pooling.stamp_of(date_style));
         if given != Some(&own) {

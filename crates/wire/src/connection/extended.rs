@@ -4,7 +4,7 @@ use std::mem;
 use std::pin::pin;
 
 use daybook_session::{
-    Argument, Call, Expected, Freshness, Reply, RowStream, Statement, Tag, Then,
+    Argument, Call, Expected, Freshness, Reply, RowStream, Statement, Tag, Then, is_stale,
 };
 use daybook_value::{Result, SqlError, Text, Type};
 
@@ -56,6 +56,11 @@ impl Connection {
         )
         .await?;
         before.filter(|_| !will_be_described).inspect(|before| statement.succeed(before));
+        match name {
+            "" if !will_be_described => self.session.note_undescribed(&statement),
+            _ if name.is_empty() || name.starts_with(POOLED) => {}
+            _ => self.session.note_owner(&statement)?,
+        }
         self.replace_statement(name, Some(statement));
         self.out.signal(Signal::ParseComplete);
         Ok(())
@@ -71,6 +76,7 @@ impl Connection {
         let prepared = fields.text()?;
         let (mut statement, is_pooled) =
             (self.session.statement(prepared)?, prepared.starts_with(POOLED));
+        self.session.check_owner(&statement)?;
         if is_pooled {
             let fresh = Box::pin(self.session.take_shared(&statement, Freshness::Local)).await;
             let fresh = fresh.inspect_err(|_| self.session.note_failure_of(&statement))?;
@@ -169,6 +175,7 @@ impl Connection {
 
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
         let mut statement = self.session.statement(name)?;
+        self.session.check_owner(&statement)?;
         let is_pooled = name.starts_with(POOLED);
         if is_pooled {
             self.session.check_shared_description(&statement, None).await?;
@@ -182,7 +189,7 @@ impl Connection {
         if is_pooled {
             self.session.note_shared_description(&typed, true).await?;
         } else {
-            self.session.note_probe(&typed, !name.is_empty())?;
+            self.session.note_own_description(&typed, name).await?;
         }
         self.out.parameter_description(typed.parameters());
         statement.note_parameters(typed.parameters());
@@ -214,7 +221,8 @@ impl Connection {
                 let commits_early = is_cursors_write && then == Then::More;
                 let then = if commits_early { Then::Sync } else { then };
                 let had_label = commits_early && self.session.has_label();
-                let reply = self.execute_call(call.expecting(expected), then).await?;
+                let reply = self.execute_call(call.expecting(expected), then).await;
+                let reply = reply.inspect_err(|error| self.refuse_at_bind(name, error))?;
                 if commits_early {
                     self.session.note_early_commit(had_label);
                 }
@@ -242,6 +250,19 @@ impl Connection {
         Ok(())
     }
 
+    /// PostgreSQL finds a statement stale at Bind, and only then does postgres.js prepare it again.
+    /// Here it takes the position, which Execute chooses. So an unsent BindComplete is taken back.
+    fn refuse_at_bind(&mut self, portal: &str, error: &SqlError) {
+        let start = self.out.len_bytes().saturating_sub(Signal::BYTES);
+        if is_stale(error)
+            && !self.held.has_gap_after(start)
+            && self.portals.is_newest(portal)
+            && self.out.tags().last() == Some(Signal::BindComplete as u8)
+        {
+            self.out.truncate(start);
+        }
+    }
+
     /// A driver's cursor asks for rows in this way, and may drop an error that comes after them.
     fn may_be_cursors_write(&mut self, name: &str, has_limit: bool) -> bool {
         (has_limit || !name.is_empty())
@@ -266,7 +287,9 @@ impl Connection {
             (portal.statement.clone(), mem::take(&mut portal.is_description_due));
         let (formats, told) = (portal.formats.clone(), portal.told.clone());
         let pooled = match &portal.state {
-            State::Bound(call) if portal.is_pooled => Some(call.clone()),
+            State::Bound(call) if portal.is_pooled || statement.may_have_been_told() => {
+                Some(call.clone())
+            }
             _ => None,
         };
         let expected = match told {

@@ -45,6 +45,10 @@ impl Held {
         self.gaps.is_empty()
     }
 
+    pub fn has_gap_after(&self, at: usize) -> bool {
+        self.gaps.last().is_some_and(|gap| gap.at > at)
+    }
+
     /// The input from here on may have to be read again.
     pub fn first_offset(&self) -> Option<Offset> {
         self.gaps.first().map(|gap| gap.resume)

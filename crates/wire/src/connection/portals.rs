@@ -62,6 +62,10 @@ impl Portals {
         self.0.len()
     }
 
+    pub fn is_newest(&self, name: &str) -> bool {
+        self.0.iter().max_by_key(|portal| portal.number).is_some_and(|it| it.name == name)
+    }
+
     pub fn close(&mut self, name: &str) {
         self.0.retain(|portal| portal.name != name);
     }

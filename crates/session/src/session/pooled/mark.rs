@@ -5,10 +5,11 @@
 //! client ask for a description again.
 
 use std::fmt;
-use std::sync::Arc;
 
 use daybook_format::Position;
-use daybook_value::{Column, Text};
+use daybook_value::Text;
+
+use crate::settings::Settings;
 
 const PREFIX: &str = ", told-";
 
@@ -21,19 +22,21 @@ pub(super) struct Age {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Mark {
+pub struct Mark {
     /// Of each description that has not been renewed.
-    pub age: Age,
+    pub(super) age: Age,
     /// What its renewals are kept under. 0 until it has one, so that most clients share a mark.
     pub client: u64,
     /// A projection that is short of this may not know every type that it was told for a parameter.
     /// `ORIGIN` if it has been told none.
     pub typed_at: Position,
+    /// It has had a text described with no types of its own, as asyncpg always does.
+    pub leaves_types_open: bool,
 }
 
 impl Mark {
-    pub fn new(age: Age) -> Self {
-        Self { age, client: 0, typed_at: Position::ORIGIN }
+    pub(super) fn new(age: Age) -> Self {
+        Self { age, client: 0, typed_at: Position::ORIGIN, leaves_types_open: false }
     }
 
     pub fn identify(&mut self) -> u64 {
@@ -42,12 +45,20 @@ impl Mark {
         }
         self.client
     }
+
+    fn without_renewals(mut self) -> Self {
+        if std::mem::take(&mut self.client) != 0 {
+            self.identify();
+        }
+        self
+    }
 }
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { age: Age { since, path }, client, typed_at } = self;
-        write!(f, "{PREFIX}{:x}-{path:x}-{client:x}-{:x}", since.get(), typed_at.get())
+        let Self { age: Age { since, path }, client, typed_at, leaves_types_open } = *self;
+        let open = u8::from(leaves_types_open);
+        write!(f, "{PREFIX}{:x}-{path:x}-{client:x}-{:x}-{open}", since.get(), typed_at.get())
     }
 }
 
@@ -57,8 +68,10 @@ pub struct Guest {
     pub(super) mark: Option<Mark>,
     /// Counts the moments at which the connection may have changed hands.
     pub(super) turn: u64,
-    /// The query of a table that asyncpg had described for its next load, if it gave that no name.
-    pub(super) unnamed_probe: Option<(u128, Arc<[Column]>)>,
+    /// The stamp of its labels and the mark that a pooler would now take it to have, if known.
+    pub reported: Option<(Text, Option<Mark>)>,
+    /// A stamp has come back in PgBouncer's own spelling, which no direct client sends.
+    pub is_behind_pgbouncer: bool,
     /// The script under way is spelt as asyncpg's `copy_records_to_table` spells it.
     pub is_asyncpgs_copy: bool,
 }
@@ -72,21 +85,35 @@ impl Guest {
         self.mark.is_some_and(|it| it.typed_at != Position::ORIGIN)
     }
 
-    pub fn add_mark(&self, stamp: Text) -> Text {
-        self.mark.map(|mark| format!("{stamp}{mark}").into()).unwrap_or(stamp)
+    /// Whether the client with this number is known to be another.
+    pub(super) fn differs_from(&self, client: u64) -> bool {
+        self.is_behind_pgbouncer && self.mark.is_none_or(|it| it.client != client)
+    }
+
+    /// The stamp with the mark added, unless that is what was last reported.
+    pub fn take_report(&mut self, stamp: Text) -> Option<Text> {
+        if self.reported.as_ref().is_some_and(|it| it.0 == stamp && it.1 == self.mark) {
+            return None;
+        }
+        self.reported = Some((stamp.clone(), self.mark));
+        Some(self.mark.map(|mark| format!("{stamp}{mark}").into()).unwrap_or(stamp))
     }
 
     /// Takes on the client that a pooler has announced, and gives its `DateStyle` without the mark.
     pub fn arrive<'a>(&mut self, date_style: &'a str) -> &'a str {
         let (rest, mark) = date_style.split_once(PREFIX).unwrap_or((date_style, ""));
         let mut numbers = mark.split('-').map_while(|it| u64::from_str_radix(it, 16).ok());
-        self.mark = match [(); 4].map(|()| numbers.next()) {
-            [Some(since), Some(path), Some(client), Some(typed_at)] => Some(Mark {
+        self.mark = match [(); 5].map(|()| numbers.next()) {
+            [Some(since), Some(path), Some(client), Some(typed_at), Some(open)] => Some(Mark {
                 age: Age { since: Position::new(since), path },
                 client,
                 typed_at: Position::new(typed_at),
+                leaves_types_open: open != 0,
             }),
-            _ => None,
+            _ if Settings::is_stamp(rest) => None,
+            // The present client may have sent this itself. Its age is safe for a newcomer too.
+            // JDBC never does, and each of its new connections would grow as old as the pool.
+            _ => self.mark.filter(|it| it.leaves_types_open).map(Mark::without_renewals),
         };
         rest
     }

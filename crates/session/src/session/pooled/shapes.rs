@@ -23,7 +23,6 @@ use crate::{Expected, Session, Statement};
 const RENEWAL_BYTES: u64 = 32 << 20;
 const MAX_PATHS: usize = 1 << 12;
 const MAX_COMMANDS: usize = 1 << 16;
-const MAX_PROBES: usize = 1 << 12;
 const HISTORY_BYTES: u64 = 16 << 20;
 
 pub struct Shape {
@@ -75,8 +74,6 @@ pub struct Descriptions {
     /// The one shape that a client was last told, where its mark does not show that.
     renewals: Cache<(u64, TextId, Described), Shapes, ByMemory>,
     commands: Cache<(u64, TextId), u64>,
-    /// When each of asyncpg's queries of a table was first described under a name.
-    probes: Cache<TextId, Age>,
     histories: Cache<HistoryKey, Shapes, ByMemory>,
     /// A text's first shape from an age on. A client with no renewal was told no other.
     firsts: Cache<(TextId, Age), Shapes, ByMemory>,
@@ -88,7 +85,6 @@ impl Default for Descriptions {
             paths: Cache::new(MAX_PATHS),
             renewals: Cache::with_weighter(4096, RENEWAL_BYTES, ByMemory),
             commands: Cache::new(MAX_COMMANDS),
-            probes: Cache::new(MAX_PROBES),
             histories: Cache::with_weighter(4096, HISTORY_BYTES, ByMemory),
             firsts: Cache::with_weighter(4096, HISTORY_BYTES, ByMemory),
         }
@@ -114,6 +110,7 @@ impl Session {
         if has_parameters && mark.typed_at == Position::ORIGIN {
             mark.typed_at = version;
         }
+        mark.leaves_types_open |= has_parameters && !source.has_given_types;
         self.guest.mark = Some(mark);
         let columns = statement.0.description.clone().ok().flatten().unwrap_or_default();
         for part in
@@ -182,41 +179,30 @@ impl Session {
         Ok(columns.map(|it| (xxh3_128(format!("{command:?}").as_bytes()), it)))
     }
 
-    /// Call when a statement that is not shared is described. A pooler that does not follow
-    /// statements gives no mark, so only this shows that asyncpg may be keeping a table's types.
-    pub fn note_probe(&mut self, statement: &Statement, is_named: bool) -> Result<()> {
-        let Action::Planned(source) = &statement.0.action else { return Ok(()) };
-        if !source.sql.ends_with("\" LIMIT 1") {
-            return Ok(());
+    /// Call when a statement that is not shared is described. asyncpg uses two kinds of description
+    /// apart from their statements: an unnamed one's, and that of its query of a table, for a load.
+    pub async fn note_own_description(&mut self, statement: &Statement, name: &str) -> Result<()> {
+        match &statement.0.action {
+            Action::Planned(source)
+                if !source.has_given_types
+                    && (name.is_empty() || source.sql.ends_with("\" LIMIT 1")) =>
+            {
+                self.note_shared_description(statement, true).await
+            }
+            _ => Ok(()),
         }
-        let (text, probes) = (id_of(source), &self.shared().descriptions.probes);
-        if is_named && probes.get(&text).is_none() {
-            probes.insert(text, self.age_of(statement)?);
-        }
-        let columns = statement.0.description.clone().ok().flatten();
-        self.guest.unnamed_probe = columns.filter(|_| !is_named).map(|it| (text, it));
-        Ok(())
     }
 
-    /// The shapes that asyncpg may have kept from such a query, which this connection does not hold.
-    pub(in crate::session) async fn shapes_probed(
-        &mut self,
-        probe: &Arc<Source>,
-    ) -> Result<Shapes> {
-        if self.guest.mark.is_some() {
-            return self.shapes_told(probe, Described::Columns).await;
-        }
-        if let Some((_, columns)) = self.guest.unnamed_probe.take_if(|it| it.0 == id_of(probe)) {
-            return Ok(Some([Shape { parameters: Vec::new(), columns }].into()));
-        }
-        match self.shared().descriptions.probes.get(&id_of(probe)) {
-            Some(age) => self.shapes_from(probe, age).await,
+    /// The shapes that asyncpg may have kept from its query of a table.
+    pub(in crate::session) async fn shapes_probed(&self, probe: &Arc<Source>) -> Result<Shapes> {
+        match self.guest.mark {
+            Some(_) => self.shapes_told(probe, Described::Columns).await,
             None => Ok(Some(Arc::default())),
         }
     }
 
     /// No later than the catalog that a statement was prepared with.
-    fn age_of(&self, statement: &Statement) -> Result<Age> {
+    pub(super) fn age_of(&self, statement: &Statement) -> Result<Age> {
         let today = self.shared().local_catalog()?;
         let work = self.work.as_ref();
         let own = work.and_then(Work::snapshot_catalog).or(work.and_then(Work::committed_catalog));
