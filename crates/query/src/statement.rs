@@ -178,7 +178,7 @@ impl Plan {
     pub fn explain(&self, env: &Env, analyze: bool) -> Result<Vec<String>> {
         let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Analyze });
         let started = Instant::now();
-        let planner = if self.is_guarded { Planner::blind() } else { Planner::new(env) };
+        let planner = if self.is_guarded { Planner::without_sizes(env) } else { Planner::new(env) };
         let planned = planner.branch(self.query.clone())?;
         let note = "Row Security: planned without the tables' sizes";
         let mut totals = Vec::from_iter(self.is_guarded.then(|| note.to_owned()));

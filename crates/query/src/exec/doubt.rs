@@ -14,7 +14,7 @@ use super::records::values_in;
 use super::{Row, Stream};
 use crate::expr::{Doubt, Failure, defer, may_pass, raised};
 use crate::tree::SortKey;
-use crate::{Env, Expr, Slot};
+use crate::{Env, Expr, Slot, Slots};
 
 /// A failed key is tried with every row, so a column of them would take the square of a table's size.
 /// After this many, a doubt is raised as soon as its row leaves a join or would be stored.
@@ -45,6 +45,17 @@ impl Row {
     #[inline]
     pub(super) fn may_pass(&mut self, conditions: &[Expr], env: &Env) -> Result<bool> {
         may_pass(conditions, (&self.values, &mut self.doubt), env)
+    }
+
+    /// Whether the conditions that read none of `others` reject it, whatever those slots come to hold.
+    #[cold]
+    pub(super) fn is_ruled_out(&self, all: &[Expr], others: &Slots, env: &Env) -> Result<bool> {
+        for condition in all.iter().filter(|it| !it.reads_any(others) && !it.is_volatile()) {
+            if !may_pass(std::slice::from_ref(condition), (&self.values, &mut None), env)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     #[inline]

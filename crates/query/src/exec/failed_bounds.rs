@@ -23,6 +23,9 @@ impl ScanPlan {
         }
         let own = self.scan.slots.all().collect();
         let all = [&self.ensured[..], &self.filter].concat();
+        if row.is_ruled_out(&all, &own, env)? {
+            return Ok(());
+        }
         let usable = all.iter().filter(|it| !has_failed_part(it, &own, row, env));
         let usable: Vec<_> = usable.cloned().collect();
         let path = paths(&self.scan, &usable)

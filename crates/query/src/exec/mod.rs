@@ -299,7 +299,7 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
     });
     let stream = if step.ends_join { stream.map(|it| it.with_bounded_doubts(env)) } else { stream };
     let stream = match &step.fenced {
-        Some(slots) => fence::around(stream, slots),
+        Some(fenced) => fence::around(stream, fenced),
         None => stream,
     }?;
     if stream.parts > 1 {

@@ -2,7 +2,7 @@
 
 use daybook_value::Result;
 
-use super::{Planner, Step, Wanted};
+use super::{Fenced, Planner, Step, Wanted};
 use crate::Expr;
 use crate::exec::without_values;
 use crate::tree::Node;
@@ -17,13 +17,18 @@ impl Planner<'_> {
             .any(|it| it.can_fail(&varying) || it.has_subquery());
         let is_plain = |it: &Expr| it.never_fails() && !it.reads_any(&risky);
         // Any other step passes on only conditions on what it shows of every row.
+        let is_steered = matches!(input, Node::Join(_)) && self.is_steered(&input);
         let held = match input {
+            Node::Join(_) if is_steered => wanted.hold_back(|_| false),
             Node::Join(_) => wanted.hold_back(is_plain),
             _ => Vec::new(),
         };
-        let given = may_fail.then(|| Vec::from_iter(&wanted.slots & &varying));
+        let given = (may_fail || is_steered)
+            .then(|| Fenced { slots: Vec::from_iter(&wanted.slots & &varying), is_steered });
+        wanted.top.take_if(|_| is_steered);
         let mut step = self.plan(input, wanted).map_err(without_values)?;
         step.fenced = given.or(step.fenced);
+        step.order.retain(|_| !is_steered);
         Ok(step.filtered(held))
     }
 }

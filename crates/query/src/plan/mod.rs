@@ -17,6 +17,7 @@ mod scan;
 mod shape;
 mod sound;
 mod span;
+mod steered;
 mod step;
 mod top;
 mod unnest;
@@ -27,7 +28,8 @@ pub(crate) use explain::explain;
 pub(crate) use path::{Path, Tail, is_fixed, paths};
 pub(crate) use shape::Shape;
 pub(crate) use span::Span;
-pub(crate) use step::{JoinStep, Method, Op, Planned, Step, cost};
+pub(crate) use steered::may_be_steered;
+pub(crate) use step::{Fenced, JoinStep, Method, Op, Planned, Step, cost};
 pub(crate) use top::{MOST_TOP_ROWS, Shortcut, Ties, Walk};
 
 use self::top::Top;
@@ -41,6 +43,8 @@ use crate::{Env, Expr, Rewrite, Slot, Slots, with_stack};
 pub(crate) struct Planner<'a> {
     /// Without one, there are no estimates, and the steps suit any execution.
     env: Option<&'a Env<'a>>,
+    /// Gives the settings. Without one, whoever runs the steps must first try their constants.
+    session: Option<&'a Env<'a>>,
     /// Set while planning a second way to run a join's member, whose own members then get none.
     /// Otherwise nested subqueries would take exponential time to plan.
     is_second_try: bool,
@@ -83,11 +87,15 @@ impl Wanted {
 
 impl<'a> Planner<'a> {
     pub fn new(env: &'a Env<'a>) -> Self {
-        Self { env: Some(env), is_second_try: false }
+        Self { env: Some(env), ..Self::without_sizes(env) }
+    }
+
+    pub fn without_sizes(env: &'a Env<'a>) -> Self {
+        Self { session: Some(env), ..Self::blind() }
     }
 
     pub fn blind() -> Self {
-        Self { env: None, is_second_try: false }
+        Self { env: None, session: None, is_second_try: false }
     }
 
     pub fn branch(self, branch: Branch) -> Result<Planned> {

@@ -1,6 +1,6 @@
 //! What is sure not to fail, so that a join need not prepare for it.
 
-use super::Planner;
+use super::{Planner, may_be_steered};
 use crate::tree::{JoinKind, Member, Node};
 use crate::{Expr, Slots, with_stack};
 
@@ -33,6 +33,7 @@ fn sound_slots(node: &Node) -> Slots {
         Node::Group { input, grouping } => {
             &sound_slots(input) & &grouping.keys.iter().copied().collect()
         }
+        Node::Fence(input) if may_be_steered(input) => Slots::new(),
         Node::Sort { input, distinct_on: None, .. }
         | Node::Window { input, .. }
         | Node::Fence(input) => sound_slots(input),

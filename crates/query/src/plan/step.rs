@@ -40,10 +40,18 @@ pub(crate) struct Step {
     pub order: Vec<Slot>,
     /// The rows given so far, when EXPLAIN ANALYZE counts them.
     pub seen: AtomicU64,
-    /// If it may fail for a row that a view leaves out, the slots that it gives.
-    pub fenced: Option<Vec<Slot>>,
+    /// If it may fail for a row that a view leaves out.
+    pub fenced: Option<Fenced>,
     /// Its rows have passed all the conditions of a join.
     pub ends_join: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Fenced {
+    /// Those that its rows give to the steps above.
+    pub slots: Vec<Slot>,
+    /// A doubtful row shows none of them.
+    pub is_steered: bool,
 }
 
 #[derive(Debug)]

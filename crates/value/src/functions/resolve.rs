@@ -125,14 +125,19 @@ impl<T> Signature<T> {
             }
         }
         let element = common_type("argument", &elements).ok()?;
+        let is_named = |ty: Type| ty.is_oid() && ty != Type::Oid;
         let concrete = |param: Param, arg: Type| match param {
             Param::Is(ty) => Some(ty),
             Param::Element => Some(element),
             Param::Enum => matches!(element, Type::Enum(_)).then_some(element),
+            Param::Array if matches!(self.result, Param::Is(Type::Text)) && is_named(element) => {
+                Some(Type::TEXT_ARRAY)
+            }
             Param::Array => element.array(),
             Param::Scalar if arg.is_array() => None,
             // A `reg` value is a bare number, so it is turned into its name beforehand.
-            _ if arg == Type::Unknown || arg.is_oid() && arg != Type::Oid => Some(Type::Text),
+            _ if arg == Type::Unknown || is_named(arg) => Some(Type::Text),
+            _ if arg.element().is_some_and(is_named) => Some(Type::TEXT_ARRAY),
             Param::Any | Param::Scalar => Some(arg),
         };
         let bound = args.iter().enumerate().map(|(index, &arg)| {

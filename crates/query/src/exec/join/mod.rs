@@ -139,6 +139,12 @@ fn pair(
     out: &mut Out,
     mut search: impl FnMut(&mut Row, &mut Out) -> Flow,
 ) -> Flow {
+    // With no key it would be tried with every inner row.
+    let has_no_match = !join.conditions.is_empty()
+        && lacks_key(join, row, env)
+        && row.is_ruled_out(&join.conditions, &join.carried.iter().copied().collect(), env)?;
+    let mut search =
+        |row: &mut Row, found: &mut Out| if has_no_match { Ok(()) } else { search(row, found) };
     match row.doubt.take() {
         None => pair_sure(join, row, env, out, search),
         Some(failure) => pair_doubtful(join, failure, row, env, out, &mut search),
