@@ -1,9 +1,17 @@
-# S78: a reader who can make a view's condition fail can probe its hidden rows
+# S78: a reader who made a view's condition fail could probe its hidden rows
 
-**Found by** the `planfix3` tester, a model. **It is open,** and no fix has been tried.
+**Found by** the `planfix3` tester, a model.
 
-**How it shows.** With a bad value in a setting that the view casts, a query fails only if its own conditions are true of a hidden row.
+**How it showed.** With a bad value in a setting that the view casts, a query failed only if its own conditions were true of a hidden row.
 
-**Cause,** by reading. Every row is then in doubt, and the reader's conditions may reject a doubtful row. The form with no subquery is older. W188's fix added that with one.
+**Cause.** Every row was then in doubt, and the reader's conditions may reject a doubtful row. The form with no subquery is older. W188's fix added that with one.
 
-**Test.** `access/failed_view_condition_probes_rows`, which is expected to fail.
+**Fix.** Before planning a fence, `plan/steered.rs` tries the parts of the view that are the same for every row. If one fails, or a term that can fail mixes a setting with a column, no condition goes beneath the fence. A doubtful row then leaves it with unknown values.
+
+**Not taken.** Holding conditions above every view that reads a setting would scan the table for each lookup. Raising the error at once would break a view that guards its cast with `CASE`.
+
+**Cost.** A view that mixes the two, or casts a setting in an outer query, is read whole. A view's scalar subquery runs while planning.
+
+**Left.** If a row's own values make the view's condition fail, a reader can still tell which of her conditions reject that row. She cannot choose the row.
+
+**Tests.** `access/failed_view_condition_probes_rows`, and `steered_views_tell_nothing`, of whose 35 cases 30 showed before.

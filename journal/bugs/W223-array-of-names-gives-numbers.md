@@ -1,9 +1,13 @@
-# W223: a function spells an array of `regclass` as numbers
+# W223: a function spelt an array of `regclass` as numbers
 
-**Found by** the `shapes` fixer, a model. **It is open,** and no fix has been tried.
+**Found by** the `shapes` fixer, a model.
 
-**How it shows.** `array_to_string(ARRAY['rx'::regclass], ',')` gives an OID, and so do `concat` and `to_jsonb`.
+**How it showed.** `array_to_string(ARRAY['rx'::regclass], ',')` gave an OID, and so did `concat` and `to_jsonb`.
 
-**Cause,** by reading. A function of any type is given a single such value as text, but an array as it is.
+**Cause.** A function of any type was given a single such value as text, but an array as it was.
 
-**Test.** `statements/array_of_names_gives_numbers`, which is expected to fail.
+**Fix.** It is given `text[]`, and so is a function of an array that returns text.
+
+**Cost.** None was measured. The names are looked up, as a cast's are.
+
+**Test.** `statements/array_of_names_gives_numbers`.

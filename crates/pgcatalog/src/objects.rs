@@ -211,7 +211,9 @@ impl<'a> Listing<'a> {
 
     /// The owners of what it sees, and the roles of those tables' policies.
     fn roles_at_hand(self) -> impl Iterator<Item = RoleId> {
-        let owners = self.relations().map(move |relation| self.catalog.owner(relation.id()));
+        let schemas = self.namespaces().filter_map(|it| Some(it.schema?.id));
+        let seen = self.relations().map(|it| it.id()).chain(self.types().map(|it| it.id));
+        let owners = seen.chain(schemas).map(move |id| self.catalog.owner(id));
         owners.chain(self.policies().flat_map(move |(_, table, it)| self.roles_of(table, it)))
     }
 

@@ -412,28 +412,33 @@ impl Job {
                     self.witness_read(asked, (sight.reader.position(), sight.today), may_block)
                 }
             };
+            let failed = |error: &_| self.witness_failed_read(error, sight.reader.position());
             if pace == Pace::Brief {
                 // One that turns out to be long is recorded when it runs again.
                 let result = budget
                     .attempt(|| check_question().and_then(|()| plan.query.try_direct(env, sink)));
                 let Some(result) = result.and_then(Result::transpose) else { return Ok(false) };
-                return record(false).and(result).map(|_| true);
+                return record(false).and(result.inspect_err(failed)).map(|_| true);
             }
             record(true)?;
             check_question()?;
-            context.limits.account().charge(|| match plan.explain {
-                None if let Some(packer) = sight.packer => {
-                    let sink = &mut |bytes: &[u8]| sink(&[Value::bytes(bytes)]);
-                    plan.query
-                        .execute_packed(env, &|row, out| packer.pack(row, out), sink)
-                        .map(|()| true)
-                }
-                None => plan.query.execute(env, sink).map(|_| true),
-                Some(explain) => {
-                    let lines = plan.query.explain(env, explain == Explain::Analyze)?;
-                    lines.into_iter().try_for_each(|line| sink(&[line.into()])).map(|()| true)
-                }
-            })
+            context
+                .limits
+                .account()
+                .charge(|| match plan.explain {
+                    None if let Some(packer) = sight.packer => {
+                        let sink = &mut |bytes: &[u8]| sink(&[Value::bytes(bytes)]);
+                        plan.query
+                            .execute_packed(env, &|row, out| packer.pack(row, out), sink)
+                            .map(|()| true)
+                    }
+                    None => plan.query.execute(env, sink).map(|_| true),
+                    Some(explain) => {
+                        let lines = plan.query.explain(env, explain == Explain::Analyze)?;
+                        lines.into_iter().try_for_each(|line| sink(&[line.into()])).map(|()| true)
+                    }
+                })
+                .inspect_err(failed)
         })
     }
 

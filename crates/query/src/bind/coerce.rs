@@ -98,6 +98,7 @@ impl Binder<'_> {
         cast.labels = self.labels(to)?;
         if let Some(constant) = expr.as_const()
             && !to.element().unwrap_or(to).is_oid()
+            && (from == Type::Unknown || !self.keeps_casts)
         {
             self.refuse_new(
                 self.purpose == Purpose::NewDefinition

@@ -98,6 +98,8 @@ pub struct Binder<'a> {
     uses_clock: bool,
     uses_names: bool,
     uses_type_names: bool,
+    /// A cast of a constant that has a type is left for the caller to see.
+    pub(crate) keeps_casts: bool,
     enum_parameters: BTreeMap<usize, Cast>,
     named_tables: BTreeSet<Space>,
     unrecorded_sources: BTreeSet<(Space, Space)>,
@@ -208,6 +210,7 @@ impl<'a> Binder<'a> {
             uses_clock: false,
             uses_names: false,
             uses_type_names: false,
+            keeps_casts: false,
             enum_parameters: BTreeMap::new(),
             named_tables: BTreeSet::new(),
             unrecorded_sources: BTreeSet::new(),

@@ -231,6 +231,9 @@ impl Binder<'_> {
         arms.push(body);
         let arms = arms.into_iter().rev().map(|arm| self.body(arm, &[])).collect::<Result<_>>()?;
         let (columns, branches) = self.align(&op.to_string(), arms)?;
+        if branches.len() > 2 {
+            self.note_first_arm(body, &columns);
+        }
         let query = if op == ast::SetOperator::Union {
             let query =
                 Query { node: Node::Append { slots: slots_in(&columns), branches }, columns };

@@ -49,11 +49,12 @@ impl BoundFormula {
 
     /// Refuses what may not become a formula.
     pub fn check_new(
-        binder: Binder<'_>,
+        mut binder: Binder<'_>,
         table: &Table,
         (written, zone): (&ast::Expr, &str),
         wanted: Yield,
     ) -> Result<()> {
+        binder.keeps_casts = true;
         let Self { expr, .. } = Self::of_syntax(binder, table, (written, zone), wanted)?;
         if expr.dependence() == Dependence::Immutable && !expr.any(reads_postgres_settings) {
             return Ok(());
@@ -118,9 +119,13 @@ fn reads_postgres_settings(term: &Expr) -> bool {
     let is_styled =
         |ty: Type| matches!(ty, Type::Date | Type::Timestamp(_) | Type::Interval | Type::Enum(_));
     match term {
-        Expr::Cast { cast, .. } => [(cast.from, cast.to), (cast.to, cast.from)]
-            .iter()
-            .any(|&(one, other)| other.is_string() && (is_styled(one) || one.element().is_some())),
+        Expr::Cast { cast, .. } => {
+            let (from, to) =
+                cast.from.element().zip(cast.to.element()).unwrap_or((cast.from, cast.to));
+            [(from, to), (to, from)].iter().any(|&(one, other)| {
+                other.is_string() && (is_styled(one) || one.element().is_some())
+            })
+        }
         Expr::Call { function, .. } => match function.name {
             "||" => {
                 let is_spelt = |ty: Type| is_styled(ty) || ty.is_oid() && ty != Type::Oid;

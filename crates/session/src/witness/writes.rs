@@ -95,6 +95,15 @@ impl Job {
         None
     }
 
+    /// A query's error may quote a row that its `WHERE` leaves out, under a code that a refusal's
+    /// record would pass off as one of its text.
+    pub fn witness_failed_read(&self, error: &SqlError, at: Position) {
+        let code = error.code.as_str();
+        if code.starts_with("42") && may_be_of_value(error) && !may_quote_rows(code) {
+            self.witness_late(Some(at), true);
+        }
+    }
+
     pub fn witness_count(&self, matched: Matched, at: Option<Position>) {
         self.witness_late_as(
             at,

@@ -65,6 +65,7 @@ fn format_type(oid: i64, typmod: Option<i64>, context: &Context) -> String {
         _ if let Some(name) = context.name_of(Type::RegType, oid as u32) => name,
         (None, _) => if oid == 0 { "-" } else { "???" }.to_owned(),
         (Some(Type::BPCHAR), Some(..0)) => "bpchar".to_owned(),
+        (Some(ty), Some(..0)) if ty.element() == Some(Type::BPCHAR) => "bpchar[]".to_owned(),
         (Some(ty), _) => ty.with_typmod(typmod.unwrap_or(-1) as i32).unwrap_or(ty).to_string(),
     }
 }

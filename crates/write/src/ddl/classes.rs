@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use daybook_catalog::{PUBLIC, QualifiedName, Relation, View, name_in_text};
+use daybook_catalog::{Column, PUBLIC, QualifiedName, Relation, View, name_in_text};
 use daybook_pgcatalog::classes_of;
 use daybook_value::Result;
 use sqlparser::ast::{AlterTableOperation, DropBehavior, Statement};
@@ -95,6 +95,13 @@ impl Editor<'_, '_> {
             if new.is_some_and(|new| std::ptr::eq(old, new)) {
                 continue;
             }
+            // A column that takes a sequence keeps its name.
+            let new = new.or_else(|| {
+                let Relation::Sequence(sequence) = old else { return None };
+                let has_it = |it: &Column| it.sequence.as_ref() == Some(&sequence.name);
+                let mut beside = self.catalog.relations().filter(|it| it.schema() == old.schema());
+                beside.find(|it| it.as_table().is_some_and(|it| it.columns.iter().any(has_it)))
+            });
             let now = BTreeMap::from_iter(new.into_iter().flat_map(qualified_classes));
             let gone =
                 qualified_classes(old).filter(|(_, name)| !now.values().any(|it| it == name));

@@ -140,6 +140,8 @@ impl Found {
 /// The least is tested on the `next` value, so that `setval(s, 0)` can start a count at 1.
 pub(super) fn check_bounds(start: i64, ty: Type, given: i64, next: i64) -> Result<()> {
     let (least, greatest) = (start.min(1), ty.integer_range().map_or(i64::MAX, |range| range.1));
+    // One that starts beyond its column's type numbers no row, but its dump sets it.
+    let greatest = greatest.max(start);
     if next < least || given > greatest {
         let message =
             format!("value {given} is out of the sequence's bounds ({least}..{greatest})");

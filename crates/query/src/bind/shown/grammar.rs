@@ -10,7 +10,7 @@ use sqlparser::tokenizer::Location;
 
 use super::respell::alias_of;
 use crate::bind::call::is_value_word;
-use crate::identifier;
+use crate::{identifier, parse_query};
 
 pub(super) fn conform(tree: &mut impl VisitMut) {
     let ControlFlow::Continue(()) = tree.visit(&mut Conforming::default());
@@ -46,6 +46,21 @@ fn is_comparison(expr: &Expr) -> bool {
 
 impl VisitorMut for Conforming {
     type Break = Infallible;
+
+    /// There a set operation is sorted only by its bare columns.
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Infallible> {
+        let is_bare =
+            |key: &ast::OrderByExpr| matches!(key.expr, Expr::Identifier(_) | Expr::Value(_));
+        if let ast::SetExpr::SetOperation { .. } = &*query.body
+            && let Some(ast::OrderByKind::Expressions(keys)) =
+                query.order_by.as_ref().map(|it| &it.kind)
+            && !keys.iter().all(is_bare)
+            && let Ok(whole) = parse_query(&format!("SELECT * FROM ({}) AS query", query.body))
+        {
+            query.body = whole.body;
+        }
+        ControlFlow::Continue(())
+    }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Infallible> {
         match factor {

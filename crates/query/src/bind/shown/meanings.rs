@@ -24,6 +24,8 @@ pub(in crate::bind) struct Meanings {
     pub(super) keys: BTreeSet<Space>,
     /// The constants that were read as instants, each with a spelling that has its offset.
     pub(super) instants: BTreeMap<String, String>,
+    /// The columns and constants to which PostgreSQL would give another type, each with its type here.
+    pub(super) casts: BTreeMap<Location, Type>,
 }
 
 pub(super) struct Reference {
@@ -78,9 +80,40 @@ impl Binder<'_> {
                 [] => binder.scopes().find_map(|scope| item_with(scope, &name, value)),
                 _ => binder.named_table(qualifier).ok(),
             };
-            Some((last.span.start, Reference::new(&name, item, !qualifier.is_empty())))
+            let has_domain = item.is_some_and(|item| {
+                let table = item.table.and_then(|id| binder.catalog.table_by_id(id));
+                let place =
+                    item.slots.zip(value.expr.as_slot()).and_then(|(all, it)| all.place(it));
+                let column = table.zip(place).and_then(|(table, it)| table.columns.get(it));
+                column.is_some_and(|it| it.domain.is_some())
+            });
+            Some((last.span.start, has_domain, Reference::new(&name, item, !qualifier.is_empty())))
         };
-        self.note_meaning(find, |all, (at, reference)| _ = all.columns.insert(at, reference));
+        self.note_meaning(find, |all, (at, has_domain, reference)| {
+            all.columns.insert(at, reference);
+            all.casts.extend(has_domain.then_some((at, value.ty)));
+        });
+    }
+
+    /// PostgreSQL types a run of unions by pairs, so two constants at its start would make text.
+    pub(in crate::bind) fn note_first_arm(&mut self, arm: &ast::SetExpr, columns: &[Column]) {
+        use ast::SelectItem::{ExprWithAlias, UnnamedExpr};
+        let items = match arm {
+            ast::SetExpr::Select(select) if select.projection.len() == columns.len() => {
+                &select.projection
+            }
+            ast::SetExpr::Query(query) => return self.note_first_arm(&query.body, columns),
+            _ => return,
+        };
+        for (item, column) in items.iter().zip(columns) {
+            if let UnnamedExpr(expr) | ExprWithAlias { expr, .. } = item
+                && let ast::Expr::Value(constant) = expr
+                && (constant.value == ast::Value::Null || constant.clone().into_string().is_some())
+            {
+                let ty = Some(column.value.ty).filter(|it| *it != Type::Text);
+                self.note_meaning(|_| ty, |all, ty| _ = all.casts.insert(constant.span.start, ty));
+            }
+        }
     }
 
     /// `qualifier` is empty for a bare `*`.

@@ -3,6 +3,7 @@
 //! The stored text is bound against the tables of its day, and is then respelt from what its names
 //! were found to mean. A spelling is shown only if today's tables give it the same lineage.
 
+mod casts;
 mod grammar;
 mod meanings;
 mod policy;

@@ -11,7 +11,7 @@ use sqlparser::ast::{self, Expr, SelectItem, SetExpr, TableFactor, VisitMut, Vis
 use super::respell::ident;
 use super::{Portable, shown_definition};
 use crate::bind::{Binder, OpenView};
-use crate::{identifier, parse_query};
+use crate::{identifier, parse_expr, parse_query};
 
 impl Portable<'_> {
     /// For the path of its `extensions`. `None` if no text has been found.
@@ -21,12 +21,9 @@ impl Portable<'_> {
             return Ok(None);
         };
         let SetExpr::Select(mut select) = *parse_query(&shown)?.body else { return Ok(None) };
-        let Some(SelectItem::ExprWithAlias { mut expr, .. }) = select.projection.pop() else {
+        let Some(SelectItem::ExprWithAlias { expr, .. }) = select.projection.pop() else {
             return Ok(None);
         };
-        // A policy cannot give its table an alias.
-        let ControlFlow::Continue(()) =
-            expr.visit(&mut Renaming(&condition.table.name, &table.name));
         let lineage = |sql: &str| -> Result<_> {
             let (path, zone) =
                 (self.extensions.search_path().clone(), TimeZone::parse(&view.zone)?);
@@ -34,8 +31,19 @@ impl Portable<'_> {
             let trial = Binder::new(self.catalog, self.extensions, Vec::new()).trial(open, sql)?;
             Ok(trial.map(|trial| trial.lineage))
         };
-        let is_same = lineage(&selecting(&expr, &table.qualified_name()))? == lineage(&shown)?;
-        Ok(is_same.then(|| expr.to_string()))
+        // A policy cannot give its table an alias, so a lookup that goes by that name may have to yield.
+        let (own, yielded) = (&*table.name, format!("other_{}", table.id.0));
+        let renames = [(own, &*yielded), (&*condition.table.name, own)];
+        for renames in [&renames[1..], &renames] {
+            let mut expr = parse_expr(&expr.to_string())?;
+            for &(old, new) in renames {
+                let ControlFlow::Continue(()) = expr.visit(&mut Renaming(old, new));
+            }
+            if lineage(&selecting(&expr, &table.qualified_name()))? == lineage(&shown)? {
+                return Ok(Some(expr.to_string()));
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -13,6 +13,7 @@ use daybook_format::Space;
 use daybook_value::{Result, TimeZone, Type, interrupt};
 use sqlparser::ast::{self, VisitMut, VisitorMut};
 
+use super::casts::add_casts;
 use super::{Trial, grammar};
 use crate::bind::{Binder, OpenView};
 use crate::{Extensions, parse_expr, parse_query};
@@ -46,7 +47,7 @@ impl Portable<'_> {
     /// `shown` is the view's [`super::shown_definition`].
     pub fn view(self, view: &View, shown: &str) -> Result<String> {
         let bind = |sql: &str| self.trial((Some(view.id), None), view.zone_name(), sql);
-        with_offsets(conforming(shown, parse_query, bind)?, parse_query, bind)
+        self.respell(shown, parse_query, bind)
     }
 
     pub fn check(self, table: &Table, check: &Check) -> Result<String> {
@@ -77,7 +78,20 @@ impl Portable<'_> {
         let bind = |text: &str| {
             self.trial((None, None), zone, &format!("SELECT CAST(({text}) AS {ty}) FROM {from}"))
         };
-        with_offsets(conforming(text, parse_expr, bind)?, parse_expr, bind)
+        self.respell(text, parse_expr, bind)
+    }
+
+    fn respell<T: VisitMut + Display>(
+        self,
+        text: &str,
+        parse: impl Fn(&str) -> Result<T> + Copy,
+        bind: impl Fn(&str) -> Result<Option<Trial>> + Copy,
+    ) -> Result<String> {
+        let text = if_same(text, parse, bind, |tree, _| grammar::conform(tree))?;
+        let text = if_same(&text, parse, bind, |tree, trial| {
+            add_casts(tree, trial.meanings.casts.clone(), self.catalog);
+        })?;
+        with_offsets(text, parse, bind)
     }
 
     fn trial(
@@ -112,16 +126,21 @@ fn after_default(text: String) -> Result<String> {
 }
 
 /// The new spelling is used only if it is found to mean the same.
-fn conforming<T: VisitMut + Display>(
+fn if_same<T: Display>(
     text: &str,
     parse: impl Fn(&str) -> Result<T>,
     bind: impl Fn(&str) -> Result<Option<Trial>>,
+    change: impl FnOnce(&mut T, &Trial),
 ) -> Result<String> {
-    let Ok(mut tree) = parse(text) else { return Ok(text.to_owned()) };
-    grammar::conform(&mut tree);
+    // On a line of their own its words keep their places, whatever `bind` puts before them.
+    let placed = format!("\n{text}");
+    let (Ok(mut tree), Some(old)) = (parse(&placed), bind(&placed)?) else {
+        return Ok(text.to_owned());
+    };
+    change(&mut tree, &old);
     let respelt = tree.to_string();
-    let is_same = |(old, new): (Trial, Trial)| old.lineage == new.lineage && old.names == new.names;
-    let is_better = respelt != text && bind(text)?.zip(bind(&respelt)?).is_some_and(is_same);
+    let is_same = |new: Trial| old.lineage == new.lineage && old.names == new.names;
+    let is_better = respelt != text && bind(&respelt)?.is_some_and(is_same);
     Ok(if is_better { respelt } else { text.to_owned() })
 }
 

@@ -1,0 +1,106 @@
+//! Spells out the types that PostgreSQL would not find for itself.
+//!
+//! There a column has its domain's type, which for an enum has no operators, and gives other arrays.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+use daybook_catalog::Catalog;
+use daybook_format::Space;
+use daybook_value::Type;
+use sqlparser::ast::{self, Expr, VisitMut, VisitorMut};
+use sqlparser::tokenizer::Location;
+
+use crate::parse_expr;
+
+pub(super) fn add_casts(
+    tree: &mut impl VisitMut,
+    casts: BTreeMap<Location, Type>,
+    catalog: &Catalog,
+) {
+    let ControlFlow::Continue(()) = tree.visit(&mut Casting { casts, catalog });
+}
+
+struct Casting<'a> {
+    casts: BTreeMap<Location, Type>,
+    catalog: &'a Catalog,
+}
+
+impl Casting<'_> {
+    fn take(&mut self, expr: &Expr) -> Option<Type> {
+        let span = match expr {
+            Expr::Identifier(name) => name.span,
+            Expr::CompoundIdentifier(parts) => parts.last()?.span,
+            Expr::Value(constant) => constant.span,
+            Expr::Nested(inner) => return self.take(inner),
+            _ => return None,
+        };
+        self.casts.remove(&span.start)
+    }
+
+    fn cast(&mut self, expr: &Expr) -> Option<Expr> {
+        let ty = self.take(expr)?;
+        let name = match ty.enum_id() {
+            Some(id) => {
+                let name = self.catalog.type_by_id(Space(id))?.qualified_name().quoted();
+                name + if ty.is_array() { "[]" } else { "" }
+            }
+            None => ty.to_string(),
+        };
+        parse_expr(&format!("CAST({expr} AS {name})")).ok()
+    }
+}
+
+impl VisitorMut for Casting<'_> {
+    type Break = Infallible;
+
+    /// Only a bare key lets a table's other columns go ungrouped.
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Infallible> {
+        use ast::SelectItem::{ExprWithAlias, UnnamedExpr};
+        if let ast::GroupByExpr::Expressions(keys, _) = &select.group_by {
+            for key in keys {
+                let written = key.to_string();
+                self.take(key);
+                for (item, number) in select.projection.iter().zip(1..) {
+                    match item {
+                        ExprWithAlias { expr, alias } if alias.to_string() == written => {
+                            self.take(expr)
+                        }
+                        UnnamedExpr(expr) | ExprWithAlias { expr, .. }
+                            if written.parse() == Ok(number) =>
+                        {
+                            self.take(expr)
+                        }
+                        _ => None,
+                    };
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        match expr {
+            Expr::Cast { expr: inner, .. } => _ = self.take(inner),
+            // A subscript gives the base type's item.
+            Expr::CompoundFieldAccess { root, access_chain } => {
+                self.take(root);
+                for access in access_chain {
+                    if let ast::AccessExpr::Dot(name) = access {
+                        self.take(name);
+                    }
+                }
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        if let Some(cast) = self.cast(expr) {
+            *expr = cast;
+        }
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,18 @@
+# R83: pg_dump failed, or PostgreSQL refused its dump
+
+**Found by** the `clients` and `reports` testers, models.
+
+| How it showed | Cause | Fix | Script in `files/` |
+|---|---|---|---|
+| "Operator does not exist", for a column with a domain | There the column has its domain's type, and here the base type | A dump casts each use to the base type | `dump_of_domain_unrestorable` |
+| A `UNION` with two NULLs first, or sorted by an expression | PostgreSQL types by pairs, and sorts only by bare columns | The first constant is cast, and the union becomes a subquery | `dump_that_postgres_refuses` |
+| "Must be marked IMMUTABLE" | The test missed casts between arrays, and those of constants, which binding had folded | It sees both, and refuses the new formula, as the manual says | `dump_of_formula_unrestorable` |
+| An array of `char` held one letter | `format_type` wrote `bpchar` only for the scalar | It writes `bpchar[]` | `char_array_dumps_as_one_letter` |
+| "Role with OID 11 does not exist" | `pg_roles` had the owners of visible relations alone | It has those of schemas and types too | `partial_dump_lacks_schema_owner` |
+| No text would mean a policy | Its table had taken the name by which a lookup went | That lookup gets another alias | `renamed_table_stops_dump` |
+
+Each new spelling is used only if it binds to the same lineage. A key of `GROUP BY` is never cast, since PostgreSQL would then not see the primary key.
+
+**Cost.** A dump binds each definition twice more.
+
+**Left.** Such a formula that 0.5.0 stored still stops a restore. So may `USING` of a domain over an enum.
