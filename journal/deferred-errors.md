@@ -56,4 +56,3 @@ Of 3,573 such queries on 0.5.0, 509 had failed and now answer, and no rows chang
 ## Left
 
 - Of several rows that fail, the plan may decide whose error is given.
-- A write that names a whole unique key by a constant that fails still fails at once, even if no row would reach it.

@@ -15,4 +15,4 @@ Its answers differ by the corrections in the changelog, and those queries showed
 
 **Tests.** `upgrades/version_5_stores_new_sql` and `upgrades/upgrade_changes_unlisted_answers`. `upgrades/stored_names_run_on_older_releases` tries each name in the source on both old binaries, so it will catch the next one.
 
-**Open.** The `poolfix2` tester found that names inside constants and `USING` pass the list, such as `'pg_cast'::regclass` or a new setting. No fix has been tried. `upgrades/stored_spelling_breaks_fourth` is expected to fail.
+**What the fix missed.** The `poolfix2` tester found that names inside constants and `USING` passed the list, such as `'pg_cast'::regclass` or a new setting. Every word and string is now looked at, and settings have a list: `upgrades/stored_spelling_breaks_fourth`. A name that is computed can still fail on 0.4.0, as any value can.

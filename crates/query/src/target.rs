@@ -5,7 +5,7 @@ use std::sync::Arc;
 use daybook_value::{Result, SqlError, Value};
 
 use crate::exec::{self, Halt, Row, ScanPlan};
-use crate::expr::raised;
+use crate::expr::defer;
 use crate::plan::{Planner, Step, Wanted};
 use crate::tree::Node;
 use crate::{Env, Expr, RowTest, Slots, TableSlots};
@@ -91,18 +91,23 @@ impl Target {
     }
 
     /// Visits each picked row once, in key order, with its stored key. Where FROM matches a row
-    /// several times, the first match is given. Collect the rows before writing any.
+    /// several times, the first match is given. Collect the rows before writing any. A column of FROM
+    /// may have failed, so read it only through an [`Expr`].
     pub fn for_each(&self, env: &Env, visit: &mut Visit) -> Result<()> {
         let mut row = Row::new(self.width);
         if let Some(scan) = self.point.as_ref().and_then(Step::as_scan) {
             let mut key = Vec::with_capacity(64);
-            if !scan.put_row_key(&mut key, &row, env)? {
-                return Ok(());
+            match scan.put_row_key(&mut key, &row, env) {
+                Ok(false) => return Ok(()),
+                Ok(true) => {
+                    return Halt::finish(scan.fetch(&key, &mut row, env, &mut |row| {
+                        row.require_sure()?;
+                        Ok(visit(&key, row)?)
+                    }));
+                }
+                // Another condition may leave every row out.
+                Err(error) => drop(defer(error)?),
             }
-            return Halt::finish(scan.fetch(&key, &mut row, env, &mut |row| {
-                row.require_sure()?;
-                Ok(visit(&key, row)?)
-            }));
         }
         let key_slot = self.slots.key();
         let needed: Slots = self.needed.iter().copied().chain([key_slot]).collect();
@@ -114,9 +119,6 @@ impl Target {
             row.require_sure()?;
             if last == row[key_slot.0] {
                 return Ok(());
-            }
-            if let Some(failure) = carried.iter().find_map(|slot| row[slot.0].as_failure()) {
-                return Err(raised(failure).into());
             }
             last = row[key_slot.0].clone();
             let key =

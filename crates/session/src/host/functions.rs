@@ -146,8 +146,7 @@ fn current_setting(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
 
 /// A statement may run more than once, so it cannot change the session as it goes.
 fn set_config(_: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
-    Err(SqlError::unsupported("set_config within a larger statement")
-        .with_hint("Send SELECT set_config(...) alone, with constants or parameters."))
+    Err(SqlError::unsupported("set_config in a definition"))
 }
 
 /// Unpredictable, but the same if the statement runs again: the client may have seen it.

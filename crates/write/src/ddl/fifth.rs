@@ -4,6 +4,7 @@
 
 use std::ops::ControlFlow;
 
+use daybook_catalog::name_in_text;
 use daybook_query::{Bound, Edition, Extensions, identifier, qualified_name};
 use daybook_value::Result;
 use sqlparser::ast::{self, Expr, FunctionArg, ObjectName, TableFactor, Visit, Visitor};
@@ -36,6 +37,18 @@ const FUNCTIONS: &str = "changes/2 checkpoint/1 cluster_version/0 col_descriptio
     pg_terminate_backend/1 pg_total_relation_size/1 pg_type_is_visible/1 readers receipt/3 \
     request_rows/2 request_succeeded/1 schema_changes/1 session_user/0 set_config/3 \
     shobj_description/2 table_id/1 to_regclass/1 to_regnamespace/1 to_regtype/1 user/0 version/0";
+
+const SETTINGS: &str = "application_name bytea_output check_function_bodies client_encoding \
+    client_min_messages datestyle daybook.as_of_position daybook.min_position daybook.person \
+    daybook.position daybook.read_log daybook.reason daybook.request_id daybook.wait_limit \
+    default_table_access_method default_tablespace default_transaction_isolation \
+    default_transaction_read_only escape_string_warning extra_float_digits \
+    idle_in_transaction_session_timeout in_hot_standby integer_datetimes intervalstyle \
+    is_superuser jit lc_collate lc_ctype lock_timeout max_connections max_identifier_length \
+    max_index_keys password_encryption role row_security search_path server_encoding \
+    server_version server_version_num session_authorization standard_conforming_strings \
+    statement_timeout synchronous_commit timezone transaction_isolation transaction_read_only \
+    transaction_timeout xmloption";
 
 /// The hidden ones that its system tables have gained.
 const LATER_COLUMNS: [&str; 4] = ["_relations", "_schema", "_search_path", "_table"];
@@ -88,10 +101,16 @@ impl Names<'_> {
         };
         let is_hosts = is_table || self.0.function(schema, name, args.len()).is_some();
         stop_if(is_hosts && !FUNCTIONS.split(' ').any(fits), written)?;
+        if let ("current_setting", [first, ..]) = (&**name, args)
+            && let Some(setting) = plain(first).split('\'').nth(1)
+        {
+            let is_users = setting.contains('.') && !setting.starts_with("daybook.");
+            stop_if(!is_users && !SETTINGS.split(' ').any(|it| it == setting), first)?;
+        }
         // Its own functions take a table's name without a schema.
         args.iter()
             .filter(|_| schema == Some("daybook"))
-            .try_for_each(|it| stop_if(plain(it).starts_with("'public."), it))
+            .try_for_each(|it| stop_if(plain(it).contains("'public."), it))
     }
 }
 
@@ -109,19 +128,28 @@ impl Visitor for Names<'_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<String> {
-        let parts = match expr {
+        match expr {
             Expr::Function(ast::Function {
                 name,
                 args: ast::FunctionArguments::List(list),
                 ..
-            }) => {
-                return self.name(name, Some(&list.args));
-            }
-            Expr::Identifier(name) => std::slice::from_ref(name),
-            Expr::CompoundIdentifier(parts) => parts,
-            _ => &[],
+            }) => self.name(name, Some(&list.args)),
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
+    fn pre_visit_ident(&mut self, word: &ast::Ident) -> ControlFlow<String> {
+        let is_later = LATER_COLUMNS.contains(&&*identifier(word));
+        stop_if(is_later && !self.1.virtual_tables.is_empty(), word)
+    }
+
+    /// Any string may be a `regclass`, if the definition has one.
+    fn pre_visit_value(&mut self, value: &ast::ValueWithSpan) -> ControlFlow<String> {
+        let text = value.clone().into_string().filter(|_| self.1.uses_names);
+        let Some((schema, name)) = text.as_deref().and_then(name_in_text) else {
+            return ControlFlow::Continue(());
         };
-        let is_later = parts.last().is_some_and(|it| LATER_COLUMNS.contains(&&*identifier(it)));
-        stop_if(is_later && !self.1.virtual_tables.is_empty(), expr)
+        let parts = schema.into_iter().chain([name]).map(|it| ast::Ident::with_quote('"', it));
+        self.name(&Vec::from_iter(parts).into(), None)
     }
 }

@@ -63,8 +63,9 @@ impl Point {
     ) -> Result<bool> {
         let table = staging.table();
         let mut key = Vec::with_capacity(KEY_CAPACITY);
-        if !target.point_key(env, &mut key)? {
-            return Ok(true);
+        match target.point_key(env, &mut key) {
+            Ok(true) => {}
+            missing => return Ok(missing.is_ok()),
         }
         let Some(stored) = run.txn.peek(&key)? else { return Ok(true) };
         let cells: SmallVec<[Cell<'_>; 16]> =

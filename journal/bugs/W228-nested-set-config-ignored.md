@@ -1,0 +1,13 @@
+# W228: `set_config` in `FROM` or `WITH` set nothing, and succeeded
+
+**Found by** the `clients3` tester, a model. 0.5.0 has it too.
+
+**How it showed.** `WITH s AS (SELECT set_config('daybook.request_id', ...)) INSERT ... FROM s` had no id, so its retry saved the write twice. A reason, a role or a policy's setting was lost the same way.
+
+**Cause.** The function refused itself when called, and a value that nobody reads is never worked out. W188's fix widened that to a call whose error another condition made needless.
+
+**Fix.** Binding refuses it, with the `0A000` that the manual gives. A stored view that has such a call still binds.
+
+**Cost.** A program that sent this, and lost its setting, now gets an error.
+
+**Test.** `statements/nested_set_config_ignored`.
