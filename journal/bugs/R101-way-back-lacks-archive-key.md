@@ -6,9 +6,10 @@
 
 **Cause.** [W177](W177-off-site-keys-lack-archive-key.md)'s fix saves none for a cluster that may have been restored, which it tells by retired members.
 
-**Fix.** Such a cluster's first `archive set` waits for cluster version 7, after which there is no way back. Until then, 0.5.0's command does it.
-I first tried to tell a restored cluster by its retired log replicas, and `upgraded_heir_loses_old_key` failed.
+**Fix.** A restored cluster is told by its log's first entry, which names another cluster. Only its first `archive set` waits for cluster version 7, and only if it lacks its parent's `archive.key`.
 
-**Cost.** That refusal, during an upgrade.
+**What failed.** Telling it by its retired log replicas failed `upgraded_heir_loses_old_key`. Telling it by any retired member refused every cluster that had removed one.
 
-**Test.** `upgrades/way_back_lacks_archive_key`.
+**Cost.** That refusal, during an upgrade. Copying the file lifts it.
+
+**Test.** `upgrades/way_back_lacks_archive_key`, which no longer accepts the refusal.

@@ -20,5 +20,7 @@ That tester also showed that a zeroed page at the end of a ring's frames passed 
 **Limits.** Nothing on any disk tells these from their harmless twins, or the other way round:
 
 - After a reboot, damage to only the end of a ring looks like a torn write, and an old copy of its files like the ring itself: `old_ring_leaves_no_gap`.
+  In eight runs of eight, that script's read changed no file of the replica's but `witness-1`. With the old copy back, every byte that is left is as after a power cut just before the read.
+  A gap for one is so a gap for both, and the manual promises none for a power cut and a lost projection. A second sync in the log's own files would be undone by a copy of the folder.
 - A [stream that was born lost](../stream-born-lost.md) still leaves a gap if its writer ends first.
 - A projection whose disk has failed, and which cannot commit, has nowhere to keep its refusals. A gap covers them.

@@ -12,7 +12,12 @@
 
 **Cost.** A pipeline of long arguments is now slowed as it runs. Errors about values keep their text, so one cancel can still buy one such refusal.
 
+**Short records.** The first 1 KiB of each was free, so lookups of random keys of 880 bytes were never paced. A batch holds each text once, and a lookup then adds some tens of bytes, so now only 128 are free.
+In `short_reads_fill_log` the log had 2,612 MiB after 30 s on a release build, and has 284 on a debug build. The pace sets the second figure.
+Through one projection, a role now gets about 4,500 reads a second if each has 1 KiB of arguments.
+Charging the compressed size was weighed. A batch mixes roles, so one's noise would slow the others.
+
 **The limit that stays.** Every read must be recorded, and the benchmark's own lookups add megabytes a second. Any rate that lets them through fills a disk in the end, as a role's inserts do.
 A quota would refuse a pharmacy's ordinary reads. Trimming bounds the log's disks.
 
-**Tests.** In `read_log/`: `cancel_outruns_the_pace`, `one_grant_still_fills_log` and `paced_session_cannot_be_ended`.
+**Tests.** In `read_log/`: `cancel_outruns_the_pace`, `short_reads_fill_log`, `one_grant_still_fills_log` and `paced_session_cannot_be_ended`.

@@ -41,11 +41,7 @@ pub trait Objects: Display {
         name: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, ArchiveError> {
-        let within = |bytes: &Bytes, offset| bytes.len().min(offset as usize);
-        Ok(self
-            .get(name)
-            .await?
-            .map(|it| it.slice(within(&it, range.start)..within(&it, range.end))))
+        Ok(self.get(name).await?.map(|it| within(&it, range)))
     }
 
     /// Returns false if the name is taken, which may be by an earlier try of this very call.
@@ -76,6 +72,11 @@ pub trait Objects: Display {
     /// Only small parts and snapshots' files are ever deleted. A place may refuse that.
     async fn delete(&self, names: &[String]) -> Result<(), ArchiveError>;
 
+    /// Deletes what writers that were killed long ago left half written.
+    async fn delete_old_drafts(&self) -> Result<(), ArchiveError> {
+        Ok(())
+    }
+
     /// Any file that is in no subfolder.
     async fn any_file(&self) -> Result<Option<String>, ArchiveError>;
 
@@ -96,6 +97,12 @@ pub trait Objects: Display {
     ) -> Vec<R> {
         join_all(items.iter().map(|item| work(self, item))).await
     }
+}
+
+/// As much of `range` as there is.
+pub(crate) fn within(bytes: &Bytes, range: Range<u64>) -> Bytes {
+    let [start, end] = [range.start, range.end].map(|it| bytes.len().min(it as usize));
+    bytes.slice(start..end)
 }
 
 /// Runs work whose [`Objects`] and [`crate::Log`] block instead of waiting.

@@ -104,8 +104,18 @@ impl Settings {
 
     /// `None` unless they are this cluster's own.
     pub fn decode(value: &[u8], cluster: ClusterId) -> Option<Self> {
-        let settings: Self = postcard::from_bytes(value.strip_prefix(&[VERSION])?).ok()?;
-        (settings.cluster == cluster).then_some(settings)
+        Self::decode_any(value).filter(|it| it.cluster == cluster)
+    }
+
+    /// What an ancestor's settings mean to a restored cluster: it has no archive, and none may get
+    /// an older key than the ancestor's last did.
+    pub fn inherit(value: &[u8], cluster: ClusterId) -> Option<Self> {
+        let key_ids = vec![*Self::decode_any(value)?.key_ids.first()?];
+        Some(Self { key_ids, ..Self::new(cluster, Vec::new(), &Keyring::default(), (0, [])) })
+    }
+
+    fn decode_any(value: &[u8]) -> Option<Self> {
+        postcard::from_bytes(value.strip_prefix(&[VERSION])?).ok()
     }
 }
 

@@ -11,7 +11,13 @@ use crate::overlap::HEADER_BYTES;
 use crate::stored::{Header, Stored};
 use crate::{ArchiveError, Damage, Objects, objects};
 
-const PREFIX: &str = "recent/";
+pub(crate) const PREFIX: &str = "recent/";
+const TRIAL_PREFIX: &str = "recent/0-trial-";
+
+/// Whether it is a small part's, or that of a trial write.
+pub(crate) fn is_own_name(name: &str) -> bool {
+    name.starts_with(TRIAL_PREFIX) || Small::parse(name.into()).is_some()
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Small {
@@ -35,7 +41,7 @@ impl Small {
 
     /// For trial writes. It is where files may be deleted, and before where any listing starts.
     pub fn trial_name(cluster: ClusterId) -> String {
-        format!("{PREFIX}0-trial-{cluster}")
+        format!("{TRIAL_PREFIX}{cluster}")
     }
 
     /// Only a name that [`Small::of`] gives. Others' files may lie beside them.

@@ -88,7 +88,7 @@ impl Upkeep {
 }
 
 /// Deletes small parts up to `joined`, which a head has stated. So a writer has read back parts
-/// that hold their entries. Returns whether that was all of them.
+/// that hold their entries. Returns whether that was all of them. Old drafts go too.
 async fn sweep(
     objects: &impl Objects,
     cluster: ClusterId,
@@ -104,5 +104,6 @@ async fn sweep(
             names.extend((!is_foreign?).then(|| small.name.clone()));
         }
     }
-    objects.delete(&names).await.map(|()| names.len() < SWEEP_PARTS)
+    objects.delete(&names).await?;
+    objects.delete_old_drafts().await.map(|()| names.len() < SWEEP_PARTS)
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use daybook_archive::{KeyId, Keyring, ReadBack, Settings, Unsafe};
 use daybook_cluster::{Home, KeyFile, Membership, Peer};
 use daybook_format::{ClusterVersion, Position};
-use daybook_node::report::ArchiveState;
+use daybook_node::report::{ArchiveState, Report};
 use daybook_node::{Change, Control, ControlError, Survey, wrapped_for};
 use tokio::runtime::Runtime;
 
@@ -51,9 +51,9 @@ impl Archiving {
         let home = self.operator.home();
         let backups = backup_keys(home, self.operator.first_config())?;
         let (is_saved, own) = (archive_keys(home)?.is_some(), writing_keys(home)?);
-        // A restored cluster has retired members. If 0.5.0 restored it, its parent's key is only in
-        // the off-site copy of this file, which a new one would replace. But 0.5.0 needs the file.
-        let stays_unsaved = !is_saved && !self.operator.roster().retired.is_empty();
+        // If 0.5.0 restored this cluster, its parent's key is only in the off-site copy of this
+        // file, which a new one would replace. But 0.5.0 needs the file.
+        let stays_unsaved = !is_saved && self.may_be_restored()?;
         let least = if stays_unsaved { ClusterVersion::SEVENTH } else { ClusterVersion::SIXTH };
         self.ask_in_turn(async |control| {
             let version = control.cluster_version();
@@ -85,6 +85,18 @@ impl Archiving {
         };
         self.commit(Change { old, new, read_back })?;
         Ok(chosen)
+    }
+
+    /// Such a cluster has retired members, and its first entry names another cluster. That entry
+    /// is not fetched from an archive, which may be the very one that is failing.
+    fn may_be_restored(&self) -> Result<bool, BackupError> {
+        if self.operator.roster().retired.is_empty() {
+            return Ok(false);
+        }
+        if self.survey().nodes.iter().filter_map(Report::log).any(|it| it.trim.floor_position > 0) {
+            return Ok(true);
+        }
+        Ok(LiveLog::open(self.operator.home())?.founder()? != Some(self.operator.cluster()))
     }
 
     /// Settings with no archive. They name the newest key, so that no later archive gets an older one.

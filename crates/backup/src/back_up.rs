@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use daybook_archive::{Checked, Extent, Log, Place, Scrub, Writer, blocking, claim};
+use daybook_archive::{Checked, Extent, Log, Objects, Place, Scrub, Writer, blocking, claim};
 use daybook_format::{Position, Tip};
 
 use crate::BackupError;
@@ -47,6 +47,8 @@ pub fn back_up(
         return Err(BackupError::ClusterBehind { backup: ends.furthest(), cluster: goal });
     }
     blocking(writer.check_ends(ends))?;
+    // If they stay, that costs only room.
+    _ = blocking(writer.objects.delete_old_drafts());
 
     let mut added = Added { after, tip: end.tip, goal, ..Added::default() };
     while end.tip.position < goal {

@@ -48,7 +48,7 @@ pub enum BackupError {
 
     #[error(
         "the key of the cluster's last archive is not in {0}. Copy that file from where `archive \
-         set` was run. If it is lost, run `daybook archive rotate-key` first"
+         set` was run, or from the off-site keys. If it is lost, run `daybook archive rotate-key` first"
     )]
     KeyUnknown(PathBuf),
 

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use daybook_archive::{ArchiveError, Keyring, Log};
+use daybook_archive::{ArchiveError, Keyring, Log, blocking};
 use daybook_cluster::{Config, Home, KeyFile, Membership, Peer};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
-use daybook_format::{ClusterId, ClusterVersion, Hash, Position};
+use daybook_format::{ClusterId, ClusterVersion, Hash, Header, Kind, Position};
 use daybook_node::{Control, ControlError, Survey};
 use daybook_proof::{EntriesError, Evidence, Heard, Inquiry, Name, PublicKeys};
 use futures_util::StreamExt;
@@ -15,7 +15,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
-use crate::keys::backup_keys;
+use crate::keys::{backup_keys, rotated_keys};
 use crate::{BackupError, Source, operators_keys};
 
 /// How long one question goes round the replicas. It outlasts a restart or an election.
@@ -138,9 +138,36 @@ impl LiveLog {
         Ok(version().is_some_and(|version| version < ClusterVersion::SIXTH))
     }
 
-    /// The keys to write a backup with. A machine that has only the operator's TLS key gets the
-    /// first from a replica, which would give it every entry anyway.
+    /// The cluster that the first entry names.
+    pub(crate) fn founder(&self) -> Result<Option<ClusterId>, ArchiveError> {
+        let first = blocking(self.entries(Position::ORIGIN, Position::ORIGIN.next()))?;
+        Ok(first.entries.entries().flatten().flat_map(Header::decode).find_map(|(it, _)| {
+            if let Kind::Genesis { cluster, .. } = it.kind { Some(cluster) } else { None }
+        }))
+    }
+
+    /// The keys to write a backup with. A rotated one is never taken from the cluster: if the
+    /// operator has lost it, a backup is the way out.
     pub fn backup_keys(&self) -> Result<Keyring, BackupError> {
+        Ok(rotated_keys(self.operator.home())?.and(self.first_backup_keys()?))
+    }
+
+    /// Whether a projection says that `rotate-key` has made a key which is not among these.
+    pub fn has_newer_key(&self, keys: &Keyring) -> bool {
+        let ask = async |id| {
+            Control::connect(&self.operator, Peer::Projection(id)).await?.archives().await
+        };
+        let asks = FuturesUnordered::from_iter(self.operator.roster().projections().map(ask));
+        let mut answers = asks.filter_map(|it| std::future::ready(it.ok()));
+        let first = async { tokio::time::timeout(RECORDS_PATIENCE, answers.next()).await };
+        let Ok(Some((Some(settings), _))) = self.runtime.block_on(first) else { return false };
+        // Before any rotation there are two: that of the archives, and that of the backups.
+        matches!(settings.key_ids[..], [newest, _, _, ..] if keys.ids().all(|it| it != newest))
+    }
+
+    /// A machine that has only the operator's TLS key gets the derived key from a replica, which
+    /// would give it every entry anyway.
+    fn first_backup_keys(&self) -> Result<Keyring, BackupError> {
         let home = self.operator.home();
         let (own, path) =
             (operators_keys(home)?, home.key_path(Peer::Operator, KeyFile::Checkpoint));

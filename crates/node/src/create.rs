@@ -1,6 +1,7 @@
 //! Founding a cluster. Nothing else ever writes a first entry.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -9,7 +10,7 @@ use daybook_cluster::{
     ADMIN_ROLE, Ancestor, Authority, ClusterError, Config, Home, KeyFile, Layout, Peer, Settings,
 };
 use daybook_disk::{Disk, RealDisk};
-use daybook_format::{Body, ClusterVersion};
+use daybook_format::{Body, ClusterId, ClusterVersion};
 use daybook_log::{Genesis, Sizes};
 
 use crate::{NodeError, bundle, folder};
@@ -21,6 +22,10 @@ const UNFINISHED: &str = "unfinished";
 /// At the end the flag gets the configuration, and is renamed to `cluster.toml`. What it said is
 /// then a comment that starts so.
 const MADE_BY: &str = "# Made by ";
+
+/// Comes before the id of the cluster that the flag's node folders are labelled with, once it has one.
+/// Releases before 0.6.0 leave it out.
+const OWNER: &str = "cluster:";
 
 /// The commands that make a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +68,7 @@ impl HeldHome {
         let held = Self { home: home.clone(), founder, has_bundles: false, _lock };
         // A restore may fail before it has written anything, and `up` is the next command.
         if founder == Founder::Restore {
-            held.set_flag(&held.read_flag()?.unwrap_or_default().1)?;
+            held.set_flag(&held.remains()?)?;
         }
         Ok(held)
     }
@@ -93,18 +98,32 @@ impl HeldHome {
             .strip_prefix(MADE_BY)
             .and_then(|it| it.split_once(": "))
             .unwrap_or((first, &text));
-        let is_ours =
-            |name: &&str| ["keys", bundle::FOLDER].contains(name) || name.parse::<Peer>().is_ok();
+        let is_ours = |name: &&str| {
+            ["keys", bundle::FOLDER].contains(name)
+                || name.parse::<Peer>().is_ok()
+                || name.starts_with(OWNER)
+        };
         Ok(Some((
             command.into(),
             names.split_whitespace().filter(is_ours).map(Into::into).collect(),
         )))
     }
 
+    fn remains(&self) -> Result<Vec<String>, ClusterError> {
+        Ok(self.read_flag()?.unwrap_or_default().1)
+    }
+
+    /// Call it before anything is written in a node's folder.
+    fn name_owner(&self, cluster: ClusterId) -> Result<(), ClusterError> {
+        let mut names = self.remains()?;
+        names.retain(|it| it != OWNER);
+        self.set_flag(&[names, vec![format!("{OWNER}{cluster}")]].concat())
+    }
+
     /// In one step, so that a folder is always either whole or one that may be cleared.
     fn finish(&self, config: &Config) -> Result<(), ClusterError> {
         config.check()?;
-        let names = self.read_flag()?.unwrap_or_default().1.join(" ");
+        let names = self.remains()?.join(" ");
         let text = format!("{MADE_BY}{}: {names}\n{}", self.founder.command(), config.to_text());
         Home::write(&self.flag(), text.as_bytes())?;
         let path = self.home.config_path();
@@ -122,12 +141,19 @@ impl HeldHome {
             let (path, command) = (self.home.folder().into(), command.into());
             return Err(NodeError::Unfinished { path, command });
         }
-        for name in names {
+        let owner = names.iter().find_map(|it| it.strip_prefix(OWNER));
+        for name in names.iter().filter(|it| !it.starts_with(OWNER)) {
             let path = self.home.folder().join(name);
-            match fs::remove_dir_all(&path) {
+            let removal = match owner.zip(name.parse().ok()) {
+                Some((cluster, node)) => folder::empty_if_of(&path, cluster, node),
+                None => remove_unless_elsewhere(&path),
+            };
+            match removal {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 outcome => outcome.map_err(ClusterError::file("remove", &path))?,
             }
+            // It fails for a link, a mount point and a folder that is not empty, which all stay.
+            _ = fs::remove_dir(&path);
         }
         Ok(())
     }
@@ -145,8 +171,15 @@ impl HeldHome {
                 return Err(NodeError::Occupied(path));
             }
         }
-        Ok(self.set_flag(&names)?)
+        Ok(self.set_flag(&[names, vec![OWNER.into()]].concat())?)
     }
+}
+
+/// Nothing shows whose the files behind a link or a mount point are, so those stay.
+fn remove_unless_elsewhere(path: &Path) -> io::Result<()> {
+    let found = fs::symlink_metadata(path)?;
+    let is_here = !found.is_symlink() && found.dev() == fs::metadata(path.join(".."))?.dev();
+    if is_here { fs::remove_dir_all(path) } else { Ok(()) }
 }
 
 /// Writes a new cluster's keys, first data folders, `admin.url` and `cluster.toml`.
@@ -178,6 +211,7 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
     held.claim(layout)?;
     let home = &held.home;
     let config = Config { settings, ..Authority::found(home, layout, heir_of)? };
+    held.name_owner(config.cluster)?;
 
     let mut disks: Vec<Arc<dyn Disk>> = Vec::new();
     for member in &config.roster.node {

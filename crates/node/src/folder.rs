@@ -1,8 +1,9 @@
 //! A node's data folder: held by one process, and labelled with whose it is.
 
-use std::io;
+use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
+use std::{fs, io};
 
 use daybook_cluster::Peer;
 use daybook_disk::{Disk, RealDisk};
@@ -85,7 +86,28 @@ pub fn label(
     disk.replace(LABEL, line.repeat(2).as_bytes())
 }
 
-fn owner_of(cluster: ClusterId, node: Peer) -> String {
+/// Deletes the files of a folder that no process holds, if its label shows that they are of this
+/// cluster. The label goes last, so that it may be interrupted.
+pub fn empty_if_of(path: &Path, cluster: &str, node: Peer) -> io::Result<()> {
+    fs::metadata(path)?;
+    let disk = RealDisk::new(path)?;
+    disk.lock()?;
+    let is_own = |line: String| parse_label(&line).0 == owner_of(cluster, node);
+    let mut names = disk.list()?;
+    // The label's draft is the first file of all.
+    if read_label(&disk)?.is_some_and(is_own) || names == [format!("{LABEL}.new")] {
+        names.sort_by_key(|it| it == LABEL);
+        for name in names {
+            if name == LABEL {
+                disk.sync()?;
+            }
+            disk.remove(&name)?;
+        }
+    }
+    disk.sync()
+}
+
+fn owner_of(cluster: impl Display, node: Peer) -> String {
     let role = if node.is_log() { "log replica" } else { "projection" };
     format!("a {role} of cluster {cluster}")
 }

@@ -145,6 +145,9 @@ impl Committer<'_> {
     /// last has been applied here, since that conflict would wait for the apply.
     async fn commit_with_claim(&self, batch: Option<&[u8]>) {
         let since = *self.out.lock().front().expect("this turn is out");
+        // It will be compared with the log's times, and may be long before this commits.
+        let now = wall_clock();
+        let since = Timestamp(since.min(now).0 - (now.0 - self.projection.present(now).0).max(0));
         let claimed_at = match batch {
             Some(_) => self.claimed_at.try_lock().ok(),
             None => Some(self.claimed_at.lock().await),

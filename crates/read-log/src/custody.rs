@@ -265,6 +265,14 @@ impl ReadLog {
             Loss::Unkept => (&[ReadLogMode::Batched], "its disk failed to keep them"),
             Loss::UnkeptBeforeClaim => (&[], "its disk failed to keep them"),
         };
+        // That projection's clock may have been fast. The log's own time for the claim was not.
+        let from = match txn.get(&key_of(projection))? {
+            Some(claim) => {
+                let log = txn.snapshot();
+                from.min(log.stamp(claim.position.max(log.horizon()))?.time)
+            }
+            None => from,
+        };
         // Before there were claims, `synced` was the default.
         let has_reads = !at_risk.is_empty()
             && (from == Claim::EARLIER.since || had_role(txn.snapshot(), at_risk, from)?);

@@ -15,10 +15,11 @@ pub enum Allowance {
 }
 
 impl Allowance {
-    /// This much of each record is not counted, so ordinary reads are never slowed.
+    /// This much of each record is not counted, so lookups are never slowed. A text counts only
+    /// in the first record of a batch that has it.
     pub fn free_bytes(self) -> usize {
         match self {
-            Self::Usual => 1 << 10,
+            Self::Usual => 128,
             Self::Ungranted => 0,
         }
     }

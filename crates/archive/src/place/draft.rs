@@ -7,6 +7,14 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
+use std::time::Duration;
+
+use crate::file::{CHECKED, HEAD, part_after};
+use crate::{small, snapshot};
+
+/// No write takes so long. If one did, deleting its draft would only fail it.
+const ABANDONED_AGE: Duration = Duration::from_secs(3600);
+const NEXT: &str = "next-";
 
 pub struct Draft {
     name: String,
@@ -18,7 +26,7 @@ impl Draft {
     /// From now on, no earlier draft can become `target`.
     pub fn make(folder: &Path, target: String) -> io::Result<Self> {
         // Listings pass over a name that ends in `#` and a number.
-        let prefix = format!("next-{target}#");
+        let prefix = format!("{NEXT}{target}#");
         let name = format!("{prefix}{}", rand::random::<u64>());
         let file = File::create_new(folder.join(&name))?;
         for other in fs::read_dir(folder)? {
@@ -46,6 +54,34 @@ impl Draft {
         fs::rename(folder.join(&self.name), folder.join(&self.target))?;
         File::open(folder)?.sync_all()
     }
+}
+
+/// Deletes the abandoned drafts of an archive's own files, and calls `on_progress` as it goes.
+pub fn delete_old(root: &Path, on_progress: impl Fn()) -> io::Result<()> {
+    for subfolder in ["", small::PREFIX, snapshot::MANIFEST_PREFIX, snapshot::PIECE_PREFIX] {
+        let delete_if_old = |file: io::Result<fs::DirEntry>| {
+            let file = file?;
+            on_progress();
+            let is_abandoned = is_draft(&format!("{subfolder}{}", file.file_name().display()))
+                && file.metadata()?.modified()?.elapsed().is_ok_and(|age| age >= ABANDONED_AGE);
+            if is_abandoned { fs::remove_file(file.path()) } else { Ok(()) }
+        };
+        was_there(fs::read_dir(root.join(subfolder)).and_then(|mut files| {
+            files.try_for_each(|file| was_there(delete_if_old(file)).map(drop))
+        }))?;
+    }
+    Ok(())
+}
+
+fn is_draft(name: &str) -> bool {
+    let is_own = |target: &str| {
+        [HEAD, CHECKED].contains(&target)
+            || target.strip_prefix(NEXT) == Some(HEAD)
+            || part_after(target).is_some()
+            || small::is_own_name(target)
+            || snapshot::is_own_name(target)
+    };
+    name.split_once('#').is_some_and(|(target, end)| end.parse::<u64>().is_ok() && is_own(target))
 }
 
 /// On NFS, an open file that another machine has removed is stale.

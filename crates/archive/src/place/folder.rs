@@ -18,13 +18,15 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::deadline::{self, Progress};
-use super::draft::{Draft, was_there};
+use super::draft::{self, Draft, was_there};
 use super::{MAX_FILE_BYTES, listed};
-use crate::file::HEAD;
+use crate::file::{self, HEAD};
+use crate::objects::within;
 use crate::snapshot::is_of_snapshot;
 use crate::{ArchiveError, Damage, Listed};
 
 const SECTOR_BYTES: u64 = 4096;
+pub const WHOLE: Range<u64> = 0..u64::MAX;
 
 #[derive(Clone)]
 pub struct Folder {
@@ -107,11 +109,13 @@ impl Folder {
     pub fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, ArchiveError> {
         let own_name = name.to_owned();
         let found = self.call("read", name, move |root, progress| {
-            // A bad file is written again, or passed over, like any that has decayed. A wrong verdict
-            // costs only that, while for a snapshot's file it would cost the snapshot.
-            let is_decay = |error: &io::Error| is_bad_file(error) && !is_of_snapshot(&own_name);
-            match read(&root.join(&own_name), range, progress, is_decay) {
-                Err(error) if is_decay(&error) => Ok(Some(Ok(Bytes::new()))),
+            let path = root.join(&own_name);
+            if is_of_snapshot(&own_name) {
+                return read_or_mend(&path, range, progress);
+            }
+            // A bad file is written again, or passed over, like any that has decayed.
+            match read(&path, range, progress, is_bad_file) {
+                Err(error) if is_bad_file(&error) => Ok(Some(Ok(Bytes::new()))),
                 outcome => outcome,
             }
         });
@@ -164,6 +168,10 @@ impl Folder {
         })
     }
 
+    pub fn delete_old_drafts(&self) -> Result<(), ArchiveError> {
+        self.call("tidy", "", |root, progress| draft::delete_old(root, || progress.allow(0)))
+    }
+
     pub fn list(
         &self,
         prefix: &str,
@@ -193,6 +201,23 @@ impl Folder {
             })
         })
     }
+}
+
+/// An error stays one unless the parity makes up for it. It may pass, and a verdict of damage would
+/// cost the snapshot.
+fn read_or_mend(
+    path: &Path,
+    range: Range<u64>,
+    progress: &Progress,
+) -> io::Result<Option<Result<Bytes, Damage>>> {
+    let error = match read(path, range.clone(), progress, |_| false) {
+        Err(error) if is_bad_file(&error) => error,
+        outcome => return outcome,
+    };
+    let Some(Ok(holed)) = read(path, WHOLE, progress, is_bad_file)? else { return Err(error) };
+    let mended = file::File::check("", holed.clone()).or(Err(error))?.bytes;
+    // Whoever reads the whole applies the parity too, and so learns of the decay.
+    Ok(Some(Ok(if range == WHOLE { holed } else { within(&mended, range) })))
 }
 
 /// A sector whose error `is_decay` reads as zeros, which the file's parity may make up for.

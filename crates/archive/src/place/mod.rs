@@ -123,7 +123,7 @@ fn listed(name: String, bytes: u64, modified: SystemTime) -> Listed {
 impl Objects for Place {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, ArchiveError> {
         match &self.storage {
-            Storage::Folder(folder) => folder.get(name, 0..u64::MAX),
+            Storage::Folder(folder) => folder.get(name, folder::WHOLE),
             Storage::Prefix(prefix) => Ok(prefix.get_tagged(name)?.map(|(bytes, _)| bytes)),
         }
     }
@@ -213,6 +213,10 @@ impl Objects for Place {
         }
     }
 
+    async fn delete_old_drafts(&self) -> Result<(), ArchiveError> {
+        self.folder().map_or(Ok(()), Folder::delete_old_drafts)
+    }
+
     async fn any_file(&self) -> Result<Option<String>, ArchiveError> {
         match &self.storage {
             Storage::Folder(folder) => folder.any_file(),
@@ -297,6 +301,37 @@ mod tests {
         assert!(blocking(place.create("second", "part".into())).is_err());
         assert!(blocking(place.overwrite("first", "part".into())).is_err());
         assert_eq!(fs::read_dir(&mount).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn only_its_own_drafts_are_deleted_and_only_once_they_are_old() {
+        let folder = tempfile::tempdir().unwrap();
+        let (number, series, hash) = (format!("{:020}", 7), "ab".repeat(8), "cd".repeat(32));
+        let own = [
+            "next-head".into(),
+            "sampled".into(),
+            format!("part-{number}"),
+            format!("recent/{number}-{number}-{:032x}", 9),
+            format!("recent/0-trial-{}", daybook_format::ClusterId([1; 16])),
+            format!("store/{series}-{number}-{hash}"),
+            format!("snapshots/{number}-{series}-{number}-{hash}"),
+        ];
+        let make = |name: String, hours: u64| {
+            let path = folder.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            let then = SystemTime::now() - Duration::from_secs(hours * 3600);
+            fs::File::create(&path).unwrap().set_modified(then).unwrap();
+            path
+        };
+        let dead = own.clone().map(|it| make(it + "#123", 2));
+        let others = ["notes#1", "part-7#1", "recent/notes#1", "store/notes#1", "snapshots/7#1"];
+        let mut kept = Vec::from(others.map(|it| make(it.into(), 2)));
+        for (end, hours) in [("", 2), ("#456", 0), ("#evidence", 2)] {
+            kept.extend(own.clone().map(|it| make(it + end, hours)));
+        }
+        blocking(Place::open(folder.path()).unwrap().delete_old_drafts()).unwrap();
+        assert_eq!(dead.iter().find(|it| it.exists()), None);
+        assert_eq!(kept.iter().find(|it| !it.exists()), None);
     }
 
     #[test]

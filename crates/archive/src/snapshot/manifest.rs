@@ -13,11 +13,18 @@ use super::register::{Named, Series};
 use crate::file::File;
 use crate::{ArchiveError, Damage, Keyring, Objects};
 
-const MANIFEST_PREFIX: &str = "snapshots/";
-const PIECE_PREFIX: &str = "store/";
+pub(crate) const MANIFEST_PREFIX: &str = "snapshots/";
+pub(crate) const PIECE_PREFIX: &str = "store/";
 
 pub(crate) fn is_of_snapshot(name: &str) -> bool {
     name.starts_with(MANIFEST_PREFIX) || name.starts_with(PIECE_PREFIX)
+}
+
+/// Whether it is exactly a manifest's or a piece's.
+pub(crate) fn is_own_name(name: &str) -> bool {
+    let piece = name.strip_prefix(PIECE_PREFIX).and_then(|it| it.split_once('-'));
+    piece.and_then(|it| generation_in_name(it.1)).is_some()
+        || ManifestName::parse(name.into()).is_some()
 }
 
 impl Series {

@@ -44,7 +44,11 @@ pub async fn read_fresh(
     membership: &Membership,
 ) -> Result<(Option<Settings>, Position), Cause> {
     let txn = projection.attempts(OWN_WAIT_LIMIT).begin_fresh(Position::ORIGIN).await?;
-    Ok((read(&txn, membership)?, txn.position()))
+    let cluster = membership.cluster();
+    let found = txn.get(Settings::KEY)?.and_then(|it| {
+        Settings::decode(&it.value, cluster).or_else(|| Settings::inherit(&it.value, cluster))
+    });
+    Ok((found, txn.position()))
 }
 
 /// New settings, and what they were decided on.

@@ -27,7 +27,7 @@ def check() -> list[str]:
         done = daybook("archive", "set", archive, "--config", c.config)
         rig.DAYBOOK = OLD
         if "upgrade every node first" in done.stderr:
-            done = daybook("archive", "set", archive, "--config", c.config)
+            return [f"a cluster that was never restored is refused: {done.stderr.strip()}"]
         done.check_returncode()
         done = daybook(
             "restore", "--from", archive, "--keys", c.dir, "--dir", c.scratch / "new",
