@@ -4,12 +4,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use daybook_cluster::{Membership, Peer};
+use daybook_format::protocol::LONGEST_DRAIN;
 use daybook_node::{Control, Survey};
 use tokio::time::sleep;
 
 use crate::common::{ConfigArg, block_on, say};
 
-const LIMIT: Duration = Duration::from_secs(10);
+const LIMIT: Duration = LONGEST_DRAIN.saturating_add(Duration::from_secs(10));
 const POLL_GAP: Duration = Duration::from_millis(50);
 /// A handover that fails holds writes up for a moment, so it is not asked for at every poll.
 const ASK_GAP: Duration = Duration::from_secs(1);

@@ -19,6 +19,8 @@ use crate::{Batch, Hash, LinkName, LogId, Position, Proposals, Refusal, Term, Ti
 pub const LONGEST_WORK: Duration = Duration::from_secs(10);
 /// How long the leader heeds one [`ToLog::Behind`].
 pub const BEHIND_LIFE: Duration = Duration::from_millis(120);
+/// The longest that a planned handover waits for large entries to be applied.
+pub const LONGEST_DRAIN: Duration = Duration::from_secs(6);
 /// The wait limit of a node's own requests, which have no session to set one.
 pub const OWN_WAIT_LIMIT: Duration = Duration::from_secs(5);
 
@@ -67,6 +69,9 @@ pub enum ToLog {
     SendAhead { link: Position, part: ProposalPart },
     /// `Propose`, for the one of that number and size, which has all arrived.
     ProposeAhead { link: Position, number: u64, bytes: usize, sequence: u64 },
+    /// To the leader, with each `AskCommit` of a projection that serves, from cluster version 7 on.
+    /// It affects only when a handover begins.
+    Applied { position: Position },
 }
 
 /// A proposal is bulk if its body has this many bytes.

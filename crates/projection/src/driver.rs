@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_fetch::Block;
+use daybook_format::parts::Part;
 use daybook_format::protocol::{Answer, FromLog, Stretch};
 use daybook_format::{ClusterVersion, LogId, Position, Time, Tip};
 use daybook_lock::Mutex;
@@ -180,6 +181,9 @@ impl Projection {
     pub fn unpack(&self, input: Input, effects: &mut Vec<Effect>) -> Vec<Input> {
         if let Input::FromLog(from, FromLog::Part { entry, part }) = input {
             let (now, mut backlog) = (self.0.host.now(), self.0.backlog.lock());
+            if matches!(&part, Part::Bytes { bytes, .. } if !bytes.is_empty()) {
+                self.0.desk.lock().large_entry.arriving(now, backlog.bytes_of(entry));
+            }
             let is_whole = backlog.take(now, from, entry, part);
             backlog.advance(now, effects);
             return Vec::from_iter(is_whole.then_some(Input::Gathered));
@@ -248,9 +252,11 @@ impl Projection {
 
     fn tick(&self, now: Time, effects: &mut Vec<Effect>) {
         let shared = &*self.0;
-        let may_send_ahead = shared.host.cluster_version() >= ClusterVersion::SIXTH;
-        shared.desk.lock().link().may_send_ahead = may_send_ahead;
-        shared.desk.lock().expire(now);
+        let (version, mut desk) = (shared.host.cluster_version(), shared.desk.lock());
+        desk.link().may_send_ahead = version >= ClusterVersion::SIXTH;
+        desk.reports_applied = version >= ClusterVersion::SEVENTH;
+        desk.expire(now);
+        drop(desk);
         if self.failure().is_none() {
             let mut feed = shared.feed.lock();
             feed.tick(shared, now, effects);
@@ -365,7 +371,8 @@ impl Projection {
         let durable = shared.store.durable();
         let is_blank = *desk.state() == State::Recovering && durable == Tip::ORIGIN;
         let Gauges { source, apply_rate, rebuild, room_for_copy, .. } = *shared.gauges.lock();
-        let tip = desk.view().tip();
+        let (tip, now) = (desk.view().tip(), shared.host.now());
+        let staleness = desk.staleness(now);
         Status {
             state: desk.state().clone(),
             applied: (*desk.state() == State::Serving).then_some(tip),
@@ -373,8 +380,9 @@ impl Projection {
             durable: (!is_blank && !desk.is_repairing()).then_some(durable),
             horizon: desk.view().horizon(),
             commit: desk.commit(),
-            staleness: desk.staleness(shared.host.now()),
-            is_cut_off: desk.is_cut_off(shared.host.now()),
+            staleness,
+            since_large_entry: staleness.and_then(|it| desk.large_entry.since_gain(now, it)),
+            is_cut_off: desk.is_cut_off(now),
             apply_rate,
             source,
             leader: desk.leader(),

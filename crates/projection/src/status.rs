@@ -29,6 +29,8 @@ pub struct Status {
     pub commit: Position,
     /// The time since it asked for the newest commit point that it has applied.
     pub staleness: Option<Duration>,
+    /// The time since it last gained on a large entry, if one could explain `staleness`.
+    pub since_large_entry: Option<Duration>,
     /// Whether it is too stale to answer by itself, and the log has not been quick to mend that.
     pub is_cut_off: bool,
     /// Entries applied a second, counting waits for the source while behind: `A` in the catch-up bound.

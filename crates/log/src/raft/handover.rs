@@ -1,6 +1,7 @@
 //! Leadership transfer: the leader stops taking proposals, and tells an heir to stand.
 //!
-//! It waits for nothing to commit. The order to stand names the leader's last entry and travels
+//! One that an operator has planned first waits for large entries, while small ones go on. It
+//! waits for no other to commit. The order to stand names the leader's last entry and travels
 //! behind it, so an heir that obeys has the whole log, and commits the rest in its own term. The
 //! heir is elected by an ordinary vote, so a late or mistaken order costs time and nothing else.
 
@@ -35,6 +36,7 @@ struct Request {
     /// Writes go on until the heir holds this, so one that is far behind costs them nothing.
     needs: Position,
     expires: Time,
+    is_planned: bool,
 }
 
 #[derive(Debug)]
@@ -58,9 +60,14 @@ impl Handover {
         }
     }
 
+    /// An operator's.
     pub fn request(&mut self, core: &Core, heir: LogId) {
+        self.choose(core, heir, true);
+    }
+
+    fn choose(&mut self, core: &Core, heir: LogId, is_planned: bool) {
         let (needs, expires) = (core.storage.commit(), core.now.time + core.config.timing.election);
-        self.request = Some(Request { heir, needs, expires });
+        self.request = Some(Request { heir, needs, expires, is_planned });
     }
 
     /// A leader that cannot commit, be reached or date entries gives way to a replica that can.
@@ -85,7 +92,7 @@ impl Handover {
             && now >= self.resting_until
             && let Some(heir) = better.filter(|_| has_lasted).or(timekeeper.filter(|_| lacks_time))
         {
-            self.request(core, heir);
+            self.choose(core, heir, false);
         }
     }
 
@@ -100,9 +107,9 @@ impl Handover {
     pub fn advance(
         &mut self,
         core: &mut Core,
-        live: impl Iterator<Item = Report>,
+        live: impl Iterator<Item = Report> + Clone,
         is_retiring: bool,
-        sequencer: &Sequencer,
+        sequencer: &mut Sequencer,
     ) -> bool {
         let (now, storage, timing) = (core.now.time, &core.storage, core.config.timing);
         let is_struggling =
@@ -110,11 +117,23 @@ impl Handover {
         self.request.take_if(|request| self.attempt.is_none() && now >= request.expires);
         if !is_retiring && !is_struggling && self.request.is_none() {
             self.attempt = None;
+            sequencer.drain.end();
             return true;
         }
         // An election gains nothing if its winner could not commit.
         let could_commit = |it: &Report| is_retiring || Latencies::could_commit(core, it.member.id);
         let fit = live.filter(|it| !it.stalled && core.counts(it.member) && could_commit(it));
+        let planned = self.request.filter(|it| it.is_planned).map(|it| it.heir);
+        let awaited = fit.clone().filter(|it| is_retiring || planned == Some(it.member.id));
+        if self.attempt.is_none()
+            && !is_struggling
+            && let Some(held) = awaited.map(|it| it.durable).max()
+            && sequencer.drain.lasts(core, held)
+        {
+            reached("log-handover-drains");
+            self.request.iter_mut().for_each(|it| it.expires = now + timing.election);
+            return true;
+        }
         let is_chosen = |it: &Report| {
             self.request.is_some_and(|r| r.heir == it.member.id && it.durable >= r.needs)
         };

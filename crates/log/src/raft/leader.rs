@@ -272,7 +272,8 @@ impl Leader {
         let reports = self.followers.iter().filter_map(|follower| follower.report);
         let live = reports.filter(|report| now.since(report.heard_at) < patience);
         self.handover.review(core, live.clone());
-        self.handover.advance(core, live, is_retiring, &self.sequencer) && self.is_in_touch(core)
+        self.handover.advance(core, live, is_retiring, &mut self.sequencer)
+            && self.is_in_touch(core)
     }
 
     /// No lock is granted or ended while an heir could still lead with an older list of them.

@@ -3,6 +3,7 @@
 mod anteroom;
 mod brake;
 mod certifier;
+mod drain;
 mod feeds;
 mod lines;
 mod loans;

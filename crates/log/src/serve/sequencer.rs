@@ -16,6 +16,7 @@ use rand_chacha::ChaCha12Rng;
 use super::anteroom::{Anteroom, Name};
 use super::brake::Brake;
 use super::certifier::{Certifier, KeyTable};
+use super::drain::Drain;
 use super::queue::{Bequest, Queue};
 use crate::core::Core;
 use crate::storage::Storage;
@@ -73,6 +74,7 @@ pub struct Sequencer {
     anteroom: Anteroom,
     certifier: Certifier,
     queue: Queue,
+    pub drain: Drain,
     rebased_body: Vec<u8>,
     rebased_writes: Vec<WriteAt>,
 }
@@ -86,6 +88,7 @@ impl Sequencer {
             anteroom: Anteroom::default(),
             certifier: Certifier::new(last, table),
             queue: Queue::default(),
+            drain: Drain::default(),
             rebased_body: Vec::new(),
             rebased_writes: Vec::new(),
         }
@@ -202,6 +205,7 @@ impl Sequencer {
             ToLog::Behind { link } if is_ours(link) => {
                 self.links.entry(link).and_modify(|link| link.brake.ask(core.now.time));
             }
+            ToLog::Applied { position } => self.drain.hear_applied(core.now.time, client, position),
             ToLog::OpenLink(name) if is_open => self.open_link(core, appender, client, name),
             ToLog::AskMark { after }
                 if is_open
@@ -268,7 +272,8 @@ impl Sequencer {
             // Holding back a holder's proposal would hold back the small ones that wait for it.
             let is_held = proposal.body.len() >= core.config.sizes.bulk_bytes
                 && proposal.place.is_none()
-                && brake.holds(core.now.time, self.links.values().map(|other| &other.brake));
+                && (self.drain.holds(core, proposal.body.len())
+                    || brake.holds(core.now.time, self.links.values().map(|other| &other.brake)));
             if is_held {
                 reached("log-bulk-held");
             }
@@ -319,6 +324,7 @@ impl Sequencer {
             writes = &self.rebased_writes;
         }
         let position = appender.append(core, Kind::Transaction { link, sequence }, body);
+        self.drain.note_entry(core, body.len());
         self.certifier.record(position, body, writes);
         place.into_iter().for_each(|place| self.queue.used((link, place)));
         Ok(())

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use daybook_cluster::{Event, KeyFile, Membership, Network, Peer};
 use daybook_disk::Disk;
-use daybook_format::protocol::{Answer, OWN_WAIT_LIMIT, Query};
+use daybook_format::protocol::{Answer, LONGEST_DRAIN, OWN_WAIT_LIMIT, Query};
 use daybook_format::{ClusterVersion, LogId, Position};
 use daybook_log::{Config, Input, Replica, Role, Status, Trouble};
 use daybook_proof::{Name, NoteKey};
@@ -36,7 +36,7 @@ use orderer::Orderer;
 pub(crate) use witness::RingFigures;
 use witness::WitnessHandle;
 
-const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
+const HAND_OVER_LIMIT: Duration = LONGEST_DRAIN.saturating_add(Duration::from_secs(1));
 
 async fn ask(inbox: Arc<Inbox>, query: Query) -> Option<Answer> {
     let (reply, answer) = oneshot::channel();

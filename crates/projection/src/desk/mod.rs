@@ -6,6 +6,7 @@ mod commit_points;
 mod contacts;
 mod groups;
 mod kinship;
+mod large_entry;
 mod link;
 mod roll_call;
 mod round_trip;
@@ -30,6 +31,7 @@ use contacts::{Contacts, OUT_OF_REACH};
 use groups::Groups;
 pub(crate) use groups::{Call, Loser, MAX_RUNNING, Permit, Proposed, Seat, Uncommitted};
 use kinship::Uncompared;
+use large_entry::LargeEntry;
 use link::Link;
 pub(crate) use link::{Places, Verdict};
 use roll_call::RollCall;
@@ -75,6 +77,9 @@ pub(crate) struct Desk {
     /// Whether the host has been woken since the last flush.
     woken: bool,
     pub conflicts: u64,
+    pub large_entry: LargeEntry,
+    /// Whether the cluster's version has [`ToLog::Applied`].
+    pub reports_applied: bool,
 }
 
 impl Desk {
@@ -107,6 +112,8 @@ impl Desk {
             outbox: Vec::new(),
             woken: false,
             conflicts: 0,
+            large_entry: LargeEntry::default(),
+            reports_applied: false,
         }
     }
 
@@ -282,6 +289,10 @@ impl Desk {
             let leader = self.leader().filter(|_| !self.commit_points.is_searching(now));
             let asked = (0..self.logs).map(LogId).filter(|&log| leader.is_none_or(|to| to == log));
             effects.extend(asked.map(|log| Effect::ToLog(log, ToLog::AskCommit { ask })));
+            if self.reports_applied && self.state == State::Serving {
+                let report = ToLog::Applied { position: applied };
+                effects.extend(self.leader().map(|log| Effect::ToLog(log, report)));
+            }
             if leader.is_none() && self.link.pending() > 0 {
                 let others = (0..self.logs).map(LogId).filter(|&log| Some(log) != self.leader());
                 effects.extend(others.map(|log| Effect::ToLog(log, self.link.open_next())));
@@ -475,6 +486,7 @@ impl Desk {
         self.view = view;
         if old < new {
             self.backpressure.applied = Some(now);
+            self.large_entry.advanced(now, old);
             // The feed applies only entries that join on.
             self.uncompared = None;
         }

@@ -76,6 +76,14 @@ impl Backlog {
         self.end().filter(|_| bytes.sum::<usize>() < REPORTED_BYTES)
     }
 
+    /// The size of that entry, or zero if it is not being gathered.
+    pub fn bytes_of(&self, entry: Position) -> usize {
+        match self.items.get(self.items.partition_point(|item| item.last() < entry)) {
+            Some(Item::Long { offer, .. }) if offer.after.position == entry => offer.bytes,
+            _ => 0,
+        }
+    }
+
     /// As [`Lenders::improvement`].
     pub fn improvement(&self, now: Time) -> Option<(LogId, LogId)> {
         self.lenders.improvement(now)

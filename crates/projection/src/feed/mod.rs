@@ -17,6 +17,7 @@ use daybook_format::{
 use daybook_lock::Mutex;
 use daybook_store::Store;
 
+use crate::driver::ONE_ENTRY_BYTES;
 use crate::shared::Shared;
 use crate::source::Source;
 use crate::{Config, Effect, Failure};
@@ -318,6 +319,25 @@ impl Feed {
 
     /// `commit` is the sender's commit point.
     fn apply(
+        &mut self,
+        shared: &Shared,
+        stretch: &Stretch,
+        commit: Position,
+        effects: &mut Vec<Effect>,
+    ) -> Result<Fit, Failure> {
+        let bytes = stretch.entries.len_bytes();
+        if bytes < ONE_ENTRY_BYTES {
+            return self.check_and_store(shared, stretch, commit, effects);
+        }
+        shared.desk.lock().large_entry.applying(shared.host.now(), bytes);
+        let fit = self.check_and_store(shared, stretch, commit, effects);
+        let mut desk = shared.desk.lock();
+        let commit = desk.commit();
+        desk.large_entry.applied(shared.host.now(), bytes, commit);
+        fit
+    }
+
+    fn check_and_store(
         &mut self,
         shared: &Shared,
         stretch: &Stretch,

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use daybook_cluster::{Lane, Membership, Network, Peer};
 use daybook_disk::Disk;
-use daybook_format::ProjectionId;
+use daybook_format::protocol::OWN_WAIT_LIMIT;
+use daybook_format::{ProjectionId, Time};
 use daybook_lock::Mutex;
 use daybook_projection::{PeerMessage, Projection, State, Strain};
 use daybook_wire::Server;
@@ -38,6 +39,25 @@ struct DiskTimes {
     last: Duration,
 }
 
+/// Whether waits to catch up are getting anywhere.
+#[derive(Default)]
+struct Headway {
+    made_at: Time,
+    /// When it asked for the newest commit point that it has applied.
+    complete_at: Time,
+}
+
+impl Headway {
+    fn has_stopped(&mut self, now: Time, staleness: Option<Duration>) -> bool {
+        let Some(staleness) = staleness else { return false };
+        if now.since(self.complete_at) > staleness + REVIEW_GAP {
+            let complete_at = Time(now.0.saturating_sub(staleness.as_micros() as u64));
+            *self = Self { made_at: now, complete_at };
+        }
+        now.since(self.made_at) > LATE * 2
+    }
+}
+
 impl Shedding {
     pub fn start(
         projection: &Projection,
@@ -58,13 +78,17 @@ impl Shedding {
 
     /// What would delay any request here: how stale its rows are, or how long its disk takes.
     pub fn strain(&self) -> Strain {
-        let staleness = self.0.projection.status().staleness.unwrap_or_default();
-        // A large entry makes every projection stale, and the last to finish it is not sick.
-        let staleness = staleness.min(self.0.network.time_since_large_entry());
+        let status = self.0.projection.status();
+        // A large entry strains every projection, and the last to finish it is not sick.
+        let since_gain = status.since_large_entry.unwrap_or(Duration::MAX);
+        let since_news = self.0.network.time_since_large_entry();
+        let staleness = status.staleness.unwrap_or_default().min(since_gain).min(since_news);
         let is_shedding = self.0.judge.lock().is_shedding();
         let disk = self.0.disk.lock();
         let probing = disk.probing_since.map(|since| since.elapsed()).unwrap_or_default();
-        Strain { delay: staleness.max(disk.last).max(probing), is_shedding }
+        let syncing = disk.last.max(probing);
+        let syncing = if syncing < OWN_WAIT_LIMIT { syncing.min(since_gain) } else { syncing };
+        Strain { delay: staleness.max(syncing), is_shedding }
     }
 
     /// A projection that is not serving could take nobody's clients, so it says nothing.
@@ -84,6 +108,7 @@ impl Shedding {
 
     async fn watch(self, server: Server, disk: Arc<dyn Disk>, membership: Arc<Membership>) {
         let (own, mut ended_late) = (self.0.projection.config().id, 0);
+        let mut headway = Headway::default();
         loop {
             sleep(REVIEW_GAP).await;
             let before = ended_late;
@@ -109,8 +134,10 @@ impl Shedding {
                 }
                 server.shed(is_shedding);
             }
-            // The server turns these refusals into dismissals.
-            if is_shedding && self.0.projection.status().staleness > Some(LATE) {
+            // The server turns these refusals into dismissals, which cost open transactions their work.
+            if headway.has_stopped(clock::time(), self.0.projection.status().staleness)
+                && is_shedding
+            {
                 self.0.projection.end_waits_to_catch_up();
             }
         }

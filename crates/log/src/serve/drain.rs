@@ -1,0 +1,65 @@
+//! Seeing large entries through before a planned handover.
+//!
+//! In a new term a projection can propose only once it has applied its new link, and so every entry
+//! before that. Under the old leader its writes pass a large entry that it is still fetching.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use daybook_format::protocol::LONGEST_DRAIN;
+use daybook_format::{Position, Time};
+
+use crate::ClientId;
+use crate::core::Core;
+
+/// A projection that has been silent for this long is not waited for.
+const REPORT_LIFE: Duration = Duration::from_secs(1);
+/// A proposal is held back for a second for each this many bytes. That is half of what its size adds
+/// to its wait limit.
+const BYTES_PER_HELD_SECOND: f64 = (4 << 20) as f64;
+
+#[derive(Debug, Default)]
+pub struct Drain {
+    began: Option<Time>,
+    last_large: Position,
+    /// What each projection has applied, and when it said so.
+    applied: BTreeMap<ClientId, (Position, Time)>,
+}
+
+impl Drain {
+    pub fn note_entry(&mut self, core: &Core, bytes: usize) {
+        if is_large(core, bytes) {
+            self.last_large = core.storage.last().position;
+        }
+    }
+
+    pub fn hear_applied(&mut self, now: Time, client: ClientId, position: Position) {
+        self.applied.retain(|_, (_, heard)| now.since(*heard) < REPORT_LIFE);
+        self.applied.insert(client, (position, now));
+    }
+
+    /// Whether to refuse a proposal of this size as busy.
+    pub fn holds(&self, core: &Core, bytes: usize) -> bool {
+        let longest = || Duration::from_secs_f64(bytes as f64 / BYTES_PER_HELD_SECOND);
+        is_large(core, bytes) && self.began.is_some_and(|at| core.now.time.since(at) < longest())
+    }
+
+    /// Begins or goes on, and returns whether the handover must still wait. `heir_holds` is the
+    /// end of the heir's log.
+    pub fn lasts(&mut self, core: &Core, heir_holds: Position) -> bool {
+        let now = core.now.time;
+        let heard = self.applied.values().filter(|(_, heard)| now.since(*heard) < REPORT_LIFE);
+        let mut ends =
+            heard.map(|&(applied, _)| applied).chain([heir_holds, core.storage.commit()]);
+        now.since(*self.began.get_or_insert(now)) < LONGEST_DRAIN
+            && ends.any(|end| end < self.last_large)
+    }
+
+    pub fn end(&mut self) {
+        self.began = None;
+    }
+}
+
+fn is_large(core: &Core, bytes: usize) -> bool {
+    bytes > 2 * core.config.sizes.message_bytes
+}
