@@ -1,0 +1,25 @@
+# H44: large entries, handovers and crowds failed others' requests
+
+**Found by** the [last promise check of 0.5.0](../promise-check-0.5.0.md) and by earlier large runs. A reviewer, a model, traced the causes by reading. None had a test.
+
+| Case | It showed as | Cause | Fix | Test |
+|---|---|---|---|---|
+| K37, a handover | A small write failed on a projection that was fetching a large entry | In a new term it must first apply its new link, which is behind that entry | A planned handover [drains](../../crates/log/large-entries.md#handovers) first | The scenario `handover-drains-large-entry` |
+| K37, shedding | The last projection to get a row of 6 MB gave its readers `57P01` | The entry excused staleness only by a timer, and never excused the disk | Both are excused while the projection gains on the entry, or on what that held up | `availability/large_entry_sheds_clients` |
+| K37, waits | A projection that shed ended an open transaction | It ended every wait to catch up, 16 times a second | It does so only after half a second with no gain | `availability/shedding_ends_open_transaction` |
+
+## Choices
+
+**Projections report what they have applied.** A hint of "I am busy" would come too late, since a projection hears of the entry only after it has committed.
+The leader cannot ask, since it does not know the cluster's version.
+
+**Proposing before the link is applied** was not built. The new leader's certifier knows no earlier write, so it would refuse the snapshot as too old.
+
+**A large proposal is put off only for half of its own extra time,** so a drain never takes from a client's wait limit.
+
+## Cost
+
+`daybook lead` and a leader's SIGTERM can take 6 s more. A proposal that is put off is sent again whole, about once a second at 60 MB.
+Each projection sends the leader ten more small messages a second. One that is really slow keeps its clients beside large entries until it is 5 to 13 s stale.
+
+After an unplanned election, writers still wait for the entry. Its bytes must cross before anything later is applied.
