@@ -26,11 +26,15 @@ pub struct HardState {
     /// The last incarnation entry that a leader has announced, with that leader's term. This
     /// incarnation stays unconfirmed until its disk holds it.
     pub must_hold: (Term, Position),
+    /// Such an entry, if a majority had it and this disk does not yet. The replica votes as if it did.
+    /// Invariant: at most `must_hold`.
+    #[serde(skip)]
+    pub pledge: Option<(Term, Position)>,
 }
 
 impl HardState {
     pub fn unconfirmed(vote: Vote, incarnation: Incarnation) -> Self {
-        Self { vote, incarnation, confirmed: false, must_hold: Default::default() }
+        Self { vote, incarnation, confirmed: false, must_hold: Default::default(), pledge: None }
     }
 }
 
@@ -39,6 +43,29 @@ struct Contents {
     owner: (ClusterId, LogId, u128),
     hard_state: HardState,
     durable: Tip,
+}
+
+impl Contents {
+    /// Stands where 0.5.0 expects the cluster's id. That release would not keep a pledge, so it
+    /// must take this marker for another's, and start unconfirmed.
+    const PLEDGED: [u8; 16] = *b"daybook pledged ";
+
+    fn encode(&self) -> Vec<u8> {
+        match self.hard_state.pledge {
+            Some(pledge) => record::encode(&(Self::PLEDGED, pledge, self)),
+            None => record::encode(self),
+        }
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Option<Self>, LogError> {
+        match record::decode::<([u8; 16], _, Self)>(bytes, FILE)? {
+            Some((Self::PLEDGED, pledge, mut contents)) => {
+                contents.hard_state.pledge = Some(pledge);
+                Ok(Some(contents))
+            }
+            _ => record::decode(bytes, FILE),
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -53,7 +80,7 @@ impl Marker {
     pub fn open(disk: &dyn Disk, config: &Config) -> Result<Self, LogError> {
         let owner = (config.cluster, config.id, config.boot);
         let bytes = disk.read(FILE).map_err(LogError::io("read", FILE))?.unwrap_or_default();
-        let written = record::decode::<Contents>(&bytes, FILE)?.filter(|it| it.owner == owner);
+        let written = Contents::decode(&bytes)?.filter(|it| it.owner == owner);
         let file = open_if_present(disk, FILE)?.map_or_else(|| disk.create(FILE), Ok);
         let file = file.map_err(LogError::io("create", FILE))?;
         Ok(Self { file, owner, is_lone: config.replicas == 1, written })
@@ -93,11 +120,29 @@ impl Marker {
     pub fn write(&mut self, hard_state: HardState, durable: Tip) -> Result<(), LogError> {
         let contents = Contents { owner: self.owner, hard_state, durable };
         if self.written != Some(contents) {
-            self.file
-                .write_at(0, &record::encode(&contents))
-                .map_err(LogError::io("write", FILE))?;
+            self.file.write_at(0, &contents.encode()).map_err(LogError::io("write", FILE))?;
             self.written = Some(contents);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_release_takes_a_marker_for_its_own_unless_it_has_a_pledge() {
+        type Fifth = ((ClusterId, LogId, u128), (Vote, Incarnation, bool, (Term, Position)), Tip);
+        let owner = (ClusterId([7; 16]), LogId(1), 9);
+        for pledge in [None, Some((Term(3), Position::new(40)))] {
+            let hard_state =
+                HardState { pledge, ..HardState::unconfirmed(Vote::default(), Incarnation(5)) };
+            let contents = Contents { owner, hard_state, durable: Tip::ORIGIN.extend(b"entry") };
+            let bytes = contents.encode();
+            assert_eq!(Contents::decode(&bytes).unwrap(), Some(contents));
+            let own = record::decode::<Fifth>(&bytes, FILE).unwrap().filter(|it| it.0 == owner);
+            assert_eq!(own.map(|it| it.2), pledge.is_none().then_some(contents.durable));
+        }
     }
 }

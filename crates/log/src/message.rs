@@ -27,7 +27,12 @@ impl PeerMessage {
 
     /// The version that its receiver's build must support, unless every build knows it.
     pub fn since(&self) -> Option<ClusterVersion> {
-        let is_seventh = matches!(self.0, Message::AskHolding(_) | Message::Holding(_));
+        let is_seventh = matches!(
+            self.0,
+            Message::AskHolding(_)
+                | Message::Holding(_)
+                | Message::Raft { says: Says::AskPledge(_) | Says::Pledge { .. }, .. }
+        );
         is_seventh.then_some(ClusterVersion::SEVENTH)
     }
 
@@ -96,8 +101,7 @@ pub(crate) enum Says {
     Outdated,
     /// My log has named a later incarnation of you than this one, and that one is silent.
     Retired(Incarnation),
-    /// From the leader: nothing can commit while this incarnation of you stays confirmed and lacks
-    /// my last incarnation entry.
+    /// Only a leader of 0.5.0 or earlier says this, and it is ignored.
     InTheWay(Incarnation),
     /// From the leader: stand for election now, if your log ends at `last` as mine does.
     TakeOver {
@@ -108,6 +112,13 @@ pub(crate) enum Says {
     Resigned,
     /// From the leader: go on from here, since I have left what you lack to the archives.
     Floor(Box<Floor>),
+    /// From the leader: a majority holds my incarnation entry at this position. Vote as if you did.
+    AskPledge(Position),
+    /// The answer.
+    Pledge {
+        to: Incarnation,
+        at: Position,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

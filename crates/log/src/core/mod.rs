@@ -110,10 +110,13 @@ impl Core {
     }
 
     /// Confirms this replica if it may be, given that its disk has the leader's log up to `held`.
+    /// A pledge ends once the disk stands for it.
     pub fn confirm_if_ready(&mut self, held: Position) {
         let (term, incarnations_at) = self.me.must_hold;
         let named_at = self.storage.incarnations.named_at(self.config.id, self.me.incarnation);
         let is_named = named_at.is_some_and(|at| at <= self.storage.commit().min(held));
-        self.me.confirmed |= is_named && term == self.term() && held >= incarnations_at;
+        let holds = term == self.term() && held >= incarnations_at;
+        self.me.confirmed |= is_named && holds;
+        self.me.pledge.take_if(|_| holds);
     }
 }

@@ -150,7 +150,8 @@ impl Election {
 
         // The election restriction (Raft, section 5.4.1). A committed entry is on some voter of
         // every quorum, and that voter refuses any log that could lack it.
-        let is_fit = term == core.term() && theirs >= ours && !is_leading;
+        let is_fit =
+            term == core.term() && theirs >= ours && meets_pledge(core, theirs) && !is_leading;
         if request.pre_vote.is_some() {
             if let Some(clock) = request.leader_clock.filter(|_| term == core.term()) {
                 self.compare_liveness(core, clock);
@@ -297,10 +298,11 @@ impl Election {
         }
     }
 
-    /// An empty or refilling replica pre-votes only to learn what to report.
+    /// An empty, refilling or pledged replica pre-votes only to learn what to report.
     pub fn has_won_pre_vote(&self, core: &Core) -> bool {
         core.storage.founded_at().is_some()
             && !core.storage.is_refilling()
+            && meets_pledge(core, log_rank(core))
             && self.pre_vote.as_ref().is_some_and(|pre_vote| pre_vote.is_won(core, true))
     }
 
@@ -414,6 +416,10 @@ fn patience(core: &Core, leader: LogId) -> Duration {
 fn log_rank(core: &Core) -> (Term, Position) {
     let rank = |_| (core.storage.last_term, core.storage.last().position);
     core.storage.founded_at().map(rank).unwrap_or_default()
+}
+
+fn meets_pledge(core: &Core, rank: (Term, Position)) -> bool {
+    core.me.pledge.is_none_or(|pledge| rank >= pledge)
 }
 
 fn send_reply(core: &mut Core, (id, to): Candidate, pre_vote: Option<u64>, granted: bool) {

@@ -20,6 +20,8 @@ pub struct Report {
     pub member: Member,
     pub round: u64,
     pub durable: Position,
+    /// It votes as if its disk held the log up to here.
+    pub pledged: Position,
     /// The furthest that the log on its disk has reached in this term. A vote does not say.
     pub stored: Option<Position>,
     /// It knows the leader's log to be committed up to here.
@@ -87,14 +89,16 @@ impl Progress {
         let last = core.storage.last().position;
         let (round, durable, stalled) = (ack.round, ack.durable.min(last), ack.stalled);
         let (stored, commit, heard_at) = (Some(ack.stored), ack.commit.min(last), core.now.time);
-        let mut report = Report { member, round, durable, stored, commit, stalled, heard_at };
+        let pledged = Position::ORIGIN;
+        let mut report =
+            Report { member, round, durable, pledged, stored, commit, stalled, heard_at };
         match self.report {
             // Within a term, one incarnation never takes back what it has synced, so a lower figure
             // is only an older message. Another incarnation starts from what it says.
             Some(old) if old.member.incarnation == member.incarnation => {
                 report.member.confirmed |= old.member.confirmed;
                 (report.round, report.durable) = (round.max(old.round), durable.max(old.durable));
-                report.stored = stored.max(old.stored);
+                (report.stored, report.pledged) = (stored.max(old.stored), old.pledged);
             }
             // A dead incarnation's late answer must not displace the living one.
             Some(old) if round <= old.round => return,

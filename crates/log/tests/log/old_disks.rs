@@ -120,38 +120,33 @@ fn three_blank_disks_never_elect() {
     assert!(matches!(cluster.status(4).troubles[..], [Trouble::MajorityBlank { .. }]));
 }
 
-/// V and W answer the leader but hold nothing new. If those answers could commit the entry that
-/// names S's replacement, the old S could later elect V or W without it. So it waits until both
-/// have given up their confirmations, which they do only for two others.
+/// V and W hold nothing new, and their pledges commit the entry that names S's replacement. The old
+/// S must not later make a quorum with them. Without that entry, the same three do elect.
 #[test]
-fn confirmed_replicas_that_only_answer_do_not_commit_incarnations() {
-    for makes_way in [false, true] {
-        let mut cluster = Cluster::quiet(5, 7, Sizes::tiny());
-        let [_, s, other, v, w] = cluster.cast();
+fn pledged_replicas_elect_no_log_without_the_entry() {
+    for (seed, are_pledged) in (0..8).map(|seed| (seed, seed % 2 == 1)) {
+        let mut cluster = Cluster::quiet(5, seed, Sizes::tiny());
+        let [_, s, _, v, w] = cluster.cast();
         cluster.run(100);
         let before = cluster.history.tip();
         cluster.machines[v].write_ms = 60_000;
         cluster.machines[w].write_ms = 60_000;
         cluster.double(s, cluster.machines[s].disk.copy(0));
         cluster.split(&[5]);
-        cluster.run(4000);
-        assert!(cluster.status(s).durable > before.position);
-        assert_eq!(cluster.history.tip(), before);
-        if makes_way {
-            cluster.cut_power(other);
-            cluster.start(other);
+        if are_pledged {
             cluster.until("it commits", 3000, |it| it.history.tip() != before);
         }
         // They restart with sound disks, and without the entry that they had only in memory.
         cluster.split(&[5, v, w]);
+        cluster.run(10);
         for machine in [v, w] {
             cluster.kill(machine);
             cluster.machines[machine].write_ms = 1;
             cluster.start(machine);
+            assert!(cluster.status(machine).confirmed && cluster.replica(machine).last() == before);
         }
-        if makes_way {
+        if are_pledged {
             stays_leaderless(&mut cluster, &[5, v, w]);
-            assert!(!cluster.status(v).confirmed && !cluster.status(w).confirmed);
         } else {
             cluster.until("they elect", 3000, |it| {
                 it.leader().is_some_and(|m| [5, v, w].contains(&m))

@@ -118,27 +118,25 @@ fn a_disk_that_is_only_slow_keeps_its_confirmation() {
     cluster.machines[slow].write_ms = 1900;
     cluster.cut_power(rebooted);
     cluster.start(rebooted);
-    assert!(cluster.until("it counts", 6000, Cluster::all_confirmed) > 1500);
+    cluster.until("it counts", 1500, Cluster::all_confirmed);
+    assert!(cluster.status(slow).durable < cluster.status(rebooted).commit);
+    cluster.run(6000);
     assert_eq!(cluster.status(slow).incarnation, incarnation);
 }
 
 #[test]
 fn a_slow_disk_stays_confirmed_if_the_replica_that_would_replace_it_has_just_died() {
-    let obstructed = || {
+    for ms in (0..4000).step_by(200) {
         let mut cluster = Cluster::running(3, 2);
         let [_, rebooted, slow, ..] = cluster.cast();
         hang(&mut cluster, slow);
         cluster.cut_power(rebooted);
         cluster.start(rebooted);
-        (cluster, rebooted, slow)
-    };
-    let (mut cluster, _, slow) = obstructed();
-    let ms = cluster.until("it makes way", 6000, |it| !it.status(slow).confirmed);
-    let (mut cluster, rebooted, slow) = obstructed();
-    cluster.run(ms - 20);
-    cluster.kill(rebooted);
-    cluster.run(2000);
-    assert!(cluster.status(slow).confirmed);
+        cluster.run(ms);
+        cluster.kill(rebooted);
+        cluster.run(2000);
+        assert!(cluster.status(slow).confirmed);
+    }
 }
 
 #[test]
@@ -174,4 +172,39 @@ fn two_full_disks_keep_their_confirmations_beside_one_rebooted_replica() {
     [a, b].iter().for_each(|&it| cluster.machines[it].disk.set_capacity(None));
     cluster.until("the rebooted one counts", 10_000, |it| it.status(rebooted).confirmed);
     cluster.write(20);
+}
+
+#[test]
+fn writes_go_on_beside_two_full_disks_while_the_others_reboot_in_turn() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::running(5, seed);
+        let [rest @ .., a, b] = cluster.cast();
+        fill(&mut cluster, a);
+        fill(&mut cluster, b);
+        let incarnation = cluster.status(a).incarnation;
+        if seed % 2 == 1 {
+            cluster.kill(b);
+        }
+        for machine in rest.into_iter().rev() {
+            cluster.cut_power(machine);
+            cluster.start(machine);
+            cluster.until("it counts", 3000, |it| it.status(machine).confirmed);
+            cluster.write(20);
+        }
+        assert_eq!(cluster.status(a).incarnation, incarnation);
+        cluster.heal_and_check();
+    }
+}
+
+#[test]
+fn a_full_leader_pledges_itself() {
+    let mut cluster = Cluster::running(3, 1);
+    let [leader, rebooted, ..] = cluster.cast();
+    cluster.cut_power(rebooted);
+    fill(&mut cluster, leader);
+    assert_eq!(cluster.leader(), Some(leader));
+    cluster.start(rebooted);
+    cluster.until("it counts", 3000, Cluster::all_confirmed);
+    cluster.write(20);
+    cluster.heal_and_check();
 }

@@ -2,6 +2,9 @@
 
 mod protocol;
 
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use protocol::{Cluster, Position, Process, Role, Rule};
@@ -16,8 +19,10 @@ enum Step {
     Write(Process),
     Append { leader: Process, follower: Process, last: Position, tells_commit: bool },
     Name(Process),
+    Pledge { leader: Process, pledger: Process },
     Commit(Process),
     Reboot(Process),
+    LoseVote(Process),
     Forget { id: Process, kept: Position },
     Double { id: Process, kept: Position },
     ReinstallAllBut(Process),
@@ -29,22 +34,37 @@ struct Budget {
     elections: u8,
     handovers: u8,
     writes: u8,
+    pledges: u8,
     reboots: u8,
+    lost_votes: u8,
     lost_disks: u8,
     doubles: u8,
     reinstalls: u8,
-    /// Whether to begin before the first election.
-    is_new: bool,
+    /// Whether a leader after the first does anything. Its log is checked either way.
+    successors_act: bool,
+    start: Start,
 }
 
-struct Bounded(Rule, Budget);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Start {
+    Led,
+    LedByFullDisk,
+    Installed,
+}
 
-impl Model for Bounded {
-    type State = (Cluster, Budget);
+struct Bounded<const N: usize>(Rule, Budget);
+
+impl<const N: usize> Model for Bounded<N> {
+    type State = (Cluster<N>, Budget);
     type Action = Step;
 
     fn init_states(&self) -> Vec<Self::State> {
-        vec![(if self.1.is_new { Cluster::installed() } else { Cluster::new() }, self.1)]
+        let cluster = match self.1.start {
+            Start::Led => Cluster::new(),
+            Start::LedByFullDisk => Cluster::with_full_leader(),
+            Start::Installed => Cluster::installed(),
+        };
+        vec![(cluster, self.1)]
     }
 
     fn actions(&self, (cluster, left): &Self::State, steps: &mut Vec<Step>) {
@@ -54,6 +74,7 @@ impl Model for Bounded {
                 ((0..cluster.replicas.len()).filter(|&it| it != id), 0..=replica.last());
             steps.extend((left.elections > 0).then_some(Step::Stand(id)));
             steps.extend((left.reboots > 0).then_some(Step::Reboot(id)));
+            steps.extend((left.lost_votes > 0).then_some(Step::LoseVote(id)));
             steps.extend((left.reinstalls > 0).then_some(Step::ReinstallAllBut(id)));
             if left.lost_disks > 0 {
                 steps.extend(lengths.clone().map(|kept| Step::Forget { id, kept }));
@@ -67,8 +88,11 @@ impl Model for Bounded {
                     steps.extend(others.map(|voter| Step::Vote { candidate: id, voter }));
                     steps.push(Step::Win(id));
                 }
+                Role::Leader { .. } if replica.term > 1 && !left.successors_act => {}
                 Role::Leader { .. } => {
                     steps.extend([Step::Write(id), Step::Name(id), Step::Commit(id)]);
+                    let pledgers = (0..cluster.replicas.len()).filter(|_| left.pledges > 0);
+                    steps.extend(pledgers.map(|pledger| Step::Pledge { leader: id, pledger }));
                     for follower in others {
                         steps.push(Step::HandOver { leader: id, heir: follower });
                         for last in lengths.clone() {
@@ -90,7 +114,7 @@ impl Model for Bounded {
         let (rule, (mut it, mut left)) = (self.0, state.clone());
         let spend = |left: &mut u8| left.checked_sub(1).map(|rest| *left = rest);
         match step {
-            Step::Stand(id) => spend(&mut left.elections).and_then(|()| it.stand(id, false)),
+            Step::Stand(id) => spend(&mut left.elections).and_then(|()| it.stand(rule, id, false)),
             Step::HandOver { leader, heir } => {
                 spend(&mut left.handovers).and_then(|()| it.hand_over(leader, heir))
             }
@@ -102,8 +126,12 @@ impl Model for Bounded {
                 it.append(rule, leader, follower, last, tells_commit)
             }
             Step::Name(id) => it.name(id),
+            Step::Pledge { leader, pledger } => {
+                spend(&mut left.pledges).and_then(|()| it.pledge(rule, leader, pledger))
+            }
             Step::Commit(id) => it.commit(rule, id),
             Step::Reboot(id) => spend(&mut left.reboots).map(|()| it.reboot(id)),
+            Step::LoseVote(id) => spend(&mut left.lost_votes).map(|()| it.lose_vote(rule, id)),
             Step::Forget { id, kept } => {
                 spend(&mut left.lost_disks).and_then(|()| it.forget(id, kept))
             }
@@ -130,6 +158,9 @@ impl Model for Bounded {
             Property::always("every vote is enough", |model: &Self, (it, _): &Self::State| {
                 !it.is_stuck(model.0)
             }),
+            Property::always("some log meets every pledge", |_, (it, _): &Self::State| {
+                !it.has_hopeless_pledge()
+            }),
             Property::always("no quorum hides a commit", |model: &Self, (it, _): &Self::State| {
                 !it.misinforms_a_leader(model.0)
             }),
@@ -153,9 +184,10 @@ impl Model for Bounded {
 }
 
 /// The first broken property, with the steps that break it.
-fn counterexample(rule: Rule, budget: Budget) -> Option<String> {
+fn counterexample<const N: usize>(rule: Rule, budget: Budget) -> Option<String> {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
-    let checker = Bounded(rule, budget).checker().threads(threads);
+    let checker = Bounded::<N>(rule, budget).checker().threads(threads);
+    let checker = checker.symmetry_fn(|(cluster, left)| (cluster.renumbered(), *left));
     let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("{rule:?}, {budget:?}: {} states", checker.unique_state_count());
     let (property, path) = checker.discoveries().into_iter().next()?;
@@ -166,30 +198,39 @@ const NONE: Budget = Budget {
     elections: 0,
     handovers: 0,
     writes: 1,
+    pledges: 0,
     reboots: 0,
+    lost_votes: 0,
     lost_disks: 0,
     doubles: 0,
     reinstalls: 0,
-    is_new: false,
+    successors_act: true,
+    start: Start::Led,
 };
 const RIVALS: Budget = Budget { elections: 2, lost_disks: 1, ..NONE };
 const HANDOVER: Budget = Budget { elections: 1, handovers: 1, lost_disks: 1, ..NONE };
 const DISK_AFTER_DISK: Budget = Budget { elections: 1, lost_disks: 2, ..NONE };
 const DOUBLED: Budget = Budget { elections: 1, doubles: 1, ..NONE };
 const REBOOTS: Budget = Budget { elections: 1, reboots: 1, lost_disks: 1, ..NONE };
-const FOUNDING: Budget = Budget { elections: 2, lost_disks: 1, is_new: true, ..NONE };
-const BUNDLES: Budget = Budget { elections: 3, reinstalls: 1, is_new: true, ..NONE };
+const FOUNDING: Budget = Budget { elections: 2, lost_disks: 1, start: Start::Installed, ..NONE };
+const BUNDLES: Budget = Budget { elections: 3, reinstalls: 1, start: Start::Installed, ..NONE };
+const LOST_VOTE: Budget = Budget { writes: 0, lost_votes: 1, ..RIVALS };
+const PLEDGES: Budget = Budget { pledges: 2, ..DOUBLED };
+const FIVE: Budget = Budget { elections: 1, writes: 0, pledges: 2, successors_act: false, ..NONE };
+const FIVE_REBOOTED: Budget = Budget { reboots: 1, ..FIVE };
+const FIVE_DOUBLED: Budget = Budget { doubles: 1, ..FIVE };
+const FIVE_WITH_TWO_FAULTS: Budget = Budget { lost_disks: 1, ..FIVE_DOUBLED };
 
 #[test]
 fn no_state_within_the_bounds_breaks_a_property() {
-    for budget in [RIVALS, HANDOVER, DISK_AFTER_DISK, DOUBLED, REBOOTS, FOUNDING, BUNDLES] {
-        assert_eq!(counterexample(Rule::Real, budget), None);
+    for budget in [RIVALS, HANDOVER, DISK_AFTER_DISK, DOUBLED, REBOOTS, FOUNDING, BUNDLES, LOST_VOTE] {
+        assert_eq!(counterexample::<3>(Rule::Real, budget), None);
     }
 }
 
 #[test]
 fn a_rebooted_majority_that_serves_can_lack_a_commit() {
-    let checker = Bounded(Rule::TrustTheRebooted, REBOOTS).checker().spawn_dfs().join();
+    let checker = Bounded::<3>(Rule::TrustTheRebooted, REBOOTS).checker().spawn_dfs().join();
     let path = checker.discovery("a later leader holds what has committed");
     println!("{:?}", path.expect("the rule is unsafe").into_actions());
 }
@@ -208,7 +249,71 @@ fn each_mistake_is_found_within_the_same_bounds() {
         (Rule::FillAnyBlank, BUNDLES),
         (Rule::DistrustFounders, FOUNDING),
         (Rule::InformedByAnyMajority, RIVALS),
+        (Rule::PledgerStands, PLEDGES),
+        (Rule::TermFromLog, LOST_VOTE),
     ] {
-        assert!(counterexample(rule, budget).is_some(), "{rule:?} broke nothing");
+        assert!(counterexample::<3>(rule, budget).is_some(), "{rule:?} broke nothing");
     }
+}
+
+#[test]
+fn pledges_break_no_property() {
+    assert_eq!(counterexample::<3>(Rule::Real, PLEDGES), None);
+    for budget in [FIVE_REBOOTED, Budget { start: Start::LedByFullDisk, ..FIVE_REBOOTED }, FIVE_DOUBLED] {
+        assert_eq!(counterexample::<5>(Rule::Real, budget), None);
+    }
+}
+
+#[test]
+#[ignore = "21 million states take minutes"]
+fn pledges_break_no_property_beside_a_doubled_process_and_a_lost_disk() {
+    assert_eq!(counterexample::<5>(Rule::Real, FIVE_WITH_TWO_FAULTS), None);
+}
+
+#[test]
+fn each_mistake_in_pledges_is_found_among_five() {
+    for (rule, budget) in [
+        (Rule::PledgeOnlyRetires, FIVE_WITH_TWO_FAULTS),
+        (Rule::PledgeBeforeMajority, Budget { start: Start::LedByFullDisk, ..FIVE_REBOOTED }),
+    ] {
+        assert!(counterexample::<5>(rule, budget).is_some(), "{rule:?} broke nothing");
+    }
+}
+
+#[test]
+fn no_random_run_of_five_breaks_a_property() {
+    let runs = std::env::var("LOG_MODEL_RUNS").map_or(20_000, |it| it.parse().unwrap());
+    let many = Budget { elections: 3, pledges: 9, reboots: 1, lost_disks: 2, doubles: 1, ..NONE };
+    for budget in [many, Budget { reboots: 3, doubles: 0, start: Start::LedByFullDisk, ..many }] {
+        assert_eq!((0..runs).find_map(|seed| walk(&Bounded(Rule::Real, budget), seed)), None);
+    }
+}
+
+/// One random run, for bounds with too many states. Each seed favours other kinds of step, and the
+/// budget's are rare, or all would be spent at once.
+fn walk(model: &Bounded<5>, seed: u64) -> Option<String> {
+    let (mut rng, properties) = (ChaCha8Rng::seed_from_u64(seed), model.properties());
+    let [fault, election, silence] = [(); 3].map(|()| 0.5f64.powi(rng.random_range(0..6)));
+    let is_full: [bool; 8] = rng.random();
+    let weight = |step: &Step| match *step {
+        Step::Reboot(_) | Step::Forget { .. } | Step::Double { .. } => fault / 4.0,
+        Step::Stand(_) => election / 4.0,
+        Step::Append { follower, last, .. } if is_full[follower] && last > 1 => silence / 8.0,
+        Step::Append { .. } | Step::Write(_) => 1.0,
+        _ => 4.0,
+    };
+    let (mut state, mut path, mut steps) = (model.init_states().remove(0), Vec::new(), Vec::new());
+    for _ in 0..400 {
+        steps.clear();
+        model.actions(&state, &mut steps);
+        let step = *steps.choose_weighted(&mut rng, weight).ok()?;
+        let Some(next) = model.next_state(&state, step).filter(|it| *it != state) else { continue };
+        model.within_boundary(&next).then_some(())?;
+        state = next;
+        path.push(step);
+        if let Some(broken) = properties.iter().find(|it| !(it.condition)(model, &state)) {
+            return Some(format!("seed {seed}: not so that {}, after {path:?}", broken.name));
+        }
+    }
+    None
 }

@@ -1,14 +1,17 @@
-//! The old-disk rule and the handover, as a state machine of three replicas.
+//! The old-disk rule and the handover, as a state machine of `N` replicas.
 //!
 //! A request and its answer are one step, but the answer then stays in its tally for any length of
 //! time, whatever becomes of the replica that gave it. That covers late votes and acknowledgements
 //! from dead incarnations. Timers, pre-votes and complaints only choose when a replica stands, so
 //! here any replica may stand at any time. Names follow `src/core.rs` and `src/raft`.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
+
 use smallvec::SmallVec;
 
-const REPLICAS: usize = 3;
-const MAJORITY: usize = 2;
+const fn majority(replicas: usize) -> usize {
+    replicas / 2 + 1
+}
 
 type Id = usize;
 /// An index of `Cluster::replicas`. One past the last id is a replaced process that still runs.
@@ -16,7 +19,9 @@ pub type Process = usize;
 type Incarnation = u8;
 /// A length of log, and so the position of its last entry.
 pub type Position = u8;
-pub type Log = SmallVec<[Entry; 8]>;
+pub type Log<const N: usize> = SmallVec<[Entry<N>; 8]>;
+/// The term and position of an entry.
+type Rank = (u8, Position);
 
 /// Each rule but the first is a mistake, which the checker must find.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,13 +40,19 @@ pub enum Rule {
     InformedByAnyMajority,
     /// A majority in which nobody is confirmed, as after a power cut, is a quorum.
     TrustTheRebooted,
+    /// In place of a pledge, a replica only stops heeding the incarnations that the entry retires.
+    PledgeOnlyRetires,
+    PledgeBeforeMajority,
+    PledgerStands,
+    /// A replica without its `vote` goes on from the term of its last entry.
+    TermFromLog,
 }
 
 /// Every entry names an incarnation of each replica. A client's repeats the names before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Entry {
+pub struct Entry<const N: usize> {
     pub term: u8,
-    incarnations: [Incarnation; REPLICAS],
+    incarnations: [Incarnation; N],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -51,6 +62,8 @@ struct Answer {
     held: Position,
     /// The leader's last incarnation entry, when it asked.
     promised: Position,
+    /// The entry of this term that it is pledged to.
+    pledged: Position,
     is_founder: bool,
 }
 
@@ -62,29 +75,35 @@ pub enum Role {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Replica {
+pub struct Replica<const N: usize> {
     id: Id,
     pub term: u8,
     voted: Option<(u8, Incarnation)>,
     incarnation: Incarnation,
     pub confirmed: bool,
-    pub log: Log,
+    /// It votes for no log that ranks below this.
+    pledge: Rank,
+    /// Only for [`Rule::PledgeOnlyRetires`]. It heeds no incarnation before these.
+    least_heeded: [Incarnation; N],
+    /// It leads, and has all but its first entry only in memory.
+    is_full_leader: bool,
+    pub log: Log<N>,
     /// Its disk has voted for a log that ended with the genesis.
     is_founder: bool,
     pub role: Role,
     /// A candidate's votes, or a leader's acknowledgements.
-    answers: [Option<Answer>; REPLICAS],
+    answers: [Option<Answer>; N],
     /// It has lost entries or votes, and has not been confirmed since.
     pub is_forgetful: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Cluster {
-    pub replicas: SmallVec<[Replica; REPLICAS + 1]>,
+pub struct Cluster<const N: usize> {
+    pub replicas: Vec<Replica<N>>,
     /// An order to stand, which may arrive at any later time: the heir, the term and the last entry.
     pub order: Option<(Process, u8, Position)>,
     /// The longest log that any leader has committed, and in which term.
-    pub committed: (Log, u8),
+    pub committed: (Log<N>, u8),
     /// One bit for each term that has had a leader.
     led_terms: u8,
     pub has_two_leaders_in_a_term: bool,
@@ -96,13 +115,23 @@ pub struct Cluster {
     pub has_elected_bundles: bool,
 }
 
-impl Replica {
+impl<const N: usize> Replica<N> {
     pub fn last(&self) -> Position {
         self.log.len() as Position
     }
 
-    fn rank(&self) -> (u8, Position) {
+    fn rank(&self) -> Rank {
         (self.log.last().map_or(0, |entry| entry.term), self.last())
+    }
+
+    fn synced(&self) -> Position {
+        if self.is_full_leader { 1 } else { self.last() }
+    }
+
+    /// At worst its process restarts, with only what it has synced.
+    fn step_down(&mut self) {
+        self.log.truncate(self.synced().into());
+        (self.role, self.answers, self.is_full_leader) = (Role::Follower, [None; N], false);
     }
 
     fn named(&self, id: Id) -> Option<Incarnation> {
@@ -110,13 +139,14 @@ impl Replica {
     }
 
     fn has_retired(&self, rule: Rule, id: Id, incarnation: Incarnation) -> bool {
-        rule != Rule::IgnoreIncarnations
-            && self.named(id) != Some(incarnation)
-            && self.log.iter().any(|entry| entry.incarnations[id] == incarnation)
+        let is_replaced = self.named(id) != Some(incarnation)
+            && self.log.iter().any(|entry| entry.incarnations[id] == incarnation);
+        rule != Rule::IgnoreIncarnations && (is_replaced || incarnation < self.least_heeded[id])
     }
 
     fn counts(&self, rule: Rule, id: Id, answer: Answer) -> bool {
-        let is_current = self.named(id) == Some(answer.incarnation);
+        let is_current = self.named(id) == Some(answer.incarnation)
+            && answer.incarnation >= self.least_heeded[id];
         rule == Rule::CountUnconfirmed
             || (answer.confirmed && (is_current || rule == Rule::IgnoreIncarnations))
     }
@@ -124,7 +154,8 @@ impl Replica {
     fn answer(&self, held: Position, promised: Position) -> Answer {
         let (incarnation, confirmed, is_founder) =
             (self.incarnation, self.confirmed, self.is_founder);
-        Answer { incarnation, confirmed, held, promised, is_founder }
+        let pledged = if self.pledge.0 == self.term { self.pledge.1 } else { 0 };
+        Answer { incarnation, confirmed, held, promised, pledged, is_founder }
     }
 
     /// How many of the votes that it has come from disks that are not blank.
@@ -143,10 +174,10 @@ impl Replica {
     }
 
     /// The answers that it has, with its own.
-    fn tally(&self) -> impl Iterator<Item = (Id, Answer)> + Clone + use<> {
+    fn tally(&self) -> impl Iterator<Item = (Id, Answer)> + Clone + use<N> {
         let mut answers = self.answers;
-        answers[self.id] = Some(self.answer(self.last(), self.last()));
-        (0..REPLICAS).filter_map(move |id| Some((id, answers[id]?)))
+        answers[self.id] = Some(self.answer(self.synced(), self.last()));
+        (0..N).filter_map(move |id| Some((id, answers[id]?)))
     }
 
     fn is_quorum(&self, rule: Rule, answers: impl Iterator<Item = (Id, Answer)> + Clone) -> bool {
@@ -154,14 +185,14 @@ impl Replica {
         let present = answers.filter(|&(id, it)| !self.has_retired(rule, id, it.incarnation));
         let is_trusted =
             rule == Rule::TrustTheRebooted && present.clone().all(|(_, it)| !it.confirmed);
-        counted.count() >= MAJORITY
-            || present.count() >= if is_trusted { MAJORITY } else { REPLICAS }
+        counted.count() >= majority(N)
+            || present.count() >= if is_trusted { majority(N) } else { N }
     }
 
     fn enter_term(&mut self, term: u8) {
         if term > self.term {
             (self.term, self.voted) = (term, None);
-            (self.role, self.answers) = (Role::Follower, [None; REPLICAS]);
+            self.step_down();
         }
     }
 
@@ -169,7 +200,7 @@ impl Replica {
     fn confirm_if_ready(
         &mut self,
         rule: Rule,
-        committed: &[Entry],
+        committed: &[Entry<N>],
         held: Position,
         incarnations_at: Position,
     ) {
@@ -180,6 +211,9 @@ impl Replica {
         self.confirmed |=
             (is_named && held >= incarnations_at) || rule == Rule::ConfirmWithoutTheLog;
         self.is_forgetful &= !self.confirmed;
+        if held >= incarnations_at {
+            self.pledge = (0, 0);
+        }
     }
 
     fn append_incarnations(&mut self, first: Position) {
@@ -191,16 +225,19 @@ impl Replica {
 }
 
 /// Each step returns `None` if it cannot happen.
-impl Cluster {
+impl<const N: usize> Cluster<N> {
     /// The first replica leads, and all hold its first entry.
     pub fn new() -> Self {
-        let log = Log::from_slice(&[Entry { term: 1, incarnations: [0; REPLICAS] }]);
+        let log = Log::from_slice(&[Entry { term: 1, incarnations: [0; N] }]);
         let replica = |id| Replica {
             id,
             term: 1,
             voted: Some((0, 0)),
             incarnation: 0,
             confirmed: true,
+            pledge: (0, 0),
+            least_heeded: [0; N],
+            is_full_leader: false,
             log: log.clone(),
             is_founder: true,
             role: if id == 0 {
@@ -208,11 +245,11 @@ impl Cluster {
             } else {
                 Role::Follower
             },
-            answers: [None; REPLICAS],
+            answers: [None; N],
             is_forgetful: false,
         };
         Self {
-            replicas: (0..REPLICAS).map(replica).collect(),
+            replicas: (0..N).map(replica).collect(),
             order: None,
             committed: (log, 1),
             led_terms: 1 << 1,
@@ -224,10 +261,53 @@ impl Cluster {
         }
     }
 
+    pub fn with_full_leader() -> Self {
+        let mut cluster = Self::new();
+        cluster.replicas[0].is_full_leader = true;
+        cluster
+    }
+
+    /// The same state with the replicas' ids in a standard order. No rule depends on an id.
+    pub fn renumbered(&self) -> Self {
+        let mut order: [Id; N] = std::array::from_fn(|id| id);
+        order.sort_by_cached_key(|&id| {
+            let mut traits = DefaultHasher::new();
+            let mut regard = 0u64;
+            for it in &self.replicas {
+                if it.id == id {
+                    (it.term, it.incarnation, it.confirmed, it.rank(), it.role, it.pledge)
+                        .hash(&mut traits);
+                    (it.is_forgetful, it.voted.is_some()).hash(&mut traits);
+                } else if let Some(answer) = it.answers[id] {
+                    regard ^=
+                        BuildHasherDefault::<DefaultHasher>::new().hash_one((it.role, answer));
+                }
+            }
+            (traits.finish(), regard)
+        });
+        let new_id = |old: Id| order.iter().position(|&it| it == old).expect("every id is there");
+        let mut cluster = self.clone();
+        for it in &mut cluster.replicas {
+            it.id = new_id(it.id);
+            it.voted = it.voted.map(|(id, incarnation)| (new_id(id.into()) as u8, incarnation));
+            it.answers = order.map(|old| it.answers[old]);
+            it.least_heeded = order.map(|old| it.least_heeded[old]);
+        }
+        let logs = cluster.replicas.iter_mut().map(|it| &mut it.log);
+        for entry in logs.chain([&mut cluster.committed.0]).flatten() {
+            entry.incarnations = order.map(|old| entry.incarnations[old]);
+        }
+        cluster.replicas[..N].sort_by_key(|it| it.id);
+        if let Some((heir, ..)) = cluster.order.as_mut().filter(|it| it.0 < N) {
+            *heir = new_id(*heir);
+        }
+        cluster
+    }
+
     /// As `init` leaves it: all hold the genesis, and none has run.
     pub fn installed() -> Self {
         let mut cluster = Self { has_genesis: true, ..Self::new() };
-        (0..REPLICAS).for_each(|id| cluster.install(id));
+        (0..N).for_each(|id| cluster.install(id));
         cluster
     }
 
@@ -243,20 +323,26 @@ impl Cluster {
     pub fn reinstall_all_but(&mut self, survivor: Process) -> Option<()> {
         let it = &self.replicas[survivor];
         let is_leading = matches!(it.role, Role::Leader { .. });
-        (it.last() > 1 && (is_leading || it.answers == [None; REPLICAS])).then_some(())?;
-        (0..REPLICAS).filter(|&id| id != survivor).for_each(|id| self.install(id));
+        (it.last() > 1 && (is_leading || it.answers == [None; N])).then_some(())?;
+        (0..N).filter(|&id| id != survivor).for_each(|id| self.install(id));
         self.is_reinstalled = true;
         Some(())
     }
 
     /// Whether a candidate has every vote, and cannot lead though only a minority has lost a disk.
     pub fn is_stuck(&self, rule: Rule) -> bool {
-        let is_stuck = |it: &Replica| {
+        let is_stuck = |it: &Replica<N>| {
             matches!(it.role, Role::Candidate { .. })
-                && it.tally().count() == REPLICAS
-                && it.count_disks(rule) < MAJORITY
+                && it.tally().count() == N
+                && it.count_disks(rule) < majority(N)
         };
         self.has_genesis && !self.is_reinstalled && self.replicas.iter().any(is_stuck)
+    }
+
+    /// Whether some replica would vote for no log that is left.
+    pub fn has_hopeless_pledge(&self) -> bool {
+        let living = self.replicas[..N].iter();
+        living.clone().map(|it| it.pledge).max() > living.map(Replica::rank).max()
     }
 
     /// Whether a leader's answers could tell it that an entry has not committed, when an earlier
@@ -268,17 +354,19 @@ impl Cluster {
             let acknowledgements = it.tally().filter(|(_, answer)| answer.promised > 0);
             let lacking = acknowledgements.filter(|(_, it)| usize::from(it.held) < committed.len());
             match rule {
-                Rule::InformedByAnyMajority => lacking.count() >= MAJORITY,
+                Rule::InformedByAnyMajority => lacking.count() >= majority(N),
                 _ => it.is_quorum(rule, lacking),
             }
         })
     }
 
-    pub fn stand(&mut self, id: Process, is_heir: bool) -> Option<()> {
+    pub fn stand(&mut self, rule: Rule, id: Process, is_heir: bool) -> Option<()> {
         // A log that ends with the genesis wins a pre-vote only if every other does.
         let has_been_led = self.has_genesis && self.replicas.iter().any(|it| it.last() > 1);
         let it = &mut self.replicas[id];
+        it.step_down();
         (it.last() > u8::from(has_been_led)).then_some(())?;
+        (it.rank() >= it.pledge || rule == Rule::PledgerStands).then_some(())?;
         it.note_vote_for(Rule::Real, it.last());
         it.enter_term(it.term + 1);
         (it.voted, it.role) = (Some((it.id as u8, it.incarnation)), Role::Candidate { is_heir });
@@ -298,7 +386,7 @@ impl Cluster {
         let counts = it.counts(rule, it.id, it.answer(0, 0));
         (counts && it.term == term && it.rank() == (term, last)).then_some(())?;
         // No real rule tells an heir from any other candidate.
-        self.stand(heir, matches!(rule, Rule::HeirNeedsNoVote | Rule::HeirSkipsLogCheck))
+        self.stand(rule, heir, matches!(rule, Rule::HeirNeedsNoVote | Rule::HeirSkipsLogCheck))
     }
 
     pub fn vote(&mut self, rule: Rule, candidate: Process, voter: Process) -> Option<()> {
@@ -312,7 +400,8 @@ impl Cluster {
             .then_some(())?;
         it.enter_term(asker.term);
         let choice = (asker.id as u8, asker.incarnation);
-        let is_fit = asker.rank() >= it.rank() || (is_heir && rule == Rule::HeirSkipsLogCheck);
+        let is_fit = asker.rank() >= it.rank().max(it.pledge)
+            || (is_heir && rule == Rule::HeirSkipsLogCheck);
         if is_fit && *it.voted.get_or_insert(choice) == choice {
             it.note_vote_for(rule, asker.last());
             let known = if self.has_genesis { 2 } else { 1 };
@@ -324,11 +413,11 @@ impl Cluster {
     pub fn win(&mut self, rule: Rule, id: Process) -> Option<()> {
         let it = &mut self.replicas[id];
         let Role::Candidate { is_heir } = it.role else { return None };
-        let is_won = (it.is_quorum(rule, it.tally()) && it.count_disks(rule) >= MAJORITY)
+        let is_won = (it.is_quorum(rule, it.tally()) && it.count_disks(rule) >= majority(N))
             || (is_heir && rule == Rule::HeirNeedsNoVote);
         (is_won && !it.has_retired(rule, it.id, it.incarnation)).then_some(())?;
-        let needs_all = it.tally().filter(|&(id, v)| it.counts(rule, id, v)).count() < MAJORITY;
-        for voter in 0..REPLICAS {
+        let needs_all = it.tally().filter(|&(id, v)| it.counts(rule, id, v)).count() < majority(N);
+        for voter in 0..N {
             let is_kept = |vote: &Answer| {
                 !it.has_retired(rule, voter, vote.incarnation)
                     && (needs_all || it.named(voter) == Some(vote.incarnation))
@@ -359,11 +448,11 @@ impl Cluster {
         last: Position,
         tells_commit: bool,
     ) -> Option<()> {
-        let is_blank = |it: &Replica| it.last() == 0 || (it.last() == 1 && !it.is_founder);
+        let is_blank = |it: &Replica<N>| it.last() == 0 || (it.last() == 1 && !it.is_founder);
         if self.has_genesis && is_blank(&self.replicas[follower]) && rule != Rule::FillAnyBlank {
             let term = self.replicas[leader].term;
             let witnesses = self.replicas.iter().filter(|it| !is_blank(it) && it.term <= term);
-            (witnesses.count() >= MAJORITY).then_some(())?;
+            (witnesses.count() >= majority(N)).then_some(())?;
         }
         let [sender, it] = self
             .replicas
@@ -377,7 +466,7 @@ impl Cluster {
             .then_some(())?;
         it.enter_term(sender.term);
         if rule != Rule::StayCandidate {
-            (it.role, it.answers) = (Role::Follower, [None; REPLICAS]);
+            (it.role, it.answers) = (Role::Follower, [None; N]);
         }
         if !it.log.starts_with(sent) {
             it.log = Log::from_slice(sent);
@@ -396,6 +485,24 @@ impl Cluster {
         Some(())
     }
 
+    /// A confirmed replica that lacks the last incarnation entry pledges itself to it, and answers.
+    pub fn pledge(&mut self, rule: Rule, leader: Process, pledger: Process) -> Option<()> {
+        let (asker, it) = (&self.replicas[leader], &self.replicas[pledger]);
+        let Role::Leader { incarnations_at: at, .. } = asker.role else { return None };
+        let holders = asker.tally().filter(|(_, answer)| answer.held >= at).count();
+        (holders >= majority(N) || rule == Rule::PledgeBeforeMajority).then_some(())?;
+        let (id, known) = asker.tally().find(|&(id, _)| id == it.id)?;
+        (known.incarnation == it.incarnation && it.term == asker.term).then_some(())?;
+        (known.confirmed && known.held < at).then_some(())?;
+        let (entry, it) = (asker.log[usize::from(at) - 1], &mut self.replicas[pledger]);
+        match rule {
+            Rule::PledgeOnlyRetires => it.least_heeded = entry.incarnations,
+            _ => it.pledge = (entry.term, at),
+        }
+        self.replicas[leader].answers[id] = Some(Answer { pledged: at, ..known });
+        Some(())
+    }
+
     /// A new incarnation has answered.
     pub fn name(&mut self, leader: Process) -> Option<()> {
         let it = &mut self.replicas[leader];
@@ -410,18 +517,18 @@ impl Cluster {
         let Role::Leader { first, incarnations_at } = it.role else { return None };
         let holders = |at| it.tally().filter(move |(_, answer)| answer.held >= at);
         let by_quorum = (first..=it.last()).rfind(|&at| it.is_quorum(rule, holders(at)));
-        let is_bound = |it: Answer| {
-            it.held >= incarnations_at || (it.promised >= incarnations_at && !it.confirmed)
-        };
-        let is_assured = holders(incarnations_at).count() >= MAJORITY
-            && it.tally().filter(|&(_, answer)| is_bound(answer)).count() == REPLICAS;
+        let backs = |it: Answer| it.held.max(it.pledged) >= incarnations_at;
+        let is_bound = |it: Answer| backs(it) || (it.promised >= incarnations_at && !it.confirmed);
+        let is_assured = holders(incarnations_at).count() >= majority(N)
+            && (it.is_quorum(rule, it.tally().filter(|&(_, answer)| backs(answer)))
+                || it.tally().filter(|&(_, answer)| is_bound(answer)).count() == N);
         let commit = by_quorum.max(is_assured.then_some(incarnations_at))?;
         let (new, old) = (&it.log[..usize::from(commit)], &self.committed.0);
         self.has_lost_a_commit |= !new.starts_with(old) && !old.starts_with(new);
         if new.len() > old.len() {
             self.committed = (Log::from_slice(new), it.term);
         }
-        it.confirm_if_ready(rule, &self.committed.0, it.last(), incarnations_at);
+        it.confirm_if_ready(rule, &self.committed.0, it.synced(), incarnations_at);
         Some(())
     }
 
@@ -433,14 +540,27 @@ impl Cluster {
 
     /// The marker is lost, and the disk is whole.
     pub fn reboot(&mut self, id: Process) {
+        let namesakes = self.replicas.iter().filter(|it| it.id == self.replicas[id].id);
+        let latest = namesakes.map(|it| it.incarnation).fold(0, Incarnation::max);
         let it = &mut self.replicas[id];
-        (it.incarnation, it.confirmed) = (it.incarnation + 1, false);
-        (it.role, it.answers) = (Role::Follower, [None; REPLICAS]);
+        (it.incarnation, it.confirmed) = (latest + 1, false);
+        (it.pledge, it.least_heeded) = ((0, 0), [0; N]);
+        it.step_down();
+    }
+
+    /// The marker and the `vote` file are lost. The entries are whole, so it is not one of the minority.
+    pub fn lose_vote(&mut self, rule: Rule, id: Process) {
+        self.reboot(id);
+        let it = &mut self.replicas[id];
+        it.term = if rule == Rule::TermFromLog { it.rank().0 } else { it.term + 1 };
+        it.voted = None;
     }
 
     /// The disk comes back with only `kept` entries, and no memory of any later term or vote.
     pub fn forget(&mut self, id: Process, kept: Position) -> Option<()> {
-        let is_minority = (0..REPLICAS).all(|it| it == id || !self.replicas[it].is_forgetful);
+        let forgetful =
+            (0..N).filter(|&it| it == self.replicas[id].id || self.replicas[it].is_forgetful);
+        let is_minority = forgetful.count() < majority(N);
         (is_minority && kept <= self.replicas[id].last()).then_some(())?;
         self.reboot(id);
         let it = &mut self.replicas[id];
