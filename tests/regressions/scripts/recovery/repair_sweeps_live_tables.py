@@ -1,5 +1,5 @@
-"""The log is down while 520 large commits wait on a projection, which meets a damaged file and empties its store. The log
-returns, and stalls for a moment in the replay. Expected (P1, P2): a table that nobody touched keeps its rows. Got: the
+"""The log is down while 520 large commits wait on a projection, which meets a damaged file. The log returns, so that it
+empties its store, and stalls for a moment in the replay. Expected (P1, P2): a table that nobody touched keeps its rows. Got: the
 sweeper of dropped tables deletes them all, through the log. CONTROL=1 has 400 commits wait.
 """
 
@@ -13,7 +13,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-from rig import Cluster, run, wait_for
+from rig import Cluster, run
 
 WRITERS = 400 if os.environ.get("CONTROL") == "1" else 520
 WAIT_LIMIT = 12
@@ -73,10 +73,10 @@ def check() -> list[str]:
                     run_file.write(b"damage")
         with contextlib.suppress(psycopg.Error):
             db.execute("SELECT id FROM scans WHERE id = 7")
-        wait_for("the store to be emptied", lambda: health(c)["replayed_position"] == 0, 5)
 
         c.start("log1")
-        while health(c)["replayed_position"] <= first:
+        while not first < health(c)["replayed_position"] < last:
+            assert time.monotonic() < expiry, "the commits ended before the replay began"
             time.sleep(0.002)
         c.pause("log1")
         time.sleep(max(0, expiry - time.monotonic()) + 3)
