@@ -86,6 +86,11 @@ impl Marker {
         Ok(Self { file, owner, is_lone: config.replicas == 1, written })
     }
 
+    /// The last process's, which is as late as any that it acted on.
+    pub fn vote(&self) -> Option<Vote> {
+        self.written.map(|it| it.hard_state.vote)
+    }
+
     /// The last process's hard state, if the disk has all that it had. Otherwise a new
     /// incarnation's. `vote` is the one on disk.
     ///

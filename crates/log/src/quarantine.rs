@@ -2,7 +2,8 @@
 //!
 //! Without that file the disk is an old one, which the others can mend. But the fault may pass, and may
 //! have struck most disks at once. So the file is set aside only once a majority of the replicas, without
-//! this one, holds every committed entry that it may have had.
+//! this one, holds every committed entry that it may have had. A `vote` holds no entries, and
+//! need not wait for that if a vote at least as late is known.
 
 use std::sync::Arc;
 
@@ -10,8 +11,10 @@ use daybook_disk::{Disk, is_damage};
 use daybook_format::Time;
 
 use crate::driver::Outbox;
-use crate::others::Others;
-use crate::storage::set_aside;
+use crate::hard_state::Marker;
+use crate::others::{Others, PATIENCE};
+use crate::storage::vote::{self, Vote};
+use crate::storage::{ceiling, set_aside};
 use crate::{Config, Input, LogError};
 
 #[derive(Debug)]
@@ -20,11 +23,12 @@ pub struct Quarantine {
     pub marker: Arc<dyn Disk>,
     pub file: String,
     others: Others,
+    began: Time,
 }
 
 impl Quarantine {
-    pub fn new(data: Arc<dyn Disk>, marker: Arc<dyn Disk>, file: String, others: Others) -> Self {
-        Self { data, marker, file, others }
+    pub fn new(data: Arc<dyn Disk>, marker: Arc<dyn Disk>, file: String, config: &Config, now: Time) -> Self {
+        Self { data, marker, file, others: Others::new(config, now), began: now }
     }
 
     pub fn handle(&mut self, input: Input) {
@@ -43,8 +47,18 @@ impl Quarantine {
             return Ok(true);
         }
         if is_spare {
-            set_aside(&*self.data, &self.file)?;
+            return set_aside(&*self.data, &self.file).map(|()| true);
         }
-        Ok(is_spare)
+        let is_due = self.file == vote::FILE && now.since(self.began) >= PATIENCE;
+        Ok(is_due && self.replace_vote(config)?)
+    }
+
+    fn replace_vote(&self, config: &Config) -> Result<bool, LogError> {
+        let Some(term) = ceiling::load(&*self.data, config.cluster) else { return Ok(false) };
+        let last = Marker::open(&*self.marker, config)?.vote();
+        match vote::replace(&*self.data, config.cluster, last.unwrap_or(Vote { term, choice: None })) {
+            Err(error) if error.is_disk_full() => Ok(false),
+            replaced => replaced.map(|()| true),
+        }
     }
 }

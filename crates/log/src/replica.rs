@@ -11,7 +11,6 @@ use rand_chacha::ChaCha8Rng;
 use crate::driver::Outbox;
 use crate::hard_state::Marker;
 use crate::mend::Mending;
-use crate::others::Others;
 use crate::quarantine::Quarantine;
 use crate::running::Running;
 use crate::storage::{Scan, Storage, end};
@@ -221,8 +220,7 @@ impl Phase {
             Err(LogError::Io { action: "open", file, source })
                 if config.replicas > 1 && is_damage(&source) =>
             {
-                let others = Others::new(config, now.time);
-                return Ok(Self::Quarantine(Quarantine::new(data, marker, file, others)));
+                return Ok(Self::Quarantine(Quarantine::new(data, marker, file, config, now.time)));
             }
             scan => scan?,
         };

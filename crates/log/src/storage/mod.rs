@@ -5,6 +5,7 @@
 
 mod catalog;
 mod catch_up;
+pub mod ceiling;
 mod chore;
 pub mod end;
 mod floor;

@@ -54,9 +54,19 @@ pub fn intact_copies(disk: &dyn Disk) -> Result<Vec<Ballot>, LogError> {
     Ok(copies)
 }
 
-pub fn save(disk: &dyn Disk, ballot: Ballot) -> Result<(), LogError> {
+fn encode(ballot: Ballot) -> Vec<u8> {
     let mut slot = record::encode(&ballot);
     slot.resize(SLOT_BYTES, 0);
+    slot.repeat(2)
+}
+
+/// Takes the place of a file that does not open, and claims nothing else that it may have said.
+pub fn replace(disk: &dyn Disk, cluster: ClusterId, vote: Vote) -> Result<(), LogError> {
+    let ballot = Ballot { cluster, vote, is_founder: false, is_all_marked: false };
+    disk.replace(FILE, &encode(ballot)).map_err(LogError::io("write", FILE))
+}
+
+pub fn save(disk: &dyn Disk, ballot: Ballot) -> Result<(), LogError> {
     let existing = open_if_present(disk, FILE)?;
     let is_new = existing.is_none();
     let file =
@@ -64,6 +74,6 @@ pub fn save(disk: &dyn Disk, ballot: Ballot) -> Result<(), LogError> {
     if is_new {
         sync_folder(disk)?;
     }
-    file.write_at(0, &slot.repeat(2)).map_err(LogError::io("write", FILE))?;
+    file.write_at(0, &encode(ballot)).map_err(LogError::io("write", FILE))?;
     file.sync().map_err(LogError::sync(FILE))
 }

@@ -12,7 +12,7 @@ use daybook_format::{ClusterId, Position, Term, Timestamp};
 
 use super::catalog::Catalog;
 use super::chore::SPARE;
-use super::end;
+use super::{ceiling, end};
 use super::frame::{self, HEADER_BYTES, Stamp};
 use super::segment::{Segment, remove_if_present, sync_folder};
 use super::vote::{self, Ballot};
@@ -152,6 +152,9 @@ impl WriteJob {
 
     fn try_run(self, done: &mut WriteDone) -> Result<(), LogError> {
         if let Some(ballot) = self.ballot {
+            if self.lone.is_none() {
+                ceiling::keep_above(&*self.disk, ballot.cluster, ballot.vote.term)?;
+            }
             vote::save(&*self.disk, ballot)?;
             done.ballot = Some(ballot);
         }

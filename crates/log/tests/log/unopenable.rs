@@ -70,3 +70,48 @@ fn nothing_is_set_aside_while_a_peer_that_completes_the_quorum_lags() {
         cluster.heal_and_check();
     }
 }
+
+#[test]
+fn a_vote_is_replaced_by_one_as_late_even_with_no_leader() {
+    for (seed, reboots) in (0..8).map(|seed| (seed, seed % 2 == 0)) {
+        let mut cluster = Cluster::running(5, seed);
+        let before = cluster.status(0);
+        (0..5).for_each(|it| cluster.kill(it));
+        let spoiled = 0..if seed < 4 { 1 } else { 5 };
+        spoiled.for_each(|it| _ = spoil(&mut cluster, it, "vote", reboots));
+        cluster.until("it takes part", 6000, |it| it.status(0).incarnation.is_some());
+        let after = cluster.status(0);
+        assert!(after.durable >= before.durable);
+        if reboots {
+            assert!(after.term > before.term && !after.confirmed);
+        } else {
+            assert_eq!((after.term, after.incarnation), (before.term, before.incarnation));
+        }
+        cluster.heal_and_check();
+    }
+}
+
+/// Had the power failed everywhere when D and E lost it, all five would see just what they see here,
+/// and could do without A's segment. Here two disks are old, which is allowed, and only it has the writes.
+#[test]
+fn after_a_power_cut_nobody_can_know_that_a_segment_is_spare() {
+    let mut cluster = Cluster::running(5, 4);
+    let [a, b, c, d, e] = cluster.cast();
+    [d, e].into_iter().for_each(|machine| cluster.cut_power(machine));
+    let earlier = [b, c].map(|machine| (machine, cluster.machines[machine].disk.copy(0)));
+    let names = cluster.machines[a].disk.list().unwrap();
+    cluster.machines[a].is_upkeep_held = true;
+    let had = cluster.status(a).last;
+    cluster.until("more is saved", 1000, |it| it.history.tip().position > had);
+    assert_eq!(cluster.machines[a].disk.list().unwrap(), names);
+
+    spoil(&mut cluster, a, ".open", true);
+    [b, c].into_iter().for_each(|machine| cluster.cut_power(machine));
+    earlier.into_iter().for_each(|(machine, disk)| cluster.swap_disk(machine, disk));
+    [d, e].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.run(20_000);
+    assert_eq!(cluster.leader(), None);
+    assert!([b, c, d, e].iter().all(|&machine| cluster.status(machine).durable <= had));
+    cluster.swap_disk(a, cluster.machines[a].disk.copy(0));
+    cluster.heal_and_check();
+}

@@ -179,6 +179,23 @@ fn later_drops_are_swept_too_and_each_key_once() {
     }
 }
 
+/// Another cluster's leftovers stand in for those that a faulty search would give.
+#[test]
+fn a_batch_with_one_key_of_a_live_table_deletes_nothing() {
+    let tables = "CALL daybook.advance_horizon(1); CREATE TABLE a (n INT); CREATE TABLE b (n INT);
+        INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); DROP TABLE a";
+    let [cluster, other] = [(); 2].map(|()| Cluster::with(tables));
+    other.ok("DROP TABLE b");
+    while cluster.latest().position() < other.latest().position() {
+        cluster.ok("INSERT INTO b VALUES (2)");
+    }
+    let leftovers = other.nodes[0].writer.find_leftovers().unwrap().unwrap();
+    let before = cluster.latest().position();
+    let refusal = block_on(cluster.nodes[0].writer.delete_leftovers(leftovers)).unwrap_err();
+    assert!(refusal.to_string().contains("a table that is in use"), "{refusal}");
+    assert_eq!(cluster.latest().position(), before);
+}
+
 #[test]
 fn a_restored_cluster_expires_nothing_until_the_period_is_set_again() {
     let (cluster, [_, late]) = with_history();
