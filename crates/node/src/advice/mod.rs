@@ -145,8 +145,9 @@ fn quorum(survey: &Survey) -> Option<Advice> {
         };
         let remedy = format!(
             "Start {} with the data left as it is. If a disk is gone for good, start that replica \
-             with an empty folder, or use `daybook member replace`. Do that only for a disk that \
-             is really lost: it may hold the last copy of an acknowledged write.",
+             with an empty folder, or use `daybook member replace NAME ADDRESS --disk-is-lost`. Do \
+             that only for a disk that is really lost: it may hold the last copy of an \
+             acknowledged write.",
             list(&absent)
         );
         Some(advice(wrong, remedy))

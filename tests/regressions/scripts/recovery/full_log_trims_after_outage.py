@@ -1,10 +1,10 @@
-"""Log disks that fill during an archive's outage are not trimmed once it is over.
+"""Log disks that fill during an archive's outage must be trimmed once it is over.
 
 Needs root, or user namespaces, for a small tmpfs.
 Promise: P68, and docs/formats.md: the floor is overwritten in place "so that a full disk can be trimmed".
-Steps: a cluster trims. One archive goes away, and writes go on until the log's disks of 100 MiB are full. The archive returns.
-Expected: the log is trimmed, and writes resume.
-CONTROL=1 ends the outage before the disks are full. LOGS=1 has a lone replica.
+Steps: a cluster trims. One archive goes away, and writes go on until the log's disk of 400 MiB is full. The archive returns.
+Expected: the log is trimmed, and takes 150 MiB more.
+CONTROL=1 ends the outage before the disk is full. LOGS=3 has three replicas.
 """
 
 import os
@@ -17,7 +17,6 @@ from rig import Cluster, daybook, run, wait_for
 from trimming import Archives
 
 CONTROL = os.environ.get("CONTROL") == "1"
-SIZE = os.environ.get("SIZE", "100m")
 
 if "OWN_MOUNTS" not in os.environ:
     unshare = ["unshare", "--mount"] + ([] if os.geteuid() == 0 else ["--map-root-user"])
@@ -29,7 +28,7 @@ def own_disks(c: Cluster) -> None:
         folder, first = c.dir / name, c.scratch / name
         folder.rename(first)
         folder.mkdir()
-        mount = ["mount", "-t", "tmpfs", "-o", f"size={SIZE},mode=700", "small", str(folder)]
+        mount = ["mount", "-t", "tmpfs", "-o", "size=400m,mode=700", "small", str(folder)]
         subprocess.run(mount, check=True)
         shutil.copytree(first, folder, dirs_exist_ok=True)
 
@@ -49,7 +48,7 @@ def is_full(c: Cluster) -> bool:
 
 
 def check() -> list[str]:
-    with Cluster(logs=int(os.environ.get("LOGS", "3")), before_start=own_disks) as c:
+    with Cluster(logs=int(os.environ.get("LOGS", "1")), before_start=own_disks) as c:
         try:
             archives = Archives(c)
             archives.trim()
@@ -62,11 +61,10 @@ def check() -> list[str]:
             away.rename(archives.two)
             try:
                 for _ in range(150):
-                    wait_for("a write", lambda: can_write(c), int(os.environ.get("W", "90")))
+                    wait_for("a write", lambda: can_write(c), 90)
             except TimeoutError:
                 print(daybook("status", "--config", c.config).stdout)
                 print({it.name: it.stat().st_size >> 20 for it in (c.dir / "log1").iterdir()})
-                print(sorted(it.name for it in archives.two.iterdir()))
                 return [f"writes still fail 90 s after the outage; the floors are {archives.floors()}"]
             return []
         finally:
