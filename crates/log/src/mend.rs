@@ -56,7 +56,7 @@ impl Question {
 impl Mending {
     pub fn new(config: Config, scan: Scan, mut rng: ChaCha8Rng, now: Time) -> Self {
         let (loans, fetch) = (Loans::default(), EntryFetch::new(rng.random()));
-        let others = Others::new(&config, now);
+        let others = Others::new(&config, Some(scan.last.position), now);
         Self { config, scan, rng, loans, fetch, question: None, others, gained_at: now }
     }
 

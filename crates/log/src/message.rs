@@ -75,7 +75,7 @@ pub(crate) enum Message {
     Tip(Position, Option<Hash>),
     /// From a replica that takes no part: how much of the log have you synced?
     AskHolding(u64),
-    /// The answer, which only a confirmed replica gives.
+    /// The answer.
     Holding(Holding),
 }
 
@@ -83,8 +83,10 @@ pub(crate) enum Message {
 pub(crate) struct Holding {
     pub ask: u64,
     pub term: Term,
-    /// Its disk holds the log of that term's leader up to here.
+    /// Its disk holds the log of that term's leader up to here. The origin, unless it is confirmed.
     pub durable: Position,
+    /// It knows the log to be committed up to here, and has that on its disk or below its floor.
+    pub settled: Position,
     /// Where its log ends, if it is that leader.
     pub leader_last: Option<Position>,
 }

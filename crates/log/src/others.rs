@@ -18,6 +18,8 @@ pub const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Others {
     /// Differs for each process, so an answer is later than all that this replica has acknowledged.
     ask: u64,
+    /// Where this replica's log ends, if it can tell.
+    end: Option<Position>,
     /// Since the last look.
     heard: BTreeMap<LogId, Holding>,
     /// The latest leader's term, and where its log ended when it first answered.
@@ -26,8 +28,8 @@ pub struct Others {
 }
 
 impl Others {
-    pub fn new(config: &Config, now: Time) -> Self {
-        Self { ask: config.seed, heard: BTreeMap::new(), goal: None, looked_at: now }
+    pub fn new(config: &Config, end: Option<Position>, now: Time) -> Self {
+        Self { ask: config.seed, end, heard: BTreeMap::new(), goal: None, looked_at: now }
     }
 
     pub fn hear(&mut self, input: &Input) {
@@ -52,6 +54,7 @@ impl Others {
         let heard = std::mem::take(&mut self.heard).into_values();
         let holds = |it: &Holding| {
             self.goal.is_some_and(|(term, last)| it.term == term && it.durable >= last)
+                || self.end.is_some_and(|end| it.settled >= end)
         };
         Some(heard.filter(holds).count() >= config.majority())
     }

@@ -28,7 +28,7 @@ pub struct Quarantine {
 
 impl Quarantine {
     pub fn new(data: Arc<dyn Disk>, marker: Arc<dyn Disk>, file: String, config: &Config, now: Time) -> Self {
-        Self { data, marker, file, others: Others::new(config, now), began: now }
+        Self { data, marker, file, others: Others::new(config, None, now), began: now }
     }
 
     pub fn handle(&mut self, input: Input) {

@@ -52,7 +52,7 @@ impl Running {
                 Message::Raft { term, incarnation, says } => {
                     self.raft.receive(core, from, term, incarnation, says)?
                 }
-                Message::AskHolding(ask) if core.me.confirmed => {
+                Message::AskHolding(ask) if core.storage.founded_at().is_some() => {
                     core.out.peer(from, Message::Holding(self.raft.holding(core, ask)))
                 }
                 Message::AskHolding(_) | Message::Holding(_) => {}

@@ -167,6 +167,15 @@ impl Folder {
         self.disk.free_bytes()
     }
 
+    /// What the disk would have free without the store's files, finished or not. It opens each one.
+    pub fn room_bytes(&self) -> Option<u64> {
+        let (free, names) = (self.free_bytes()?, self.disk.list().ok()?);
+        let own = names.iter().filter(|it| it.ends_with(FINISHED) || it.ends_with(UNFINISHED));
+        let used: u64 = own.flat_map(|name| self.disk.open(name)?.size()).sum();
+        // A file that grew or went meanwhile must not count twice.
+        Some(used + free.min(self.free_bytes()?))
+    }
+
     /// Keeps a file from being swept. It need not exist yet.
     pub fn hold(self: &Arc<Self>, file: FileRef) -> Arc<StoredFile> {
         let mut held = self.held.lock();

@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::Leadership;
-use daybook_format::{Incarnation, LogId, Term, Time};
+use daybook_format::{Incarnation, LogId, Position, Term, Time};
 use rand::Rng;
 
 pub use leader::Leader;
@@ -106,8 +106,12 @@ impl Raft {
 
     pub(crate) fn holding(&self, core: &Core, ask: u64) -> Holding {
         let leader_last = self.leader.as_ref().map(|_| core.storage.last().position);
-        let durable = if self.leader.is_some() { core.held() } else { self.follower.durable(core) };
-        Holding { ask, term: core.term(), durable, leader_last }
+        let durable = match self.leader {
+            _ if !core.me.confirmed => Position::ORIGIN,
+            Some(_) => core.held(),
+            None => self.follower.durable(core),
+        };
+        Holding { ask, term: core.term(), durable, settled: core.storage.settled(), leader_last }
     }
 
     pub fn trouble(&self, core: &Core) -> Option<Trouble> {

@@ -58,8 +58,8 @@ use vote::{Ballot, Vote};
 use write_rate::WriteRate;
 use writer::Placement;
 
-/// With this many open segments, sealing is behind.
-const MANY_OPEN_SEGMENTS: usize = 8;
+/// One is written while the other is sealed. With more open segments, sealing is behind.
+const USUAL_OPEN_SEGMENTS: usize = 2;
 /// A disk that takes this long over one write is not counted on for the next.
 const HUNG_WRITE: Duration = Duration::from_secs(2);
 
@@ -231,7 +231,7 @@ impl Storage {
 
     /// Whether sealing, which has work that it can do, has fallen behind the writes.
     fn is_sealing_behind(&self) -> bool {
-        self.catalog.open.get(MANY_OPEN_SEGMENTS).is_some_and(|it| it.after <= self.commit)
+        self.catalog.open.get(USUAL_OPEN_SEGMENTS).is_some_and(|it| it.after <= self.commit)
             && self.upkeep.damaged.is_empty()
     }
 
@@ -248,7 +248,8 @@ impl Storage {
     pub fn troubles(&self) -> impl Iterator<Item = Trouble> {
         let damaged = self.upkeep.damaged.values().next();
         let damaged = damaged.map(|position| Trouble::Damaged { after: position.previous() });
-        let is_full = self.is_full || self.catch_up.full_until.is_some();
+        let waits_to_seal = self.catch_up.is_far() && self.is_sealing_behind();
+        let is_full = self.is_full || (waits_to_seal && self.upkeep.lacks_room) || self.catch_up.full_until.is_some();
         is_full.then_some(Trouble::DiskFull).into_iter().chain(damaged)
     }
 

@@ -27,6 +27,8 @@ pub struct Upkeep {
     pub damaged: BTreeMap<Position, Position>,
     /// For each segment whose last copy was given up, by the position before it.
     obstacles: BTreeMap<Position, Obstacle>,
+    /// Whether work has failed for lack of room since a segment was last sealed.
+    pub lacks_room: bool,
     /// Rotates the choice of segment, so that one which cannot be repaired blocks no other.
     setbacks: usize,
     /// Rotates the choice of peer, whose entries may be the ones that did not chain.
@@ -71,6 +73,7 @@ impl Upkeep {
             is_end_due: false,
             damaged,
             obstacles: BTreeMap::new(),
+            lacks_room: false,
             setbacks,
             postponements: 0,
             resting_until,
@@ -102,7 +105,7 @@ impl Upkeep {
 
 impl Storage {
     /// Committed and on disk here, so never to be replaced.
-    pub(super) fn settled(&self) -> Position {
+    pub fn settled(&self) -> Position {
         self.commit.min(self.durable.position)
     }
 
@@ -270,6 +273,7 @@ impl Storage {
             ChoreDone::Scrubbed(done) => self.finish_scrub(done)?,
             ChoreDone::Failed(error) if error.is_disk_full() => {
                 reached("log-chore-disk-full");
+                self.upkeep.lacks_room = true;
                 if !self.is_installing() {
                     self.raising = None;
                 }
@@ -283,7 +287,7 @@ impl Storage {
     fn finish_sealing(&mut self, source: &Segment, patched: bool) {
         self.upkeep.damaged.remove(&source.after);
         self.upkeep.obstacles.remove(&source.after);
-        self.upkeep.setbacks = 0;
+        (self.upkeep.setbacks, self.upkeep.lacks_room) = (0, false);
         self.upkeep.fetch.finish();
         if patched {
             reached("log-segment-repaired");

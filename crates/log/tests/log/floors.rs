@@ -107,3 +107,58 @@ fn what_follows_a_hole_below_the_floor_is_kept_until_a_majority_of_others_has_it
     cluster.machines[laggard].disk.set_capacity(None);
     cluster.until("it counts again", 10_000, Cluster::all_confirmed);
 }
+
+#[test]
+fn after_a_power_cut_a_log_with_a_hole_is_given_up_if_the_others_have_committed_past_its_end() {
+    let mut cluster = Cluster::running(3, 1);
+    let [a, b, absent, ..] = cluster.cast();
+    cluster.machines[absent].is_upkeep_held = true;
+    cluster.write(100);
+    let (disk, end) = (cluster.machines[absent].disk.clone(), cluster.status(absent).last);
+    cluster.kill(absent);
+    cluster.write(1000);
+    for machine in [a, b] {
+        while trim(&mut cluster, machine) < end {}
+    }
+    (0..3).for_each(|it| cluster.cut_power(it));
+    let oldest = disk.list().unwrap().into_iter().find(|it| it.ends_with(".open")).unwrap();
+    assert!(disk.flip_bit(&oldest, 130, 0));
+    cluster.machines[absent].is_upkeep_held = false;
+    (0..3).for_each(|it| cluster.start(it));
+    assert_eq!(cluster.status(absent).role, Role::Mending);
+    cluster.until("all count again", 10_000, Cluster::all_confirmed);
+}
+
+#[test]
+fn a_catch_up_does_not_outrun_the_sealing() {
+    for is_needed in [false, true] {
+        let mut cluster = Cluster::running(3, 1);
+        let [_, other, absent, ..] = cluster.cast();
+        cluster.write(200);
+        cluster.kill(absent);
+        cluster.write(3000);
+        if is_needed {
+            cluster.kill(other);
+        }
+        cluster.machines[absent].is_upkeep_held = true;
+        cluster.start(absent);
+        cluster.run(5000);
+        let open = cluster.status(absent).open_segments;
+        assert!((3..=4).contains(&open), "{open} segments are open");
+        cluster.heal_and_check();
+    }
+}
+
+#[test]
+fn segments_that_are_overdue_for_sealing_count_as_kept() {
+    let mut cluster = filled(CLUSTER, 1);
+    let disk = cluster.machines[0].disk.clone();
+    let keep_bytes = disk.used_bytes();
+    let surplus = || Surplus::find(&disk, CLUSTER, Tip::ORIGIN, keep_bytes).unwrap();
+    assert_eq!(surplus(), None);
+    cluster.machines[0].is_upkeep_held = true;
+    while cluster.status(0).open_segments < 10 {
+        cluster.write(50);
+    }
+    assert!(surplus().is_some());
+}

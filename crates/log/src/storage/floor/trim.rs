@@ -5,7 +5,7 @@ use daybook_disk::Disk;
 use daybook_format::{ClusterId, Position, Tip};
 
 use crate::LogError;
-use crate::storage::sealed;
+use crate::storage::{USUAL_OPEN_SEGMENTS, sealed};
 use crate::storage::segment::Segment;
 
 /// The entries `after + 1..=tip`, which are the oldest in a replica's folder.
@@ -25,7 +25,7 @@ pub struct Trim {
 
 impl Surplus {
     /// What is left below the floor. Or else the oldest sealed segment that can be a floor, if the
-    /// sealed ones take more than `keep_bytes`. It blocks, and may run beside the replica.
+    /// sealed ones and those overdue for sealing take more than `keep_bytes`. It blocks, and may run beside the replica.
     pub fn find(
         disk: &dyn Disk,
         cluster: ClusterId,
@@ -36,7 +36,11 @@ impl Surplus {
         if let Some(oldest) = files.iter().find(|it| it.is_below(floor.position)) {
             return Ok(Some(Self { after: oldest.after, tip: floor }));
         }
-        files.retain(Segment::is_sealed);
+        let newest_open = files.iter().rev().take_while(|it| !it.is_sealed()).count();
+        files.truncate(files.len() - newest_open.min(USUAL_OPEN_SEGMENTS));
+        // An open segment and its sealed copy are both there for a moment.
+        let sealed_end = files.iter().filter(|it| it.is_sealed()).map(|it| it.last).max();
+        files.retain(|it| it.is_sealed() || Some(it.after) >= sealed_end);
         let mut kept_bytes = 0;
         while let Some(newest) = files.last() {
             let size = newest.file(disk)?.map_or(Ok(0), |file| file.size());
@@ -46,7 +50,7 @@ impl Surplus {
             }
             files.pop();
         }
-        for segment in files {
+        for segment in files.into_iter().filter(Segment::is_sealed) {
             let summary = sealed::read_summary(disk, &segment)?;
             if let Some(end) = summary.filter(|it| it.incarnations.founded_at(cluster).is_some()) {
                 return Ok(Some(Self { after: floor.position, tip: end.tip }));
