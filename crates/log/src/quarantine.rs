@@ -27,7 +27,13 @@ pub struct Quarantine {
 }
 
 impl Quarantine {
-    pub fn new(data: Arc<dyn Disk>, marker: Arc<dyn Disk>, file: String, config: &Config, now: Time) -> Self {
+    pub fn new(
+        data: Arc<dyn Disk>,
+        marker: Arc<dyn Disk>,
+        file: String,
+        config: &Config,
+        now: Time,
+    ) -> Self {
         Self { data, marker, file, others: Others::new(config, None, now), began: now }
     }
 
@@ -56,7 +62,11 @@ impl Quarantine {
     fn replace_vote(&self, config: &Config) -> Result<bool, LogError> {
         let Some(term) = ceiling::load(&*self.data, config.cluster) else { return Ok(false) };
         let last = Marker::open(&*self.marker, config)?.vote();
-        match vote::replace(&*self.data, config.cluster, last.unwrap_or(Vote { term, choice: None })) {
+        match vote::replace(
+            &*self.data,
+            config.cluster,
+            last.unwrap_or(Vote { term, choice: None }),
+        ) {
             Err(error) if error.is_disk_full() => Ok(false),
             replaced => replaced.map(|()| true),
         }

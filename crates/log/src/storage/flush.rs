@@ -40,7 +40,7 @@ impl Storage {
     }
 
     fn start_write(&mut self, now: Time, vote: Vote, is_idle: bool, out: &mut impl Requests) {
-        let mut entries = self.unwritten();
+        let mut entries = if self.waits_for_sealing() { Vec::new() } else { self.unwritten() };
         // Only a segment that has ended can be sealed, and so repaired.
         let last_segment = self.catalog.open.back().filter(|it| it.last > it.after);
         let must_end = last_segment.is_some_and(|it| self.upkeep.damaged.contains_key(&it.after));

@@ -229,9 +229,11 @@ impl Storage {
         self.is_hung(now) || self.hung_until.is_some_and(|end| now.since(end) < HUNG_WRITE * 2)
     }
 
-    /// Whether sealing, which has work that it can do, has fallen behind the writes.
-    fn is_sealing_behind(&self) -> bool {
-        self.catalog.open.get(USUAL_OPEN_SEGMENTS).is_some_and(|it| it.after <= self.commit)
+    /// Whether a catch-up has outrun the sealing, which has work that it can do. Going on could take
+    /// the room that this needs, and only sealed segments are trimmed.
+    fn waits_for_sealing(&self) -> bool {
+        self.catch_up.is_far()
+            && self.catalog.open.get(USUAL_OPEN_SEGMENTS).is_some_and(|it| it.after <= self.commit)
             && self.upkeep.damaged.is_empty()
     }
 
@@ -248,8 +250,9 @@ impl Storage {
     pub fn troubles(&self) -> impl Iterator<Item = Trouble> {
         let damaged = self.upkeep.damaged.values().next();
         let damaged = damaged.map(|position| Trouble::Damaged { after: position.previous() });
-        let waits_to_seal = self.catch_up.is_far() && self.is_sealing_behind();
-        let is_full = self.is_full || (waits_to_seal && self.upkeep.lacks_room) || self.catch_up.full_until.is_some();
+        let is_full = self.is_full
+            || (self.waits_for_sealing() && self.upkeep.lacks_room)
+            || self.catch_up.full_until.is_some();
         is_full.then_some(Trouble::DiskFull).into_iter().chain(damaged)
     }
 

@@ -12,10 +12,10 @@ use daybook_format::{ClusterId, Position, Term, Timestamp};
 
 use super::catalog::Catalog;
 use super::chore::SPARE;
-use super::{ceiling, end};
 use super::frame::{self, HEADER_BYTES, Stamp};
 use super::segment::{Segment, remove_if_present, sync_folder};
 use super::vote::{self, Ballot};
+use super::{ceiling, end};
 use crate::{LogError, Sizes};
 
 /// The file of the last open segment, while appends may go to it.

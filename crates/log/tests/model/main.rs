@@ -223,7 +223,9 @@ const FIVE_WITH_TWO_FAULTS: Budget = Budget { lost_disks: 1, ..FIVE_DOUBLED };
 
 #[test]
 fn no_state_within_the_bounds_breaks_a_property() {
-    for budget in [RIVALS, HANDOVER, DISK_AFTER_DISK, DOUBLED, REBOOTS, FOUNDING, BUNDLES, LOST_VOTE] {
+    for budget in
+        [RIVALS, HANDOVER, DISK_AFTER_DISK, DOUBLED, REBOOTS, FOUNDING, BUNDLES, LOST_VOTE]
+    {
         assert_eq!(counterexample::<3>(Rule::Real, budget), None);
     }
 }
@@ -259,7 +261,9 @@ fn each_mistake_is_found_within_the_same_bounds() {
 #[test]
 fn pledges_break_no_property() {
     assert_eq!(counterexample::<3>(Rule::Real, PLEDGES), None);
-    for budget in [FIVE_REBOOTED, Budget { start: Start::LedByFullDisk, ..FIVE_REBOOTED }, FIVE_DOUBLED] {
+    for budget in
+        [FIVE_REBOOTED, Budget { start: Start::LedByFullDisk, ..FIVE_REBOOTED }, FIVE_DOUBLED]
+    {
         assert_eq!(counterexample::<5>(Rule::Real, budget), None);
     }
 }

@@ -237,10 +237,9 @@ impl Storage {
 
     fn ask_for_more(&mut self, now: Time) {
         let Some((Tip { position: last, .. }, far)) = self.catch_up.goal else { return };
-        // Outrunning the sealing could take the room that it needs, and only sealed files are trimmed.
         let is_disk_behind = self.is_full
             || self.unwritten_bytes() >= self.config.sizes.unwritten_bytes / 4
-            || self.is_sealing_behind();
+            || self.waits_for_sealing();
         let CatchUp { fetch, queue, refill, .. } = &mut self.catch_up;
         let taken = queue.back().map(|it| it.after).or(refill.as_ref().map(|it| it.tip));
         let after = taken.map_or(self.commit, |tip| tip.position);

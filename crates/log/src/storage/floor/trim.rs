@@ -5,8 +5,8 @@ use daybook_disk::Disk;
 use daybook_format::{ClusterId, Position, Tip};
 
 use crate::LogError;
-use crate::storage::{USUAL_OPEN_SEGMENTS, sealed};
 use crate::storage::segment::Segment;
+use crate::storage::{USUAL_OPEN_SEGMENTS, sealed};
 
 /// The entries `after + 1..=tip`, which are the oldest in a replica's folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
