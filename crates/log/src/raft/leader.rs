@@ -11,10 +11,9 @@ use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Tip};
 use super::election::Voter;
 use super::handover::Handover;
 use super::progress::{Notice, Progress, Report};
-use super::streak::Streak;
 use crate::ClientId;
 use crate::core::{Core, Latencies, Member};
-use crate::message::Ack;
+use crate::message::{Ack, Says};
 use crate::serve::{Appender, KeyTable, Sequencer};
 
 /// Asks beyond this many are dropped, as if lost.
@@ -41,9 +40,8 @@ pub struct Leader {
     /// The last incarnation entry, and the first round to announce it.
     incarnations_at: Position,
     incarnations_round: u64,
-    obstructed: Streak,
-    /// Once that has lasted, the round that every replica must answer before any makes way.
-    clearing_round: Option<u64>,
+    /// When to ask for pledges, if they are needed.
+    pledges_due: Time,
     /// What happens now is announced in this round or a later one.
     round: u64,
     /// Whether `round` has been sent, so that an answer to it may predate what happens now.
@@ -75,6 +73,7 @@ impl Leader {
                 member,
                 round: 0,
                 durable,
+                pledged: Position::ORIGIN,
                 stored: None,
                 commit: Position::ORIGIN,
                 stalled: false,
@@ -86,8 +85,7 @@ impl Leader {
             is_informed: false,
             incarnations_at: last.next(),
             incarnations_round: 1,
-            obstructed: Streak::default(),
-            clearing_round: None,
+            pledges_due: now,
             round: 1,
             is_round_sent: false,
             heartbeat_at: now,
@@ -150,10 +148,12 @@ impl Leader {
 
     /// The followers that have answered, and this replica.
     fn reports<'a>(&'a self, core: &Core) -> impl Iterator<Item = Report> + Clone + use<'a> {
+        let pledge = core.me.pledge.filter(|&(term, _)| term == core.term());
         let own = Report {
             member: core.member(),
             round: self.round,
             durable: core.held(),
+            pledged: pledge.map_or(Position::ORIGIN, |(_, at)| at),
             stored: Some(core.held()),
             commit: core.storage.commit(),
             stalled: core.storage.is_stalled(),
@@ -314,7 +314,11 @@ impl Leader {
         let held = self.reports(core).map(|report| report.durable).filter(|&it| it >= least);
         let commit = held.filter(|&it| self.has_quorum(core, |report| report.durable >= it)).max();
         core.storage.commit_to(commit.unwrap_or_default());
-        if core.storage.commit() < self.incarnations_at && self.are_incarnations_assured(core) {
+        if core.storage.commit() >= self.incarnations_at {
+            return;
+        }
+        self.ask_for_pledges(core);
+        if self.are_incarnations_assured(core) {
             reached("log-roster-committed-by-answers");
             core.storage.commit_to(self.incarnations_at);
         }
@@ -333,43 +337,50 @@ impl Leader {
             || self.has_quorum(core, |report| report.stored.is_some_and(|end| end <= commit));
     }
 
-    /// Lets the last incarnation entry commit while a blank disk is still filling: a majority holds it, and
-    /// every other replica has promised, by answering, not to count until it holds it too.
+    /// Lets the last incarnation entry commit although some disks are full, or still filling. A
+    /// majority must hold it, and no quorum may be left that could elect a log without it. So either
+    /// a quorum holds it or is pledged to it, or all the rest have promised, by answering while
+    /// unconfirmed, not to count until they hold it.
     fn are_incarnations_assured(&self, core: &Core) -> bool {
-        self.unassured(core).is_some_and(|mut rest| rest.next().is_none())
+        let backs = |it: &Report| self.backs_incarnations(it);
+        let abstains = |it: &Report| !it.member.confirmed && it.round >= self.incarnations_round;
+        let bound = self.reports(core).filter(|it| backs(it) || abstains(it));
+        self.are_incarnations_held(core)
+            && (self.has_quorum(core, backs) || bound.count() == core.config.replicas)
     }
 
-    /// The confirmed replicas that lack the last incarnation entry, if a majority holds it and
-    /// all the rest have answered its announcement.
-    fn unassured<'a>(&'a self, core: &Core) -> Option<impl Iterator<Item = Report> + use<'a>> {
-        let holds = |report: &Report| report.durable >= self.incarnations_at;
-        let answered = |report: &Report| holds(report) || report.round >= self.incarnations_round;
-        (self.reports(core).filter(holds).count() >= core.config.majority()
-            && self.reports(core).filter(answered).count() == core.config.replicas)
-            .then(|| self.reports(core).filter(move |it| !holds(it) && it.member.confirmed))
+    fn are_incarnations_held(&self, core: &Core) -> bool {
+        let holders = self.reports(core).filter(|it| it.durable >= self.incarnations_at);
+        holders.count() >= core.config.majority()
     }
 
-    /// The replicas that alone have kept the last incarnation entry from committing for some time,
-    /// as a full or hung disk does. With new incarnations they would be unconfirmed, and not in its way.
-    /// None is named if that would leave fewer replicas confirmed, and so less able to outlive a leader.
-    pub fn obstacles(&mut self, core: &Core) -> Vec<Member> {
-        let (now, limit) = (core.now.time, core.config.timing.election * 2);
-        let is_waiting = core.storage.commit() < self.incarnations_at
-            && self.reports(core).all(|it| now.since(it.heard_at) < Self::patience(core));
-        let unassured = is_waiting.then(|| self.unassured(core)).flatten();
-        let mut members: Vec<_> = unassured.into_iter().flatten().map(|it| it.member).collect();
-        let gains = |it: &Report| it.durable >= self.incarnations_at && !core.counts(it.member);
-        if members.len() > self.reports(core).filter(gains).count() {
-            members.clear();
+    fn backs_incarnations(&self, report: &Report) -> bool {
+        report.durable.max(report.pledged) >= self.incarnations_at
+    }
+
+    /// Not before a majority holds the entry. It could then be lost with one disk, and those who
+    /// were pledged to it would never vote again.
+    fn ask_for_pledges(&mut self, core: &mut Core) {
+        if core.now.time < self.pledges_due || !self.are_incarnations_held(core) {
+            return;
         }
-        if self.obstructed.reaches(limit, now, !members.is_empty()) && self.clearing_round.is_none()
-        {
-            self.clearing_round = Some(self.fresh_round());
+        self.pledges_due = core.now.time + core.config.timing.heartbeat;
+        let lacking = self.reports(core).filter(|it| !self.backs_incarnations(it));
+        for Member { id, .. } in lacking.map(|it| it.member).filter(|it| it.confirmed) {
+            if id == core.config.id {
+                core.me.pledge = Some(core.me.must_hold);
+            } else {
+                core.say(id, Says::AskPledge(self.incarnations_at));
+            }
         }
-        // If another replica has just died, they may be needed for a quorum as they are.
-        let answered = self.reports(core).map(|it| it.round).min();
-        let ended = self.clearing_round.take_if(|it| members.is_empty() || Some(*it) <= answered);
-        if ended.is_some() { members } else { Vec::new() }
+    }
+
+    pub fn take_pledge(&mut self, from: (LogId, Incarnation), at: Position) {
+        let mut reports = self.followers.iter_mut().filter_map(|it| it.report.as_mut());
+        if let Some(report) = reports.find(|it| (it.member.id, it.member.incarnation) == from) {
+            reached("log-pledge-taken");
+            report.pledged = report.pledged.max(at);
+        }
     }
 
     /// Raft's read index (Ongaro's thesis, section 6.4). A quorum that answers a round sent after
