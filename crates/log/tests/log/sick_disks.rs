@@ -167,6 +167,8 @@ fn two_full_disks_keep_their_confirmations_beside_one_rebooted_replica() {
     cluster.cut_power(rebooted);
     cluster.start(rebooted);
     cluster.run(3000);
+    cluster.write(20);
+    cluster.is_writing = false;
     assert_fresh_reads_are_served(&mut cluster);
     cluster.kill(cluster.leader().unwrap_or(leader));
     [a, b].iter().for_each(|&it| cluster.machines[it].disk.set_capacity(None));
