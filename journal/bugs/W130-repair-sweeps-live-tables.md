@@ -11,3 +11,5 @@
 **Cost.** None known.
 
 **Tests.** `recovery/repair_sweeps_live_tables` and `busy_repair_sweeps_live_tables`, and the two tests in `write/src/sweep.rs`. The fix of H36 alone would pass the scripts, so the first was also run with 512 threads, and passed.
+
+Since 0.6.0 a store is emptied only once it has been compared with the log. The first script waited for that with the log down, and so broke in its set-up. It now starts the log first. `a_batch_with_one_key_of_a_live_table_deletes_nothing` tests the transaction's own check.

@@ -218,6 +218,23 @@ fn a_replay_that_has_filled_the_disk_gives_way_to_a_copy() {
     }
 }
 
+/// The write that finds the disk full leaves its unfinished file there for a moment.
+#[test]
+fn unfinished_files_count_as_room_for_a_copy() {
+    let mut cluster = Cluster::with_rows(100);
+    let disk = cluster.disk.copy(0);
+    (100..1000).for_each(|row| cluster.insert(row));
+    let size = 2 * cluster.disk.used_bytes();
+    disk.set_capacity(Some(disk.used_bytes()));
+    let second = cluster.start_second(disk.clone());
+    disk.set_capacity(Some(disk.used_bytes() + size));
+    disk.create("999999.part").unwrap().resize(size).unwrap();
+    let kept = second.store().durable();
+    cluster.until("it makes way", |_| second.store().durable().position < kept.position);
+    disk.remove("999999.part").unwrap();
+    cluster.until("it serves", |_| second.status().state == State::Serving);
+}
+
 #[test]
 fn a_store_on_a_full_disk_is_kept_unless_a_copy_would_fit_in_its_place() {
     let mut cluster = Cluster::with_rows(100);

@@ -27,10 +27,8 @@ impl Jam {
         self.room_bytes = (now.since(since) >= JAMMED_AFTER).then_some(room_bytes);
     }
 
-    /// The size of the largest store that would fit in place of this one, with an eighth to
-    /// spare. `None` unless the replay is jammed at `applied`.
-    pub fn largest_copy(&self, applied: Position) -> Option<u64> {
-        self.stopped.filter(|&(position, _)| position == applied)?;
-        Some(self.room_bytes? / 9 * 8)
+    /// `None` unless the replay is jammed at `applied`.
+    pub fn room_bytes(&self, applied: Position) -> Option<u64> {
+        self.stopped.filter(|&(position, _)| position == applied).and(self.room_bytes)
     }
 }

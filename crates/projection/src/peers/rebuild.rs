@@ -219,14 +219,16 @@ impl Rebuild {
 
     /// Throws away a replay that has no room to go on, if a peer's later store fits in its place.
     fn clear_jam(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<(), StoreError> {
-        let Some(largest) = self.jam.largest_copy(backlog(shared).0) else { return Ok(()) };
+        let Some(room) = self.jam.room_bytes(backlog(shared).0) else { return Ok(()) };
         if !self.is_held_up(shared) || matches!(self.transfer, Some((_, Race::Alone))) {
             self.jam = Jam::default();
             return Ok(());
         }
         self.survey(shared, effects);
         let durable = shared.store.durable().position;
-        let fits = |peer: &PeerStatus| peer.durable > durable && peer.disk_bytes <= largest;
+        let fits = |peer: &PeerStatus| {
+            peer.durable > durable && Importer::room_for(peer.disk_bytes) <= room
+        };
         if let Some(donor) = self.choose_donor(shared, fits)
             && self.empty(shared, effects)?
         {
@@ -408,9 +410,7 @@ impl Rebuild {
     ) -> Result<(), StoreError> {
         let applied = backlog(shared).0;
         shared.store.evict_all();
-        if let Some(free) = shared.store.free_bytes().filter(|_| self.is_held_up(shared)) {
-            let copied = self.progress().map_or(0, |progress| progress.copied_bytes);
-            let room = free + copied + shared.store.stats().disk_bytes;
+        if let Some(room) = shared.store.room_bytes().filter(|_| self.is_held_up(shared)) {
             self.jam.note_full_disk(shared.host.now(), applied, room);
         }
         if let Some((transfer, race)) = &self.transfer {

@@ -65,7 +65,9 @@ def check() -> list[str]:
             except TimeoutError:
                 print(daybook("status", "--config", c.config).stdout)
                 print({it.name: it.stat().st_size >> 20 for it in (c.dir / "log1").iterdir()})
-                return [f"writes still fail 90 s after the outage; the floors are {archives.floors()}"]
+                return [
+                    f"writes still fail 90 s after the outage; the floors are {archives.floors()}"
+                ]
             return []
         finally:
             c.kill(*c.processes)

@@ -59,7 +59,9 @@ def check() -> list[str]:
         began = time.monotonic()
         wait_for("a write", writes, 30)
         took = time.monotonic() - began
-        return [f"all five ran, and nothing was served for 30 s, until {took:.1f} s after the archives"]
+        return [
+            f"all five ran, and nothing was served for 30 s, until {took:.1f} s after the archives"
+        ]
 
 
 run(check)
