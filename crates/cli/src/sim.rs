@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anyhow::ensure;
 use clap::builder::PossibleValuesParser;
-use daybook_sim::{FIRST_SQL_SEED, SCENARIOS, Tally};
+use daybook_sim::{FIRST_SQL_SEED, OLD_READS_SEEDS, SCENARIOS, TRIMMED_SQL_SEEDS, Tally};
 
 use crate::output::remark;
 
@@ -34,7 +34,8 @@ fn scenario_names() -> PossibleValuesParser {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let least = if args.sql { FIRST_SQL_SEED } else { 0 };
+    let kinds = [FIRST_SQL_SEED, OLD_READS_SEEDS.start, TRIMMED_SQL_SEEDS.start];
+    let least = if args.sql { kinds[rand::random_range(0..kinds.len())] } else { 0 };
     let first = args.seed.unwrap_or_else(|| least + (rand::random::<u64>() >> 16));
     let Some(end) = first.checked_add(args.seeds) else {
         anyhow::bail!("seeds end at {}; start from a lower one", u64::MAX - 1)

@@ -42,5 +42,5 @@ pub use campaign::campaign;
 pub use planted::{Catch, PLANTED_BUGS, first_seed_for, hunt, with_bug};
 pub use run::{RARE_PATHS, Report, Tally, run};
 pub use script::{SCENARIOS, run_script};
-pub use sql::{FIRST_SQL_SEED, OLD_READS_SEEDS};
+pub use sql::{FIRST_SQL_SEED, OLD_READS_SEEDS, TRIMMED_SQL_SEEDS};
 pub use witnesses::FIRST_WITNESSED_SEED;

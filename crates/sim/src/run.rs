@@ -10,7 +10,7 @@ use crate::archives::FIRST_ARCHIVED_SEED;
 use crate::caches::CACHED_SEEDS;
 use crate::check::count_to;
 use crate::profile::{Plot, Profile};
-use crate::sql::{FIRST_SQL_SEED, OLD_READS_SEEDS};
+use crate::sql::{FIRST_SQL_SEED, OLD_READS_SEEDS, TRIMMED_SQL_SEEDS};
 use crate::witnesses::FIRST_WITNESSED_SEED;
 use crate::world::World;
 
@@ -66,6 +66,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         _ if CACHED_SEEDS.contains(&seed) => Profile::cached,
         FIRST_ARCHIVED_SEED..FIRST_SQL_SEED => Profile::archived,
         _ if OLD_READS_SEEDS.contains(&seed) => Profile::with_old_reads,
+        _ if TRIMMED_SQL_SEEDS.contains(&seed) => Profile::with_trimmed_sql,
         FIRST_SQL_SEED.. => Profile::with_sql,
     };
     observe(World::new(seed, draw, verbose), |world| {

@@ -1,6 +1,7 @@
 //! A fetch may fail only if every source of its bytes has.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -28,6 +29,7 @@ pub struct Judged {
     pub supply: Arc<Supply<Outside>>,
     pub outside: Arc<Outside>,
     pub failed: FailedFetches,
+    pub has_failed: Arc<AtomicBool>,
     /// Without faults, no failure may reach a client.
     pub may_fail: bool,
 }
@@ -59,6 +61,7 @@ impl Supplier for Judged {
         let is_garbled = care == Care::Sure && !routes.let_down_by.is_empty();
         if self.may_fail && (outcome.is_err() || is_garbled) {
             self.failed.0.lock().expect("one thread").insert(chunk.file);
+            self.has_failed.store(true, Relaxed);
         }
         outcome
     }

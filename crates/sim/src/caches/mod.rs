@@ -64,7 +64,7 @@ impl World {
         }
         self.step_snapshots(index);
         self.check_snapshots(index);
-        if self.loaded && self.rng.random_ratio(1, 200) {
+        if (self.loaded || self.profile.sql.is_some()) && self.rng.random_ratio(1, 200) {
             self.ask_for_snapshots(index);
         }
         if self.loaded && self.profile.caches(index) && self.rng.random_ratio(1, 100) {

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use daybook_archive::bucket::Bucket;
@@ -55,11 +55,17 @@ pub struct SnapshotNode {
     snapshotters: Vec<Slot<Snapshotter<OwnRows<Bucket>>>>,
     stock: Stock,
     cache: Option<Cache>,
+    has_failed_fetch: Arc<AtomicBool>,
     pub(super) owed: Rc<RefCell<Owed>>,
     pub effects: Rc<RefCell<Vec<Effect>>>,
 }
 
 impl SnapshotNode {
+    /// Whether a fetch has failed with cause since the last call.
+    pub fn take_failed_fetch(&self) -> bool {
+        self.has_failed_fetch.swap(false, Relaxed)
+    }
+
     pub(super) fn has_lost_lender(&self, loan: &Loan) -> bool {
         let lent = self.cache.as_ref().zip(loan.advance);
         lent.is_some_and(|(cache, it)| cache.outside.routes().unrenewed.contains(&it.manifest.0))
@@ -125,7 +131,8 @@ impl World {
             let bytes = pick(&mut self.rng, &[2 << 10, 64 << 10]);
             let checker = self.checker.borrow();
             let (failed, may_fail) = (checker.failed_fetches.clone(), checker.may_fail_fetches);
-            let supplier = Arc::new(Judged { supply, outside, failed, may_fail });
+            let has_failed = node.has_failed_fetch.clone();
+            let supplier = Arc::new(Judged { supply, outside, failed, has_failed, may_fail });
             Caching { bytes, page_bytes: 256, supplier }
         });
         self.projections[index].snapshots = node;

@@ -30,6 +30,8 @@ use crate::world::{Event, Tasks, Weather, World};
 pub const FIRST_SQL_SEED: u64 = 1_000_000_000_000_000;
 /// In these, the stores keep so little of the records of reads that most of them leave.
 pub const OLD_READS_SEEDS: Range<u64> = 2 * FIRST_SQL_SEED..3 * FIRST_SQL_SEED;
+/// In these, the log is trimmed, and most have projections that cache.
+pub const TRIMMED_SQL_SEEDS: Range<u64> = 3 * FIRST_SQL_SEED..4 * FIRST_SQL_SEED;
 /// How long clients may take to finish where nothing is broken.
 const FINISH: Duration = Duration::from_secs(120);
 
@@ -69,6 +71,13 @@ impl Profile {
         let (profile, read_window_bytes) =
             (Self::with_sql(rng), Some(pick(rng, &[0, 2000, 20_000])));
         Self { sql: profile.sql.map(|sql| Sql { read_window_bytes, ..sql }), ..profile }
+    }
+
+    pub fn with_trimmed_sql(rng: &mut impl Rng) -> Self {
+        let (profile, cached) = (Self::with_sql(rng), Self::cached(rng));
+        let Self { archiving, projections, duration, .. } = cached;
+        let has_caches = rng.random_ratio(2, 3);
+        Self { archiving, projections, duration, has_caches, ..profile }
     }
 
     pub fn with_sql(rng: &mut impl Rng) -> Self {

@@ -187,6 +187,9 @@ impl World {
         if status.state != State::Serving || status.rebuild.is_some() || status.is_cut_off {
             trouble.last_unfit = Some(self.now);
         }
+        if node.snapshots.take_failed_fetch() {
+            trouble.last_unfit = Some(self.now);
+        }
         trouble.is_damaged = node.machine.damaged;
         trouble.has_failing_disk |= node.machine.may_fail_io || node.machine.full;
         if node.machine.disk.take_spoiled_writes().iter().any(|it| it.starts_with("read-log")) {
