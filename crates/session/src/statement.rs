@@ -334,6 +334,11 @@ impl Call {
             Operand::Parameter(place) => match values.get(place) {
                 Some(Value::Null) => Ok(None),
                 Some(value) if types[place] == Type::Text => Ok(value.as_str().map(Cow::from)),
+                // Only these have a cast to text that differs from their output.
+                Some(Value::Bool(value)) => Ok(Some(value.to_string().into())),
+                Some(value) if matches!(types[place], Type::Bpchar(_)) => {
+                    Ok(value.as_str().map(|it| it.trim_end_matches(' ').into()))
+                }
                 Some(value) => Ok(Some(text::to_string(types[place], value, context).into())),
                 None => Err(SqlError::new(
                     SqlState::UNDEFINED_PARAMETER,

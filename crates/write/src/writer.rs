@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use daybook_catalog::{Catalog, CatalogCache, ClusterKey, Replay};
+use daybook_catalog::{Catalog, CatalogCache, ClusterKey, Replay, RoleId};
 use daybook_format::probe::planted;
 use daybook_format::{Label, Position, Space, Timestamp};
 use daybook_projection::{CommitError, Projection, ReadAt, Transaction};
@@ -42,6 +42,8 @@ pub struct FollowUp {
     pub(crate) everywhere: bool,
     /// Only its entry tells which indexes it left.
     pub(crate) has_unlisted_builds: bool,
+    /// A build stops once this role may no longer alter its table.
+    pub role: Option<RoleId>,
 }
 
 impl FollowUp {
@@ -55,6 +57,7 @@ impl FollowUp {
                 .collect(),
             everywhere: !planted("sql-repeat-does-not-wait"),
             has_unlisted_builds: builds.is_none(),
+            role: None,
         }
     }
 
@@ -93,6 +96,7 @@ pub(crate) struct Terms {
     projection: Projection,
     /// Of the statement's latest entry.
     pub position: Position,
+    pub role: Option<RoleId>,
     actor: String,
     reason: String,
     wait_limit: Duration,
@@ -168,7 +172,7 @@ impl Writer {
         }
         let (projection, actor, reason) =
             (self.projection.clone(), label.actor.into(), label.reason.into());
-        let terms = Terms { projection, position, actor, reason, wait_limit };
+        let terms = Terms { projection, position, role: work.role, actor, reason, wait_limit };
         let mut after = AfterCommit { writer: self, terms };
         let mut builds = work.builds;
         if work.has_unlisted_builds {

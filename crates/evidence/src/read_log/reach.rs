@@ -194,12 +194,15 @@ impl Subject<'_> {
         });
         let (alias, reads_versions) = factors.find_map(|factor| self.alias_in(factor))?;
         let tests = conjuncts(condition.as_ref()?);
+        // `USING` or `NATURAL` can give a bare name another type, in which two keys are equal.
+        let joins = || from.iter().flat_map(|it| &it.joins).map(|it| it.to_string());
+        let merges = joins().any(|it| it.contains("USING") || it.contains("NATURAL"));
         let allowed = |column: &&Column| {
             // An update can give it a value that the statement does not name.
             if column.generated.is_some() && !assignments.is_empty() {
                 return None;
             }
-            let mut values = tests.iter().find_map(|it| operands(it, &alias, column))?;
+            let mut values = tests.iter().find_map(|it| operands(it, (&alias, !merges), column))?;
             for ast::Assignment { target, value } in assignments {
                 if names(&target.to_string())?.contains(&column.name) {
                     values.push(operand(value, column.ty).filter(|_| is_stored_as_given(column))?);
@@ -358,9 +361,15 @@ fn conjuncts(condition: &Expr) -> Vec<&Expr> {
 }
 
 /// The values that `test` allows the column, if it is a test of that column for equality.
-fn operands(test: &Expr, alias: &str, column: &Column) -> Option<Vec<Operand>> {
+fn operands(
+    test: &Expr,
+    (alias, may_be_bare): (&str, bool),
+    column: &Column,
+) -> Option<Vec<Operand>> {
     let is_column = |expr: &Expr| match expr {
-        Expr::Identifier(name) => !is_value_word(name) && identifier(name) == column.name,
+        Expr::Identifier(name) => {
+            may_be_bare && !is_value_word(name) && identifier(name) == column.name
+        }
         Expr::CompoundIdentifier(parts) => matches!(&parts[..], [.., table, name]
             if identifier(table) == alias && identifier(name) == column.name),
         _ => false,

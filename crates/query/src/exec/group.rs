@@ -64,7 +64,7 @@ pub(super) fn accumulate(
     env: &Env,
 ) -> Result<()> {
     if let Some(filter) = filter
-        && !filter.is_true(row, env)?
+        && !Expr::all_hold(std::slice::from_ref(filter), row, env)?
     {
         return Ok(());
     }

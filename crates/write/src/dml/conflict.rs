@@ -127,7 +127,7 @@ impl OnConflict {
                     env,
                 )?;
             }
-            if update.condition.as_ref().map_or(Ok(true), |test| test.is_true(&old, env))? {
+            if Expr::all_hold(update.condition.as_slice(), &old, env)? {
                 let new = update.assignments.stage(&key, &old, (run, env), staging)?;
                 seen.claimed
                     .extend(self.arbiters.keys(&new[columns_of(update.existing)], staging)?);

@@ -102,7 +102,9 @@ impl Ledger {
         };
         // The names of its columns are part of such a result, and the model's answers lack them.
         let has_other_columns = |step: &Step| match *step {
-            Step::Select(table, Query::All, _) | Step::Declare { table, query: Query::All, .. } => {
+            // A diff is refused once its name has meant another table.
+            Step::Select(table, Query::All | Query::Diff(..), _)
+            | Step::Declare { table, query: Query::All, .. } => {
                 self.is_redefined_since(table, oldest)
             }
             _ => false,

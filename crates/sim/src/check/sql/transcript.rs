@@ -124,10 +124,15 @@ impl Transcript {
     }
 
     /// The tables whose rows its errors quote. The model knows only an error's code. A write's
-    /// `YD003` may stand for such an error, whose record was late.
+    /// `YD003` may stand for such an error, whose record was late. A long result's first rows may have left before a cancel.
     pub fn quoted_at<'a>(&self, timeline: &'a Timeline, at: Position) -> Vec<&'a Table> {
         let failed = self.sent.iter().filter_map(|sent| match &sent.told {
             Some((Err(code), _)) if is_modelled(code) || code == "YD003" && sent.step.writes() => {
+                Some((&sent.step, code))
+            }
+            Some((Err(code), _))
+                if code == "57014" && matches!(sent.step, Step::Select(_, Query::Padded, _)) =>
+            {
                 Some((&sent.step, code))
             }
             _ => None,
@@ -138,6 +143,7 @@ impl Transcript {
             | Step::Alter(name, _)
             | Step::Restore(name, _)
             | Step::CopyData(name, _) => vec![name],
+            Step::Select(name, ..) if code == "57014" => vec![name],
             _ => Vec::new(),
         });
         names.map(|name| timeline.at(at).named(name)).collect()

@@ -74,7 +74,7 @@ impl Lanes {
         {
             let batch = |txn: &mut Transaction| {
                 let catalog = self.catalogs.of(txn.snapshot())?;
-                let (table, index) = self.build.find(&catalog)?;
+                let (table, index) = self.build.find_for(&self.terms, &catalog)?;
                 past_entries::trace(txn, table, index, (rest, *position), false)
             };
             tracing = self.terms.transact(batch).await?.0;
@@ -86,7 +86,7 @@ impl Lanes {
     fn fill_batch(&self, txn: &mut Transaction, range: &KeyRange) -> Result<Option<KeyRange>> {
         let snapshot = txn.snapshot().clone();
         let catalog = self.catalogs.of(&snapshot)?;
-        let (table, index) = self.build.find(&catalog)?;
+        let (table, index) = self.build.find_for(&self.terms, &catalog)?;
         if Space::of(&range.start) != Some(table.space()) {
             return Err(SqlError::internal("the table's rows moved during a build"));
         }

@@ -11,19 +11,19 @@
 
 mod lanes;
 
-use daybook_catalog::{Catalog, Index, Lineage, Table};
+use daybook_catalog::{Catalog, Index, Lineage, Privileges, Table};
 use daybook_format::{Position, Space};
 use daybook_projection::Transaction;
 use daybook_query::{BoundFormula, BoundIndex};
 use daybook_store::{Reader, Snapshot, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Value};
 
-use super::past_entries;
+use super::{denied, past_entries};
 use crate::dml::reload::left_behind;
 use crate::dml::without_values;
 use crate::errors::{too_large, write_error};
 use crate::limits::{self, MAX_KEY_BYTES};
-use crate::writer::AfterCommit;
+use crate::writer::{AfterCommit, Terms};
 use crate::{Execution, Stopped, Writer, keys};
 
 /// An index that is maintained, but not yet valid.
@@ -198,7 +198,7 @@ impl Build {
             filled => filled,
         };
         let outcome = (filled.is_ok(), filled == Ok(true));
-        match after.terms.transact(|txn| self.end(writer, txn, outcome)).await {
+        match after.terms.transact(|txn| self.end(after, txn, outcome)).await {
             Ok((_, position)) => filled.map(|_| position).map_err(Stopped::Undone),
             // It is as if it had been dropped just after, unless its success would vouch for rows.
             Err(error) if error.code == SqlState::UNDEFINED_OBJECT => {
@@ -214,12 +214,12 @@ impl Build {
 
     fn end(
         self,
-        writer: &Writer,
+        AfterCommit { writer, terms }: &AfterCommit<'_>,
         txn: &mut Transaction,
         (is_filled, is_traced): (bool, bool),
     ) -> Result<()> {
         let before = writer.catalogs.of(txn.snapshot())?;
-        let mut table = self.find(&before)?.0.clone();
+        let mut table = self.find_for(terms, &before)?.0.clone();
         table.indexes.retain_mut(|index| {
             if is_filled && index.space == self.index && !index.valid {
                 (index.valid, index.unfinished_at) = (true, Some(txn.position()));
@@ -230,6 +230,18 @@ impl Build {
         let mut catalog = Catalog::clone(&before);
         catalog.put_relation(table);
         keys::write_catalog(txn, &before, &mut catalog).map(drop)
+    }
+
+    fn find_for<'c>(self, terms: &Terms, catalog: &'c Catalog) -> Result<(&'c Table, &'c Index)> {
+        let (table, index) = self.find(catalog)?;
+        if let Some(role) = terms.role {
+            if !catalog.owns(role, table.id) {
+                return Err(denied(format!("must be owner of relation {}", table.name)));
+            }
+            let mut schema = catalog.schema(&table.schema).into_iter();
+            schema.try_for_each(|it| catalog.check_schema(role, it, Privileges::USAGE))?;
+        }
+        Ok((table, index))
     }
 
     fn find(self, catalog: &Catalog) -> Result<(&Table, &Index)> {
