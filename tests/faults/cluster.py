@@ -35,13 +35,20 @@ class Cluster:
         if not folder.exists():
             subprocess.check_output([binary, "init", "--dir", folder, *self.layout()])
         (folder / "output").mkdir(exist_ok=True)
-        self._shim = folder.resolve() / "slow_disk.so"
-        source = Path(__file__).parent / "slow_disk.c"
-        subprocess.check_output(["cc", "-shared", "-fPIC", "-o", self._shim, source])
+        self._shims: list[str] = []
+        self.preload("slow_disk")
         for name in network.here:
             if (bundle := folder / "bundles" / f"{name}.tar.gz").exists():
                 shutil.unpack_archive(bundle, folder)
                 bundle.unlink()
+
+    def preload(self, shim: str) -> None:
+        self._shims.append(str(self.folder.resolve() / f"{shim}.so"))
+        source = Path(__file__).parent / f"{shim}.c"
+        subprocess.check_output(["cc", "-shared", "-fPIC", "-o", self._shims[-1], source])
+
+    def environment(self, name: str) -> dict[str, str]:
+        return {"LD_PRELOAD": " ".join(self._shims), "SLOW_DISK": str(self._slow_disk_flag(name))}
 
     def mark(self, kind: str, disks: list[str] | None = None, alone: str = "") -> None:
         if self.record:
@@ -74,13 +81,12 @@ class Cluster:
             return
         command = [str(self.builds[name]), "node", "--config", str(self.folder), "--name", name]
         command += ["--threads", "2", "--marker-dir", f"{self._markers.name}/{name}"]
-        slow_disk = {"LD_PRELOAD": str(self._shim), "SLOW_DISK": str(self._slow_disk_flag(name))}
         with (self.folder / "output" / f"{name}.log").open("ab") as output:
             self._running[name] = subprocess.Popen(
                 self.network.prefix(name) + command,
                 stdout=output,
                 stderr=output,
-                env=os.environ | slow_disk,
+                env=os.environ | self.environment(name),
             )
 
     def hand_over(self, name: str) -> None:

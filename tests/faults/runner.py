@@ -10,7 +10,9 @@ from pathlib import Path
 import network
 from cluster import Cluster, node_names
 from nemesis import Nemesis
+from power import FrailCluster
 from record import HEALED
+from storm import Storm
 
 HERE = Path(__file__).parent
 RECOVERY_SECONDS = 120
@@ -18,7 +20,10 @@ RECOVERY_SECONDS = 120
 
 def torment(cluster: Cluster, options: argparse.Namespace) -> list[str]:
     """Causes every fault once, then more until the time is up."""
-    nemesis = Nemesis(cluster, options.seed, options.durations)
+    draws = (options.seed, options.durations)
+    nemesis = (
+        Storm(cluster, *draws) if isinstance(cluster, FrailCluster) else Nemesis(cluster, *draws)
+    )
     end = time.monotonic() + options.seconds
     time.sleep(2)
     faults = nemesis.named(options.faults)
@@ -42,7 +47,8 @@ def run(options: argparse.Namespace) -> list[str]:
     """Makes the record, and returns what went wrong outside it."""
     record = options.dir / "record"
     namespaces = network.Namespaces(node_names(options.logs, options.projections))
-    cluster = Cluster(options.binary, options.dir / "cluster", namespaces, record)
+    kind = FrailCluster if options.frail else Cluster
+    cluster = kind(options.binary, options.dir / "cluster", namespaces, record)
     try:
         cluster.heal()
         if not cluster.wait_until_serving(RECOVERY_SECONDS):
@@ -60,6 +66,9 @@ def run(options: argparse.Namespace) -> list[str]:
             problems.append("the recorder failed")
     finally:
         cluster.close()
+    if isinstance(cluster, FrailCluster):
+        print("power cuts undid", cluster.lost_sectors, "sectors")
+        problems += ["no power cut met an unsynced write"] * (cluster.lost_sectors == 0)
     return problems + ["a node ended by itself"] * bool(cluster.deaths)
 
 
@@ -91,6 +100,7 @@ def main() -> None:
     parser.add_argument("--judge-all", action="store_true", help="see checker.py")
     parser.add_argument("--processes", type=int, default=3, help="of clients")
     parser.add_argument("--rate", type=float, default=1500, help="see recorder.py")
+    parser.add_argument("--frail", action="store_true", help="allows the faults of storm.py")
     parser.add_argument("--probes", action="store_true", help="see recorder.py")
     options = parser.parse_args()
     if not network.available():

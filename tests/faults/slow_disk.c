@@ -4,9 +4,13 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+/* From unsynced.c, if that is loaded too. */
+extern void forget_unsynced(int file) __attribute__((weak));
+
 static int sync_slowly(long call, int file) {
   const char *flag = getenv("SLOW_DISK");
   if (flag && access(flag, F_OK) == 0) usleep(400000);
+  if (forget_unsynced) forget_unsynced(file);
   return syscall(call, file);
 }
 
