@@ -7,7 +7,19 @@ from itertools import accumulate
 
 from chain import Chain
 from findings import Findings
-from record import DAMAGE, GAVE_UP, HEALED, LOST, OK, POWER_LOSS, Operation, Record, Sample
+from record import (
+    DAMAGE,
+    GAVE_UP,
+    HEALED,
+    LOST,
+    OK,
+    POWER_LOSS,
+    STALL,
+    STORM,
+    Operation,
+    Record,
+    Sample,
+)
 from statements import is_phased
 
 #: After these a write may or may not have committed.
@@ -123,17 +135,25 @@ class History:
 
     def disk_was_hurt(self, name: str, start: float, end: float) -> bool:
         """Whether a fault on that node's disk was under way at some moment in between."""
-        return bool(self.faults_on(name, start, end) - {POWER_LOSS})
+        return bool(self.faults_on(name, start, end) - {POWER_LOSS, STALL})
 
     def disk_was_lost(self, name: str, start: float, end: float) -> bool:
         """The same, for one that emptied it or brought back an old one."""
-        return bool(self.faults_on(name, start, end) - {POWER_LOSS, DAMAGE})
+        return bool(self.faults_on(name, start, end) - {POWER_LOSS, STALL, DAMAGE})
 
     def faults_on(self, name: str, start: float, end: float) -> set[str]:
         """The kinds of fault that named that node, and were under way at some moment in between."""
         ends = [mark.time for mark in self.marks if mark.kind == HEALED and mark.time < start]
         since = ends[-1] if ends else 0
         return {mark.kind for mark in self.marks if name in mark.nodes and since < mark.time < end}
+
+    def met_stalled_disk(self, operation: Operation) -> bool:
+        names = {sample.name for sample in self.samples[operation.address] if sample.name}
+        return any(STALL in self.faults_on(it, operation.began, operation.ended) for it in names)
+
+    def met_storm(self, operation: Operation) -> bool:
+        names = {name for mark in self.marks if mark.kind == STORM for name in mark.nodes}
+        return any(STORM in self.faults_on(it, operation.began, operation.ended) for it in names)
 
     def may_be_damaged(self, operation: Operation) -> bool:
         """Whether its projection had a file damaged, and has not been seen to mend it since."""

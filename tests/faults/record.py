@@ -125,6 +125,10 @@ MAINTENANCE = "maintenance"
 DAMAGE = "damage"
 #: The nodes lose what they had not synced, and nothing else.
 POWER_LOSS = "power-loss"
+#: Faults that overlap.
+STORM = "storm"
+#: The nodes' disks are slow or full, and lose nothing.
+STALL = "stall"
 
 
 @dataclass(slots=True)

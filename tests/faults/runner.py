@@ -66,6 +66,8 @@ def run(options: argparse.Namespace) -> list[str]:
             problems.append("the recorder failed")
     finally:
         cluster.close()
+    outputs = (cluster.folder / "output").glob("*.log")
+    problems += [f"{it.stem} met a bug" for it in outputs if b"a bug of its own" in it.read_bytes()]
     if isinstance(cluster, FrailCluster):
         print("power cuts undid", cluster.lost_sectors, "sectors")
         problems += ["no power cut met an unsynced write"] * (cluster.lost_sectors == 0)

@@ -111,8 +111,13 @@ def _refusal_is_justified(history: History, operation: Operation) -> bool:
         sent = bool(operation.tag) and (operation.committing or operation.named)
         # Clocks may run 2% apart.
         timed_out = operation.ended - operation.began >= 0.98 * operation.wait_limit
+        # It stands for any error that would hide a request's outcome, as a sick projection's does.
+        was_shed = operation.named and "57P01" in operation.message and history.met_storm(operation)
         return sent and (
-            timed_out or history.saw_recovery(operation) or history.may_be_damaged(operation)
+            timed_out
+            or was_shed
+            or history.saw_recovery(operation)
+            or history.may_be_damaged(operation)
         )
     if outcome == "40001":
         return bool(operation.tag) and bool(operation.results)

@@ -6,7 +6,7 @@ import threading
 
 from nemesis import Nemesis
 from power import FrailCluster
-from record import DAMAGE
+from record import DAMAGE, STALL, STORM
 
 #: Between two strikes.
 GAPS_SECONDS = (0.05, 0.2, 0.5, 1)
@@ -24,6 +24,7 @@ class Storm(Nemesis):
 
     def _cut_power(self, names: list[str]) -> None:
         """Their syncs are first made slow, so that some are under way."""
+        self.cluster.mark(STALL, names)
         for name in names:
             self.cluster.slow_disk(name)
         self.cluster.wait(self.random.uniform(0.05, 0.6))
@@ -39,7 +40,7 @@ class Storm(Nemesis):
 
     def storm(self) -> None:
         self._weak = self._minority() + self._projections()
-        self.cluster.mark("storm", self._weak)
+        self.cluster.mark(STORM, self._weak)
         self._save(self._weak)
         weights = {self._mend: 6, self._stop: 6, self._cut: 4, self._slow: 4, self._spoil: 4}
         weights[self._move_lead] = 1
@@ -78,6 +79,7 @@ class Storm(Nemesis):
             if self.random.random() < 0.3:
                 self.cluster.send(name, signal.SIGSTOP)
             else:
+                self.cluster.mark(STALL, [name])
                 self.random.choice((self.cluster.slow_disk, self.frail.fill_disk))(name)
 
     def _spoil(self) -> None:
@@ -87,7 +89,6 @@ class Storm(Nemesis):
         has_records = any(it.suffix in (".run", ".open", ".sealed") for it in folder.glob("*"))
         if how == 0 and has_records and all(it.stat().st_size for it in folder.glob("*.*")):
             self.cluster.mark(DAMAGE, [name])
-            self.cluster.mark("storm", self._weak)
             self.cluster.damage(name, self.random)
         elif how == 1 and folder.with_suffix(".old").exists():
             self.cluster.roll_back(name)

@@ -60,6 +60,9 @@ def stale_after(history: History, findings: Findings, slack: float) -> None:
             findings.expect(Rule.STALE_AFTER, fresh, "answered:", operation, samples)
         elif operation.at <= (samples[0].position or 0) and not _awaited_record(operation, slack):
             stale = ages[0] + operation.ended - samples[0].began > STALE_AFTER_SECONDS - slack
+            # A synced role's record needs its own disk or the log, and a storm can take both.
+            if not stale and "for the record of this statement" in operation.message:
+                stale = history.met_stalled_disk(operation)
             findings.expect(Rule.STALE_AFTER, stale, "refused:", operation, samples[0])
 
 

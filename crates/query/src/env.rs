@@ -1,6 +1,7 @@
 //! One execution's surroundings, and how it notices that it must stop.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -54,6 +55,7 @@ pub struct Env<'a> {
     pub(crate) starts: StartCache,
     /// The work that it has spent on failed keys, in rows tried.
     pub(crate) wasted: AtomicUsize,
+    pub(crate) has_hidden_rows: AtomicBool,
     checks: AtomicUsize,
 }
 
@@ -96,6 +98,7 @@ impl<'a> Env<'a> {
             pasts: PastCache::default(),
             starts: StartCache::default(),
             wasted: AtomicUsize::new(0),
+            has_hidden_rows: AtomicBool::new(false),
             checks: AtomicUsize::new(0),
         }
     }

@@ -259,8 +259,14 @@ impl Binder<'_> {
         Ok((Node::Scan(scan), scope))
     }
 
-    /// An alias's list goes by place, so it depends on every column that it covers.
+    /// An alias's list goes by place, so a definition depends on every column that it covers.
     pub(super) fn note_renamed(&mut self, scope: &Scope, alias: &ast::TableAlias) {
+        if self.purpose == super::Purpose::Statement
+            && self.views.is_empty()
+            && self.open_policies.is_empty()
+        {
+            return;
+        }
         scope.visible().take(alias.columns.len()).for_each(|column| self.note_use(&column.value));
     }
 

@@ -24,9 +24,14 @@ const MOST_WASTED_ROWS: usize = 20_000_000;
 const JOINED_ROW_WEIGHT: usize = 20;
 
 impl Env<'_> {
+    /// No try counts from now on, or the moment at which they ran out would tell of hidden rows.
+    pub(crate) fn note_hidden_rows(&self) {
+        self.has_hidden_rows.store(true, Relaxed);
+    }
+
     #[cold]
     pub(super) fn waste(&self, rows: usize) {
-        if !self.has_wasted_enough() {
+        if !self.has_wasted_enough() && !self.has_hidden_rows.load(Relaxed) {
             self.wasted.fetch_add(rows.min(MOST_WASTED_ROWS), Relaxed);
         }
     }

@@ -62,6 +62,11 @@ pub(super) fn bound_on<'e>(
     condition: &'e Expr,
     own: &Slots,
 ) -> Option<(Comparison, &'e Expr)> {
+    // A scan whose bound has failed tests the condition itself.
+    let condition = match condition {
+        Expr::Tentative(tried) if tried.never_fails() => tried,
+        other => other,
+    };
     let Expr::Compare { op, left, right } = condition else { return None };
     [(left, *op, right), (right, op.flipped(), left)]
         .into_iter()

@@ -46,6 +46,7 @@ pub(super) fn path_cost(scan: &Scan, path: &Path, versions: f64, ranges: f64) ->
 
 impl<'a> Planner<'a> {
     pub(super) fn scan(self, mut scan: Scan, mut wanted: Wanted) -> Result<Step> {
+        self.session.filter(|_| scan.guard.is_some()).inspect(|env| env.note_hidden_rows());
         self.narrow_by_policies(&mut scan, &mut wanted.filter);
         if let Versions::Diff(ends) = &mut scan.versions {
             self.fold(ends.iter_mut());

@@ -52,7 +52,10 @@ impl Work {
                 ("mended-run-shadowed", before.unwrap_or_else(|| run.txn.snapshot().clone()), after)
             }
             _ if run.txn.has_speculated() => {
-                ("speculative-run-shadowed", state(at.previous())?, None)
+                let (before, after) = (state(at.previous())?, state(at));
+                // Only its entry has the rows that the leader has also rebased.
+                let after = if run.txn.was_rebased(&before) { Some(after?) } else { None };
+                ("speculative-run-shadowed", before, after)
             }
             Some((before, after)) if run.txn.was_rebased(&before) => {
                 ("merged-run-shadowed", before, Some(after))

@@ -249,6 +249,7 @@ impl Session {
         self.close(None)?;
         self.positions.clear();
         self.set_role(None, false).await?;
-        self.reset_all("DISCARD ALL")
+        // No later error in its pipeline may bring the old role back.
+        self.reset_all("DISCARD ALL").inspect(|_| self.scopes.commit())
     }
 }
