@@ -4,23 +4,28 @@
 //! verifying values of `sslmode`.
 
 use std::error::Error;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 
 use percent_encoding::percent_decode_str;
 use rand::seq::SliceRandom;
-use tokio_postgres::config::{LoadBalanceHosts, SslMode};
+use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 pub use tokio_postgres::{self as postgres, Client};
 use tokio_postgres::{Config, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 pub mod tls;
+mod watch;
 
 /// For each host's TCP connection, unless the URL has a `connect_timeout`.
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
 /// The same, up to the end of the login.
 const LOGIN_LIMIT: Duration = Duration::from_secs(20);
+/// A machine that has restarted resets a silent connection only once something is sent on it.
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(20);
+const DEFAULT_PORT: u16 = 5432;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -48,6 +53,11 @@ impl ClientError {
             Self::Postgres(error) => error.code().map(|code| code.code()),
             Self::Url(_) | Self::Roots { .. } | Self::Silent(_) => None,
         }
+    }
+
+    /// A refused login says more than a later host's absence.
+    fn is_refusal(&self) -> bool {
+        self.code().is_some_and(|it| it.starts_with("28"))
     }
 }
 
@@ -112,6 +122,9 @@ impl FromStr for Target {
         if config.get_connect_timeout().is_none() {
             config.connect_timeout(CONNECT_LIMIT);
         }
+        if !others.iter().any(|it| it.starts_with("keepalives")) {
+            config.keepalives_idle(KEEPALIVE_IDLE).keepalives_interval(CONNECT_LIMIT);
+        }
         let tls = tls::config(roots.as_deref().map(Path::new), mode == "verify-full")?;
         Ok(Self { url: url.into(), config, login_limit, tls: MakeRustlsConnect::new(tls) })
     }
@@ -135,28 +148,66 @@ impl Target {
         let Some(mut hosts) = parted.filter(|hosts| hosts.len() == count) else {
             return self.log_in().await;
         };
-        if self.config.get_load_balance_hosts() == LoadBalanceHosts::Random {
-            hosts.shuffle(&mut rand::rng());
-        }
-        // A refused login says more than a later host's absence.
-        let is_refusal = |error: &ClientError| error.code().is_some_and(|it| it.starts_with("28"));
+        self.order(&mut hosts);
         let mut failure = None;
         for host in hosts {
             match host.log_in().await {
                 Ok(client) => return Ok(client),
-                Err(error) => failure = failure.filter(is_refusal).or(Some(error)),
+                Err(error) => failure = failure.filter(ClientError::is_refusal).or(Some(error)),
             }
         }
         Err(failure.expect("a split text has a part"))
     }
 
-    /// `tokio-postgres` limits only the TCP connection, which a frozen process's kernel accepts.
+    /// A name may stand for several projections, and the one that is watched must be the one in use.
     async fn log_in(&self) -> Result<Client, ClientError> {
-        let limit = self.login_limit.saturating_mul(self.config.get_hosts().len().max(1) as u32);
-        let connected = tokio::time::timeout(limit, self.config.connect(self.tls.clone())).await;
+        let mut addresses = self.addresses().await;
+        let is_name = self.config.get_hosts().len() == 1 && self.config.get_hostaddrs().is_empty();
+        if !is_name || addresses.len() < 2 {
+            return self.log_in_by(&self.config, addresses).await;
+        }
+        self.order(&mut addresses);
+        let mut failure = None;
+        for address in addresses {
+            match self.log_in_by(self.config.clone().hostaddr(address.ip()), vec![address]).await {
+                Ok(client) => return Ok(client),
+                Err(error) => failure = failure.filter(ClientError::is_refusal).or(Some(error)),
+            }
+        }
+        Err(failure.expect("there are several"))
+    }
+
+    /// `tokio-postgres` limits only the TCP connection, which a frozen process's kernel accepts.
+    async fn log_in_by(
+        &self,
+        config: &Config,
+        addresses: Vec<SocketAddr>,
+    ) -> Result<Client, ClientError> {
+        let limit = self.login_limit.saturating_mul(config.get_hosts().len().max(1) as u32);
+        let connected = tokio::time::timeout(limit, config.connect(self.tls.clone())).await;
         let (client, connection) = connected.map_err(|_| ClientError::Silent(limit))??;
-        tokio::spawn(connection);
+        watch::spawn(connection, addresses);
         Ok(client)
+    }
+
+    /// Of all its hosts. The login reports a name that cannot be found.
+    async fn addresses(&self) -> Vec<SocketAddr> {
+        let (given, ports) = (self.config.get_hostaddrs(), self.config.get_ports());
+        let port = |place: usize| *ports.get(place).or(ports.first()).unwrap_or(&DEFAULT_PORT);
+        let mut all = Vec::from_iter(given.iter().zip(0..).map(|(&ip, at)| (ip, port(at)).into()));
+        for (place, host) in self.config.get_hosts().iter().enumerate().skip(given.len()) {
+            if let Host::Tcp(name) = host {
+                let found = tokio::net::lookup_host((name.as_str(), port(place))).await;
+                all.extend(found.into_iter().flatten());
+            }
+        }
+        all
+    }
+
+    fn order<T>(&self, hosts: &mut [T]) {
+        if self.config.get_load_balance_hosts() == LoadBalanceHosts::Random {
+            hosts.shuffle(&mut rand::rng());
+        }
     }
 }
 

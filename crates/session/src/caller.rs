@@ -12,13 +12,13 @@ use std::time::Duration;
 use daybook_catalog::RoleId;
 use daybook_format::Timestamp;
 use daybook_lock::Mutex;
-use daybook_projection::ReadAt;
-use daybook_runtime::{Random, first, random, timeout};
+use daybook_projection::{ReadAt, ReadError};
+use daybook_runtime::{Random, first, random, sleep, timeout};
 use daybook_store::{Snapshot, View};
 use daybook_value::interrupt::Interrupt;
 use daybook_value::patience;
 use daybook_value::{Result, SqlError};
-use daybook_write::WaitBudget;
+use daybook_write::{Cause, WaitBudget};
 use rand::Rng;
 use tokio::sync::Notify;
 
@@ -31,6 +31,19 @@ use crate::pins::Pins;
 use crate::request::UsualDigest;
 use crate::witness::{KnownAllowance, Unsent};
 use crate::{Engine, errors};
+
+const CANCEL_GRACE: Duration = Duration::from_millis(250);
+
+/// What a cancel does to a wait.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cancel {
+    Ends,
+    /// It may be meant for a later statement, and should not take an earlier one's result with it.
+    EndsLate,
+    /// No statement is under way, so only the end of the session counts.
+    OnlyOfSession,
+    Ignored,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CancelKey {
@@ -128,20 +141,47 @@ impl Caller {
         }
     }
 
-    /// Waits for a snapshot, within the statement's wait limit.
-    pub async fn snapshot(&self, at: ReadAt) -> Result<Snapshot> {
-        self.unless_canceled(self.waits.read(&self.engine.0.projection, at)).await
+    /// [`WaitBudget::wait`], under the current statement's limit.
+    pub fn wait<T, F: Future<Output = Result<T>>>(
+        &self,
+        (cause, cancel): (Cause, Cancel),
+        wait: impl FnOnce(Duration) -> F,
+    ) -> impl Future<Output = Result<T>> {
+        self.waits.wait(cause, self.until_canceled(cancel), wait)
     }
 
-    /// Waits in the same way for an entry that is later than `time`, which has passed.
-    pub async fn view_after(&self, time: Timestamp) -> Result<View> {
-        let view = self.waits.wait(|left| self.engine.0.projection.view_after(time, left));
-        self.unless_canceled(view).await
+    /// [`Caller::wait`], for something that cannot fail.
+    pub async fn wait_for<T>(
+        &self,
+        how: (Cause, Cancel),
+        it: impl Future<Output = T>,
+    ) -> Result<T> {
+        self.wait(how, |_| async { Ok(it.await) }).await
+    }
+
+    /// [`Caller::wait`], for the projection's answer.
+    pub fn ask<T, F: Future<Output = Result<T, ReadError>>>(
+        &self,
+        cancel: Cancel,
+        ask: impl FnOnce(Duration) -> F,
+    ) -> impl Future<Output = Result<T>> {
+        self.wait((Cause::SelfTimed, cancel), move |left| async move {
+            ask(left).await.map_err(|error| self.waits.refusal(error))
+        })
     }
 
     /// `None` if the statement's wait limit passes first.
     pub async fn within_wait_limit<T>(&self, wait: impl Future<Output = T>) -> Option<T> {
-        self.waits.spend(|left| timeout(left, wait)).await.ok()
+        self.wait_for((Cause::Thread, Cancel::Ignored), wait).await.ok()
+    }
+
+    pub async fn snapshot(&self, at: ReadAt) -> Result<Snapshot> {
+        self.ask(Cancel::Ends, |left| self.engine.0.projection.read(at, left)).await
+    }
+
+    /// Waits for an entry that is later than `time`, which has passed.
+    pub async fn view_after(&self, time: Timestamp) -> Result<View> {
+        self.ask(Cancel::Ends, |left| self.engine.0.projection.view_after(time, left)).await
     }
 
     /// [`Caller::unless_canceled`], for a wait that also counts toward its statement's time.
@@ -151,14 +191,29 @@ impl Caller {
 
     /// For waits that can be given up without leaving anything half done.
     pub async fn unless_canceled<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
-        let canceled = async {
-            let notified = self.canceled.notified();
-            if !self.is_canceled.load(SeqCst) {
-                notified.await;
+        first(wait, self.until_canceled(Cancel::Ends)).await
+    }
+
+    async fn until_canceled<T>(&self, cancel: Cancel) -> Result<T> {
+        let flag = match cancel {
+            Cancel::Ends => &*self.is_canceled,
+            Cancel::EndsLate => {
+                Box::pin(sleep(CANCEL_GRACE)).await;
+                &*self.is_canceled
             }
-            Err(errors::canceled())
+            Cancel::OnlyOfSession => &self.is_terminated,
+            Cancel::Ignored => return std::future::pending().await,
         };
-        first(wait, canceled).await
+        loop {
+            let notified = self.canceled.notified();
+            if flag.load(SeqCst) {
+                return Err(errors::canceled());
+            }
+            notified.await;
+            if cancel != Cancel::OnlyOfSession {
+                return Err(errors::canceled());
+            }
+        }
     }
 }
 

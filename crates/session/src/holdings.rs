@@ -8,10 +8,11 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use daybook_runtime::{Instant, sleep};
+use daybook_runtime::sleep;
 use daybook_value::Result;
+use daybook_write::Cause;
 
-use crate::caller::Caller;
+use crate::caller::{Caller, Cancel};
 use crate::plans::Planned;
 use crate::pool::{Pool, Share};
 use crate::{Options, Session};
@@ -80,21 +81,23 @@ impl Caller {
 
 impl Session {
     /// Makes `share` cover a message of `bytes` before it is read. Others are soon done with
-    /// theirs, so it waits for room, up to the wait limit.
+    /// theirs, so it waits for room, within its statement's limit.
     pub async fn make_room(&self, share: &mut Share, bytes: usize) -> Result<()> {
         if bytes <= ASSURED_BYTES {
             *share = Share::default();
             return Ok(());
         }
-        let (caller, end) = (self.caller(), Instant::now() + self.settings().wait_limit);
+        let caller = self.caller();
         let pool = &caller.engine.0.holdings.messages;
-        while pool.cover(share, caller.role, bytes).is_err() {
-            // Two that waited with what they had before could each be in the other's way.
-            *share = Share::default();
-            if Instant::now() >= end || self.interrupter().is_terminated() {
-                return pool.cover(share, caller.role, bytes);
+        let room = async {
+            while pool.cover(share, caller.role, bytes).is_err() {
+                // Two that waited with what they had before could each be in the other's way.
+                *share = Share::default();
+                sleep(RETRY_INTERVAL).await;
             }
-            sleep(RETRY_INTERVAL).await;
+        };
+        if Box::pin(caller.wait_for((Cause::Memory, Cancel::OnlyOfSession), room)).await.is_err() {
+            pool.cover(share, caller.role, bytes)?;
         }
         pool.set(share, caller.role, bytes);
         Ok(())

@@ -19,13 +19,15 @@ use daybook_format::{Actor, ClusterVersion, Position};
 use daybook_read_log::{Outlive, Provisional, ReadLog, Room, Ticket};
 use daybook_runtime::{block_on, timeout};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, quote_identifier, text};
+use daybook_write::Cause;
 
 pub(crate) use self::allowance::KnownAllowance;
 pub(crate) use self::unsent::Unsent;
 pub(crate) use self::writes::{Matched, is_read, may_quote_value, meaning_of_write};
-use crate::caller::Caller;
+use crate::caller::{Caller, Cancel};
 use crate::engine::Shared;
 use crate::errors::is_transient;
+use crate::fate::Fate;
 use crate::job::{Job, Sight};
 use crate::permit::Needs;
 use crate::statement::Action;
@@ -169,7 +171,14 @@ impl Caller {
         tracing::debug!(role = self.name, code = %error.code, "refusal");
         self.engine.0.counts.errors.fetch_add(1, Relaxed);
         self.unsent.forget_unreleased();
-        self.read_log().wait_for(Room::Reserve).await;
+        let room = self.read_log().wait_for(Room::Reserve);
+        if let Err(instead) = self.wait_for((Cause::Record, Cancel::EndsLate), room).await {
+            // Without a record, nothing may be told but that a write may have committed.
+            let is_in_doubt = error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN;
+            let error = if is_in_doubt { Fate::InDoubt.qualify(instead) } else { instead };
+            self.unsent.unrecorded.get_or_init(|| error.clone());
+            return error;
+        }
         let is_kept = may_quote_value(&error) || !self.has_skipped_turn();
         let refused = self.check_local_allowance().ok().and(refused).filter(|_| is_kept);
         let (statement, parameters) =
@@ -188,7 +197,8 @@ impl Caller {
             // Any other error may quote a row, so it is an answer too.
             let outlive = outlive_in(self.local_read_log_mode());
             let ticket = self.add(&record, outlive);
-            let Err(instead) = self.wait_until_safe(ticket, self.for_answer(outlive)).await else {
+            let safe = self.wait_until_safe(ticket, self.for_answer(outlive), Cancel::EndsLate);
+            let Err(instead) = safe.await else {
                 return error;
             };
             read_log.start_writing();
@@ -346,8 +356,7 @@ impl Job {
     /// cursor calls its functions between statements, so no statement's end would wait for them.
     pub fn witness_inner_read(&self, asked: Asked<'_>, at: (Position, &Catalog)) -> Result<()> {
         let Some(ticket) = self.add_read(asked, at, true)? else { return Ok(()) };
-        let safe = self.caller.wait_until_safe(ticket, Outlive::Disk);
-        block_on(self.caller.unless_canceled(safe))
+        block_on(self.caller.wait_until_safe(ticket, Outlive::Disk, Cancel::Ends))
     }
 
     fn add_read(
@@ -365,10 +374,8 @@ impl Job {
         caller.check_allowance(today)?;
         self.with_record(asked, (asked.kind(self.shared()), Some(at)), |record| {
             if may_block && caller.must_wait_to_read(today) {
-                block_on(caller.unless_canceled(async {
-                    let room = caller.within_wait_limit(read_log.wait_for(Room::Usual)).await;
-                    room.ok_or_else(|| not_recorded(caller.waits.limit()))
-                }))?;
+                let room = read_log.wait_for(Room::Usual);
+                block_on(caller.wait_for((Cause::Record, Cancel::Ends), room))?;
             }
             Ok(caller.add_record(record, mode))
         })
@@ -400,9 +407,4 @@ fn outlive_in(mode: ReadLogMode) -> Outlive {
         ReadLogMode::Synced => Outlive::PowerCut,
         ReadLogMode::Strict => Outlive::Disk,
     }
-}
-
-fn not_recorded(limit: Duration) -> SqlError {
-    let message = format!("waited {limit:?} for the record of this statement to be saved");
-    SqlError::new(SqlState::WAIT_LIMIT, message).with_hint("Retry, or use another projection.")
 }

@@ -10,13 +10,18 @@ use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{DecodeError, Label, Position, Timestamp, key};
 use daybook_projection::{ReadAt, ReadError, Transaction};
 use daybook_query::{Binder, Expr};
-use daybook_runtime::{Instant, block_on};
+use daybook_runtime::{Instant, block_on, sleep};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Result, SqlError, SqlState, Type, Value};
+use daybook_value::{Result, SqlError, SqlState, Type, Value, interrupt};
 use sqlparser::ast;
 
 use crate::period::{cutoff, expiry, is_paused, period, set_period};
-use crate::{Execution, FollowUp, Outcome, Writer, keys, limits, names, read_error, stranded};
+use crate::{
+    Cause, Execution, FollowUp, Outcome, Writer, keys, limits, names, read_error, stranded,
+};
+
+/// How often a waiting thread looks for a cancel.
+const CHECK_EVERY: Duration = Duration::from_millis(20);
 
 /// The periodic step moves the horizon about a hundred times a period, within these bounds.
 const PACE_MICROS: (i64, i64) = (1_000_000, 60_000_000);
@@ -101,8 +106,18 @@ fn plain_arguments(call: &ast::Function) -> Option<Vec<&ast::Expr>> {
 fn committed(run: &Execution<'_>, position: i64) -> Result<(Position, Snapshot)> {
     let negative = |_| SqlError::invalid_parameter(format!("position {position} is negative"));
     let position = Position::new(u64::try_from(position).map_err(negative)?);
-    let read = run.waits.read(&run.writer.projection, ReadAt::AtLeast(position));
-    Ok((position, block_on(read)?))
+    let read = |left| async move {
+        let read = run.writer.projection.read(ReadAt::AtLeast(position), left).await;
+        read.map_err(|error| run.waits.refusal(error))
+    };
+    Ok((position, block_on(run.waits.wait(Cause::SelfTimed, interrupted(), read))?))
+}
+
+async fn interrupted<T>() -> Result<T> {
+    loop {
+        sleep(CHECK_EVERY).await;
+        interrupt::check()?;
+    }
 }
 
 /// Gives the state at the new horizon.
@@ -118,8 +133,8 @@ fn advance(run: &mut Execution<'_>, to: i64) -> Result<Snapshot> {
         }
         if let Some(period) = period(run.txn)? {
             let expiry = expiry(latest.stamp(to)?.time, period)?;
-            let reaching = run.waits.spend(|left| clock_after(run.writer, expiry, left));
-            if block_on(reaching)?.is_none() {
+            let reaching = |left| clock_after(run.writer, expiry, left);
+            if block_on(run.waits.wait(Cause::SelfTimed, interrupted(), reaching))?.is_none() {
                 let message = format!("position {to} is still within the retention period");
                 return Err(refusal(message).with_hint("See daybook.set_retention."));
             }

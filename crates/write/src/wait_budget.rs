@@ -1,15 +1,41 @@
 //! One statement's wait limit, which all of its waits draw on. It only falls until the next statement.
 
+use std::future::pending;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use daybook_projection::{Projection, ReadAt, ReadError};
-use daybook_runtime::Instant;
-use daybook_store::Snapshot;
-use daybook_value::{Result, SqlError};
+use daybook_projection::ReadError;
+use daybook_runtime::{Instant, first, sleep_until};
+use daybook_value::{Result, SqlError, SqlState};
 
 use crate::read_error;
+
+/// A reader that will not wait for other nodes at all must still wait for its record.
+const LEAST_RECORD_WAIT: Duration = Duration::from_secs(1);
+
+/// What a statement waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// Something that keeps to the time that it is given. The projection does, since it alone knows
+    /// what has become of a proposal by then.
+    SelfTimed,
+    Thread,
+    Memory,
+    /// Its own record, or room for that.
+    Record,
+}
+
+impl Cause {
+    fn awaited(self) -> Option<&'static str> {
+        Some(match self {
+            Self::SelfTimed => return None,
+            Self::Thread => "other long statements to end",
+            Self::Memory => "memory",
+            Self::Record => "the record of this statement to be saved",
+        })
+    }
+}
 
 /// In microseconds. A statement moves between threads, but waits on one at a time.
 #[derive(Debug, Default)]
@@ -77,24 +103,27 @@ impl WaitBudget {
         self.set_left(next.0);
     }
 
-    /// Gives `wait` the time that is left, and takes off what it used.
-    pub async fn spend<F: Future>(&self, wait: impl FnOnce(Duration) -> F) -> F::Output {
+    /// The way to wait. It gives `wait` the time that is left, ends it when that has passed or
+    /// `canceled` is ready, and takes off what it used.
+    pub async fn wait<T, F: Future<Output = Result<T>>>(
+        &self,
+        cause: Cause,
+        canceled: impl Future<Output = Result<T>>,
+        wait: impl FnOnce(Duration) -> F,
+    ) -> Result<T> {
         let (left, started) = (self.left(), Instant::now());
-        let output = wait(left).await;
+        let overdue = async {
+            let Some(awaited) = cause.awaited() else { return pending().await };
+            let is_assured = cause == Cause::Record && self.limit().is_zero();
+            Box::pin(sleep_until(started + if is_assured { LEAST_RECORD_WAIT } else { left }))
+                .await;
+            let message = format!("waited {:?} for {awaited}", self.limit());
+            Err(SqlError::new(SqlState::WAIT_LIMIT, message)
+                .with_hint("Retry, or use another projection."))
+        };
+        let output = first(wait(left), first(canceled, overdue)).await;
         self.lower_to(left.saturating_sub(started.elapsed()));
         output
-    }
-
-    pub async fn read(&self, projection: &Projection, at: ReadAt) -> Result<Snapshot> {
-        self.wait(|left| projection.read(at, left)).await
-    }
-
-    /// [`WaitBudget::spend`], for a wait on the projection.
-    pub async fn wait<T, F>(&self, wait: impl FnOnce(Duration) -> F) -> Result<T>
-    where
-        F: Future<Output = Result<T, ReadError>>,
-    {
-        self.spend(wait).await.map_err(|error| self.refusal(error))
     }
 
     /// An error that names the whole limit, and not the part that was left.

@@ -26,7 +26,7 @@ pub(crate) use self::grounds::{
 };
 use self::grounds::{ViewUse, grounds_of};
 pub use self::needs::Needs;
-use crate::caller::Caller;
+use crate::caller::{Caller, Cancel};
 use crate::job::Job;
 use crate::request::Relied;
 use crate::settings::ActingRole;
@@ -209,7 +209,8 @@ impl Permit {
     pub async fn check_uncanceled(&self) -> Result<()> {
         let (shared, floor) =
             (&self.caller.engine.0, self.committed_by.unwrap_or(Position::ORIGIN));
-        let snapshot = self.caller.waits.read(&shared.projection, ReadAt::AtLeast(floor)).await?;
+        let read = |left| shared.projection.read(ReadAt::AtLeast(floor), left);
+        let snapshot = self.caller.ask(Cancel::Ignored, read).await?;
         self.check_by(&*shared.catalogs.of(&snapshot)?)
     }
 

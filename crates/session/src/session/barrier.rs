@@ -4,18 +4,20 @@ use std::sync::Arc;
 
 use daybook_format::Position;
 use daybook_value::Result;
+use daybook_write::Cause;
 
 use super::Session;
 use crate::Call;
 use crate::barrier::Barrier;
+use crate::caller::Cancel;
 use crate::description::Expected;
 use crate::errors::unless_final;
 use crate::statement::Action;
 
 impl Session {
     pub(super) async fn pass(&self, barrier: &Barrier) -> Result<Position> {
-        let caller = self.caller();
-        caller.unless_canceled(caller.waits.spend(|left| barrier.pass(self.shared(), left))).await
+        let pass = |left| barrier.pass(self.shared(), left);
+        self.caller().wait((Cause::SelfTimed, Cancel::Ends), pass).await
     }
 
     /// Where a transaction should begin, if its first query is seen to read the records.

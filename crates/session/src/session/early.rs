@@ -9,6 +9,7 @@ use daybook_projection::{EarlyRead, Freshness};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::Result;
 
+use crate::caller::Cancel;
 use crate::job::{Job, Pace, Sight};
 use crate::plans::{Plan, Source};
 use crate::statement::Action;
@@ -36,8 +37,7 @@ pub(super) async fn read(job: &Job, early: EarlyRead) -> Result<Early> {
     let was_still = is_log_still.load(Relaxed);
     let guess = answer.as_ref().filter(|_| was_still);
     let guess = guess.and_then(|(_, today)| job.guess_read(asked, seen, today));
-    let confirmed = caller.waits.wait(|left| projection.confirm(early, left));
-    let freshness = caller.unless_canceled(confirmed).await?;
+    let freshness = caller.ask(Cancel::Ends, |left| projection.confirm(early, left)).await?;
     let is_still = matches!(freshness, Freshness::Confirmed(position) if position == seen);
     if answer.is_some() && is_still != was_still {
         is_log_still.store(is_still, Relaxed);

@@ -10,10 +10,11 @@ use daybook_projection::{Ack, CommitError, Finish, Script};
 use daybook_runtime::{JobFailed, block_on, spawn_blocking};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
-use daybook_write::{Stamp, Stopped, commit_error, read_error, write_error};
+use daybook_write::{Cause, Stamp, Stopped, commit_error, read_error, write_error};
 
 use super::{Current, Intent, LARGE_BYTES, Logged, Stage, Step, Work};
 use crate::Outcome;
+use crate::caller::Cancel;
 use crate::fate::Fate;
 use crate::request;
 use crate::settings::Settings;
@@ -233,8 +234,9 @@ impl Work {
             return Ok(());
         };
         let mut has_changed = false;
-        let (projection, wait_limit) = (&self.caller.engine.0.projection, self.caller.waits.left());
-        for (column, value) in late.values(projection, position, wait_limit).await? {
+        let values = |left| late.values(&self.caller.engine.0.projection, position, left);
+        for (column, value) in self.caller.wait((Cause::SelfTimed, Cancel::Ignored), values).await?
+        {
             has_changed |= table.rows.row(0)[column] != value;
             Arc::make_mut(table).rows.fill_column(column, &value);
         }

@@ -11,12 +11,13 @@ use daybook_format::{Label, Position};
 use daybook_projection::{CommitError, Transaction};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Text};
-use daybook_write::{commit_error, write_error};
+use daybook_write::{Cause, commit_error, write_error};
 
 use super::recording::Asides;
 use super::run::Earlier;
 use super::{Order, Step, Work};
 use crate::arguments::is_about_parameter;
+use crate::caller::Cancel;
 use crate::fate::Fate;
 use crate::job::Job;
 use crate::request::{self, Fingerprint, Found, Marks, Record};
@@ -236,9 +237,10 @@ impl Work {
             caller.admit_writes(txn, label, &committed).inspect_err(|_| txn.discard_writes())?;
             Ok::<_, SqlError>(result)
         };
-        let done =
-            caller.waits.spend(|left| projection.transact((Position::ORIGIN, label, left), work));
-        match done.await {
+        let done = |left| async move {
+            Ok(projection.transact((Position::ORIGIN, label, left), work).await)
+        };
+        match caller.wait((Cause::SelfTimed, Cancel::Ignored), done).await? {
             Ok((result, at)) => Ok((result?, at)),
             Err(CommitError::Unknown) => {
                 let message = "the statement failed, and its error could not be recorded in time";

@@ -4,23 +4,17 @@
 //! connection if that fails. A commit is late whenever the log is away, which must not cost that much.
 //! So a result waits for its record's commit before it is released, while its statement can still fail.
 
-use std::pin::pin;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
 
 use daybook_read_log::{Allowance, Outlive, Ticket};
-use daybook_runtime::{Instant, sleep_until, timeout};
-use daybook_value::Result;
+use daybook_runtime::{Instant, sleep_until};
+use daybook_value::{Result, SqlError};
+use daybook_write::Cause;
 
-use super::not_recorded;
-use crate::caller::Caller;
+use crate::caller::{Caller, Cancel};
 use crate::{Replaces, Session};
-
-/// A reader that will not wait for other nodes at all must still wait for its record.
-const LEAST_WAIT: Duration = Duration::from_secs(1);
-/// A cancel is meant for a later statement, and should not take an earlier one's result with it.
-const CANCEL_GRACE: Duration = Duration::from_millis(250);
 
 /// Each is the ticket of the last such record, or 0.
 #[derive(Default)]
@@ -34,6 +28,8 @@ pub(crate) struct Unsent {
     /// The output must wait for its role's turn, after a record that counts against its allowance.
     is_paced: AtomicBool,
     has_skipped_turn: AtomicBool,
+    /// An error found no room for its record. No more output may leave, and this ends the session.
+    pub(super) unrecorded: OnceLock<SqlError>,
 }
 
 impl Unsent {
@@ -74,33 +70,28 @@ impl Unsent {
 impl Caller {
     /// Call before results are released. If it fails, so must their statement.
     pub async fn wait_to_release(&self) -> Result<()> {
-        self.wait_for_unreleased(true).await
+        self.wait_for_unreleased(Cancel::EndsLate).await
     }
 
     pub async fn wait_to_release_uncanceled(&self) -> Result<()> {
-        self.wait_for_unreleased(false).await
+        self.wait_for_unreleased(Cancel::Ignored).await
     }
 
-    async fn wait_for_unreleased(&self, heeds_cancel: bool) -> Result<()> {
+    async fn wait_for_unreleased(&self, cancel: Cancel) -> Result<()> {
         let ticket = self.unsent.unreleased.load(Relaxed);
         if ticket == 0 {
             return Ok(());
         }
-        Box::pin(async {
-            let mut safe = pin!(self.wait_until_safe(Ticket(ticket), Outlive::Disk));
-            match timeout(CANCEL_GRACE, &mut safe).await {
-                Ok(safe) => safe,
-                Err(_) if heeds_cancel => self.unless_canceled(safe).await,
-                Err(_) => safe.await,
-            }
-        })
-        .await?;
+        Box::pin(self.wait_until_safe(Ticket(ticket), Outlive::Disk, cancel)).await?;
         _ = self.unsent.unreleased.compare_exchange(ticket, 0, Relaxed, Relaxed);
         Ok(())
     }
 
     /// The statement that these records are of has ended, so they have what it left of its limit.
     pub async fn wait_for_records(&self) -> Result<()> {
+        if let Some(error) = self.unsent.unrecorded.get() {
+            return Err(error.clone());
+        }
         let (unsent, next) = (&self.unsent, self.waits.begin_output());
         unsent.release_unsaved();
         let waits = [
@@ -110,7 +101,7 @@ impl Caller {
         ];
         for (ticket, outlive) in waits.map(|(last, outlive)| (last.swap(0, Relaxed), outlive)) {
             if ticket != 0 {
-                Box::pin(self.wait_until_safe(Ticket(ticket), outlive)).await?;
+                Box::pin(self.wait_until_safe(Ticket(ticket), outlive, Cancel::Ignored)).await?;
             }
         }
         self.waits.end_output(next);
@@ -150,16 +141,19 @@ impl Caller {
         waited
     }
 
-    pub(super) async fn wait_until_safe(&self, ticket: Ticket, outlive: Outlive) -> Result<()> {
-        if self.waits.spend(|_| self.read_log().is_soon_safe(ticket, outlive)).await {
+    pub(super) async fn wait_until_safe(
+        &self,
+        ticket: Ticket,
+        outlive: Outlive,
+        cancel: Cancel,
+    ) -> Result<()> {
+        // A sound disk gets its moment, even if nothing is left of the limit.
+        let soon = self.read_log().is_soon_safe(ticket, outlive);
+        if self.wait_for((Cause::SelfTimed, Cancel::Ignored), soon).await? {
             return Ok(());
         }
-        let (safe, limit) = (self.read_log().wait_until_safe(ticket, outlive), self.waits.limit());
-        match limit.is_zero() {
-            true => timeout(LEAST_WAIT, safe).await.ok(),
-            false => self.within_wait_limit(safe).await,
-        }
-        .ok_or_else(|| not_recorded(limit))
+        self.wait_for((Cause::Record, cancel), self.read_log().wait_until_safe(ticket, outlive))
+            .await
     }
 }
 

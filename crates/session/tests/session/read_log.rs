@@ -247,6 +247,27 @@ async fn a_full_queue_stops_readers_and_loses_nothing() {
 }
 
 #[tokio::test]
+async fn an_error_that_finds_no_room_ends_its_session_at_the_limit_or_a_cancel() {
+    for limit in ["10ms", "1h"] {
+        let (cluster, mut admin, mut ann) =
+            start(Options { read_log_bytes: 2000, ..Options::default() }).await;
+        ann.query(&format!("SET daybook.wait_limit = '{limit}'")).await.unwrap();
+        while cluster.engines[1].stats().read_log_bytes < 4000 {
+            assert_eq!(say(&mut ann, "SELEC 1").await, ["error 42601"]);
+        }
+        let (interrupter, waiting) = (ann.interrupter(), cluster.engines[1].stats().read_log_bytes);
+        let cancel = async { interrupter.cancel() };
+        let (said, ()) = tokio::join!(biased; say(&mut ann, "SELEC 1"), cancel);
+        assert_eq!(said, [if limit == "1h" { "error 57014" } else { "error YD003" }]);
+        assert_eq!(cluster.engines[1].stats().read_log_bytes, waiting);
+
+        cluster.deliver();
+        assert!(ann.wait_for_records().await.is_err(), "an unrecorded error must not leave");
+        admin.query("SELECT 1").await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_role_with_no_privileges_is_bounded_until_it_is_granted_one() {
     let (cluster, mut admin, _) = start(Options::default()).await;
     admin.query("CREATE ROLE guest LOGIN; CREATE ROLE staff; GRANT staff TO guest").await.unwrap();

@@ -1,0 +1,26 @@
+# H47: an error waited without limit, and other waits passed theirs
+
+**Found by** the `stress` tester and the design review, both models.
+
+**How it showed.** With the log stopped and 128 MiB of refusals queued, a read with a limit of 1 s had no answer after 10 s. A cancel did nothing.
+
+**Cause.** The timer, the cancel and the deduction were three functions, and each caller chose among them.
+
+| Place | Lacked | Now |
+|---|---|---|
+| An error's wait for room in the read log | All three | It ends the session with `YD003`, `57014` or `40003` |
+| An error's wait for its record | The cancel | It has it |
+| A large message's wait for memory | The deduction | It draws on its statement's limit |
+| Reading a row back from its commit | The deduction | It has it |
+| The waits of `advance_horizon` and the like | The cancel | They have it |
+| Every wait at the projection's desk | A timer apart from the driver, which can stall on the store | A task of its own ends them when the driver is late |
+
+**Fix.** `WaitBudget::wait` does all three, and the functions that did only one are gone. A caller must say what a cancel does.
+
+**Why the session ends.** An error may quote a row, so it cannot leave without its record. Records beyond the reserve would let retries fill the memory. Logins are refused by then, so ending sessions bounds the queue.
+
+**Not taken.** A timer in each wait on the projection. Dropping a proposal's wait would turn each "not written" into "unknown".
+
+**What is left.** After its limit, an error's record may take 0.1 s more to be written.
+
+**Tests.** `an_error_that_finds_no_room_ends_its_session_at_the_limit_or_a_cancel`, and `limits/error_waits_without_limit`.
