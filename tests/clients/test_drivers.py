@@ -48,6 +48,15 @@ def output(*command: str | Path) -> str:
 
 
 @pytest.mark.parametrize("client", EXAMPLES)
+def test_a_wrong_password_is_not_retried_for_ever(url: str, client: str) -> None:
+    password = str(conninfo_to_dict(url)["password"])
+    urls = each_projection(url.replace(password, "wrong"), client == "jdbc")
+    command = [*EXAMPLES[client], *urls, "refused", client]
+    ended = subprocess.run(command, check=False, capture_output=True, text=True, timeout=90)
+    assert ended.returncode != 0 and "password authentication failed" in ended.stderr
+
+
+@pytest.mark.parametrize("client", EXAMPLES)
 def test_a_repeat_through_another_projection_writes_nothing(url: str, db: Db, client: str) -> None:
     db.execute("INSERT INTO rx (rx_id, drug) VALUES (%s, 'warfarin')", [client])
     one, other = each_projection(url, client == "jdbc")

@@ -42,6 +42,7 @@ pub struct Drawn {
     draws: Mutex<Statements>,
     /// What its current run has left for the commit.
     pub deferred: Deferred,
+    pub(crate) hidden_keys: HiddenKeys,
 }
 
 #[derive(Debug, Default)]
@@ -62,7 +63,15 @@ struct Draws {
     reserved: u64,
 }
 
+/// The keys that a run has given its new rows, each by its entry's key in an added primary key.
+pub type HiddenKeys = BTreeMap<Vec<u8>, Vec<u8>>;
+
 impl Drawn {
+    /// For a run that must store rows where another did.
+    pub fn with_hidden_keys(hidden_keys: HiddenKeys) -> Self {
+        Self { hidden_keys, ..Self::default() }
+    }
+
     pub fn has_drawn(&self, counter: Space) -> bool {
         self.draws.lock().all.range((counter, 0)..=(counter, u64::MAX)).next().is_some()
     }

@@ -8,6 +8,12 @@ import psycopg
 RETRY = ("08", "40001", "40003", "57P01", "57P03", "YD003")  # Class 08 is a lost connection
 
 
+def may_retry(error: psycopg.Error) -> bool:
+    if error.sqlstate:
+        return error.sqlstate.startswith(RETRY)
+    return "authentication failed" not in str(error)  # libpq gives a failed login no code
+
+
 def dispense(url: str, request_id: str, rx_id: str) -> int:
     while True:
         try:
@@ -19,7 +25,7 @@ def dispense(url: str, request_id: str, rx_id: str) -> int:
         except psycopg.DatabaseError as error:
             if error.sqlstate == "YD004":
                 request_id = str(error.diag.message_detail)
-            elif error.sqlstate and not error.sqlstate.startswith(RETRY):
+            elif not may_retry(error):
                 raise
             time.sleep(0.1)
 

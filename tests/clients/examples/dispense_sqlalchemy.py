@@ -12,6 +12,12 @@ from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
 RETRY = ("08", "40001", "40003", "57P01", "57P03", "YD003")  # Class 08 is a lost connection
 
 
+def may_retry(error: psycopg.Error) -> bool:
+    if error.sqlstate:
+        return error.sqlstate.startswith(RETRY)
+    return "authentication failed" not in str(error)  # libpq gives a failed login no code
+
+
 class Base(DeclarativeBase):
     pass
 
@@ -35,7 +41,7 @@ def dispense(engine: Engine, request_id: str, rx_id: str) -> int:
             cause = cast(psycopg.Error, error.orig)
             if cause.sqlstate == "YD004":
                 request_id = str(cause.diag.message_detail)
-            elif cause.sqlstate and not cause.sqlstate.startswith(RETRY):
+            elif not may_retry(cause):
                 raise
             time.sleep(0.1)
 

@@ -39,12 +39,14 @@ use crate::{NodeError, clock};
 mod applier;
 mod comparison;
 mod shedding;
+mod timekeeper;
 mod witnesses;
 mod workers;
 
 use applier::Applier;
 use comparison::Comparison;
 use shedding::Shedding;
+use timekeeper::Timekeeper;
 pub(crate) use workers::StoreHealth;
 
 /// How long a stopping projection waits for its clients' transactions.
@@ -387,6 +389,8 @@ impl ProjectionDriver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut effects = Vec::new();
         let mut told = (State::Recovering, None);
+        let projection = self.projection.clone();
+        let timekeeper = Timekeeper::start(move || projection.end_overdue_waits());
         loop {
             tokio::select! {
                 Some(event) = events.recv() => {
@@ -403,6 +407,7 @@ impl ProjectionDriver {
                     self.projection.flush(&mut effects);
                 }
                 _ = ticks.tick() => {
+                    timekeeper.note_tick();
                     if self.applier.offer_tick() {
                         self.projection.keep_time(&mut effects);
                     } else {

@@ -34,10 +34,7 @@ impl Fingerprint {
                 return Self::of_planned(job, source, types, arguments);
             }
             Action::Load { copy, data } => {
-                let CopyFrom { table, columns, options } = &***copy;
-                hash.names(table);
-                hash.names(columns);
-                hash.options(options);
+                hash.copy(copy);
                 hash.part(data);
             }
             Action::Command(Command::Lock(TableLock { tables, mode, may_wait })) => {
@@ -91,6 +88,13 @@ impl Fingerprint {
     pub fn text(shared: &Shared, outline: &Outline) -> Self {
         let mut hash = Hasher::new(shared);
         outline.fill(&[], &[], |part| hash.0.update(part));
+        hash.finish()
+    }
+
+    /// Of a `COPY` that has no data yet.
+    pub(crate) fn of_invitation(shared: &Shared, copy: &CopyFrom) -> Self {
+        let mut hash = Hasher::new(shared);
+        hash.copy(copy);
         hash.finish()
     }
 
@@ -201,6 +205,12 @@ impl Hasher {
     fn names(&mut self, names: &[String]) {
         self.part(&(names.len() as u64).to_le_bytes());
         names.iter().for_each(|name| self.part(name.as_bytes()));
+    }
+
+    fn copy(&mut self, CopyFrom { table, columns, options }: &CopyFrom) {
+        self.names(table);
+        self.names(columns);
+        self.options(options);
     }
 
     fn options(&mut self, options: &CopyOptions) {

@@ -142,12 +142,14 @@ impl Repeat {
         Some(self.record.steps[self.given?].part)
     }
 
-    /// Call when a statement has failed again before it had arguments.
-    pub fn pass_unprepared(&mut self, text: Fingerprint) {
+    /// Call when a statement has failed again before it had arguments, or may have done so in the
+    /// first try. Gives that try's error.
+    pub fn pass_unprepared(&mut self, text: Fingerprint) -> Option<&SqlError> {
         let mut left = self.within_reach().filter(|(place, _)| !self.given_asides.contains(place));
         let place = left.find(|(_, step)| step.is_unprepared(text)).map(|(place, _)| place);
         drop(left);
         self.given_asides.extend(place);
+        self.record.steps[place?].result.as_ref().err()
     }
 
     /// Passes a command about a savepoint. Returns false if the record needs another here.

@@ -60,8 +60,10 @@ impl Session {
                 error = doom(&error);
             }
             if self.has_lost_savepoint || has_lost_end || ends_transaction(&error) {
-                self.work = None;
-                self.doom.get_or_insert_with(|| doom(&error));
+                // One that has neither been answered nor written has had no conflict to report.
+                let is_blank = |work: Work| !work.has_answered() && !work.tried_to_write();
+                let stands = self.work.take().is_some_and(is_blank) && is_transient(&error);
+                self.doom.get_or_insert_with(|| if stands { error.clone() } else { doom(&error) });
             }
         } else if matches!(fate, Fate::Committed(_)) {
             self.end_committed();
@@ -91,8 +93,23 @@ impl Session {
     /// A `REVOKE` or the horizon can stop a repeat half way. No client retries those errors, so they
     /// would say that a request which has committed had failed.
     pub fn unless_committed_earlier(&self, error: SqlError) -> SqlError {
-        if [SqlState::INSUFFICIENT_PRIVILEGE, SqlState::BEFORE_HORIZON].contains(&error.code)
-            && let Ok(Some((record, position))) = self.repeated_request()
+        match error.code {
+            SqlState::INSUFFICIENT_PRIVILEGE | SqlState::BEFORE_HORIZON => self.as_repeats(error),
+            _ => error,
+        }
+    }
+
+    /// The same for a role that is not found.
+    pub(super) fn unless_role_was_dropped(&self, error: SqlError) -> SqlError {
+        let is_in_request = self.status != TransactionStatus::Idle || self.is_in_script;
+        match is_in_request && !is_transient(&error) {
+            true => self.as_repeats(error),
+            false => error,
+        }
+    }
+
+    fn as_repeats(&self, error: SqlError) -> SqlError {
+        if let Ok(Some((record, position))) = self.repeated_request()
             && record.has_succeeded()
             && record.errors().all(|stored| *stored != error)
         {

@@ -9,8 +9,9 @@ use daybook_value::{Column, Result};
 
 use super::Session;
 use crate::copy::CopyFrom;
-use crate::errors::unless_final;
+use crate::errors::{is_transient, unless_final};
 use crate::plans::{Plan, Source};
+use crate::request::Fingerprint;
 use crate::transaction::Work;
 use crate::{Call, CopyIn, Reply, Statement};
 
@@ -19,6 +20,12 @@ impl Session {
         self.check_writable(self.settings().as_of.is_some())?;
         let catalog = self.catalog(false).await?;
         let job = self.job(call.clone());
+        // Only from a savepoint can a request go on after an error.
+        let is_recorded = self.scopes.nesting.depth > 0 && !job.settings.request_id.is_empty();
+        let text = is_recorded.then(|| Fingerprint::of_invitation(self.shared(), copy));
+        if let Some((work, text)) = self.work.as_mut().zip(text) {
+            work.recall_unprepared(&job, text).await?;
+        }
         let committed = self.work.as_ref().and_then(Work::committed_catalog).unwrap_or(&catalog);
         let invited = match copy.invite(&catalog, committed, &job) {
             // Its record will answer it, whatever has become of the table.
@@ -28,7 +35,11 @@ impl Session {
                 let invite = move |own: &Arc<Catalog>, committed: &Catalog| {
                     copy.invite(own, committed, &job)
                 };
-                self.or_in_transaction(invited, invite, (call.memory_bytes(), true)).await?
+                let invited = self.or_in_transaction(invited, invite, (call.memory_bytes(), true));
+                invited.await.inspect_err(|error| {
+                    let noted = self.work.as_mut().zip(text).filter(|_| !is_transient(error));
+                    noted.into_iter().for_each(|(work, text)| work.note_unprepared(text, error));
+                })?
             }
         };
         let is_binary = copy.options.format == Format::Binary;

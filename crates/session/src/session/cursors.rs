@@ -296,8 +296,11 @@ impl Session {
         outer: &Call,
         then: Then,
     ) -> Result<Reply> {
-        let sql = &source.sql(self.copied_table(source, outer).await?.as_deref());
-        let rows = self.open_query(sql, outer, Some(Arc::new(options.clone())), then).await?;
+        let mut sql = source.sql(self.copied_table(source, outer).await?.as_deref());
+        if self.status != TransactionStatus::Idle || self.work.is_some() || then == Then::More {
+            sql = self.query_of_first_copy(source, outer)?.unwrap_or(sql);
+        }
+        let rows = self.open_query(&sql, outer, Some(Arc::new(options.clone())), then).await?;
         let encoder = CopyEncoder::new(options.clone(), rows.layout().clone())?;
         Ok(Reply::CopyOut(Box::new(CopyOut::new(rows, encoder))))
     }

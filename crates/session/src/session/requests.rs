@@ -1,11 +1,13 @@
 //! What a request id means for the session, outside its transaction's steps.
 
+use daybook_catalog::split_name;
 use daybook_format::Position;
 use daybook_query::ReadPoint;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 
 use super::{Session, TransactionStatus};
+use crate::copy_source::CopySource;
 use crate::errors::is_transient;
 use crate::plans::Source;
 use crate::request::{self, Fingerprint, Record, Recorded, Repeat};
@@ -46,6 +48,30 @@ impl Session {
         let (passed, rest) = record.steps.split_at(next.min(record.steps.len()));
         let has_rows = |step: &Recorded| step.result.as_ref().is_ok_and(|it| it.has_rows());
         rest.iter().chain(passed).find(|step| step.shape == shape && has_rows(step))
+    }
+
+    /// The query by which an earlier try copied a whole table, whose columns may have changed since.
+    pub(super) fn query_of_first_copy(
+        &mut self,
+        source: &CopySource,
+        outer: &Call,
+    ) -> Result<Option<String>> {
+        let Some(name) = source.whole_table().filter(|_| self.settings().as_of.is_none()) else {
+            return Ok(None);
+        };
+        let Some((record, first)) = self.repeated_request()? else { return Ok(None) };
+        let (job, (schema, name)) = (self.job(outer.clone()), split_name(name)?);
+        let (shared, view) = (self.shared(), self.shared().projection.view());
+        for snapshot in [first.previous(), first].into_iter().flat_map(|at| view.at(at)) {
+            let catalog = shared.catalogs.of(&snapshot)?;
+            let table = catalog.resolve(&job.path(&catalog, &catalog), schema, name);
+            let sql = source.sql(table.and_then(|it| it.as_table()).map(|it| &**it));
+            let shape = Some(Fingerprint::shape(shared, &Outline::of(&sql)));
+            if record.steps.iter().any(|step| step.shape == shape) {
+                return Ok(Some(sql));
+            }
+        }
+        Ok(None)
     }
 
     /// A query of the past is no part of its transaction, but a repeat must be able to get past it.

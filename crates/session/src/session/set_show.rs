@@ -91,7 +91,10 @@ impl Session {
         let role = match name {
             None => self.baseline.taken(),
             Some(name) => match self.caller().role_to_take(name, &*self.catalog(true).await?) {
-                Err(_) => Box::pin(self.role_of_today(name)).await?,
+                Err(_) => {
+                    let found = Box::pin(self.role_of_today(name)).await;
+                    found.map_err(|error| self.unless_role_was_dropped(error))?
+                }
                 Ok(role) => role,
             },
         };

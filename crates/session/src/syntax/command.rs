@@ -369,7 +369,10 @@ fn setting_call(words: &mut Words<'_>) -> Result<SettingCall> {
     Ok(SettingCall { column, name, action })
 }
 
+/// JDBC's simple mode puts each argument in brackets.
 fn operand(words: &mut Words<'_>) -> Result<Operand> {
+    const CASTS: &[&str] = &[": : text", ": : varchar", ": : boolean", ": : bool"];
+    let brackets = std::iter::from_fn(|| words.eat("(").then_some(())).count();
     let token = words.peek().ok_or_else(|| words.unexpected())?;
     let operand = match token.kind {
         Kind::Parameter => match token.text[1..].parse::<u16>() {
@@ -381,7 +384,11 @@ fn operand(words: &mut Words<'_>) -> Result<Operand> {
         _ => Operand::Constant(Some(token.string()?.ok_or_else(|| words.unexpected())?.into())),
     };
     words.advance();
-    words.eat_any(&[": : text", ": : varchar", ": : boolean", ": : bool"]);
+    words.eat_any(CASTS);
+    for _ in 0..brackets {
+        words.expect(")")?;
+        words.eat_any(CASTS);
+    }
     Ok(operand)
 }
 

@@ -9,6 +9,7 @@ use daybook_value::{Result, SqlError, SqlState};
 use super::{Order, Stage, Work, run};
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
+use crate::job::Pace;
 use crate::request::{self, Fingerprint, Part, Recorded, Repeat};
 use crate::{Call, Outcome};
 
@@ -27,7 +28,7 @@ pub struct Replaced {
     pub is_in_block: bool,
     /// The error is that statement's outcome, so the later ones were never to run.
     pub is_at_fault: bool,
-    /// It, or a later one, was a command about a savepoint.
+    /// It, or a later one, was a command about a savepoint, and the transaction cannot do without.
     pub loses_savepoint: bool,
 }
 
@@ -75,11 +76,13 @@ impl Work {
         }
         let is_at_fault =
             self.steps.take_failure() == Some(self.steps.seen()) && !is_transient(&error);
+        let keeps_run = !is_at_fault && self.has_lost_readers_query();
+        let loses_savepoint = self.steps.holds_savepoint_command();
         let replaced = self.steps.held().first().map(|step| Replaced {
             call: step.order.job.call.clone(),
             is_in_block: step.order.is_in_block,
             is_at_fault,
-            loses_savepoint: self.steps.holds_savepoint_command(),
+            loses_savepoint: loses_savepoint && !keeps_run,
         });
         // A repeat is given the same error, so that it goes on in the same way.
         let held = self.steps.held().first().map(|step| step.order.clone());
@@ -91,9 +94,12 @@ impl Work {
         self.schema_errors.forget_after(self.steps.seen());
         if is_at_fault {
             self.steps.see(1);
-        } else if replaced.is_some() && self.holds_only_readers_queries() {
+        } else if keeps_run {
             // Another run would be on a later snapshot, and a reader sees only one.
             self.run.reclaim();
+            if loses_savepoint {
+                self.restore_savepoints();
+            }
         } else if replaced.is_some() {
             self.run.spoil();
         }
@@ -131,13 +137,25 @@ impl Work {
         }
     }
 
-    /// If so, the run is as it would be without the held statements.
-    fn holds_only_readers_queries(&self) -> bool {
-        let is_query = |order: &Order| !order.changes_savepoints() && !order.job.call.takes_locks();
+    /// If so, the held statements have changed nothing in the run but its savepoints.
+    fn has_lost_readers_query(&self) -> bool {
+        let held = self.steps.held();
         !self.intent.writes()
             && self.has_answered()
             && self.run.any().is_some_and(|run| run.repeat().is_none())
-            && self.steps.held().iter().all(|step| is_query(&step.order))
+            && held.first().is_some_and(|step| !step.order.changes_savepoints())
+            && held.iter().all(|step| !step.order.job.call.takes_locks())
+    }
+
+    /// Gives a reader the savepoints that its client has been told of.
+    fn restore_savepoints(&mut self) {
+        let run = self.run.get_mut();
+        run.savepoints.clear();
+        let told = self.steps[..self.steps.seen()].iter().filter(|step| step.result.is_ok());
+        let mut commands = told.filter(|step| step.order.changes_savepoints());
+        if commands.any(|step| run.perform(&step.order, Pace::Brief).is_err()) {
+            self.run.spoil();
+        }
     }
 
     /// A transient error is not kept waiting for results that nothing can come to depend on.
@@ -151,7 +169,7 @@ impl Work {
     }
 
     async fn confirm_before(&mut self, error: &SqlError) -> Result<()> {
-        if is_transient(error) && self.run.own().is_none() {
+        if is_transient(error) && self.run.any().is_none() {
             self.run_again().await?;
         }
         self.confirm().await

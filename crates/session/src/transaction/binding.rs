@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Column, Relation, RoleId, Table};
+use daybook_catalog::{Catalog, Relation, RoleId};
 use daybook_format::Space;
 use daybook_value::Type;
 use daybook_write::Target;
@@ -15,17 +15,22 @@ use daybook_write::Target;
 pub struct Binding {
     /// The table that it writes, as that had committed.
     target: Option<Relation>,
+    /// It has `ON CONFLICT`, whose names of the target's columns are not all in `columns`.
+    may_name_any: bool,
     /// The columns that an insert gives values for, in order.
     given: Vec<(String, Type)>,
     /// What it reads besides, as that had committed.
     sources: Vec<Relation>,
-    /// The committed columns that its names and `*` stood for, by table, cell and name. Under
-    /// a `*`, a new name can change what other names mean while the same cells are used.
-    columns: Vec<(Space, u16, String)>,
+    /// The committed columns that its names and `*` stood for. Under a `*`, a new name can change
+    /// what other names mean while the same cells are used.
+    columns: Vec<UsedColumn>,
     changed: BTreeSet<Changed>,
     /// Also those that the client has chosen not to see.
     notices: Vec<String>,
 }
+
+/// Its table, cell, name and type.
+type UsedColumn = (Space, u16, String, Type);
 
 /// Something that a schema statement has changed or removed.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,28 +44,33 @@ enum Changed {
 
 impl Binding {
     /// `committed` is the catalog without the transaction's own changes.
-    pub fn of_rows(Target { table, given, .. }: Target<'_>, committed: &Catalog) -> Self {
+    pub fn of_rows(target: Target<'_>, committed: &Catalog) -> Self {
+        let Target { table, given, assigned, passes_conflicts } = target;
+        let written = given.iter().chain(assigned).map(|&place| table.columns[place].cell);
         let given = given.iter().map(|&place| &table.columns[place]);
         Self {
             target: committed.relation_by_id(table.id).cloned(),
+            may_name_any: passes_conflicts,
             given: given.map(|column| (column.name.clone(), column.ty)).collect(),
+            columns: written
+                .filter_map(|cell| committed_column(committed, table.id, cell))
+                .collect(),
             ..Self::default()
         }
     }
 
     /// The part that is the same whenever the plan runs in a transaction that began with `committed`.
     pub fn of_plan(plan: &daybook_write::Plan, committed: &Catalog, reads_past: bool) -> Self {
-        let used = plan.bound().relations.iter().filter(|_| !reads_past);
-        let columns = plan.bound().columns.iter().filter(|_| !reads_past).filter_map(|used| {
-            let table = committed.table_by_id(used.table)?;
-            let column = &table.columns[table.place_of_cell(used.cell)?];
-            Some((used.table, used.cell, column.name.clone()))
-        });
-        Self {
-            columns: columns.collect(),
-            sources: used.filter_map(|used| committed.relation_by_id(used.id).cloned()).collect(),
-            ..plan.target().map(|target| Self::of_rows(target, committed)).unwrap_or_default()
+        let mut binding = plan.target().map(|it| Self::of_rows(it, committed)).unwrap_or_default();
+        if !reads_past {
+            let (columns, relations) = (plan.bound().columns.iter(), plan.bound().relations.iter());
+            let columns = columns.filter_map(|it| committed_column(committed, it.table, it.cell));
+            binding.columns.extend(columns);
+            binding
+                .sources
+                .extend(relations.filter_map(|it| committed.relation_by_id(it.id).cloned()));
         }
+        binding
     }
 
     /// That part, with what one run of the plan has done. Most runs add nothing.
@@ -90,7 +100,9 @@ impl Binding {
     /// Whether a later run's binding does the same work.
     pub fn is_kept_by(&self, later: &Self) -> bool {
         let is_target_kept = match (&self.target, &later.target) {
-            (Some(was), Some(is)) => is_kept(was, is),
+            (Some(was), Some(is)) => {
+                is_kept(was, is) && (!self.may_name_any || has_kept_names(was, is))
+            }
             (was, is) => was.is_none() && is.is_none(),
         };
         let mut sources = self.sources.iter().zip(&later.sources);
@@ -103,19 +115,28 @@ impl Binding {
     }
 }
 
+/// Nothing if the transaction made that column itself.
+fn committed_column(committed: &Catalog, table: Space, cell: u16) -> Option<UsedColumn> {
+    let definition = committed.table_by_id(table)?;
+    let column = &definition.columns[definition.place_of_cell(cell)?];
+    Some((table, cell, column.name.clone(), column.ty))
+}
+
 fn is_kept(was: &Relation, is: &Relation) -> bool {
-    let has_kept = |table: &Table, old: &Column| {
-        let new = table.columns.iter().find(|new| new.name == old.name);
-        new.is_none_or(|new| (new.cell, new.ty) == (old.cell, old.ty))
-    };
     was.id() == is.id()
         && match (was, is) {
-            (Relation::Table(was), Relation::Table(is)) => {
-                was.columns.iter().all(|column| has_kept(is, column))
-            }
             (Relation::View(was), Relation::View(is)) => was.sql == is.sql,
             _ => true,
         }
+}
+
+/// Whether each name that both have means the same column.
+fn has_kept_names(was: &Relation, is: &Relation) -> bool {
+    let Some((was, is)) = was.as_table().zip(is.as_table()) else { return true };
+    was.columns.iter().all(|old| {
+        let new = is.columns.iter().find(|new| new.name == old.name);
+        new.is_none_or(|new| (new.cell, new.ty) == (old.cell, old.ty))
+    })
 }
 
 /// What had committed, and differs between `before` and `after`.

@@ -1,6 +1,6 @@
 //! One pass of mending: running a transaction's sweeps on the rows that have changed under it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use daybook_catalog::Table;
@@ -8,7 +8,7 @@ use daybook_format::{KeyRange, Space};
 use daybook_projection::{CommitError, Portion, Transaction};
 use daybook_store::{Reader, Snapshot, View};
 use daybook_value::{Result, interrupt};
-use daybook_write::{Moved, commit_error};
+use daybook_write::{Drawn, Moved, commit_error};
 
 use super::run::Attempt;
 use super::{Current, Order, Work};
@@ -121,13 +121,38 @@ impl Attempt {
         let later = view.latest();
         if let Some(keys) = self.txn.changed_picks(view, must_stop)?
             && let rows = Arc::new(rows_behind(keys, sweeps, &later)?)
-            && let Some((old, before)) = sweep_only(&rows, sweeps, self.txn.snapshot())
-            && let Some((new, now)) = sweep_only(&rows, sweeps, &later)
+            && let Some((old, before)) = self.sweep_as_before(&rows, sweeps)
+            && let Some((new, now)) = sweep_only(&rows, sweeps, &later, Drawn::default())
             && self.txn.splice(&rows, [&old, &new], must_stop)?
         {
             return Ok(Some([before, now]));
         }
         interrupt::check().map(|()| None)
+    }
+
+    /// [`sweep_only`] on its own snapshot. Each run makes up other hidden keys, so if there are any,
+    /// a second is given those under which this one has the same primary keys.
+    fn sweep_as_before(
+        &self,
+        rows: &Arc<BTreeSet<Vec<u8>>>,
+        sweeps: &[Standing],
+    ) -> Option<(Transaction, Vec<u64>)> {
+        let first = sweep_only(rows, sweeps, self.txn.snapshot(), Drawn::default())?;
+        let mut keys = BTreeMap::new();
+        for table in sweeps.iter().filter_map(|it| Some(it.sweep.plan().target()?.table)) {
+            let Some(index) = table.added_key() else { continue };
+            for (entry, _) in first.0.pending_in(&index.space.range()) {
+                if let Some((_, Some(own))) = self.txn.pending_in(&KeyRange::single(entry)).next() {
+                    let mut row = Vec::new();
+                    table.row_key(index, entry, own, &mut row).ok()?;
+                    keys.insert(entry.to_vec(), row);
+                }
+            }
+        }
+        if keys.is_empty() {
+            return Some(first);
+        }
+        sweep_only(rows, sweeps, self.txn.snapshot(), Drawn::with_hidden_keys(keys))
     }
 }
 
@@ -158,12 +183,13 @@ fn sweep_only(
     rows: &Arc<BTreeSet<Vec<u8>>>,
     sweeps: &[Standing],
     snapshot: &Snapshot,
+    drawn: Drawn,
 ) -> Option<(Transaction, Vec<u64>)> {
     let txn = Transaction::new(snapshot.clone());
     if rows.is_empty() {
         return Some((txn, vec![0; sweeps.len()]));
     }
-    let mut run = Attempt::new(sweeps.first()?.order.job.shared(), txn, Arc::default()).ok()?;
+    let mut run = Attempt::new(sweeps.first()?.order.job.shared(), txn, Arc::new(drawn)).ok()?;
     let mut counts = Vec::new();
     for Standing { order, sweep, .. } in sweeps {
         let (job, plan) = (&order.job, sweep.plan());

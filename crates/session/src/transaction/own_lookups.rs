@@ -7,13 +7,14 @@ use std::sync::Arc;
 use daybook_format::{KeyRange, Space, row};
 use daybook_store::Reader;
 use daybook_value::Result;
+use ring::digest::{Context, SHA256};
 
 use super::run::Attempt;
 use crate::job::Job;
 use crate::permit::cells_of_policies;
 use crate::plans::{Plan, Planned};
 
-/// A statement that saw more is taken to have seen none.
+/// A statement that saw more keeps only their digest.
 const MAX_SEEN: usize = 256;
 
 /// What a statement's policies saw of its transaction's writes.
@@ -21,6 +22,7 @@ pub struct OwnLookups {
     planned: Arc<Planned>,
     ranges: Vec<KeyRange>,
     seen: Changes,
+    digest: Option<[u8; 32]>,
 }
 
 /// For each key that is written, whether it is new, and the columns that are looked up, unless it is deleted.
@@ -33,16 +35,15 @@ impl Attempt {
         let lookups = Some(&planned.guards().lookups)
             .filter(|it| !it.is_empty() || planned.needs.reads_committed_past())?;
         let (planned, ranges) = (Arc::clone(planned), job.settings_read.lookups());
-        let mut own = OwnLookups { planned, ranges, seen: Changes::new() };
+        let mut own = OwnLookups { planned, ranges, seen: Changes::new(), digest: None };
         // Its policies did not see what it wrote itself. That cannot be told from earlier writes.
         let target = if let Plan::Write(plan) = &own.planned.plan { plan.target() } else { None };
         let has_own =
             target.is_some_and(|it| lookups.iter().any(|to| self.reaches(it.table.id, to.id)));
-        own.seen = self
-            .changes_to(&own)
-            .ok()
-            .filter(|it| !has_own && it.len() <= MAX_SEEN)
-            .unwrap_or_default();
+        match self.changes_to(&own).ok().filter(|_| !has_own) {
+            Some(many) if many.len() > MAX_SEEN => own.digest = Some(digest_of(&many)),
+            few => own.seen = few.unwrap_or_default(),
+        }
         Some(own)
     }
 
@@ -67,7 +68,8 @@ impl Attempt {
             Some(seen) => seen == now,
             None => *is_new && own.planned.needs.only_widens(),
         };
-        !self.changes_to(own).is_ok_and(|now| now.iter().all(is_harmless))
+        let is_as_seen = |now: &Changes| own.digest.is_some_and(|seen| seen == digest_of(now));
+        !self.changes_to(own).is_ok_and(|now| now.iter().all(is_harmless) || is_as_seen(&now))
     }
 
     /// The pending writes that change a key or a column that was looked up.
@@ -98,4 +100,16 @@ impl Attempt {
         }
         Ok(changes)
     }
+}
+
+fn digest_of(changes: &Changes) -> [u8; 32] {
+    let mut hash = Context::new(&SHA256);
+    for (key, (is_new, columns)) in changes {
+        hash.update(&[(*is_new).into(), columns.is_some().into()]);
+        for part in [key, columns.as_deref().unwrap_or_default()] {
+            hash.update(&(part.len() as u64).to_le_bytes());
+            hash.update(part);
+        }
+    }
+    *hash.finish().as_ref().first_chunk().expect("SHA-256 gives 32 bytes")
 }

@@ -89,9 +89,18 @@ impl Work {
     /// Call when text has failed before it had arguments.
     pub fn note_unprepared(&mut self, text: Fingerprint, error: &SqlError) {
         match self.run.own_mut().map(|run| &mut run.earlier) {
-            Some(Earlier::Repeat(repeat)) => repeat.pass_unprepared(text),
+            Some(Earlier::Repeat(repeat)) => _ = repeat.pass_unprepared(text),
             _ => self.note_aside(Recorded::unprepared(text, error.clone())),
         }
+    }
+
+    /// Gives the error that an earlier try noted here in that way, if it did.
+    pub async fn recall_unprepared(&mut self, job: &Job, text: Fingerprint) -> Result<()> {
+        self.name_request(&job.settings)?;
+        let run = self.fresh_run().await?;
+        run.look_up(job)?;
+        let Earlier::Repeat(repeat) = &mut run.earlier else { return Ok(()) };
+        repeat.pass_unprepared(text).cloned().map_or(Ok(()), Err)
     }
 
     /// Notes what a query of the past has given, and the position that it read, if any.

@@ -218,6 +218,35 @@ fn a_reader_keeps_its_snapshot_when_a_wait_runs_out() {
 }
 
 #[test]
+fn a_reader_goes_on_after_an_error_has_skipped_its_savepoint_commands() {
+    const ROW: &str = "SELECT id FROM t WHERE id = 1";
+    const LONG: &str = "SELECT repeat('x', 1000) FROM generate_series(1, 100000)";
+    for (lost, savepoint) in [
+        (format!("{ROW}; RELEASE s; SAVEPOINT u"), "s"),
+        (format!("RELEASE s; SAVEPOINT t; {ROW}; RELEASE t; SAVEPOINT u"), "t"),
+        (format!("SAVEPOINT t; {LONG}"), "t"),
+    ] {
+        Simulated::run(0, async move {
+            let options = Options { disk: Some(Arc::new(SimDisk::new(0))), ..Options::default() };
+            let cluster = Cluster::with_each([options, Options::default()], Duration::ZERO);
+            spawn(cluster.engines[0].clone().housekeep());
+            let mut admin = cluster.session(1, "admin").await;
+            say(&mut admin, SCHEMA).await;
+            let mut ann = cluster.session(0, "ann").await;
+            say(&mut ann, &format!("SET daybook.wait_limit = '1s'; BEGIN; SAVEPOINT s; {ROW}"))
+                .await;
+            say(&mut admin, "DELETE FROM t").await;
+            cluster.running.deafen(true);
+            assert_eq!(say(&mut ann, &lost).await, ["error YD003"], "{lost}");
+            cluster.running.deafen(false);
+            assert_eq!(say(&mut ann, "ROLLBACK TO u").await, ["error 3B001"], "{lost}");
+            let rest = say(&mut ann, &format!("ROLLBACK TO {savepoint}; {ROW}; COMMIT")).await;
+            assert_eq!(rest, ["ROLLBACK", "| 1", "COMMIT"], "{lost}");
+        });
+    }
+}
+
+#[test]
 fn a_repeat_whose_record_is_late_is_not_told_that_its_id_is_free() {
     for write in ["INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2) RETURNING id"] {
         Simulated::run(0, async move {

@@ -211,6 +211,24 @@ async fn a_run_is_mended_only_if_nothing_else_in_it_depends_on_the_changed_rows(
             raise,
             ("COMMIT", true),
         ),
+        // An undone statement is like any other read, unless it went through the same table.
+        (&format!("{all}; SAVEPOINT s; DELETE FROM old; ROLLBACK TO s"), raise, ("COMMIT", true)),
+        (
+            &format!("{all}; SAVEPOINT s; DELETE FROM old; ROLLBACK TO s"),
+            &format!("{raise}; INSERT INTO old VALUES (1)"),
+            ("error 40001", false),
+        ),
+        (
+            "INSERT INTO old SELECT id, n FROM rx; SAVEPOINT s; DELETE FROM old WHERE n = 50;
+             ROLLBACK TO s",
+            raise,
+            ("error 40001", false),
+        ),
+        (
+            &format!("{all}; SAVEPOINT s; UPDATE rx SET kind = 0 WHERE n = 100; ROLLBACK TO s"),
+            raise,
+            ("error 40001", false),
+        ),
         // A work table that no sweep reads.
         (&format!("INSERT INTO old VALUES (1); {all}; DELETE FROM old"), raise, ("COMMIT", true)),
         // Its client has been shown the snapshot's position, or its log.
@@ -238,5 +256,46 @@ async fn a_run_is_mended_only_if_nothing_else_in_it_depends_on_the_changed_rows(
     ] {
         let (answer, was_mended) = commit_after(first, meanwhile).await;
         assert_eq!((&*answer, was_mended), expected, "{first} beside {meanwhile}");
+    }
+}
+
+#[tokio::test]
+async fn an_insert_is_mended_under_an_added_key_with_all_of_its_indexes() {
+    const COPY: &str = "INSERT INTO billed SELECT code, n FROM rx WHERE id < 60 AND n < 90";
+    let swap = "UPDATE rx SET code = NULL WHERE id = 1; UPDATE rx SET code = 1 WHERE id = 2;
+                UPDATE rx SET code = 2 WHERE id = 1";
+    let raise = "UPDATE rx SET n = 50 WHERE id = 1";
+    for (then, meanwhile, is_mended) in [
+        ("", raise, true),
+        ("", "UPDATE rx SET code = 500 WHERE id = 1", true),
+        ("", swap, true),
+        ("", "UPDATE rx SET n = 99 WHERE id = 1; INSERT INTO rx VALUES (-1, 1, 700, 1, 1)", true),
+        ("UPDATE billed SET n = n + 1 WHERE id = 1", raise, false),
+        ("DELETE FROM billed WHERE id = 1; INSERT INTO billed VALUES (1, 1)", raise, false),
+    ] {
+        let mut stored = Vec::new();
+        for is_raced in [true, false] {
+            let cluster = Cluster::start();
+            let (mut bulk, mut other) =
+                (cluster.session(0, "admin").await, cluster.session(1, "admin").await);
+            bulk.query(&format!("{SCHEMA}; CREATE TABLE billed (id INT, n INT)")).await.unwrap();
+            bulk.query("ALTER TABLE billed ADD PRIMARY KEY (id)").await.unwrap();
+            bulk.query("CREATE INDEX ON billed (n)").await.unwrap();
+            other.query(if is_raced { "" } else { meanwhile }).await.unwrap();
+            bulk.query(&format!("BEGIN; {COPY}; {then}")).await.unwrap();
+            other.query(if is_raced { meanwhile } else { "" }).await.unwrap();
+            take_reached();
+            bulk.query("COMMIT").await.unwrap();
+            let was_mended = take_reached().contains_key("run-mended");
+            assert_eq!(was_mended, is_mended && is_raced, "{then} beside {meanwhile}");
+            let by_key =
+                [1, 2, 500, 700].map(|id| format!("SELECT * FROM billed WHERE id = {id};"));
+            let by_index =
+                [1, 2, 50].map(|n| format!("SELECT * FROM billed WHERE n = {n} ORDER BY id;"));
+            let all = by_key.concat() + &by_index.concat() + "SELECT * FROM billed ORDER BY id + 0";
+            bulk.query(&all).await.unwrap();
+            stored.push(say(&mut bulk, &all).await);
+        }
+        assert_eq!(stored[0], stored[1], "{then} beside {meanwhile}");
     }
 }

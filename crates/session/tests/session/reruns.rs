@@ -156,3 +156,35 @@ async fn a_statement_keeps_its_identity_values_when_an_earlier_one_is_left_out()
     assert_eq!(say(a, "COMMIT").await, ["COMMIT"]);
     assert_eq!(say(b, "SELECT id FROM fill").await, shown[1..]);
 }
+
+#[tokio::test]
+async fn a_replaced_or_widened_column_stops_only_a_write_that_uses_it() {
+    for change in ["DROP old, ADD old INT DEFAULT 1", "ALTER old TYPE BIGINT"] {
+        for (write, expected) in [
+            ("UPDATE dose SET am = 2 WHERE id = 1", "COMMIT"),
+            ("INSERT INTO dose (id, am) VALUES (5, 1)", "COMMIT"),
+            ("DELETE FROM dose WHERE am = 1", "COMMIT"),
+            ("INSERT INTO fill SELECT id FROM dose", "COMMIT"),
+            ("UPDATE dose SET old = 2 WHERE id = 1", "error 40001"),
+            ("UPDATE dose SET am = old WHERE id = 1", "error 40001"),
+            ("UPDATE dose SET am = 2 WHERE old = 1", "error 40001"),
+            ("UPDATE dose SET am = 2 WHERE id = 1 RETURNING old::text", "error 40001"),
+            ("UPDATE dose d SET note = to_jsonb(d)::text", "error 40001"),
+            ("DELETE FROM dose WHERE old = 1", "error 40001"),
+            ("INSERT INTO dose (id, old) VALUES (5, 1)", "error 40001"),
+            (
+                "INSERT INTO dose (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET old = 2",
+                "error 40001",
+            ),
+            ("INSERT INTO fill SELECT old FROM dose", "error 40001"),
+            (
+                "INSERT INTO fill SELECT 1 FROM dose JOIN (SELECT 1 AS old) o USING (old)",
+                "error 40001",
+            ),
+            ("CREATE TABLE kept AS SELECT old FROM dose", "error 40001"),
+        ] {
+            let answer = commit_after(write, &format!("ALTER TABLE dose {change}")).await;
+            assert_eq!(answer, [expected], "{write} beside {change}");
+        }
+    }
+}

@@ -41,7 +41,7 @@ impl Dml {
             Verb::Insert(insert) => {
                 insert.on_conflict.is_none()
                     && insert.layout.is_order_free()
-                    && !self.rules.table.key.is_empty()
+                    && self.rules.table.primary_key().is_some()
             }
         };
         let is_plain = self.returning.columns.is_empty()

@@ -117,6 +117,13 @@ impl<'s> Staging<'s> {
         if self.table().key.is_empty() {
             put_hidden_key(run, &mut key);
             kind = Kind::Add;
+            if !run.drawn.hidden_keys.is_empty()
+                && let Some(index) = self.table().added_key()
+                && let Some((entry, _)) = self.entry(index, row, &key)?
+                && let Some(given) = run.drawn.hidden_keys.get(&entry)
+            {
+                key.clone_from(given);
+            }
         }
         self.references.note(self.rules, None, Some(row));
         self.add(kind, key, row, self.image(row)?)

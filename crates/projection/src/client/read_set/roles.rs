@@ -1,6 +1,6 @@
 //! What each read is to the transaction's sweeps, which decides whether they can be mended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_format::{KeyRange, Space};
 
@@ -50,6 +50,21 @@ impl ReadSet {
         self.ranges.iter_mut().for_each(|read| read.1 = Role::Earlier);
         self.spaces.iter_mut().for_each(|read| read.1 = Role::Earlier);
         self.watched.iter_mut().for_each(|read| read.role = Role::Earlier);
+    }
+
+    /// The picks in these spaces become later reads, which must hold.
+    pub fn forget_picks(&mut self, spaces: &BTreeSet<Space>) {
+        let forget = |space: Option<Space>, role: &mut Role| {
+            if *role == Role::Picks && space.is_none_or(|space| spaces.contains(&space)) {
+                *role = Role::Later;
+            }
+        };
+        for index in 0..self.keys.len() {
+            forget(Space::of(self.key(index)), &mut self.keys[index].role);
+        }
+        self.ranges.iter_mut().for_each(|(range, role)| forget(Space::of(&range.start), role));
+        self.spaces.iter_mut().for_each(|(space, role)| forget(Some(*space), role));
+        self.watched.iter_mut().for_each(|it| forget(Space::of(&it.range.start), &mut it.role));
     }
 
     pub fn later_keys(&self) -> impl Iterator<Item = (&[u8], ReadKind)> {

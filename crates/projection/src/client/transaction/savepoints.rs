@@ -47,9 +47,7 @@ impl Transaction {
         self.writes.undo = Some(undo);
         self.left_behind.truncate(savepoint.left_behind);
         self.successions.truncate(savepoint.successions);
-        if savepoint.sweeps_begun < self.sweeps_begun() {
-            self.forget_sweeps();
-        }
+        self.forget_sweeps_from(savepoint.sweeps_begun);
         // A later update of the same key must not pass for one that was undone.
         self.reads.get_mut().forget_rebases();
     }

@@ -21,10 +21,20 @@ use crate::client::read_set::{ReadKind, ReadSet, Role};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sweeps {
-    /// Those that can be mended, in order: each one's statement, and its driver's space.
-    standing: Vec<(u64, Space)>,
+    /// Those that can be mended, in order.
+    standing: Vec<Sweep>,
     /// Counts the forgotten ones too.
     begun: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Sweep {
+    statement: u64,
+    /// How many had begun before it.
+    ordinal: usize,
+    rows: Space,
+    /// That space, and those of the driver's indexes.
+    picked: Box<[Space]>,
 }
 
 impl Transaction {
@@ -36,17 +46,23 @@ impl Transaction {
         indexes: impl Iterator<Item = Space>,
     ) {
         let sweeps = self.sweeps.get_or_insert_default();
-        sweeps.standing.push((statement, rows));
+        let picked: Box<[Space]> = indexes.chain([rows]).collect();
+        sweeps.standing.push(Sweep {
+            statement,
+            ordinal: sweeps.begun,
+            rows,
+            picked: picked.clone(),
+        });
         sweeps.begun += 1;
-        self.reads.get_mut().begin_picking(indexes.chain([rows]).collect());
+        self.reads.get_mut().begin_picking(picked);
     }
 
     /// The statements that mending must run.
     pub fn sweeps(&self) -> impl Iterator<Item = u64> {
-        self.standing_sweeps().iter().map(|&(statement, _)| statement)
+        self.standing_sweeps().iter().map(|sweep| sweep.statement)
     }
 
-    fn standing_sweeps(&self) -> &[(u64, Space)] {
+    fn standing_sweeps(&self) -> &[Sweep] {
         self.sweeps.as_ref().map_or(&[], |sweeps| &sweeps.standing)
     }
 
@@ -64,6 +80,25 @@ impl Transaction {
             sweeps.standing.clear();
             self.reads.get_mut().forget_roles();
         }
+    }
+
+    /// The same for those that a savepoint has undone. The others stand, unless their picks cannot be
+    /// told apart.
+    pub(super) fn forget_sweeps_from(&mut self, ordinal: usize) {
+        let all = self.standing_sweeps();
+        let (kept, undone) = all.split_at(all.partition_point(|sweep| sweep.ordinal < ordinal));
+        if undone.is_empty() {
+            return;
+        }
+        let picked = |sweeps: &[Sweep]| -> BTreeSet<Space> {
+            sweeps.iter().flat_map(|sweep| sweep.picked.iter().copied()).collect()
+        };
+        let (count, undone) = (kept.len(), picked(undone));
+        if kept.is_empty() || !picked(kept).is_disjoint(&undone) {
+            return self.forget_sweeps();
+        }
+        self.sweeps.iter_mut().for_each(|sweeps| sweeps.standing.truncate(count));
+        self.reads.get_mut().forget_picks(&undone);
     }
 
     pub(in crate::client) fn is_mendable(&self) -> bool {
@@ -134,7 +169,7 @@ impl Transaction {
 
     /// Call once it has none of the writes that were made for `rows`.
     fn is_independent_of(&self, rows: &BTreeSet<Vec<u8>>, parts: [&Self; 2]) -> bool {
-        let swept: BTreeSet<_> = self.standing_sweeps().iter().map(|&(_, space)| space).collect();
+        let swept: BTreeSet<_> = self.standing_sweeps().iter().map(|sweep| sweep.rows).collect();
         let is_anothers_row = |key: &Vec<u8>| {
             Space::of(key).is_some_and(|space| swept.contains(&space)) && !rows.contains(key)
         };
