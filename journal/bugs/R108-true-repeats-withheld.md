@@ -12,4 +12,5 @@ A policy with `NOT EXISTS`, a scalar subquery or a view is not shown to only adm
 
 **What failed.** I looked only at the policies' form. The `againfix2` tester, a model, found a view that leaves out what a policy admits, whose rows outlasted a new membership. The views above a policy must now only grow too (`access/joined_group_outlasts_view`).
 
-**Still open.** A statement forgets its transaction's earlier writes to a lookup if there are over 256, so they count as later ones, and its repeat gets `40003` (`access/bulk_lookup_update_withholds_repeat`). No fix was tried. A digest could stand for so many.
+**Many earlier writes.** A statement forgot its transaction's earlier writes to a lookup if there were over 256, so they counted as later ones. It now keeps their SHA-256 (`access/bulk_lookup_update_withholds_repeat`).
+After so many, any further change to the lookup withholds the rows, even a new row that could only admit more.

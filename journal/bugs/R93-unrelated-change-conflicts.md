@@ -1,9 +1,13 @@
 # R93: a write gets `40001` after a change of schema that does not concern it
 
-**Found by** the simulator, once every `40001` needed a changed result. It is open.
+**Found by** the simulator, once every `40001` needed a changed result.
 
 **How it shows.** `BEGIN; UPDATE a SET n = 2 WHERE id = 1` is answered. Another client drops and adds a column `y`. The `COMMIT` gets `40001`. Nothing is written, and a retry works.
 
-**Cause.** Not traced beyond this: a later run must keep the statement's binding (`Effect::is_identical`), which evidently covers columns that the statement does not name.
+**Cause.** A later run had to find the same column under every name of each table that it used.
 
-**Test.** The scenario `open-unrelated-change-conflicts`. With its fix, delete the line of `has_lost_ground` that names it.
+**Fix.** Only the columns that it reads, sets or gives values for are compared, now with their types.
+
+**What is left.** With `ON CONFLICT`, every column of the target still counts, since the plan does not list those that the clause names.
+
+**Tests.** The scenario `unrelated-change-conflicts`, and `a_replaced_or_widened_column_stops_only_a_write_that_uses_it`.

@@ -11,4 +11,4 @@ A long result lost its run in the same way, and so did a query under a request i
 
 **Test.** `a_reader_keeps_its_snapshot_when_a_wait_runs_out` in `crates/session/tests/session/cut_short.rs` has all three.
 
-**What is left.** An error that takes a command about a savepoint with it still ends the transaction with `40001`, even a reader's.
+An error that took a command about a savepoint with it is part of [R88](R88-needless-conflicts.md).

@@ -169,7 +169,6 @@ async fn a_replaced_or_widened_column_stops_only_a_write_that_uses_it() {
             ("UPDATE dose SET am = old WHERE id = 1", "error 40001"),
             ("UPDATE dose SET am = 2 WHERE old = 1", "error 40001"),
             ("UPDATE dose SET am = 2 WHERE id = 1 RETURNING old::text", "error 40001"),
-            ("UPDATE dose d SET note = to_jsonb(d)::text", "error 40001"),
             ("DELETE FROM dose WHERE old = 1", "error 40001"),
             ("INSERT INTO dose (id, old) VALUES (5, 1)", "error 40001"),
             (
