@@ -9,7 +9,6 @@
 | Place | Lacked | Now |
 |---|---|---|
 | An error's wait for room in the read log | All three | It ends the session with `YD003`, `57014` or `40003` |
-| An error's wait for its record | The cancel | It has it |
 | A large message's wait for memory | The deduction | It draws on its statement's limit |
 | Reading a row back from its commit | The deduction | It has it |
 | The waits of `advance_horizon` and the like | The cancel | They have it |
@@ -20,6 +19,8 @@
 **Why the session ends.** An error may quote a row, so it cannot leave without its record. Records beyond the reserve would let retries fill the memory. Logins are refused by then, so ending sessions bounds the queue.
 
 **Not taken.** A timer in each wait on the projection. Dropping a proposal's wait would turn each "not written" into "unknown".
+
+**What failed.** A cancel was also let end an error's wait for its record. A request's stored error then became `40003`, as `transactions/canceled_request_keeps_error` showed. That wait again ends only at the limit.
 
 **What is left.** After its limit, an error's record may take 0.1 s more to be written.
 

@@ -197,7 +197,7 @@ impl Caller {
             // Any other error may quote a row, so it is an answer too.
             let outlive = outlive_in(self.local_read_log_mode());
             let ticket = self.add(&record, outlive);
-            let safe = self.wait_until_safe(ticket, self.for_answer(outlive), Cancel::EndsLate);
+            let safe = self.wait_until_safe(ticket, self.for_answer(outlive), Cancel::Ignored);
             let Err(instead) = safe.await else {
                 return error;
             };
