@@ -57,14 +57,18 @@ class Scene:
         self.near[0].execute("CREATE TABLE stock (id INT PRIMARY KEY, mixed INT, writes INT)")
         self.near[0].execute("INSERT INTO stock VALUES (1, 1, 0)")
         self.codes: Counter[str] = Counter()
-        for log in c.logs if os.environ.get("CONTROL") != "1" else ():
-            c.links[log, "proj2"].delay = delay
+        self.links = [c.links[log, "proj2"] for log in c.logs]
+        self.delay(delay)
+
+    def delay(self, seconds: float) -> None:
+        for link in self.links if os.environ.get("CONTROL") != "1" else ():
+            link.delay = seconds
 
     def play(
         self, near: Write | None, far: Write, seconds: float
     ) -> tuple[list[Answer], list[Answer]]:
         """The answers on the near projection, and those on the far one."""
-        with ThreadPoolExecutor(12) as pool:
+        with ThreadPoolExecutor(len(self.near + self.far)) as pool:
             sides = [
                 [pool.submit(keep_writing, db, write, seconds) for db in dbs if write]
                 for dbs, write in ((self.near, near), (self.far, far))

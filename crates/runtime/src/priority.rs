@@ -35,17 +35,11 @@ pub fn lower_priority() {
     }
 }
 
-/// Lowers it further, so that a core which runs this thread counts as free, and any other thread
-/// takes it at once. A low priority alone leaves each waking thread to wait out a slice of some
-/// milliseconds: see `journal/report-queue.md`.
+/// The same, for a thread that will work only for reports. It must still get a share of a busy
+/// core, since it takes locks that all threads need: see `journal/bugs/H44-large-entries-and-handovers.md`.
 pub fn take_only_spare_time() {
     TAKES_SPARE_TIME.set(true);
     lower_priority();
-    // SAFETY: the thread is this one, and all zeros are the only parameters that the policy takes.
-    #[cfg(target_os = "linux")]
-    unsafe {
-        libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_IDLE, &std::mem::zeroed())
-    };
 }
 
 /// If so, every thread that this one starts does too.
@@ -108,10 +102,7 @@ mod tests {
         for _ in 0..20 {
             let report = move || (niceness(), [give_way(), give_way()], niceness());
             let (before, _, after) = block_on(spawn_yielding(report)).unwrap();
-            assert_eq!(
-                (before, after),
-                (usual, ((usual.0 + super::NICENESS).min(19), libc::SCHED_IDLE))
-            );
+            assert_eq!((before, after), (usual, ((usual.0 + super::NICENESS).min(19), usual.1)));
             assert_eq!(block_on(spawn_yielding(niceness)), Ok(usual));
         }
     }

@@ -145,6 +145,13 @@ impl Door {
         if is_newer || !unknown_options.is_empty() {
             out.negotiate_version(&unknown_options);
         }
+        // Whoever finds no room among the waiting gets no answer at all, so this line must not fill that.
+        let turn = match turn {
+            None if self.waiting.available_permits() > MAX_WAITING / 4 => {
+                self.turnstile.pass_again().await
+            }
+            turn => turn,
+        };
         let login = self.engine.begin_login(&role, Some(peer)).await?;
 
         let end_point = tls.end_point.as_deref();

@@ -11,6 +11,7 @@ mod parts;
 mod queue;
 mod ranges;
 mod sequencer;
+mod sidings;
 
 pub use certifier::KeyTable;
 pub use feeds::{Feeds, Following};

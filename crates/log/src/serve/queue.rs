@@ -2,7 +2,8 @@
 //!
 //! A first claim is granted once no conflicting one is ahead of it, held or waiting, so each key
 //! is served in order of arrival and first claims never deadlock. A further claim waits only for
-//! holders, since those who wait may be waiting for its own place.
+//! holders, since those who wait may be waiting for its own place. A slow projection's first
+//! claims may have to arrive again: see [`super::sidings`].
 //!
 //! The leader has one thread, so an idle claim costs it nothing, and a large place goes in pieces.
 
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::certifier::Certifier;
 use super::lines::{Lines, Mark};
+use super::sidings::Sidings;
 use crate::ClientId;
 use crate::core::Core;
 
@@ -60,6 +62,8 @@ struct Place {
     /// In order of step.
     held: Vec<Held>,
     wanted: Option<Claim>,
+    /// Whether `wanted` is in a siding, and not in the lines.
+    is_aside: bool,
     /// Of `held` and `wanted`.
     weight: usize,
     /// The last step that was asked for, and its denial if it had one.
@@ -111,6 +115,7 @@ pub struct Queue {
     /// Places whose last step has an answer to send.
     answered: BTreeSet<u64>,
     swept: Time,
+    pub sidings: Sidings,
 }
 
 impl Queue {
@@ -128,7 +133,7 @@ impl Queue {
         let place = self.places.get_mut(&ticket).expect("a ticket has a place");
         (place.heard, place.client) = (now, Some(client));
         match note {
-            Note::Leave { .. } => self.remove(ticket),
+            Note::Leave { .. } => self.remove(now, ticket),
             Note::Join { step, claim, .. } if is_new || step > place.step => {
                 if claim.spans.len() > MAX_SPANS || place.wanted.is_some() && !place.has_lock() {
                     return self.evict(core, ticket);
@@ -157,8 +162,9 @@ impl Queue {
 
     fn admit(&mut self, name: PlaceName) -> u64 {
         self.last_ticket += 1;
-        let (client, heard, held, wanted, denial) = Default::default();
-        let place = Place { name, client, heard, held, wanted, weight: 0, step: 0, denial };
+        let (client, heard, held, wanted, is_aside, denial) = Default::default();
+        let place =
+            Place { name, client, heard, held, wanted, is_aside, weight: 0, step: 0, denial };
         let ticket =
             if planted("queue-served-backward") { !self.last_ticket } else { self.last_ticket };
         self.places.insert(ticket, place);
@@ -200,6 +206,12 @@ impl Queue {
         }
         place.weight += claim.weight();
         self.weight += claim.weight();
+        let is_movable = claim.may_wait && place.held.is_empty();
+        if is_movable && self.sidings.take(ticket, place.client, &claim.spans) {
+            (place.wanted, place.is_aside) = (Some(claim), true);
+            self.answered.remove(&ticket);
+            return;
+        }
         if !is_blocked {
             return self.hold(now, ticket, claim);
         }
@@ -223,7 +235,7 @@ impl Queue {
     fn withdraw(&mut self, ticket: u64) {
         let place = self.places.get_mut(&ticket).expect("a ticket has a place");
         if let Some(claim) = place.wanted.take() {
-            place.denial = Some(Denial::Unheard);
+            (place.denial, place.is_aside) = (Some(Denial::Unheard), false);
             place.weight -= claim.weight();
             self.weight -= claim.weight();
             self.growing.remove(&ticket);
@@ -289,8 +301,48 @@ impl Queue {
         seen.contains(&ticket)
     }
 
-    fn remove(&mut self, ticket: u64) {
+    /// Call as `place` ends. If it has held up a far quicker projection, no other slow one comes next.
+    fn let_quick_pass(&mut self, now: Time, place: &Place) {
+        if place.weight > MAX_SPANS || !self.sidings.may_be_slow(place.client) {
+            return;
+        }
+        let spans = Vec::from_iter(place.held.iter().flat_map(|it| it.claim.spans.clone()));
+        let marks = self.lines.opposed(&spans).flat_map(|it| it.range(Mark::FIRST_WAITER..));
+        let waiters: BTreeSet<_> = marks.map(|mark| mark.ticket()).collect();
+        let round_trip = |ticket| self.sidings.round_trip(self.places.get(ticket)?.client);
+        let quickest = waiters.iter().filter_map(round_trip).min();
+        if !quickest.is_some_and(|it| self.sidings.open(now, place.client, &spans, it)) {
+            return;
+        }
+        for ticket in waiters {
+            if let Some(waiter) = self.places.get_mut(&ticket).filter(|it| it.held.is_empty())
+                && let Some(claim) = &waiter.wanted
+                && self.sidings.take(ticket, waiter.client, &claim.spans)
+            {
+                let claim = claim.clone();
+                waiter.is_aside = true;
+                self.release(&claim, Mark::Waits(ticket));
+            }
+        }
+    }
+
+    /// Has a place that stood aside arrive again.
+    fn rejoin(&mut self, now: Time, old: u64) {
+        let Some((_, mut place)) = self.places.extract_if(old..=old, |_, it| it.is_aside).next()
+        else {
+            return;
+        };
+        let claim = place.wanted.take().expect("it stood aside with a claim");
+        self.weight -= std::mem::take(&mut place.weight);
+        place.is_aside = false;
+        let ticket = self.admit(place.name);
+        self.places.insert(ticket, place);
+        self.claim(now, ticket, claim);
+    }
+
+    fn remove(&mut self, now: Time, ticket: u64) {
         let place = self.places.remove(&ticket).expect("a ticket has a place");
+        self.let_quick_pass(now, &place);
         self.tickets.remove(&place.name);
         self.growing.remove(&ticket);
         self.weight -= place.weight;
@@ -326,7 +378,7 @@ impl Queue {
 
     fn evict(&mut self, core: &mut Core, ticket: u64) {
         let Place { client, name, .. } = self.places[&ticket];
-        self.remove(ticket);
+        self.remove(core.now.time, ticket);
         tell(core, client, name, ENDED);
     }
 
@@ -397,11 +449,11 @@ impl Queue {
     }
 
     /// A proposal that names this place has been accepted.
-    pub fn used(&mut self, name: PlaceName) {
+    pub fn used(&mut self, now: Time, name: PlaceName) {
         if let Some(&ticket) = self.tickets.get(&name)
             && self.places[&ticket].has_lock()
         {
-            self.remove(ticket);
+            self.remove(now, ticket);
         }
     }
 
@@ -416,8 +468,10 @@ impl Queue {
             self.sweep(core);
         }
         self.clear_away(MAX_SPANS);
+        self.sidings.close(now).into_iter().for_each(|ticket| self.rejoin(now, ticket));
         while let Some(ticket) = self.hopeful.pop_first() {
-            let wanted = self.places.get(&ticket).and_then(|place| place.wanted.as_ref());
+            let place = self.places.get(&ticket).filter(|place| !place.is_aside);
+            let wanted = place.and_then(|place| place.wanted.as_ref());
             if wanted.is_some_and(|claim| self.blockers(ticket, claim).next().is_none())
                 && let Some(claim) = self.places.get_mut(&ticket).and_then(|it| it.wanted.take())
             {

@@ -205,7 +205,10 @@ impl Sequencer {
             ToLog::Behind { link } if is_ours(link) => {
                 self.links.entry(link).and_modify(|link| link.brake.ask(core.now.time));
             }
-            ToLog::Applied { position } => self.drain.hear_applied(core.now.time, client, position),
+            ToLog::Pace { applied, round_trip } => {
+                self.drain.hear_applied(core.now.time, client, applied);
+                self.queue.sidings.hear_round_trip(core.now.time, client, round_trip);
+            }
             ToLog::OpenLink(name) if is_open => self.open_link(core, appender, client, name),
             ToLog::AskMark { after }
                 if is_open
@@ -326,7 +329,7 @@ impl Sequencer {
         let position = appender.append(core, Kind::Transaction { link, sequence }, body);
         self.drain.note_entry(core, body.len());
         self.certifier.record(position, body, writes);
-        place.into_iter().for_each(|place| self.queue.used((link, place)));
+        place.into_iter().for_each(|place| self.queue.used(core.now.time, (link, place)));
         Ok(())
     }
 }

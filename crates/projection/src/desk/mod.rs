@@ -78,7 +78,7 @@ pub(crate) struct Desk {
     woken: bool,
     pub conflicts: u64,
     pub large_entry: LargeEntry,
-    /// Whether the cluster's version has [`ToLog::Applied`].
+    /// Whether the cluster's version has [`ToLog::Pace`].
     pub reports_applied: bool,
 }
 
@@ -290,7 +290,7 @@ impl Desk {
             let asked = (0..self.logs).map(LogId).filter(|&log| leader.is_none_or(|to| to == log));
             effects.extend(asked.map(|log| Effect::ToLog(log, ToLog::AskCommit { ask })));
             if self.reports_applied && self.state == State::Serving {
-                let report = ToLog::Applied { position: applied };
+                let report = ToLog::Pace { applied, round_trip: self.round_trip.usual() };
                 effects.extend(self.leader().map(|log| Effect::ToLog(log, report)));
             }
             if leader.is_none() && self.link.pending() > 0 {

@@ -6,22 +6,45 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 /// So many logins may be under way, however busy the machine is.
 const PLACES: usize = 4;
-/// One more begins this often, since those in the places may be distant, or may have stalled.
-const LONGEST_GAP: Duration = Duration::from_millis(20);
 /// The line alone must fail no login, and JDBC waits only 5 s for the answer to its request for TLS.
-const LONGEST_WAIT: Duration = Duration::from_secs(3);
+const BEFORE_TLS: Pace = Pace { gap: Duration::from_millis(20), wait: Duration::from_secs(3) };
+/// For those who began without a place. Many drivers allow 10 s for the whole login.
+const BEFORE_PASSWORD: Pace = Pace { gap: Duration::from_millis(2), wait: Duration::from_secs(4) };
 /// With more threads than this ready to run, for each core, the machine is short of cores.
 const READY_PER_CORE: i64 = 2;
 
+/// Those in the places may be distant, or may have stalled. So one more begins after each `gap`, or
+/// as much more often as lets everyone in the line begin within `wait`.
+struct Pace {
+    gap: Duration,
+    wait: Duration,
+}
+
+struct Line {
+    pace: Pace,
+    /// When the last was due to begin, and the gap after it. The first in the line holds this.
+    last: Mutex<(Instant, Duration)>,
+    /// Each in the line holds a clone.
+    standing: Arc<()>,
+}
+
+impl Line {
+    fn new(pace: Pace) -> Self {
+        Self { last: Mutex::new((Instant::now(), pace.gap)), pace, standing: Arc::default() }
+    }
+}
+
 pub(super) struct Turnstile {
-    line: Mutex<()>,
+    before_tls: Line,
+    before_password: Line,
     places: Semaphore,
     is_short_of_cores: Box<dyn Fn() -> bool + Send + Sync>,
 }
@@ -37,22 +60,40 @@ impl Turnstile {
     }
 
     fn new(is_short_of_cores: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        let (line, places) = (Mutex::new(()), Semaphore::new(PLACES));
-        Self { line, places, is_short_of_cores: Box::new(is_short_of_cores) }
+        Self {
+            before_tls: Line::new(BEFORE_TLS),
+            before_password: Line::new(BEFORE_PASSWORD),
+            places: Semaphore::new(PLACES),
+            is_short_of_cores: Box::new(is_short_of_cores),
+        }
     }
 
     /// Returns when a login may begin, in the order of the calls. Keep the result while it needs cores.
     pub async fn pass(&self) -> Option<SemaphorePermit<'_>> {
-        let turn = async {
-            let _first = self.line.lock().await;
-            match self.places.try_acquire() {
-                Err(_) if (self.is_short_of_cores)() => {
-                    timeout(LONGEST_GAP, self.places.acquire()).await.ok()?.ok()
-                }
-                place => place.ok(),
+        self.stand_in(&self.before_tls).await
+    }
+
+    /// The same for the other half of the work, if that gave no place.
+    pub async fn pass_again(&self) -> Option<SemaphorePermit<'_>> {
+        self.stand_in(&self.before_password).await
+    }
+
+    async fn stand_in(&self, line: &Line) -> Option<SemaphorePermit<'_>> {
+        let (arrived, standing) = (Instant::now(), line.standing.clone());
+        let (last, gap) = &mut *line.last.lock().await;
+        let count = Arc::strong_count(&standing) as u32 - 1;
+        // Those who came when the line was longest are still owed its pace.
+        let owed = if arrived > *last { line.pace.gap } else { *gap };
+        *gap = owed.min(line.pace.wait / count);
+        let due = arrived.max(*last) + *gap;
+        let place = match self.places.try_acquire() {
+            Err(_) if Instant::now() < due && (self.is_short_of_cores)() => {
+                timeout_at(due, self.places.acquire()).await.ok().and_then(Result::ok)
             }
+            place => place.ok(),
         };
-        timeout(LONGEST_WAIT, turn).await.ok()?
+        *last = due.min(Instant::now());
+        place
     }
 }
 
@@ -67,8 +108,6 @@ fn ready_threads(load: &File) -> Option<i64> {
 mod tests {
     use std::pin::pin;
     use std::task::{Context, Poll, Waker};
-
-    use tokio::time::Instant;
 
     use super::*;
 
@@ -96,7 +135,27 @@ mod tests {
 
         let began = Instant::now();
         assert!(turnstile.pass().await.is_none());
-        assert!((LONGEST_GAP..LONGEST_WAIT).contains(&began.elapsed()));
+        assert!((BEFORE_TLS.gap..BEFORE_TLS.wait).contains(&began.elapsed()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_that_stalls_is_spread_over_both_waits() {
+        let (turnstile, began) = (Arc::new(Turnstile::new(|| true)), Instant::now());
+        let _stalled = turnstile.places.acquire_many(PLACES as u32).await;
+        let log_in = |turnstile: Arc<Turnstile>| async move {
+            turnstile.pass().await;
+            let tls = began.elapsed();
+            turnstile.pass_again().await;
+            [tls, began.elapsed()]
+        };
+        let crowd = (0..3000).map(|_| log_in(turnstile.clone()));
+        let times = tokio::task::JoinSet::from_iter(crowd).join_all().await;
+        for (stage, longest) in [(0, 3_010), (1, 7_010)] {
+            let mut times = Vec::from_iter(times.iter().map(|it| it[stage].as_millis()));
+            times.sort_unstable();
+            assert!(times.last() <= Some(&longest), "{:?}", times.last());
+            assert!(times.windows(200).all(|some| some[199] - some[0] >= 190));
+        }
     }
 
     #[cfg(target_os = "linux")]
