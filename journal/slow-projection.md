@@ -10,7 +10,7 @@ A turn holds its row from the grant until the proposal arrives, which is a round
 | Option | Why or why not |
 |---|---|
 | A shorter lease | Each slow place would still cost its lease, and then lapse. A cluster that is slow everywhere would commit nothing on a busy row |
-| Shedding its clients | Exists. It needs four waiting requests, and leaves open transactions alone |
+| Shedding its clients | Exists. It needs four waiting requests, and at that time also ended open transactions that had to catch up |
 | The projection reports its round trip | That includes the quorum's, takes half a second or more to rise, and needs a new message |
 | The leader times each link, and a slow one gives way | Built, and then [taken out](#why-it-lost). The reminders that a projection already sends show how late an answer arrives, so no message changed |
 
@@ -55,6 +55,25 @@ The first three were mended, but the last two come from the rule itself. Another
 
 `experiments/slow-projection/give-way.patch` has the mechanism, those three fixes and their scripts.
 
+## One turn at a time
+
+The second try gives the slow projection a share. Projections now report their round trips to the leader. When a slow one's turn ends while a far quicker one waits,
+its other claims on those keys stand aside for about 100 ms, and then arrive again in their order. The pause is needed since a writer that was refused as held must pass the queue twice.
+
+At first only the claims on the turn's own keys stood aside. By reading, a slow claim of a whole table could then be passed for ever by its own projection's claims of other rows.
+So every later slow claim that conflicts with one that stands aside goes with it.
+
+Debug builds on a busy machine, one run each.
+
+| Far writers | Build | Near: commits, failures, longest wait | Far: commits, failures |
+|---|---|---|---|
+| 3 lockers, 0.4 s late | Before | 49, 8, 5.02 s | 11, 0 |
+| | After | 86, 0, 2.76 s | 11, 0 |
+| 24 lockers, 0.125 s late | Before | 20, 8, 5.02 s | 42, 0 |
+| | After | 88, 0, 1.07 s | 37, 0 |
+
 ## Left open
 
-P56 is missed: `availability/slow_projection_holds_busy_row`, `slow_lockers_fill_the_queue` and `slow_projection_keeps_granted_lock`.
+Near writers no longer fail, but they still wait for each slow turn. `availability/slow_projection_holds_busy_row` and `slow_lockers_fill_the_queue` allow a tenth of their time for that, and they spent 38% and 98%.
+A turn of 1 s would have to come under once in 10 s, so the far writers would pass their wait limit, which is why the first try lost.
+`slow_projection_keeps_granted_lock` needs a lock to end within 0.3 s, though its lease is 2 s.

@@ -7,8 +7,15 @@
 | K37, a handover | A small write failed on a projection that was fetching a large entry | In a new term it must first apply its new link, which is behind that entry | A planned handover [drains](../../crates/log/large-entries.md#handovers) first | The scenario `handover-drains-large-entry` |
 | K37, shedding | The last projection to get a row of 6 MB gave its readers `57P01` | The entry excused staleness only by a timer, and never excused the disk | Both are excused while the projection gains on the entry, or on what that held up | `availability/large_entry_sheds_clients` |
 | K37, waits | A projection that shed ended an open transaction | It ended every wait to catch up, 16 times a second | It does so only after half a second with no gain | `availability/shedding_ends_open_transaction` |
+| K33 | Beside two busy programs, a report of a fraction of a second had not ended after a minute | Under `SCHED_IDLE` it got 0.15% of the core, whatever locks it held | Reports run at nice 10. It took 9 s | `availability/report_gets_no_core` |
+| K38 | Half of a crowd of 900 began TLS within 0.04 s | All their waits ended after the same 3 s | The line's pace follows its length, and a second line comes before the password | `availability/crowd_passes_at_once`, and the turnstile's own |
+
+**Not reproduced.** Two scripts tried to stall a small range behind a report that was sorting the tail at idle priority, and the range took 0.11 s at most. So K33's test shows the starved thread, and not a waiter behind it.
+Neither the cleanup of 1.2 billion versions nor `scripts/benchmark crowd` was run again.
 
 ## Choices
+
+**Reports keep nice 10.** With none, their threads would share each core equally with the writers'. A holder of a lock is now slowed about tenfold by each busy thread on its core, where it was 340-fold.
 
 **Projections report what they have applied.** A hint of "I am busy" would come too late, since a projection hears of the entry only after it has committed.
 The leader cannot ask, since it does not know the cluster's version.
@@ -21,5 +28,7 @@ The leader cannot ask, since it does not know the cluster's version.
 
 `daybook lead` and a leader's SIGTERM can take 6 s more. A proposal that is put off is sent again whole, about once a second at 60 MB.
 Each projection sends the leader ten more small messages a second. One that is really slow keeps its clients beside large entries until it is 5 to 13 s stale.
+On an overloaded machine, a login in a crowd of thousands can wait 7 s in place of 3.
+Writes are slower beside reports (K63): [an earlier comparison](../report-queue.md#why-writes-waited) had a p99 of 51 ms at nice 10, against 24. It was not measured again.
 
 After an unplanned election, writers still wait for the entry. Its bytes must cross before anything later is applied.

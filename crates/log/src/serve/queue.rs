@@ -308,22 +308,25 @@ impl Queue {
         }
         let spans = Vec::from_iter(place.held.iter().flat_map(|it| it.claim.spans.clone()));
         let marks = self.lines.opposed(&spans).flat_map(|it| it.range(Mark::FIRST_WAITER..));
-        let waiters: BTreeSet<_> = marks.map(|mark| mark.ticket()).collect();
-        let round_trip = |ticket| self.sidings.round_trip(self.places.get(ticket)?.client);
-        let quickest = waiters.iter().filter_map(round_trip).min();
-        if !quickest.is_some_and(|it| self.sidings.open(now, place.client, &spans, it)) {
+        let round_trip =
+            |mark: &Mark| self.sidings.round_trip(self.places.get(&mark.ticket())?.client);
+        let waiting: BTreeSet<_> = marks.filter_map(round_trip).collect();
+        let is_open =
+            waiting.first().is_some_and(|&it| self.sidings.open(now, place.client, &spans, it));
+        if !is_open || waiting.len() == 1 {
             return;
         }
-        for ticket in waiters {
-            if let Some(waiter) = self.places.get_mut(&ticket).filter(|it| it.held.is_empty())
-                && let Some(claim) = &waiter.wanted
+        let mut taken = Vec::new();
+        for (&ticket, waiter) in &mut self.places {
+            if let Some(claim) =
+                waiter.wanted.as_ref().filter(|_| waiter.held.is_empty() && !waiter.is_aside)
                 && self.sidings.take(ticket, waiter.client, &claim.spans)
             {
-                let claim = claim.clone();
+                taken.push((claim.clone(), Mark::Waits(ticket)));
                 waiter.is_aside = true;
-                self.release(&claim, Mark::Waits(ticket));
             }
         }
+        taken.iter().for_each(|(claim, mark)| self.release(claim, *mark));
     }
 
     /// Has a place that stood aside arrive again.

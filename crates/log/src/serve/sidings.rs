@@ -4,7 +4,7 @@
 //! them ten slow turns. So after one, the others go to the back, together and in their order. Each
 //! pass still gives the slow projection a turn. See `journal/slow-projection.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use daybook_format::Time;
@@ -22,16 +22,17 @@ const ROUND_TRIPS_TO_PASS: u32 = 6;
 pub struct Sidings {
     /// What each projection last reported, and when.
     round_trips: BTreeMap<ClientId, (Duration, Time)>,
-    open: Vec<Siding>,
+    open: Option<Siding>,
 }
 
 #[derive(Debug)]
 struct Siding {
+    /// Those of the turns, and of every claim that it has taken. So no slow claim passes an earlier one.
     keys: Lines,
     /// It takes the claims of projections whose round trip is longer.
     slow_from: Duration,
     closes: Time,
-    tickets: Vec<u64>,
+    tickets: BTreeSet<u64>,
 }
 
 impl Sidings {
@@ -48,7 +49,7 @@ impl Sidings {
         self.round_trip(client) > Some(CLEAR_GAP)
     }
 
-    /// Opens one for `spans`, if their `holder` is slow beside the `quickest` of those who wait.
+    /// Opens it for `spans`, if their `holder` is slow beside the `quickest` of those who wait.
     pub fn open(
         &mut self,
         now: Time,
@@ -60,29 +61,28 @@ impl Sidings {
         if self.round_trip(holder) <= Some(slow_from) {
             return false;
         }
-        let mut keys = Lines::default();
-        keys.add(spans, Mark::FIRST_WAITER);
         let passing = quickest.saturating_mul(ROUND_TRIPS_TO_PASS).min(LONGEST_SILENCE);
-        let closes = now + CLEAR_GAP + passing;
-        self.open.push(Siding { keys, slow_from, closes, tickets: Vec::new() });
+        let (closes, (keys, tickets)) = (now + CLEAR_GAP + passing, Default::default());
+        let siding = self.open.get_or_insert(Siding { keys, slow_from, closes, tickets });
+        siding.keys.add(spans, Mark::FIRST_WAITER);
         true
     }
 
-    /// Returns whether that place's claim must stand aside.
+    /// Returns whether that place's claim must stand aside. Ask in order of ticket.
     pub fn take(&mut self, ticket: u64, client: Option<ClientId>, spans: &[Span]) -> bool {
-        if self.open.is_empty() {
-            return false;
-        }
-        let round_trip = self.round_trip(client);
-        let siding = self.open.iter_mut().find(|siding| {
-            round_trip > Some(siding.slow_from)
+        let is_taken = self.open.as_ref().is_some_and(|siding| {
+            self.round_trip(client) > Some(siding.slow_from)
                 && siding.keys.opposed(spans).any(|marks| !marks.is_empty())
         });
-        siding.map(|siding| siding.tickets.push(ticket)).is_some()
+        if let Some(siding) = self.open.as_mut().filter(|_| is_taken) {
+            siding.keys.add(spans, Mark::FIRST_WAITER);
+            siding.tickets.insert(ticket);
+        }
+        is_taken
     }
 
-    /// The tickets whose time aside is over, in their order.
-    pub fn close(&mut self, now: Time) -> Vec<u64> {
-        self.open.extract_if(.., |it| it.closes <= now).flat_map(|it| it.tickets).collect()
+    /// The tickets whose time aside is over.
+    pub fn close(&mut self, now: Time) -> BTreeSet<u64> {
+        self.open.take_if(|it| it.closes <= now).map(|it| it.tickets).unwrap_or_default()
     }
 }
