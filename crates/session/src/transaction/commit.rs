@@ -10,10 +10,11 @@ use daybook_projection::{Ack, CommitError, Finish, Script};
 use daybook_runtime::{JobFailed, block_on, spawn_blocking};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
-use daybook_write::{Stamp, Stopped, commit_error, read_error, write_error};
+use daybook_write::{Cause, Stamp, Stopped, commit_error, read_error, write_error};
 
 use super::{Current, Intent, LARGE_BYTES, Logged, Stage, Step, Work};
 use crate::Outcome;
+use crate::caller::Cancel;
 use crate::fate::Fate;
 use crate::request;
 use crate::settings::Settings;
@@ -233,8 +234,9 @@ impl Work {
             return Ok(());
         };
         let mut has_changed = false;
-        let (projection, wait_limit) = (&self.caller.engine.0.projection, self.caller.waits.left());
-        for (column, value) in late.values(projection, position, wait_limit).await? {
+        let values = |left| late.values(&self.caller.engine.0.projection, position, left);
+        for (column, value) in self.caller.wait((Cause::SelfTimed, Cancel::Ignored), values).await?
+        {
             has_changed |= table.rows.row(0)[column] != value;
             Arc::make_mut(table).rows.fill_column(column, &value);
         }
@@ -257,7 +259,8 @@ impl Work {
         let committed = position;
         self.caller.engine.0.writer.await_everywhere(&mut follow_ups, committed).await;
         let interrupt = self.caller.interrupt_after_commit();
-        for follow_up in follow_ups {
+        for (mut follow_up, job) in follow_ups.into_iter().zip(&builders) {
+            follow_up.role = Some(job.role());
             let interrupt = Arc::clone(&interrupt);
             let (caller, settings) = (Arc::clone(&self.caller), Arc::clone(settings));
             // Not a `Long`: the entry has committed, so there is no refusing for want of a thread.
