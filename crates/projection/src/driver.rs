@@ -113,7 +113,7 @@ impl Projection {
             source_commit: None,
             apply_rate: 0,
             rebuild: None,
-            room_for_copy: None,
+            lack_of_room: None,
         };
         let feed = Arc::new(Mutex::new(feed));
         let is_empty = store.durable().position == Position::ORIGIN;
@@ -370,7 +370,7 @@ impl Projection {
         // Under that lock, so that a repair cannot begin or end between this and the state.
         let durable = shared.store.durable();
         let is_blank = *desk.state() == State::Recovering && durable == Tip::ORIGIN;
-        let Gauges { source, apply_rate, rebuild, room_for_copy, .. } = *shared.gauges.lock();
+        let Gauges { source, apply_rate, rebuild, lack_of_room, .. } = *shared.gauges.lock();
         let (tip, now) = (desk.view().tip(), shared.host.now());
         let staleness = desk.staleness(now);
         Status {
@@ -389,7 +389,7 @@ impl Projection {
             pending_writes: desk.pending_writes(),
             conflicts: desk.conflicts,
             rebuild,
-            room_for_copy,
+            lack_of_room,
         }
     }
 }

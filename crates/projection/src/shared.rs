@@ -25,5 +25,5 @@ pub(crate) struct Gauges {
     pub source_commit: Option<Position>,
     pub apply_rate: u64,
     pub rebuild: Option<RebuildProgress>,
-    pub room_for_copy: Option<u64>,
+    pub lack_of_room: Option<crate::LackOfRoom>,
 }

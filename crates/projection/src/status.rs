@@ -43,7 +43,7 @@ pub struct Status {
     pub conflicts: u64,
     pub rebuild: Option<RebuildProgress>,
     /// The bytes of disk that its last copy of a peer needed, whether or not it had them.
-    pub room_for_copy: Option<u64>,
+    pub lack_of_room: Option<LackOfRoom>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,4 +52,11 @@ pub struct RebuildProgress {
     pub copied_bytes: u64,
     pub total_bytes: u64,
     pub time_left: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LackOfRoom {
+    pub needed_bytes: u64,
+    /// A copy may take the place of this store, so that counts as room.
+    pub room_bytes: u64,
 }

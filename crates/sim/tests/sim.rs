@@ -41,19 +41,22 @@ const SELDOM_REACHED: &[&str] = &[
     "rebuild-stalled",
 ];
 const MOST_LEFT_OUT: usize = 2;
+const PINNED_SEEDS: [std::ops::Range<u64>; 2] = [770..780, 910..920];
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
     let mut tally = Tally::default();
-    campaign(
-        0..FIXED_SEEDS,
-        |seed| run(seed, false),
-        |seed, report| {
-            assert_eq!(report.violation, None, "replay: daybook sim --seed {seed} --verbose");
-            tally.add(&report.tally);
-            true
-        },
-    );
+    for seeds in std::iter::once(0..FIXED_SEEDS).chain(PINNED_SEEDS) {
+        campaign(
+            seeds,
+            |seed| run(seed, false),
+            |seed, report| {
+                assert_eq!(report.violation, None, "replay: daybook sim --seed {seed} --verbose");
+                tally.add(&report.tally);
+                true
+            },
+        );
+    }
     let mut never = tally.never_reached();
     never.retain(|path| !["witness-", "trim-", "cache-"].iter().any(|it| path.starts_with(it)));
     never.retain(|path| !UNREACHED.contains(path));

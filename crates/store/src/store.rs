@@ -378,11 +378,6 @@ impl Store {
         self.0.folder.room_bytes()
     }
 
-    /// How much more its disk takes, if that is known.
-    pub fn free_bytes(&self) -> Option<u64> {
-        self.0.folder.free_bytes()
-    }
-
     /// Whether it has been reset or erased since the last [`Store::end_repair`], so that its durable
     /// position may be lower than an earlier one. It counts as so if the disk cannot say.
     pub fn is_under_repair(&self) -> bool {

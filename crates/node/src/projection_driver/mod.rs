@@ -16,7 +16,8 @@ use daybook_disk::Disk;
 use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::{ClusterVersion, LogId, ProjectionId, Time};
 use daybook_projection::{
-    Config, Effect, Host, Input, PeerInput, PeerMessage, Projection, ReadAt, State, TICK,
+    Config, Effect, Host, Input, LackOfRoom, PeerInput, PeerMessage, Projection, ReadAt, State,
+    TICK,
 };
 use daybook_proof::{Name, NoteKey};
 use daybook_session::Engine;
@@ -189,7 +190,7 @@ impl ProjectionHandle {
 
     pub fn condition(&self, address: &Address) -> Condition {
         let status = self.projection.status();
-        let obstacle = || self.lack_of_room(&status).or_else(|| self.health.problem());
+        let obstacle = || status.lack_of_room.map(Self::describe).or_else(|| self.health.problem());
         let (state, problem) = match &status.state {
             State::Serving if status.is_cut_off => (NodeState::Unavailable, obstacle()),
             State::Serving if self.engine.is_upgraded() => {
@@ -226,19 +227,13 @@ impl ProjectionHandle {
         Condition { state, problem, role }
     }
 
-    /// A copy may take the place of its own store, so that counts as room.
-    fn lack_of_room(&self, status: &daybook_projection::Status) -> Option<String> {
-        let (needed, store) = (status.room_for_copy?, self.projection.store());
-        let copied = status.rebuild.map_or(0, |copy| copy.copied_bytes);
-        let room = store.free_bytes()? + store.stats().disk_bytes + copied;
-        (room < needed).then(|| {
-            format!(
-                "its disk is too small: a copy of a peer's store needs {} MiB, and there is room for \
-                 {} MiB; enlarge the disk or free space on it, and it goes on by itself",
-                needed.div_ceil(1 << 20),
-                room >> 20
-            )
-        })
+    fn describe(lack: LackOfRoom) -> String {
+        format!(
+            "its disk is too small: a copy of a peer's store needs {} MiB, and there is room for \
+             {} MiB; enlarge the disk or free space on it, and it goes on by itself",
+            lack.needed_bytes.div_ceil(1 << 20),
+            lack.room_bytes >> 20
+        )
     }
 
     /// Refuses new clients, lets the present ones finish their transactions, and ends the rest.

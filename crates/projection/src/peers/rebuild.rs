@@ -21,9 +21,11 @@ use super::jam::Jam;
 use super::transfer::Transfer;
 use crate::feed::Feed;
 use crate::shared::Shared;
-use crate::{Effect, PeerMessage, RebuildProgress};
+use crate::{Effect, LackOfRoom, PeerMessage, RebuildProgress};
 
 const SURVEY_EVERY: Duration = Duration::from_millis(100);
+/// While there is too little room.
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// How long a peer's answer is believed.
 const STATUS_LIFE: Duration = Duration::from_millis(500);
 /// A copy is not tried if it has more bytes than this for each entry that it saves replaying.
@@ -50,6 +52,8 @@ pub(super) struct Rebuild {
     /// Whether the files of unfinished copies have been removed.
     swept: bool,
     jam: Jam,
+    /// When the room was last measured.
+    measured: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +88,7 @@ impl Rebuild {
             replay_until,
             swept,
             jam: Jam::default(),
+            measured: now,
         }
     }
 
@@ -105,6 +110,10 @@ impl Rebuild {
             if !self.empty(shared, effects)? {
                 return Ok(());
             }
+        }
+        if now.since(self.measured) >= MEASURE_EVERY && shared.gauges.lock().lack_of_room.is_some()
+        {
+            self.measure_room(shared);
         }
         self.clear_jam(shared, effects)?;
         self.finish_repair(shared, now)?;
@@ -410,7 +419,7 @@ impl Rebuild {
     ) -> Result<(), StoreError> {
         let applied = backlog(shared).0;
         shared.store.evict_all();
-        if let Some(room) = shared.store.room_bytes().filter(|_| self.is_held_up(shared)) {
+        if let Some(room) = self.measure_room(shared).filter(|_| self.is_held_up(shared)) {
             self.jam.note_full_disk(shared.host.now(), applied, room);
         }
         if let Some((transfer, race)) = &self.transfer {
@@ -423,6 +432,18 @@ impl Rebuild {
             self.end_transfer(shared, false, effects);
         }
         shared.store.abandon_import()
+    }
+
+    /// Also reports whether the latest copy would fit.
+    fn measure_room(&mut self, shared: &Shared) -> Option<u64> {
+        let room = shared.store.room_bytes();
+        self.measured = shared.host.now();
+        let needed = self.progress().map(|copy| Importer::room_for(copy.total_bytes));
+        let lack = &mut shared.gauges.lock().lack_of_room;
+        *lack = (needed.or(lack.map(|it| it.needed_bytes)).zip(room))
+            .filter(|(needed, room)| room < needed)
+            .map(|(needed_bytes, room_bytes)| LackOfRoom { needed_bytes, room_bytes });
+        room
     }
 
     fn end_transfer(&mut self, shared: &Shared, failed: bool, effects: &mut Vec<Effect>) {

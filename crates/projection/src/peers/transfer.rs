@@ -87,9 +87,7 @@ impl Transfer {
 
     pub fn manifest(&mut self, shared: &Shared, manifest: &[u8]) -> Result<(), StoreError> {
         if self.importer.is_none() {
-            let importer = self.importer.insert(shared.store.import(manifest)?);
-            shared.gauges.lock().room_for_copy = Some(Importer::room_for(importer.total_bytes()));
-            importer.check_room()?;
+            self.importer.insert(shared.store.import(manifest)?).check_room()?;
         }
         Ok(())
     }

@@ -47,7 +47,8 @@ impl World {
         let Some(status) = leader.map(|leader| leader.status()) else { return };
         let mut sound = self.replicas();
         sound.retain(|&index| status.sound.contains(&self.logs[index].id) && self.is_sound(index));
-        // The leader may not yet have missed one that healing has cut off for good.
+        // The leader may not yet have missed one that healing has cut off or paused for good.
+        sound.retain(|&index| self.logs[index].machine.held.is_none());
         sound.retain(|&index| self.network.cut.iter().all(|link| link.0 != Node::Log(index)));
         if sound.len() > self.replicas().len() / 2 + 1 {
             let index = pick(&mut self.rng, &sound);
