@@ -373,6 +373,11 @@ impl Store {
         self.0.folder.remove_small(EMPTIED)
     }
 
+    /// How much more its disk takes, if that is known.
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.0.folder.free_bytes()
+    }
+
     /// What its disk has for a copy that takes this store's place, if that is known. It blocks.
     pub fn room_bytes(&self) -> Option<u64> {
         self.0.folder.room_bytes()
