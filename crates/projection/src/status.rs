@@ -42,7 +42,7 @@ pub struct Status {
     /// Proposals that the leader has refused for a conflict.
     pub conflicts: u64,
     pub rebuild: Option<RebuildProgress>,
-    /// The bytes of disk that its last copy of a peer needed, whether or not it had them.
+    /// Set while its last copy of a peer would not fit on its disk.
     pub lack_of_room: Option<LackOfRoom>,
 }
 
