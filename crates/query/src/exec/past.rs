@@ -16,7 +16,7 @@ use super::added::Added;
 use super::by_key::IndexAge;
 use super::eras::{Era, SplicedDiff, moved};
 use crate::tree::{Scan, Versions};
-use crate::{Env, Expr};
+use crate::{Env, Expr, Slots};
 
 /// Threads read it for every row, so it takes no lock.
 #[derive(Default)]
@@ -122,7 +122,13 @@ impl Past {
     }
 
     /// Refuses a diff whose rows, in the columns read, could not tell the two states apart.
-    fn check_diff(&self, scan: &Scan, from: Position, to: Position, env: &Env) -> Result<()> {
+    fn check_diff(
+        &self,
+        (scan, read): (&Scan, &Slots),
+        from: Position,
+        to: Position,
+        env: &Env,
+    ) -> Result<()> {
         let name = &self.table.name;
         let refuse = |reason: String, change: Position| {
             let message = format!("diff('{name}', {from}, {to}) has no true answer here: {reason}");
@@ -156,7 +162,12 @@ impl Past {
                 let is_other = |table: &Table| {
                     table.place(&column.name).is_some_and(|p| table.columns[p].cell != column.cell)
                 };
-                if is_other(named) {
+                let is_read = |place| read.contains(&scan.slots.column(place));
+                let matters = || {
+                    first_after(end, &is_other) <= to
+                        || self.table.place(&column.name).is_none_or(is_read)
+                };
+                if is_other(named) && matters() {
                     let reason =
                         format!("column \"{}\" is not the one of position {end}", column.name);
                     return refuse(reason, first_after(end, &is_other));
@@ -213,7 +224,13 @@ pub(super) struct Ends {
 }
 
 impl Ends {
-    pub fn of(scan: &Scan, ends: &[Expr; 2], row: &[Value], env: &Env) -> Result<Self> {
+    /// `read` has the slots of the columns that the query uses.
+    pub fn of(
+        (scan, read): (&Scan, &Slots),
+        ends: &[Expr; 2],
+        row: &[Value],
+        env: &Env,
+    ) -> Result<Self> {
         let (from, to) = (position(&ends[0], row, env)?, position(&ends[1], row, env)?);
         env.reader.snapshot_at(from)?;
         env.reader.snapshot_at(to)?;
@@ -222,7 +239,7 @@ impl Ends {
         }
         let past = Past::of(&scan.table, env)?;
         scan.check_span(from, env)?;
-        past.check_diff(scan, from, to, env)?;
+        past.check_diff((scan, read), from, to, env)?;
         let table = Arc::clone(past.lineage.at(to).unwrap_or(&scan.table));
         Ok(Self { from, to, table, passes_idle_writes: env.edition()?.is_corrected() })
     }

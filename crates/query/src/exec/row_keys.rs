@@ -26,7 +26,7 @@ impl RowKeys {
     pub fn of(scan: &Scan, path: &Path, row: &mut Row, env: &Env) -> Result<Self> {
         // A diff that must be refused is so even if no row is found.
         if let Versions::Diff(ends) = &scan.versions {
-            Ends::of(scan, ends, row, env)?;
+            Ends::of((scan, &crate::Slots::new()), ends, row, env)?;
         }
         let mut keys = Self::default();
         match &path.tail {

@@ -92,12 +92,17 @@ impl ScanPlan {
         }
     }
 
+    pub(super) fn ends(&self, ends: &[Expr; 2], row: &[Value], env: &Env) -> Result<Ends> {
+        let read = &self.used | &slots_of(self.filter.iter().chain(&self.ensured));
+        Ends::of((&self.scan, &read), ends, row, env)
+    }
+
     /// Refuses a diff that has no true answer, or a span that a policy cannot judge. Every plan asks
     /// this before it reads anything, so that the refusal does not depend on which scans come to be run.
     pub fn check_question(&self, env: &Env) -> Result<()> {
         match &self.scan.versions {
             Versions::Diff(ends) if ends.iter().all(|end| end.as_const().is_some()) => {
-                Ends::of(&self.scan, ends, &[], env).map(drop)
+                self.ends(ends, &[], env).map(drop)
             }
             Versions::History(_) if self.scan.guard.is_some() => self.scan.start(env).map(drop),
             _ => Ok(()),
@@ -380,9 +385,7 @@ impl ScanPlan {
                 self.scan.reader(env).scan_watched(range, &watch)?
             }
             Versions::History(_) => self.history(range, env)?,
-            Versions::Diff(ends) => {
-                Ends::of(&self.scan, ends, row, env)?.changes(&self.scan, range, env)?
-            }
+            Versions::Diff(ends) => self.ends(ends, row, env)?.changes(&self.scan, range, env)?,
         })
     }
 
@@ -429,7 +432,7 @@ impl ScanPlan {
         mut visit: impl FnMut(&VersionRef, Option<Position>, &mut Row) -> Flow,
     ) -> Flow {
         if let (Versions::Diff(ends), Some(_)) = (&self.scan.versions, &self.scan.guard) {
-            let (ends, mut old) = (Ends::of(&self.scan, ends, row, env)?, Vec::new());
+            let (ends, mut old) = (self.ends(ends, row, env)?, Vec::new());
             while let Some(change) = cursor.next()? {
                 visit(&self.visible_change(&change, (&ends, &mut old), row, env)?, None, row)?;
             }

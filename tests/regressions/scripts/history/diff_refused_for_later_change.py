@@ -7,6 +7,7 @@ Expected: the update. Got: 55000. CONTROL=1 changes no column.
 import os
 
 import psycopg
+import pytest
 from rig import Cluster, run
 
 
@@ -17,6 +18,9 @@ def check() -> list[str]:
         [(b,)] = db.execute("UPDATE rx SET dose = 6 RETURNING _position")
         if os.environ.get("CONTROL") != "1":
             db.execute("ALTER TABLE rx DROP note; ALTER TABLE rx ADD note int")
+            for rest in ("* FROM {}", "dose FROM {} WHERE note IS NULL"):
+                with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+                    db.execute("SELECT " + rest.format(f"diff('rx', {a}, {b})"))
         try:
             assert db.execute(f"SELECT dose FROM diff('rx', {a}, {b})").fetchall() == [(6,)]
         except psycopg.errors.ObjectNotInPrerequisiteState as error:

@@ -83,7 +83,7 @@ impl<'a> ByKey<'a> {
         let (table, past) = (&*plan.scan.table, Past::of(&plan.scan.table, env)?);
         let (since, start) = (past.lineage.key_since(table), plan.scan.start(env)?);
         let (after, ends, snapshot) = if let Versions::Diff(ends) = &plan.scan.versions {
-            let ends = Ends::of(&plan.scan, ends, row, env)?;
+            let ends = plan.ends(ends, row, env)?;
             if ends.to < since {
                 return Ok(None);
             }
