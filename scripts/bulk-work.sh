@@ -21,12 +21,12 @@ experiment_bulk_update() {
   for each in "${rates[@]}"; do
     before=$(value 'SELECT sum(n) FROM stock')
     rm -f "$work"/small.*
-    pgbench -n -M prepared -c 64 -j 4 -R "$each" -T "$seconds" -l --log-prefix "$work/small" -f - "$(url_of proj1)" \
+    logged_in "$(url_of proj1)" pgbench -n -M prepared -c 64 -j 4 -R "$each" -T "$seconds" -l --log-prefix "$work/small" -f - \
       <<<"\\set id random(1, $count)"$'\nUPDATE stock SET n = n + 1 WHERE id = :id' >"$work/pgbench.log" 2>&1 &
     writers=$!
     sleep 2
     started=$(now_ms)
-    at=$(psql -XAtq -d "$(url_of "$last")" -c 'UPDATE stock SET doubled = n * 2' -c 'SHOW daybook.position' -v ON_ERROR_STOP=1)
+    at=$(logged_in "$(url_of "$last")" psql -XAtq -c 'UPDATE stock SET doubled = n * 2' -c 'SHOW daybook.position' -v ON_ERROR_STOP=1)
     took=$(($(now_ms) - started))
     ! is_gone $writers || fail "the small writers ended first; give more --seconds"
     wait $writers || fail "a small writer failed: $(tail -n 3 "$work/pgbench.log")"

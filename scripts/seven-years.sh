@@ -94,7 +94,7 @@ experiment_archive() {
 
 # ---- Questions
 
-value() { psql -XAtq -d "$(<"$db/admin.url")" -c "$1"; }
+value() { logged_in "$(<"$db/admin.url")" psql -XAtq -c "$1"; }
 url_of() { sed -E "s|@[^/]*/|@127.0.0.1:$((port + ${1#proj} - 1))/|" "$db/admin.url"; }
 is_narrow() { [[ -f $work/refills ]]; }
 
@@ -102,7 +102,7 @@ is_narrow() { [[ -f $work/refills ]]; }
 ask() {
   local rest='WHERE patient_id = (SELECT patient_id FROM prescriptions LIMIT 1)'
   if is_narrow; then rest="AS OF POSITION $position WHERE rx_id = '88-4410'"; fi
-  psql -XAtq -d "$(url_of "$1")" -c "SELECT rx_id, fills, _position, _time, _actor FROM prescriptions $rest"
+  logged_in "$(url_of "$1")" psql -XAtq -c "SELECT rx_id, fills, _position, _time, _actor FROM prescriptions $rest"
 }
 
 answers() { ask "$1" &>/dev/null; }
@@ -350,7 +350,7 @@ experiment_cache_start() {
 # ---- Old reads and old rows
 
 # Prints the one row of the query $1, and how long it took.
-timed() { psql -XAtq -d "$(<"$db/admin.url")" -c '\timing' -c "$1" | awk 'NR == 1 { row = $0 } END { print row " in " $2 " ms" }'; }
+timed() { logged_in "$(<"$db/admin.url")" psql -XAtq -c '\timing' -c "$1" | awk 'NR == 1 { row = $0 } END { print row " in " $2 " ms" }'; }
 
 folder_bytes() { du -sb --exclude=store --exclude=snapshots "$1" | cut -f 1; }
 

@@ -1,6 +1,7 @@
 """A projection that caches, for the scripts about those."""
 
 import os
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -48,6 +49,26 @@ class Caches:
     def start(self, name: str) -> None:
         self.c.start(name)
         wait_for(f"{name} to serve", lambda: self.c.status()[name]["state"] == "serving")
+
+    def lengthen_replay(self) -> None:
+        with self.c.connect() as admin:
+            admin.execute("SET daybook.wait_limit = '60s'")
+            admin.execute("CREATE TABLE tally (id INT PRIMARY KEY, n INT)")
+            admin.execute("INSERT INTO tally SELECT id, 0 FROM generate_series(1, 20000) id")
+            for _ in range(400):
+                admin.execute("UPDATE tally SET n = n + id % 7 + 1")
+
+    def start_slowly(self, name: str) -> None:
+        """It gets a tenth of a core until it serves."""
+        c = self.c
+        c.output(name).unlink(missing_ok=True)
+        c.start(name)
+        while " serving " not in c.output(name).read_text().replace("is serving", ""):
+            assert c.alive(name)
+            c.pause(name)
+            time.sleep(0.09)
+            c.resume(name)
+            time.sleep(0.01)
 
     def add(self) -> str:
         """Returns once it rests on a new snapshot."""

@@ -1,7 +1,7 @@
 //! Finding an entry in an earlier part, when the one that should have it is lost.
 //!
 //! Parts overlap only if one was lost, and a writer that did not know its end has taken its name.
-//! Any number may then lie inside the new one, and nothing mends those. Every sound part is a
+//! Any number may then lie inside the new one. Every sound part is a
 //! stretch of the one log, so an archive holds an entry if any of its parts does. A restore
 //! searches them all, and so finds whatever a replica has read back before it trimmed.
 

@@ -4,12 +4,13 @@
 //! [`ROUND`], and the archive itself notes how far it has got, so any writer can go on with it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use daybook_format::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::file::{self, CHECKED, HEAD, Kind, part_name};
+use crate::file::{self, CHECKED, HEAD, Kind, part_after, part_name};
 use crate::head::Head;
 use crate::objects::{self, list_parts};
 use crate::stored::Stored;
@@ -154,7 +155,13 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
                     (end, note.cold[1]) = (None, note.cold[1] + 1);
                     self.end_of(head, note.reached).await?
                 }
-                reached => reached?,
+                Ok(reached) => {
+                    for (&inside, _) in note.watched.range(note.reached.next()..reached) {
+                        self.check_stray(head, note.reached..reached, inside).await?;
+                    }
+                    reached
+                }
+                Err(error) => return Err(error),
             };
         }
         if note.reached >= note.goal.min(fresh) {
@@ -166,9 +173,12 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
 
     /// Lists the newest parts, and reads those that are gone or changed since the last look.
     async fn glance(&mut self, head: &Head, note: &mut Note) -> Result<(), ArchiveError> {
-        let from = note.watched.keys().next().copied().unwrap_or_default();
+        // With fewer, the oldest may have been missing at the last look.
+        let oldest = note.watched.keys().next().filter(|_| note.watched.len() >= WATCHED_PARTS);
+        let (from, mended_before) =
+            (oldest.copied().unwrap_or_default(), self.checked.mended.len());
         let listed = list_parts(self.writer.objects, from, usize::MAX).await?.into_iter();
-        let stamps: BTreeMap<_, _> = listed.map(|(after, file)| (after, file.stamp)).collect();
+        let mut stamps: BTreeMap<_, _> = listed.map(|(after, file)| (after, file.stamp)).collect();
         let (mut end, mut reached) = (None::<End>, Position::ORIGIN);
         for (&after, stamp) in note.watched.range(..head.joined) {
             if after >= reached && stamps.get(&after) != Some(stamp) {
@@ -181,6 +191,9 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
                     }
                 }
             }
+        }
+        for (name, _) in &self.checked.mended[mended_before..] {
+            part_after(name).into_iter().for_each(|after| _ = stamps.entry(after).or_default());
         }
         note.watched = stamps.into_iter().rev().take(WATCHED_PARTS).collect();
         Ok(())
@@ -226,6 +239,28 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
         Ok(end.insert(End::trusting(&part.header)).tip.position)
     }
 
+    /// Makes sure of a part that starts inside a sound one. No restore needs it, but `verify` reads it.
+    async fn check_stray(
+        &mut self,
+        head: &Head,
+        sound: Range<Position>,
+        after: Position,
+    ) -> Result<(), ArchiveError> {
+        let (writer, name) = (self.writer, part_name(after));
+        match writer.load(after).await {
+            Err(ArchiveError::Damaged { damage: Damage::Unreadable, .. }) if !writer.is_plain => {}
+            Ok(_) | Err(ArchiveError::Damaged { .. } | ArchiveError::Cold(_)) => return Ok(()),
+            Err(error) => return Err(error),
+        }
+        self.check_history(head).await?;
+        let start = writer.advance(writer.end_at(sound.start).await?, after).await?;
+        if start.tip.position == after {
+            writer.replace(&name, &writer.gather(Kind::Part, &start, sound.end).await?.1).await?;
+            self.checked.mended.push((name, Damage::Unreadable));
+        }
+        Ok(())
+    }
+
     /// Writes the part that follows `end` again from the log, and any more that its entries need.
     async fn rewrite(
         &mut self,
@@ -234,10 +269,7 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
         damage: Damage,
     ) -> Result<End, ArchiveError> {
         let (writer, name) = (self.writer, part_name(end.tip.position));
-        // The part may only seem lost, and be all that is left of another history.
-        if writer.log.own_tip(head.reached.position).await? != head.reached {
-            return Err(ArchiveError::OtherHistory(head.reached.position));
-        }
+        self.check_history(head).await?;
         let last = self.end_of(head, end.tip.position).await?;
         if damage != Damage::Missing {
             writer.replace(&name, &writer.gather(Kind::Part, &end, last).await?.1).await?;
@@ -247,6 +279,12 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
         }
         self.checked.mended.push((name, damage));
         Ok(end)
+    }
+
+    /// A part may only seem lost, and be all that is left of another history.
+    async fn check_history(&self, Head { reached, .. }: &Head) -> Result<(), ArchiveError> {
+        let is_ours = self.writer.log.own_tip(reached.position).await? == *reached;
+        is_ours.then_some(()).ok_or(ArchiveError::OtherHistory(reached.position))
     }
 
     /// Where the part that follows `after` ends, going by the others. A listing may leave some out,

@@ -205,6 +205,15 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         if self.is_plain && end.tip.position < position {
             return Err(ArchiveError::PlainLoss(part_name(end.tip.position)));
         }
+        self.advance(end, position).await
+    }
+
+    /// Hashes the log from `end` up to `position`, if it is short of that.
+    pub(crate) async fn advance(
+        &self,
+        mut end: End,
+        position: Position,
+    ) -> Result<End, ArchiveError> {
         while end.tip.position < position {
             let (stretch, leaves) = self.fetch(end.tip, position).await?;
             leaves.into_iter().for_each(|leaf| end.edge.push(leaf, |_, _| {}));
@@ -275,6 +284,11 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
             self.replace(&part.file.name, &part.file.bytes).await?;
         }
         Ok(part.file.bytes.len() as u64)
+    }
+
+    /// Whether any part starts at or after `end`. A new one may then take a lost one's name.
+    pub async fn has_parts_from(&self, end: &End) -> Result<bool, ArchiveError> {
+        Ok(!list_parts(self.objects, end.tip.position, 1).await?.is_empty())
     }
 
     /// Has the head say that the parts reach `end`. It never moves back, unless a server ignores

@@ -50,6 +50,8 @@ pub fn back_up(
     // If they stay, that costs only room.
     _ = blocking(writer.objects.delete_old_drafts());
 
+    // What it adds is read back, and needs no check unless older files may lie inside it.
+    let fresh = if blocking(writer.has_parts_from(&end))? { Position::UNCOMMITTED } else { after };
     let mut added = Added { after, tip: end.tip, goal, ..Added::default() };
     while end.tip.position < goal {
         added.file_bytes += blocking(writer.add(&mut end, goal))?;
@@ -58,7 +60,7 @@ pub fn back_up(
     }
     blocking(writer.publish(&mut end))?;
     loop {
-        let checking = blocking(scrub.step(now, after));
+        let checking = blocking(scrub.step(now, fresh));
         checking.map_err(|cause| BackupError::Unchecked { reached: added.tip.position, cause })?;
         if !scrub.checked.is_behind {
             return Ok(Added { plain_upto: end.plain_upto, checked: scrub.checked, ..added });

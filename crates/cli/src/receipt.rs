@@ -234,7 +234,7 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
     let verified = receipt.verify(&keys, args.signers).with_context(failed)?;
     let mut today = None;
     if let Some(path) = &args.log {
-        let home = Some(&*args.keys).filter(|_| needs_keys(path));
+        let home = needs_keys(path)?.then_some(&*args.keys);
         let log = open_log(path, &args.opening.keys(home)?)?;
         let replayed = args.scratch.with(|scratch| receipt.reproduce(&*log, scratch))?;
         let Reproduced { horizon: proved, today: found } = replayed.with_context(failed)?;

@@ -63,7 +63,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     anyhow::ensure!(
-        !(args.local.dir.is_dir() && Place::recognises(&args.local.dir)),
+        !(args.local.dir.is_dir() && Place::recognises(&args.local.dir)?),
         "--dir {} holds a backup; it must name a new folder for the cluster",
         args.local.dir.display()
     );

@@ -94,9 +94,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if keys.is_none() && !checkpoints.is_empty() {
         say!("not checked: the checkpoints' signatures; give --keys");
     }
-    let has_archive = args.log.iter().chain([&args.data]).any(|path| needs_keys(path));
+    let has_archive =
+        needs_keys(&args.data)? || args.log.as_deref().map_or(Ok(false), needs_keys)?;
     // A node's folder lies in its cluster's.
-    let own_home = Some(args.data.join("..")).filter(|_| !Place::recognises(&args.data));
+    let own_home = (!Place::recognises(&args.data)?).then(|| args.data.join(".."));
     let homes = args.keys.as_deref().or(own_home.as_deref()).filter(|_| has_archive);
     let secrets = &args.opening.keys(homes)?;
     let given = args.log.as_deref().map(|path| open_log(path, secrets)).transpose()?;
@@ -181,8 +182,9 @@ const TRIMMED: &str = "leaves its oldest entries to encrypted archives; give the
 const SHUT: &str = "is encrypted; give the operator's folder as --keys, or give --archive-key";
 
 /// Whether a path is an archive, or a log that has left entries to one.
-pub fn needs_keys(path: &Path) -> bool {
-    Place::recognises(path) || LogFolder::FLOOR_FILES.iter().any(|name| path.join(name).exists())
+pub fn needs_keys(path: &Path) -> anyhow::Result<bool> {
+    Ok(Place::recognises(path)?
+        || LogFolder::FLOOR_FILES.iter().any(|name| path.join(name).exists()))
 }
 
 /// Whether it needs a key, and none was given. One that does not fit is an error when it is tried.
@@ -205,7 +207,7 @@ fn open(
     other: Option<&Path>,
 ) -> anyhow::Result<Folder> {
     let shown = path.display();
-    if Place::recognises(path) {
+    if Place::recognises(path)? {
         let backup = Saved::open(Place::open(path)?, secrets.clone(), keys);
         return Ok(Folder::Backup(Box::new(backup.with_context(|| format!("{shown} FAILED"))?)));
     }
@@ -222,13 +224,9 @@ fn open(
         LogFolder::open(disk.clone()).with_context(|| format!("{shown} FAILED"))?
     {
         if *secrets != Keyring::default() {
-            add_archives(
-                &mut log,
-                &*disk,
-                secrets.clone(),
-                other.filter(|it| Place::recognises(it)),
-            )
-            .with_context(|| format!("{shown} cannot be checked"))?;
+            let is_archive = other.map_or(Ok(false), Place::recognises)?;
+            add_archives(&mut log, &*disk, secrets.clone(), other.filter(|_| is_archive))
+                .with_context(|| format!("{shown} cannot be checked"))?;
         }
         return Ok(Folder::Log(Box::new(log), disk));
     }

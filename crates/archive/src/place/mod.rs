@@ -59,10 +59,16 @@ fn url_of(place: &Path) -> Option<&str> {
 
 impl Place {
     /// Whether this is a URL, or a folder with any of an archive's files.
-    pub fn recognises(place: &Path) -> bool {
-        let files = std::fs::read_dir(place).into_iter().flatten().flatten();
-        let mut names = files.filter_map(|file| file.file_name().into_string().ok());
-        url_of(place).is_some() || names.any(|name| name == HEAD || part_after(&name).is_some())
+    pub fn recognises(place: &Path) -> Result<bool, ArchiveError> {
+        let path = place.to_owned();
+        let look = move |progress: &deadline::Progress| {
+            let files = std::fs::read_dir(path).into_iter().flatten().flatten();
+            let files = files.inspect(|_| progress.allow(0));
+            let mut names = files.filter_map(|file| file.file_name().into_string().ok());
+            Ok(names.any(|name| name == HEAD || part_after(&name).is_some()))
+        };
+        let failed = ArchiveError::failed("read", place.display());
+        Ok(url_of(place).is_some() || deadline::watch(place, look).map_err(failed)?)
     }
 
     /// `place` is a folder that exists, or `s3://BUCKET/PREFIX`. Calls fail once that name leads to

@@ -241,7 +241,8 @@ fn snapshot(home: &Home) -> anyhow::Result<()> {
             }
             return Ok(());
         }
-        let serving = survey.nodes.iter().filter(is_serving).count();
+        let serving = survey.nodes.iter().filter(is_serving).filter_map(Report::projection);
+        let serving = serving.filter(|it| it.cache.is_none()).count();
         let may_finish = |it: &&ArchiveState| {
             it.whole.is_snapshot_advancing
                 || it.whole.lag_ms >= CATCHING_UP_MS

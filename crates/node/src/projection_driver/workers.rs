@@ -20,6 +20,8 @@ use crate::process::{Priority, spawn_worker};
 /// Messages from other projections beyond this many are dropped, and sent again.
 const PEER_QUEUE: usize = 256;
 const AFTER_ERROR: Duration = Duration::from_millis(250);
+/// A step moves about a megabyte.
+const OVERDUE: Duration = Duration::from_secs(30);
 
 /// With fewer writes waiting than this, a projection is not crowded.
 const CROWD: usize = 24;
@@ -118,12 +120,21 @@ fn rest_after_merging(store: &Store, spent: Spent) -> Duration {
 pub(crate) struct StoreHealth {
     /// By chore, until it next succeeds.
     problems: Mutex<BTreeMap<&'static str, String>>,
+    /// When each chore's present step began.
+    stepping: Mutex<BTreeMap<&'static str, Instant>>,
     pub damages: AtomicU64,
 }
 
 impl StoreHealth {
     pub fn problem(&self) -> Option<String> {
-        self.problems.lock().values().next().cloned()
+        let problem = self.problems.lock().values().next().cloned();
+        problem.or_else(|| {
+            let (&chore, &began) = self.stepping.lock().iter().min_by_key(|it| *it.1)?;
+            let seconds = Some(began.elapsed()).filter(|&it| it >= OVERDUE)?.as_secs();
+            Some(format!(
+                "its disk may hang, since one step of a {chore} has taken {seconds} s so far"
+            ))
+        })
     }
 
     pub(super) fn note(&self, chore: &'static str, error: Option<&StoreError>) {
@@ -160,7 +171,9 @@ impl Chore {
     fn repeat(&self, store: &Store, health: &StoreHealth, peers: &SyncSender<PeerInput>) {
         loop {
             let (started, cpu_before) = (Instant::now(), clock::thread_cpu());
+            health.stepping.lock().insert(self.name, started);
             let outcome = (self.step)(store);
+            health.stepping.lock().remove(self.name);
             let working = clock::thread_cpu().saturating_sub(cpu_before);
             let spent = Spent { working, waiting: started.elapsed().saturating_sub(working) };
             health.note(self.name, outcome.as_ref().err());

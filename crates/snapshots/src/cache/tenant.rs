@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use daybook_archive::snapshot::{Advance, Loan, Named, Register, Registry};
 use daybook_format::probe::reached;
-use daybook_format::{ClusterId, Hash, ProjectionId};
+use daybook_format::{ClusterId, Hash, Position, ProjectionId};
 use daybook_projection::{Effect, Projection, ReadAt, Wanted};
 
 use super::{Reach, Supply, current};
@@ -37,6 +37,8 @@ pub struct Tenant<R: Reach> {
     unread_since: Option<Duration>,
     /// Since when it has had nothing to rest on, and could not take the newest snapshot.
     refused_since: Option<Duration>,
+    /// How far its files go, and since when, while it can neither apply nor finish adopting.
+    jammed: Option<(Position, Duration)>,
     /// A snapshot whose manifest this step has found damaged.
     spoiled: Option<Loan>,
     /// The snapshot that it has called damaged, until it no longer meets damage.
@@ -60,6 +62,7 @@ impl<R: Reach> Tenant<R> {
             unlent_since,
             unread_since: None,
             refused_since: None,
+            jammed: None,
             spoiled: None,
             doubted,
             tried,
@@ -107,8 +110,9 @@ impl<R: Reach> Tenant<R> {
         let is_refused = loan.is_none() && moved.is_err();
         self.refused_since = is_refused.then(|| self.refused_since.unwrap_or(now()));
         if matches!(moved, Ok(true)) || self.projection.store().is_adopting(&self.offered) {
-            return Ok(());
+            return self.see_adoption_through(now());
         }
+        self.jammed = None;
         let Some(loan) = loan else {
             // An older one means a longer replay, so a failure that is not damage must have lasted.
             let unfit = match self.refused_since.is_some_and(|it| now() - it >= LONGEST_UNLENT) {
@@ -138,6 +142,21 @@ impl<R: Reach> Tenant<R> {
             }
         }
         learned.and(moved).map(drop)
+    }
+
+    /// Adopting needs room to write what is in memory, and only adopting may be able to free that room.
+    fn see_adoption_through(&mut self, now: Duration) -> Result<(), Cause> {
+        let store = self.projection.store();
+        let durable = store.durable().position;
+        let since = self.jammed.filter(|it| it.0 == durable).map_or(now, |it| it.1);
+        self.jammed = (store.label().is_some() && store.is_full()).then_some((durable, since));
+        if self.jammed.is_none() || now - since < LONGEST_REPLAY {
+            return Ok(());
+        }
+        if now - since < LONGEST_UNLENT {
+            Err("its own disk takes no writes, so it cannot yet move to the newest")?;
+        }
+        self.go_back(&self.successors(None, true)).inspect(|()| self.jammed = None)
     }
 
     fn backlog(&self) -> Option<u64> {

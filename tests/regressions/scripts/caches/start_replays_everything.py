@@ -4,8 +4,6 @@ The archive takes no more snapshots here, and the cache gets a tenth of a core, 
 Its answers must be a full projection's with each lender, and once none is left.
 """
 
-import time
-
 from caching import SCAN, Caches
 from rig import Cluster, run, wait_for
 
@@ -28,20 +26,9 @@ def check() -> list[str]:
         with caches.silence("head"):
             c.start(*FULL)
             c.settle()
-            with c.connect() as admin:
-                admin.execute("SET daybook.wait_limit = '60s'")
-                admin.execute("CREATE TABLE tally (id INT PRIMARY KEY, n INT)")
-                admin.execute("INSERT INTO tally SELECT id, 0 FROM generate_series(1, 20000) id")
-                for _ in range(400):
-                    admin.execute("UPDATE tally SET n = n + id % 7 + 1")
+            caches.lengthen_replay()
             wanted, cache = answers("proj3"), caches.admit()
-            c.start(cache)
-            while " serving " not in c.output(cache).read_text().replace("is serving", ""):
-                assert c.alive(cache)
-                c.pause(cache)
-                time.sleep(0.09)
-                c.resume(cache)
-                time.sleep(0.01)
+            caches.start_slowly(cache)
             if not caches.report(cache).get("lender"):
                 return ["it replayed everything before it served"]
 
