@@ -124,6 +124,7 @@ impl Storage {
         (self.writing_since, self.written_at) = (None, now);
         self.placement.record(&mut self.catalog, &mut done, &self.config.sizes);
         self.ballot_on_disk = done.ballot.or(self.ballot_on_disk);
+        self.free_bytes = done.free_bytes.or(self.free_bytes);
         if done.had_spare {
             self.upkeep.spare = Spare::Absent;
         }

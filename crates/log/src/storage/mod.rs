@@ -60,6 +60,8 @@ use writer::Placement;
 
 /// One is written while the other is sealed. With more open segments, sealing is behind.
 const USUAL_OPEN_SEGMENTS: usize = 2;
+/// Room for a segment of twice the usual size, as a large entry makes, and for its sealed copy.
+const AMPLE_SEGMENTS: usize = 4;
 /// A disk that takes this long over one write is not counted on for the next.
 const HUNG_WRITE: Duration = Duration::from_secs(2);
 
@@ -92,6 +94,8 @@ pub struct Storage {
     /// When a write that lasted long enough to count as hung last ended.
     hung_until: Option<Time>,
     is_full: bool,
+    /// When the last segment was started, or this process was.
+    free_bytes: Option<u64>,
     written_at: Time,
     catalog: Catalog,
     placement: Placement,
@@ -136,6 +140,7 @@ impl Storage {
             last_write: Duration::ZERO,
             hung_until: None,
             is_full: false,
+            free_bytes: scan.catalog.disk.free_bytes(),
             written_at: now,
             catalog: scan.catalog,
             placement: Placement::new(active),
@@ -200,12 +205,12 @@ impl Storage {
     }
 
     pub fn is_full(&self) -> bool {
-        self.is_full
+        self.is_full || (self.upkeep.lacks_room && self.waits_for_sealing())
     }
 
     /// Whether the disk is full, refilling, or too far behind to be given more.
     pub fn is_stalled(&self) -> bool {
-        self.is_full
+        self.is_full()
             || self.is_refilling()
             || self.unwritten_bytes() >= self.config.sizes.unwritten_bytes
     }
@@ -229,17 +234,29 @@ impl Storage {
         self.is_hung(now) || self.hung_until.is_some_and(|end| now.since(end) < HUNG_WRITE * 2)
     }
 
-    /// Whether a catch-up has outrun the sealing, which has work that it can do. Going on could take
-    /// the room that this needs, and only sealed segments are trimmed.
+    /// Whether sealing has fallen behind on a disk where other files could soon take the room that it
+    /// needs. That would be for good, since only sealed segments are trimmed.
+    fn saves_room_for_sealing(&self) -> bool {
+        let ample_bytes = (AMPLE_SEGMENTS * self.config.sizes.segment_bytes) as u64;
+        self.catalog.open.len() > USUAL_OPEN_SEGMENTS
+            && self.free_bytes.is_some_and(|free| free < ample_bytes)
+    }
+
+    /// Whether no entry is written until a segment has been sealed, which one can be. On any disk,
+    /// a catch-up would otherwise need room for the log twice over.
     fn waits_for_sealing(&self) -> bool {
-        self.catch_up.is_far()
-            && self.catalog.open.get(USUAL_OPEN_SEGMENTS).is_some_and(|it| it.after <= self.commit)
+        let open = &self.catalog.open;
+        let active = self.placement.active.as_ref().zip(open.back());
+        let is_allocated = active.is_some_and(|(file, it)| it.used_bytes() < file.allocated_bytes);
+        (self.catch_up.is_far() || (self.saves_room_for_sealing() && !is_allocated))
+            && open.get(USUAL_OPEN_SEGMENTS).is_some()
+            && self.sealable().is_some()
             && self.upkeep.damaged.is_empty()
     }
 
     /// Whether a stop now would lose nothing, not even the commit point.
     pub fn is_quiet(&self) -> bool {
-        self.is_full || (self.durable == self.last() && self.commit_on_disk == self.commit)
+        self.is_full() || (self.durable == self.last() && self.commit_on_disk == self.commit)
     }
 
     /// How many segments are sealed, and how many open.
@@ -250,9 +267,7 @@ impl Storage {
     pub fn troubles(&self) -> impl Iterator<Item = Trouble> {
         let damaged = self.upkeep.damaged.values().next();
         let damaged = damaged.map(|position| Trouble::Damaged { after: position.previous() });
-        let is_full = self.is_full
-            || (self.waits_for_sealing() && self.upkeep.lacks_room)
-            || self.catch_up.full_until.is_some();
+        let is_full = self.is_full() || self.catch_up.full_until.is_some();
         is_full.then_some(Trouble::DiskFull).into_iter().chain(damaged)
     }
 

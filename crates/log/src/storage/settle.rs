@@ -7,7 +7,7 @@ use super::catch_up::REFILL_DRAFT;
 use super::sealed::Summary;
 use super::segment::{Segment, open_if_present, read_span, remove_if_present, sync_folder};
 use super::writer::Active;
-use super::{Scan, chore, sealed};
+use super::{FLOOR_FILES, Scan, chore, sealed};
 use crate::{LogError, Sizes};
 
 /// Makes durable what a scan could read, and clears away all else. Returns the file that appends
@@ -20,11 +20,14 @@ pub fn settle(scan: &mut Scan, sizes: &Sizes) -> Result<Option<Active>, LogError
         && let Some(file) = open_if_present(disk, name)?
     {
         let bytes = read_span(&*file, name, span.clone())?;
-        file.write_at(span.start, &bytes).map_err(LogError::io("write", name))?;
-        file.sync().map_err(LogError::sync(name))?;
+        match file.write_at(span.start, &bytes).map_err(LogError::io("write", name)) {
+            Err(error) => check_instead(disk, &[name], error)?,
+            Ok(()) => file.sync().map_err(LogError::sync(name))?,
+        }
     }
     // So may the floor be, and one of its copies may be behind.
-    scan.catalog.floor.iter().try_for_each(|floor| floor.save(disk, sizes))?;
+    let saved = scan.catalog.floor.iter().try_for_each(|floor| floor.save(disk, sizes));
+    saved.or_else(|error| check_instead(disk, &FLOOR_FILES, error))?;
     sync_folder(disk)?;
     scan.rejected.iter().try_for_each(|segment| set_aside(disk, &segment.name()))?;
     for segment in &scan.overlapped {
@@ -47,6 +50,25 @@ pub fn settle(scan: &mut Scan, sizes: &Sizes) -> Result<Option<Active>, LogError
     }
     scan.catalog.cut(last).iter().try_for_each(|name| set_aside(disk, name))?;
     Ok(None)
+}
+
+/// A full file system that copies on write has no room to write even the same bytes again. The
+/// error then stands only if these files read otherwise once they have left the cache.
+fn check_instead(disk: &dyn Disk, names: &[&str], error: LogError) -> Result<(), LogError> {
+    if !error.is_disk_full() {
+        return Err(error);
+    }
+    for name in names {
+        let Some(file) = open_if_present(disk, name)? else { continue };
+        let size = file.size().map_err(LogError::io("read", name))?;
+        let cached = read_span(&*file, name, 0..size)?;
+        file.sync().map_err(LogError::sync(name))?;
+        file.forget(0..size);
+        if read_span(&*file, name, 0..size)? != cached {
+            return Err(error);
+        }
+    }
+    Ok(())
 }
 
 /// Whether this is an open segment that was sealed, and that a crash kept from being removed.

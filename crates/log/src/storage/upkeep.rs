@@ -201,10 +201,18 @@ impl Storage {
     }
 
     /// Waits for a later frame, which can then vouch for this segment's end if its footer is lost.
-    fn sealing(&self) -> Option<Chore> {
+    pub(super) fn sealable(&self) -> Option<&Segment> {
         let mut open = self.catalog.open.iter();
         let oldest = open.next().filter(|oldest| oldest.last <= self.settled())?;
-        open.any(|later| later.used_bytes() > 0).then(|| self.seal(oldest.clone()))
+        open.any(|later| later.used_bytes() > 0).then_some(oldest)
+    }
+
+    fn sealing(&self) -> Option<Chore> {
+        self.sealable().map(|oldest| self.seal(oldest.clone()))
+    }
+
+    fn wants_spare(&self) -> bool {
+        self.upkeep.spare == Spare::Absent && !self.saves_room_for_sealing()
     }
 
     /// The newest goes first, since each is checked against the one after it.
@@ -218,7 +226,7 @@ impl Storage {
         let allocated = self.placement.active.as_ref()?.allocated_bytes;
         let used = self.catalog.open.back()?.used_bytes();
         let sizes = &self.config.sizes;
-        (self.upkeep.spare == Spare::Absent && used >= allocated / 2).then(|| {
+        (self.wants_spare() && used >= allocated / 2).then(|| {
             let bytes = (4 * allocated.max(used) as usize).max(sizes.first_segment_bytes);
             let disk = self.catalog.disk.clone();
             // Replicas write the same bytes. With files of one size, all would seal at once.
@@ -302,7 +310,7 @@ impl Storage {
             self.upkeep.state = State::Ready(Box::new(Chore::Retire {
                 disk: self.catalog.disk.clone(),
                 name: source.name(),
-                as_spare: self.upkeep.spare == Spare::Absent,
+                as_spare: self.wants_spare(),
                 sizes: self.config.sizes,
             }));
         }

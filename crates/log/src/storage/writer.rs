@@ -137,6 +137,8 @@ pub struct WriteDone {
     started: Option<(Segment, Active)>,
     /// Whether the job was given the spare file, used or not.
     pub had_spare: bool,
+    /// Measured as it started a segment.
+    pub free_bytes: Option<u64>,
     pub synced: Vec<Stretch>,
     pub commit: Position,
     pub error: Option<LogError>,
@@ -165,7 +167,7 @@ impl WriteJob {
                 let (name, salt) = (segment.name(), segment.salt());
                 let active = start_segment(&*self.disk, &doomed, &name, has_spare)?;
                 let file = active.file.clone();
-                done.started = Some((segment, active));
+                (done.started, done.free_bytes) = (Some((segment, active)), self.disk.free_bytes());
                 (file, name, salt, 0)
             }
         };

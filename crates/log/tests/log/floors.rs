@@ -162,3 +162,19 @@ fn segments_that_are_overdue_for_sealing_count_as_kept() {
     }
     assert!(surplus().is_some());
 }
+
+#[test]
+fn a_burst_leaves_the_sealing_its_room() {
+    for (replicas, segments) in [(1, 6), (1, 9), (3, 6), (3, 9)] {
+        let mut cluster = Cluster::running(replicas, 1);
+        for machine in &mut cluster.machines {
+            machine.disk.set_capacity(Some(8192 + segments * Sizes::tiny().segment_bytes as u64));
+            machine.is_upkeep_held = true;
+        }
+        cluster.run(10_000);
+        let sealed = cluster.status(0).counters.segments_sealed;
+        cluster.machines.iter_mut().for_each(|it| it.is_upkeep_held = false);
+        cluster.until("it seals", 5000, |it| it.status(0).counters.segments_sealed > sealed + 1);
+        cluster.heal_and_check();
+    }
+}

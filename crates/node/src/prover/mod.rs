@@ -130,7 +130,13 @@ impl Worker {
                 save_at = now + SAVE_GAP;
             }
             *self.gauges.status.lock() = self.keeper.status();
-            self.log.log.1.spare(self.keeper.spared());
+            // A tree that is ahead of a full disk is never saved, and only trimming may end that.
+            let is_stuck = now >= save_at + SAVE_GAP / 2 && self.keeper.status().size > settled;
+            self.log.log.1.spare(if is_stuck {
+                Position::UNCOMMITTED
+            } else {
+                self.keeper.spared()
+            });
         }
     }
 
