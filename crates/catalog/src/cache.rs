@@ -17,12 +17,13 @@ use crate::{Catalog, RoleId, SearchPath};
 const WHOLE_CAPACITY: usize = 16;
 /// These share all that they have in common.
 const DEFINITIONS_CAPACITY: usize = 8192;
-/// A catalog goes once this much has been decoded after it, since it may hold what that replaced.
 const MAX_AGE_BYTES: u64 = 128 << 20;
 
 /// One for each process. It must only ever see readers of one cluster.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct CatalogCache {
+    /// A catalog goes once this much has been decoded after it, since it may hold what that replaced.
+    max_age_bytes: u64,
     whole: RwLock<Versions>,
     definitions: RwLock<Versions>,
     timeline: RwLock<Timeline>,
@@ -44,7 +45,20 @@ struct Timeline {
     through: Position,
 }
 
+impl Default for CatalogCache {
+    fn default() -> Self {
+        Self::beside(usize::MAX)
+    }
+}
+
 impl CatalogCache {
+    /// One that stays well below the memory that the process gives its statements.
+    pub fn beside(statement_bytes: usize) -> Self {
+        let (whole, definitions, timeline, decoded_bytes) = Default::default();
+        let max_age_bytes = MAX_AGE_BYTES.min(statement_bytes as u64 / 16);
+        Self { max_age_bytes, whole, definitions, timeline, decoded_bytes }
+    }
+
     /// The catalog at a snapshot's position. For a recent one, it usually reads nothing.
     pub fn of(&self, snapshot: &Snapshot) -> Result<Arc<Catalog>> {
         let version = match snapshot.view().schema_changed() {
@@ -121,14 +135,16 @@ impl CatalogCache {
         if let Some(cached) = versions.read().by_version.get(&version) {
             return Ok(Arc::clone(cached));
         }
-        let near = versions.read().near(version, snapshot);
-        let mut catalog = match near {
-            Some((at, near)) => near.moved(at, snapshot, version)?,
-            None => Catalog::load(snapshot, version, scope)?,
-        };
-        let bytes = catalog.decoded_bytes;
-        catalog.age_bytes = self.decoded_bytes.fetch_add(bytes, Relaxed) + bytes;
-        Ok(versions.write().insert(catalog, capacity))
+        daybook_memory::uncharged(|| {
+            let near = versions.read().near(version, snapshot);
+            let mut catalog = match near {
+                Some((at, near)) => near.moved(at, snapshot, version)?,
+                None => Catalog::load(snapshot, version, scope)?,
+            };
+            let bytes = catalog.decoded_bytes;
+            catalog.age_bytes = self.decoded_bytes.fetch_add(bytes, Relaxed) + bytes;
+            Ok(versions.write().insert(catalog, capacity, self.max_age_bytes))
+        })
     }
 }
 
@@ -148,13 +164,13 @@ impl Versions {
     }
 
     /// The newest version is never the one to go.
-    fn insert(&mut self, catalog: Catalog, capacity: usize) -> Arc<Catalog> {
+    fn insert(&mut self, catalog: Catalog, capacity: usize, max_age_bytes: u64) -> Arc<Catalog> {
         let version = catalog.version();
         if let Some(first) = self.by_version.get(&version) {
             return Arc::clone(first);
         }
         let newest = self.by_version.keys().next_back().copied();
-        let is_aged = |old: &Catalog| old.age_bytes + MAX_AGE_BYTES < catalog.age_bytes;
+        let is_aged = |old: &Catalog| old.age_bytes + max_age_bytes < catalog.age_bytes;
         while let Some(place) = self.order.iter().position(|&old| Some(old) != newest)
             && (self.order.len() >= capacity || is_aged(&self.by_version[&self.order[place]]))
             && let Some(old) = self.order.remove(place)

@@ -3,10 +3,12 @@
 //! It goes by the relation's id. So the schema whose `USAGE` counts is the one that the relation is
 //! in today, or was dropped in, whatever it was called at the position read.
 
+use std::collections::BTreeSet;
+
 use daybook_format::Space;
 use daybook_value::{Result, SqlError, SqlState};
 
-use crate::{Catalog, Privileges, RoleId, Schema, spaces};
+use crate::{Access, Catalog, Grants, Privileges, RoleId, Schema, spaces};
 
 /// How a statement comes to a relation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,6 +81,35 @@ impl Catalog {
         } else {
             Err(denied("schema", &schema.name))
         }
+    }
+
+    /// Something that the role owns or has been granted, and can reach: a relation or a column, or a
+    /// place to create in. It tries `likely` first, and walks the role's groups only once.
+    pub fn any_usable(&self, role: RoleId, likely: Option<Space>) -> Option<Space> {
+        let mut holders = BTreeSet::from([RoleId::PUBLIC]);
+        self.any_inherited(self.role(role)?, |inherited| {
+            holders.insert(inherited);
+            false
+        });
+        let granted = |grants: &Grants| -> Privileges {
+            grants.iter().filter(|(role, _)| holders.contains(role)).map(|(_, &it)| it).collect()
+        };
+        let held = |access: &Access| match holders.contains(&access.owner) {
+            true => Privileges::all(),
+            false => granted(&access.grants),
+        };
+        let may_name_in = |schema: &Schema| {
+            schema.id == spaces::PUBLIC_SCHEMA && self.unrecorded_schema().is_some()
+                || self.access(schema.id).is_some_and(|it| held(it).contains(Privileges::USAGE))
+        };
+        let is_usable = |&(object, access): &(Space, &Access)| {
+            held(access).contains(Privileges::CREATE)
+                || access.columns.values().any(|it| granted(it).intersects(Privileges::ON_COLUMN))
+                || held(access).intersects(Privileges::ON_TABLE)
+                    && (self.schemas.is_empty() || self.schema_of(object).is_none_or(may_name_in))
+        };
+        let likely = likely.and_then(|object| Some((object, self.access(object)?)));
+        likely.into_iter().chain(self.accesses()).find(is_usable).map(|(object, _)| object)
     }
 
     /// Whether `role` exists and has all of `needed` on a relation or a schema. For a relation that

@@ -44,8 +44,8 @@ pub use defaults::{DefaultGrants, NewObjects};
 pub use formula::{Computed, Formula, IndexPart};
 pub use genesis::{genesis, genesis_after, is_key_of_genesis, is_password_of_genesis};
 pub use lineage::{
-    Lineage, all_definitions, bearers, defined_by, existed_before, meant_since, namesakes,
-    tables_since,
+    Definitions, Lineage, all_definitions, bearers, defined_by, existed_before, meant_since,
+    namesakes, tables_since,
 };
 pub use names::{QualifiedName, name_in_text, split_name};
 pub use path::SearchPath;

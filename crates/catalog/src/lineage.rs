@@ -4,29 +4,72 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use daybook_format::{Body, KeyRange, Op, Position, Space};
-use daybook_store::Reader;
-use daybook_value::Result;
+use daybook_store::{Cursor, Reader, VersionRef};
+use daybook_value::{Result, interrupt};
 
 use crate::record::{decode, relations_range};
 use crate::{QualifiedName, Relation, Table, spaces};
 
-/// A table's definitions, oldest first: the one in force at the horizon, and every later one.
+/// Past records of the catalog. Nothing bounds their number, so each counts against its statement's
+/// time and memory. One that is on a shared thread then soon leaves it.
+struct Records(Box<dyn Cursor>);
+
+impl Records {
+    fn of_one(reader: &dyn Reader, relation: Space) -> Result<Self> {
+        Ok(Self(reader.history(&KeyRange::single(&definition_key(relation)))?))
+    }
+
+    fn of_all(reader: &dyn Reader) -> Result<Self> {
+        Ok(Self(reader.history(&relations_range())?))
+    }
+
+    fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
+        let Some(record) = self.0.next()? else { return Ok(None) };
+        daybook_memory::book(record.value.len())?;
+        interrupt::spend(record.value.len())?;
+        Ok(Some(record))
+    }
+}
+
+/// A table's definitions one at a time, oldest first: the one in force at the horizon, and every
+/// later one.
+pub struct Definitions(Records);
+
+impl Definitions {
+    pub fn of(reader: &dyn Reader, table: Space) -> Result<Self> {
+        Records::of_one(reader, table).map(Self)
+    }
+
+    /// With the entry that made it.
+    pub fn read_next(&mut self) -> Result<Option<(Position, Arc<Table>)>> {
+        while let Some(record) = self.0.next()? {
+            if record.op != Op::Delete
+                && let Relation::Table(table) = decode(record.value)?
+            {
+                return Ok(Some((record.position, table)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Those [`Definitions`] that changed more than a comment on the table or a column. They have none.
 #[derive(Clone, Debug, Default)]
 pub struct Lineage(Vec<(Position, Arc<Table>)>);
 
 impl Lineage {
     /// Empty for a table that has no committed definition.
     pub fn read(reader: &dyn Reader, table: Space) -> Result<Self> {
-        let key = definition_key(table);
-        let (mut records, mut definitions) = (reader.history(&KeyRange::single(&key))?, Vec::new());
-        while let Some(record) = records.next()? {
-            if record.op != Op::Delete
-                && let Relation::Table(table) = decode(record.value)?
-            {
-                definitions.push((record.position, table));
+        let (mut definitions, mut lineage) = (Definitions::of(reader, table)?, Self::default());
+        while let Some((since, mut table)) = definitions.read_next()? {
+            let Table { comment, columns, .. } = Arc::make_mut(&mut table);
+            *comment = None;
+            columns.iter_mut().for_each(|column| column.comment = None);
+            if lineage.0.last().is_none_or(|(_, last)| *last != table) {
+                lineage.0.push((since, table));
             }
         }
-        Ok(Self(definitions))
+        Ok(lineage)
     }
 
     /// Each with the entry that made it.
@@ -49,6 +92,19 @@ pub(crate) fn definition_key(table: Space) -> Vec<u8> {
     [&relations_range().start[..], &table.prefix()].concat()
 }
 
+/// The last definition of a dropped table, unless the horizon has passed its drop.
+pub(crate) fn last_definition(reader: &dyn Reader, table: Space) -> Result<Option<Arc<Table>>> {
+    let (mut records, mut last) =
+        (reader.history(&KeyRange::single(&definition_key(table)))?, None);
+    while let Some(record) = records.next()? {
+        if record.op != Op::Delete {
+            record.value.clone_into(last.get_or_insert_default());
+        }
+    }
+    let last = last.map(|value| decode::<Relation>(&value)).transpose()?;
+    Ok(last.and_then(|relation| relation.as_table().cloned()))
+}
+
 /// Whether a table that exists at the reader's position was created by an earlier entry.
 /// Daybook's own tables have no definitions, and are as old as the log.
 pub fn existed_before(reader: &dyn Reader, table: Space) -> Result<bool> {
@@ -66,7 +122,7 @@ pub fn meant_since(
     name: &QualifiedName,
     table: Space,
 ) -> Result<Position> {
-    let mut records = reader.history(&KeyRange::single(&definition_key(view)))?;
+    let mut records = Records::of_one(reader, view)?;
     let mut since = Position::UNCOMMITTED;
     while let Some(record) = records.next()? {
         let means_it = record.op != Op::Delete
@@ -103,7 +159,7 @@ pub fn bearers(
     name: &str,
 ) -> Result<Vec<(Space, Range<Position>)>> {
     let quoted = serde_json::to_string(name).expect("a name always encodes");
-    let mut records = reader.history(&relations_range())?;
+    let mut records = Records::of_all(reader)?;
     let (mut spans, mut holder) = (Vec::<(Space, Range<Position>)>::new(), Vec::new());
     while let Some(record) = records.next()? {
         if let Some((_, span)) = spans.last_mut().filter(|_| holder == record.key) {
@@ -128,7 +184,8 @@ pub fn bearers(
 
 /// Each definition that an entry after `after` gave a table, with that entry, oldest first.
 pub fn tables_since(reader: &dyn Reader, after: Position) -> Result<Vec<(Position, Arc<Table>)>> {
-    let mut records = reader.history_within(&relations_range(), after, reader.position())?;
+    let mut records =
+        Records(reader.history_within(&relations_range(), after, reader.position())?);
     let mut tables = Vec::new();
     while let Some(record) = records.next()? {
         if record.position > after
@@ -142,17 +199,22 @@ pub fn tables_since(reader: &dyn Reader, after: Position) -> Result<Vec<(Positio
     Ok(tables)
 }
 
-/// Every retained definition of every relation, with the positions that have it.
-pub fn all_definitions(reader: &dyn Reader) -> Result<Vec<(Relation, Range<Position>)>> {
-    let mut records = reader.history(&relations_range())?;
-    let (mut spans, mut holder) = (Vec::<(Relation, Range<Position>)>::new(), Vec::new());
+/// What `keep` takes from each retained definition of any relation, with the positions that have it.
+pub fn all_definitions<T>(
+    reader: &dyn Reader,
+    keep: impl Fn(&Relation) -> Option<T>,
+) -> Result<Vec<(T, Range<Position>)>> {
+    let mut records = Records::of_all(reader)?;
+    let (mut spans, mut holder) = (Vec::<(T, Range<Position>)>::new(), Vec::new());
     while let Some(record) = records.next()? {
         if let Some((_, span)) = spans.last_mut().filter(|_| holder == record.key) {
             span.end = record.position;
         }
         holder.clear();
-        if record.op != Op::Delete {
-            spans.push((decode(record.value)?, record.position..Position::UNCOMMITTED));
+        if record.op != Op::Delete
+            && let Some(kept) = keep(&decode(record.value)?)
+        {
+            spans.push((kept, record.position..Position::UNCOMMITTED));
             holder.extend_from_slice(record.key);
         }
     }

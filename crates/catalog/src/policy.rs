@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use daybook_format::{Position, Space};
+use daybook_format::Space;
 use daybook_store::Reader;
 use daybook_value::{Reading, Result, SqlError, SqlState, Type};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Lineage, Privileges, RoleId, SearchPath, Source, Table};
+use crate::lineage::last_definition;
+use crate::record::POLICIES;
+use crate::{Catalog, Privileges, RoleId, SearchPath, Source, Table};
 
 /// One table's. It outlives the table, because the table's past does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +20,10 @@ pub struct RowSecurity {
     pub is_forced: bool,
     /// In order of name.
     pub policies: Vec<Arc<Policy>>,
+    /// Its table's past has expired, and its policies were discarded. Whoever they applied to is
+    /// still guarded, since the log and open snapshots may have the rows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_lapsed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,11 +91,29 @@ impl Catalog {
     pub(crate) fn recall_dropped(&mut self, reader: &dyn Reader) -> Result<()> {
         for &id in self.security.keys() {
             if !self.relations.contains_key(&id) && !self.dropped.contains_key(&id) {
-                let last = Lineage::read(reader, id)?.at(Position::UNCOMMITTED).cloned();
+                let last = last_definition(reader, id)?;
                 self.dropped.insert_mut(id, last);
             }
         }
         Ok(())
+    }
+
+    /// Discards the policies of tables whose drop the horizon has passed, until about `bytes` are
+    /// freed. Returns whether there were any. It needs cluster version 7.
+    pub fn lapse_policies(&mut self, reader: &dyn Reader, bytes: usize) -> Result<bool> {
+        let mut freed = 0;
+        for &id in self.security.clone().keys() {
+            let counted = self.sizes.of((POLICIES, id.0));
+            if counted > 0 && self.is_dropped(id) && last_definition(reader, id)?.is_none() {
+                let security = self.security_mut(id);
+                (security.policies, security.has_lapsed) = (Vec::new(), true);
+                freed += counted;
+            }
+            if freed >= bytes {
+                break;
+            }
+        }
+        Ok(freed > 0)
     }
 
     pub fn security(&self, table: Space) -> Option<&RowSecurity> {

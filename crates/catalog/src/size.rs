@@ -6,7 +6,8 @@ use rpds::RedBlackTreeMapSync;
 use crate::record::{ACCESS, POLICIES, RELATION, ROLE, SCHEMA, kind_and_id};
 use crate::{Catalog, Change, RoleId};
 
-/// A dropped relation's owner stays for good, as does a dropped schema. Only what is beyond this counts.
+/// A dropped relation's owner stays for good, as do a dropped schema and whether a dropped table had
+/// row security. Only what is beyond this counts.
 const FREE_ACCESS_BYTES: usize = 512;
 
 #[derive(Clone, Debug, Default)]
@@ -18,14 +19,18 @@ pub(crate) struct Sizes {
 }
 
 impl Sizes {
+    pub fn of(&self, record: (u8, u32)) -> usize {
+        self.by_record.get(&record).copied().unwrap_or(0)
+    }
+
     /// A record that is gone has no bytes.
     pub fn set(&mut self, record: (u8, u32), bytes: usize) {
-        let bytes = bytes.saturating_sub(if matches!(record.0, ACCESS | SCHEMA) {
+        let bytes = bytes.saturating_sub(if matches!(record.0, ACCESS | POLICIES | SCHEMA) {
             FREE_ACCESS_BYTES
         } else {
             0
         });
-        self.total = self.total - self.by_record.get(&record).unwrap_or(&0) + bytes;
+        self.total = self.total - self.of(record) + bytes;
         match bytes {
             0 => drop(self.by_record.remove_mut(&record)),
             _ => self.by_record.insert_mut(record, bytes),

@@ -3,6 +3,8 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_memory::{Counting, Recycling};
@@ -70,22 +72,51 @@ pub fn keep_freed_memory() {
     unsafe { mi_option_set_default(PURGE_DELAY, KEEP_FREED_MS) }
 }
 
+/// Whether the process was last seen to be too large to keep what it frees.
+static IS_LARGE: AtomicBool = AtomicBool::new(false);
+
 /// Gives back what has been freed whenever the process is larger than `bytes`. Large buffers seldom
 /// fit where others were, so what is kept could otherwise be most of the process.
+///
+/// Meanwhile it takes no huge pages. Each thread has a run of memory for each size of block, and
+/// touches little of most, but a huge page is resident whole. That triples what reports take.
 pub fn keep_freed_memory_within(bytes: usize) -> std::io::Result<()> {
     // It stays open, since clients may later take every descriptor. Only Linux has it.
     let Ok(figures) = File::open("/proc/self/statm") else { return Ok(()) };
+    daybook_memory::release_spare_by(release_if_large);
     let watch = move || {
         loop {
-            if resident_bytes(&figures).is_some_and(|resident| resident > bytes) {
-                // SAFETY: any thread may call it at any time.
-                unsafe { mi_collect(true) }
+            let is_large = resident_bytes(&figures).is_some_and(|resident| resident > bytes);
+            if IS_LARGE.swap(is_large, Relaxed) != is_large {
+                forbid_huge_pages(is_large);
             }
+            release_if_large();
             std::thread::sleep(WATCH_INTERVAL);
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }
+
+/// It reaches this thread's heap, and what no thread has.
+fn release_if_large() {
+    if IS_LARGE.load(Relaxed) {
+        // SAFETY: any thread may call it at any time.
+        unsafe { mi_collect(true) }
+    }
+}
+
+/// A process that was started without them never takes any.
+#[cfg(target_os = "linux")]
+fn forbid_huge_pages(is_forbidden: bool) {
+    use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
+    static AT_START: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
+    let at_start = *AT_START.get_or_init(|| transparent_huge_pages_are_disabled() == Ok(true));
+    // A kernel that refuses this has none.
+    _ = disable_transparent_huge_pages(is_forbidden || at_start);
+}
+
+#[cfg(not(target_os = "linux"))]
+fn forbid_huge_pages(_: bool) {}
 
 /// Without the pages of files.
 fn resident_bytes(figures: &File) -> Option<usize> {

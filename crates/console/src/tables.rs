@@ -21,7 +21,7 @@ pub async fn tables<S: Surroundings>(
 ) -> Answer<Json<Document>> {
     let (position, session) =
         (parse_position(&position)?, console.engine.resume(&pass, &[]).await?);
-    let mut tables = session.readable_tables().await?;
+    let mut tables = session.readable_tables(|_| true).await?;
     tables.sort_by_cached_key(|(it, _)| (it.schema != PUBLIC, it.qualified_name()));
     let described = tables.iter().map(|(today, lineage)| {
         let was = lineage.at(position).map(|then| describe(then, today));

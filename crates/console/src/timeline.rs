@@ -131,8 +131,8 @@ impl<'a> Record<'a> {
     ) -> Result<(Self, Position)> {
         let session = engine.resume(&pass, &[]).await?;
         let mut now = session.locate(None).await?;
-        let mut tables = session.readable_tables().await?.into_iter();
-        let found = tables.find(|(table, _)| table.id.0.to_string() == request.table);
+        let is_wanted = move |table: &Table| table.id.0.to_string() == request.table;
+        let found = session.readable_tables(is_wanted).await?.pop();
         let found =
             found.and_then(|(_, lineage)| Some((lineage.at(now.position)?.clone(), lineage)));
         let (today, lineage) =

@@ -3,6 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize};
 
+use crate::share::Member;
+
 /// An account that holds no more than this is never refused for what the others hold.
 const ASSURED_BYTES: usize = 2 << 20;
 
@@ -26,6 +28,8 @@ pub enum Exceeded {
     Account(usize),
     #[error("running statements need more than {0} bytes of memory")]
     Process(usize),
+    #[error("this role's running statements need more than {0} bytes of memory")]
+    Share(usize),
     #[error("the work has allocated more than {0} bytes")]
     Turnover(usize),
 }
@@ -37,12 +41,14 @@ pub struct Account {
     bytes: AtomicIsize,
     turnover_bytes: AtomicUsize,
     is_crowded_out: AtomicBool,
+    member: Option<Member>,
 }
 
 impl Account {
     #[inline]
     pub fn new(allowance: Allowance) -> Self {
-        Self { allowance, bytes: 0.into(), turnover_bytes: 0.into(), is_crowded_out: false.into() }
+        let (bytes, turnover_bytes, is_crowded_out) = Default::default();
+        Self { allowance, bytes, turnover_bytes, is_crowded_out, member: Member::current() }
     }
 
     /// Runs `work` with this thread's allocations going to this account.
@@ -66,15 +72,21 @@ impl Account {
     }
 
     pub(crate) fn note_refusal(&self, why: Exceeded) {
-        self.is_crowded_out.store(matches!(why, Exceeded::Process(_)), Relaxed);
+        self.is_crowded_out
+            .store(matches!(why, Exceeded::Process(_) | Exceeded::Share(_)), Relaxed);
     }
 
-    /// Whether `more_bytes` would take it, or the process, past two thirds of what is allowed.
+    /// Whether `more_bytes` would take it, its share or the process past two thirds of what is allowed.
     pub(crate) fn is_short_of(&self, more_bytes: usize) -> bool {
         let process = PROCESS_BYTES.load(Relaxed).max(0) as usize + more_bytes;
         let bytes = self.bytes() + more_bytes;
-        bytes > self.allowance.bytes / 3 * 2
-            || bytes > ASSURED_BYTES / 2 && process > self.allowance.process_bytes / 3 * 2
+        let is_crowded = process > self.allowance.process_bytes / 3 * 2
+            || self.share_usage().is_some_and(|(held, limit)| held + more_bytes > limit / 3 * 2);
+        bytes > self.allowance.bytes / 3 * 2 || bytes > ASSURED_BYTES / 2 && is_crowded
+    }
+
+    fn share_usage(&self) -> Option<(usize, usize)> {
+        self.member.as_ref().map(|member| member.usage(self.allowance))
     }
 
     /// Takes one thread's news, and says whether the work must stop.
@@ -84,16 +96,20 @@ impl Account {
         let bytes = before.wrapping_add(change).max(0);
         let growth = bytes - before.max(0);
         let process = PROCESS_BYTES.fetch_add(growth, Relaxed).wrapping_add(growth);
+        self.member.iter().for_each(|member| member.add(growth));
         self.turnover_bytes.fetch_add(allocated, Relaxed);
         let (Allowance { process_bytes, .. }, bytes) = (self.allowance, bytes as usize);
         if self.is_past_turnover() {
             Some(Exceeded::Turnover(self.allowance.turnover_bytes))
         } else if bytes > self.allowance.bytes {
             Some(Exceeded::Account(self.allowance.bytes))
-        } else if bytes > ASSURED_BYTES && process.max(0) as usize > process_bytes {
+        } else if bytes <= ASSURED_BYTES {
+            None
+        } else if process.max(0) as usize > process_bytes {
             Some(Exceeded::Process(process_bytes))
         } else {
-            None
+            let (held, limit) = self.share_usage()?;
+            (held > limit).then_some(Exceeded::Share(limit))
         }
     }
 }
@@ -103,6 +119,7 @@ impl Drop for Account {
     fn drop(&mut self) {
         if let bytes @ 1.. = *self.bytes.get_mut() {
             PROCESS_BYTES.fetch_sub(bytes, Relaxed);
+            self.member.iter().for_each(|member| member.add(-bytes));
         }
     }
 }

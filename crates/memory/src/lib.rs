@@ -14,9 +14,13 @@
 mod account;
 mod prefetch;
 mod recycling;
+mod share;
+mod spare;
 mod thread;
 
 pub use account::{Account, Allowance, Exceeded, Held};
 pub use prefetch::{Footprint, prefetch, prefetch_whole};
 pub use recycling::{Recycling, recycle_here};
+pub use share::{Kind, Share};
+pub use spare::{release_spare, release_spare_by};
 pub use thread::{Booking, Counting, Growth, book, check, is_short_of, uncharged, with_account};

@@ -2,9 +2,10 @@
 
 use std::alloc::System;
 use std::hint::black_box;
+use std::sync::Arc;
 
 use daybook_memory::{
-    Account, Allowance, Counting, Exceeded, Held, book, check, uncharged, with_account,
+    Account, Allowance, Counting, Exceeded, Held, Kind, Share, book, check, uncharged, with_account,
 };
 
 #[global_allocator]
@@ -49,6 +50,18 @@ fn accounts_refuse_at_their_limits_and_recover() {
     assert_eq!((run(1), run(3)), (Ok(()), Err(Exceeded::Process(12 * MIB))));
     drop(held);
     assert_eq!(run(7), Ok(()));
+
+    // One role's writes stop at one statement's limit, or beside its reports at seven eighths.
+    let (greedy, modest) = (Arc::<Share>::default(), Arc::<Share>::default());
+    for (kind, limit) in [(Kind::Unqueued, 8 * MIB), (Kind::Queued, 12 * MIB / 8 * 7)] {
+        let holder = greedy.enter(kind, || Account::new(ALLOWANCE));
+        let _held = holder.charge(|| block(7));
+        assert_eq!(greedy.enter(Kind::Unqueued, || run(4)), Err(Exceeded::Share(limit)));
+        assert_eq!(greedy.enter(Kind::Unqueued, || run(1)), Ok(()));
+        assert_eq!(greedy.enter(Kind::Queued, || run(3)), Ok(()));
+        assert_eq!(modest.enter(Kind::Unqueued, || run(4)), Ok(()));
+    }
+    assert_eq!(greedy.enter(Kind::Unqueued, || run(7)), Ok(()));
 
     let brief = Account::new(Allowance { turnover_bytes: 2 * MIB, ..ALLOWANCE });
     let verdict = brief.charge(|| (0..3).try_for_each(|_| (block(1), check()).1));

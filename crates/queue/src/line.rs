@@ -154,7 +154,7 @@ impl Line {
     fn read_notes(&mut self, now: Instant) {
         while let Ok(note) = self.notes.try_recv() {
             match note {
-                Note::DiskBytes(bytes) => self.capacity.disk_bytes = bytes,
+                Note::DiskBytes(bytes) => self.set_disk_bytes(bytes),
                 Note::Excused(number) => self.excuse(number, now),
                 Note::RunEnded(number) => self.end_run(number, now),
                 Note::QueryEnded(number) => drop(self.reports.remove(&number)),

@@ -23,15 +23,18 @@ impl Resource {
 /// A grant is rounded up to one in this many of all that there is, so that it is seldom asked for.
 const STEPS: u64 = 512;
 
+/// As much as one report may have. For the disk, that keeps changing.
+const ALL: u64 = u64::MAX;
+
 /// One report's bytes of each resource.
 #[derive(Default)]
 pub(crate) struct Room {
     pub granted: [u64; 2],
     /// The grant is kept for it, but those who must give way have not yet let go.
     is_promised: [bool; 2],
-    /// What it takes from the start of a run, since an earlier run had too little.
+    /// What it takes from the start of a run, since an earlier run had too little. It may be [`ALL`].
     needed: [u64; 2],
-    has_asked_for_most: [bool; 2],
+    has_asked_for_all_memory: bool,
     /// What it is waiting for, or was recalled for.
     pub lacks: Option<Resource>,
     /// Whether others have held disk during this run.
@@ -81,6 +84,17 @@ impl Line {
             // The rest is for writes and lookups.
             Resource::Memory => (role, role.max(all / 8 * 7)),
             Resource::Disk => (self.capacity.disk_bytes, self.capacity.disk_bytes),
+        }
+    }
+
+    /// One that has the whole disk keeps the whole, so that it finds out whether it fits alone.
+    pub(crate) fn set_disk_bytes(&mut self, bytes: u64) {
+        let kind = Resource::Disk as usize;
+        self.capacity.disk_bytes = bytes;
+        for Report { room, .. } in self.reports.values_mut() {
+            if room.needed[kind] == ALL && room.granted[kind] > 0 {
+                room.granted[kind] = room.granted[kind].max(bytes);
+            }
         }
     }
 
@@ -200,7 +214,7 @@ impl Line {
         let (room, (most, _)) = (&self.reports[&number].room, self.limits(resource));
         let is_alone = self.held_by_others(number, resource) == 0;
         match resource {
-            _ if room.has_asked_for_most[resource as usize] => {}
+            Resource::Memory if room.has_asked_for_all_memory => {}
             Resource::Disk if is_alone && !room.has_shared_disk => {}
             Resource::Memory if is_alone => self.recall(number, resource, most),
             _ => self.recall(number, resource, most / 16),
@@ -212,8 +226,9 @@ impl Line {
         let (kind, (most, _)) = (resource as usize, self.limits(resource));
         let Report { id, room, .. } = self.known(number);
         if !id.bell.is_recalled() {
-            room.needed[kind] = 2 * wanted.max(room.granted[kind]);
-            room.has_asked_for_most[kind] |= room.needed[kind] >= most;
+            let twice = wanted.max(room.granted[kind]).saturating_mul(2);
+            room.needed[kind] = if twice < most { twice } else { ALL };
+            room.has_asked_for_all_memory |= room.needed[Resource::Memory as usize] == ALL;
             room.lacks = Some(resource);
             id.bell.recall();
         }

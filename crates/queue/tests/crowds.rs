@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use daybook_memory::{Account, Allowance, book};
-use daybook_queue::{Capacity, Helpers, Queue, Run, Stats, Stop, Ticket};
+use daybook_queue::{Capacity, Helpers, Queue, Resource, Run, Stats, Stop, Ticket};
 use daybook_runtime::{
     Instant, Job, Random, Simulated, block_at_most, block_for, sleep, spawn, spawn_blocking,
     timeout,
@@ -308,4 +308,34 @@ fn each_role_leaves_threads_for_the_next() {
     assert_eq!(taken.each_ref().map(Helpers::count), [8, 8, 0, 8, 0, 4]);
     drop(taken);
     assert_eq!(take(2).count(), 8);
+}
+
+#[test]
+fn the_disk_refuses_a_report_for_good_only_once_it_has_had_the_disk_alone() {
+    Simulated::run(0, async {
+        let queue = Arc::new(Queue::new(CAPACITY));
+        let (large, small) = (Ticket::new(&queue, 0, true), Ticket::new(&queue, 1, true));
+        let spill = async |ticket: &Arc<Ticket>, mib| {
+            let ticket = Arc::clone(ticket);
+            ticket.add_disk_bytes(mib * MIB);
+            let step = move || ticket.queued(|| ticket.advance(100_000, Instant::now(), || Ok(())));
+            spawn_blocking(step).await.unwrap()
+        };
+        let (first, beside) = (Run::first(&large), Run::first(&small));
+        assert_eq!(spill(&small, 1).await, Ok(()));
+        assert_eq!(spill(&large, 40).await, Ok(()));
+        // The free space dips, so that twice what it held is all that there is.
+        queue.set_disk_bytes(50 * MIB);
+        large.was_crowded_out(Resource::Disk);
+        assert!(first.end() && !beside.end());
+
+        queue.set_disk_bytes(200 * MIB);
+        let second = Run::next(&large, || Ok::<_, Stop>(())).await.unwrap();
+        assert_eq!(spill(&large, 40).await, Ok(()));
+        queue.set_disk_bytes(300 * MIB);
+        let _beside = Run::first(&small);
+        assert_eq!(spill(&small, 40).await, Err(Stop::Recalled));
+        large.was_crowded_out(Resource::Disk);
+        assert!(!second.end());
+    });
 }

@@ -159,7 +159,7 @@ impl Engine {
             writer: Writer::new(projection.clone(), key.clone())
                 .with_settings(|name, value| Settings::default().set_for_role(name, value)),
             secret: hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()),
-            catalogs: CatalogCache::default(),
+            catalogs: CatalogCache::beside(options.limits.process_memory_bytes),
             sources: Sources::new(options.limits, options.plan_memory_bytes),
             descriptions: Default::default(),
             callers: Callers::default(),

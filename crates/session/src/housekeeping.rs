@@ -179,7 +179,9 @@ fn delete_some(
     let (mut records, mut deleted) = (txn.snapshot().scan_after(range, expired.after)?, 0);
     for step in 0.. {
         let Some(record) = records.next()? else { break };
-        if step == IDS_PER_SWEEP_STEP || txn.written_bytes() > 1 << 20 {
+        // A deletion carries the old value, so a large record needs an entry to itself.
+        let is_full = deleted > 0 && txn.written_bytes() + record.value.len() > 1 << 20;
+        if step == IDS_PER_SWEEP_STEP || is_full {
             return Ok((deleted, record.key.to_vec()));
         }
         if record.position > expired.through || request::is_permanent(record.key) {

@@ -1,6 +1,6 @@
 //! `daybook.schema_changes(table)`: what has been done to a table's name and columns.
 
-use daybook_catalog::{Column, Lineage, Privileges, Table};
+use daybook_catalog::{Column, Definitions, Privileges, Table};
 use daybook_query::Bounds;
 use daybook_store::Reader;
 use daybook_value::{Result, Type, Value, cell, text};
@@ -37,17 +37,16 @@ fn schema_changes(
     let table = table_called(system, &args[0])?;
     system.today.check(system.role, table.id, &table.name, Privileges::SELECT)?;
     (system.rely_on)(crate::Shown::SchemaOf(table.id));
-    let lineage = Lineage::read(system.snapshot, table.id)?;
-    let mut earlier: Option<&Table> = None;
-    for (position, table) in lineage.definitions() {
-        let events = match earlier.replace(table) {
-            _ if *position <= system.snapshot.horizon() => continue,
-            Some(earlier) => differences(system, earlier, table)?,
+    let (mut definitions, mut earlier) = (Definitions::of(system.snapshot, table.id)?, None);
+    while let Some((position, table)) = definitions.read_next()? {
+        let events = match earlier.replace(table.clone()) {
+            _ if position <= system.snapshot.horizon() => continue,
+            Some(earlier) => differences(system, &earlier, &table)?,
             None => vec![event("create table", None, None, Some(&table.name))],
         };
-        let stamp = system.snapshot.stamp(*position)?;
+        let stamp = system.snapshot.stamp(position)?;
         let (actor, reason) = (role_in(&stamp.actor), text_or_null(&stamp.reason));
-        let entry = [position_value(*position), stamp.time.into(), actor, reason];
+        let entry = [position_value(position), stamp.time.into(), actor, reason];
         for event in events {
             if !emit(&[entry.clone(), event].concat())? {
                 return Ok(());

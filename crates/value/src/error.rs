@@ -290,7 +290,7 @@ impl From<Exceeded> for SqlError {
     #[cold]
     fn from(exceeded: Exceeded) -> Self {
         Self::limit(exceeded.to_string()).with_hint(match exceeded {
-            Exceeded::Process(_) => "Try later, or on another projection.",
+            Exceeded::Process(_) | Exceeded::Share(_) => "Try later, or on another projection.",
             _ => "Use fewer rows or smaller values, or raise query_memory_mib.",
         })
     }

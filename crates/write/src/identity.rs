@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, Column, Identity, spaces};
-use daybook_format::{DecodeError, Label, Position, Space};
+use daybook_format::{DecodeError, KeyRange, Label, Position, Space};
 use daybook_projection::Transaction;
 use daybook_runtime::{Instant, block_at_most, block_on};
 use daybook_store::Reader;
@@ -86,11 +86,15 @@ impl Drawn {
     }
 
     /// Call before a statement that may ask for a sequence's state. A counter that the transaction
-    /// has made is only among its writes.
-    pub fn note_own_counts(&self, txn: &Transaction) -> Result<()> {
-        let written = txn.own_keys(&spaces::IDENTITIES.range());
-        let live = written.iter().filter(|(_, is_live)| *is_live);
-        let counters = live.filter_map(|(key, _)| Space::of(&key[Space::PREFIX_BYTES..]));
+    /// has made is only among its writes. It goes by the transaction's `catalog`, since each restart
+    /// leaves one more counter there that nothing can ask for.
+    pub fn note_own_counts(&self, txn: &Transaction, catalog: &Catalog) -> Result<()> {
+        let is_own = |counter: &Space| {
+            txn.own_keys(&KeyRange::single(&key(*counter))).iter().any(|(_, is_live)| *is_live)
+        };
+        let tables = catalog.tables().take_while(|_| catalog.version() == Position::UNCOMMITTED);
+        let identities = tables.flat_map(|table| &table.columns).filter_map(|it| it.identity);
+        let counters = identities.map(|identity| identity.counter).filter(is_own);
         let counts = counters.map(|it| Ok((it, read(txn, it)?))).collect::<Result<_>>()?;
         self.draws.lock().own_counts = counts;
         Ok(())

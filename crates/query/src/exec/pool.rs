@@ -130,7 +130,8 @@ impl Permits {
         daybook_memory::with_account(|account| {
             let theirs = || {
                 IS_HELPER.set(true);
-                account.map_or_else(&theirs, |account| account.charge(&theirs))
+                account.map_or_else(&theirs, |account| account.charge(&theirs));
+                daybook_memory::release_spare();
             };
             if !IS_HELPER.get() {
                 return pool.threads.in_place_scope(|scope| lead(&|| scope.spawn(|_| theirs())));

@@ -12,6 +12,8 @@ use crate::plan::{MOST_TOP_ROWS, Shortcut, Ties, Walk};
 
 /// A backward walk reads ever more versions at once, up to about this many from each run.
 const LARGEST_CHUNK: u64 = 4096;
+/// It also aims for no more than this, by the width of the versions that it last read.
+const CHUNK_BYTES: usize = 1 << 20;
 
 impl Shortcut {
     /// Passing rows in key order, with all that are wanted among them. `None` if it gave up.
@@ -54,6 +56,7 @@ struct Walker<'a> {
     /// What the keys of the group that it is in start with, and where its rows start in `kept`.
     group: Vec<u8>,
     group_start: usize,
+    /// Zero once it has given up.
     steps_left: u64,
     row: &'a mut Row,
     env: &'a Env<'a>,
@@ -96,9 +99,11 @@ impl Walker<'_> {
             let mut entries = self.walk.plan.scan.reader(self.env).scan(&range)?;
             chunk.clear();
             self.row.tick(self.env)?;
+            let mut bytes = 0;
             while let Some(entry) = entries.next()? {
+                bytes += entry.key.len() + entry.value.len();
+                self.require_room(bytes)?;
                 chunk.push(&entry);
-                daybook_memory::check()?;
             }
             for entry in (0..chunk.len()).rev().filter_map(|index| chunk.get(index)) {
                 self.visit(&entry)?;
@@ -114,7 +119,17 @@ impl Walker<'_> {
                     }
                 }
             }
-            size = (4 * size).min(LARGEST_CHUNK);
+            let fitting = size.saturating_mul(CHUNK_BYTES as u64) / bytes.max(1) as u64;
+            size = (4 * size).min(fitting).clamp(1, LARGEST_CHUNK);
+        }
+        Ok(())
+    }
+
+    /// A walk keeps whole rows and cannot spill, so it gives up where the plain scan would not fail.
+    fn require_room(&mut self, bytes: usize) -> Flow {
+        if daybook_memory::is_short_of(bytes) {
+            self.steps_left = 0;
+            return Err(Halt::Enough);
         }
         Ok(())
     }
@@ -148,6 +163,7 @@ impl Walker<'_> {
 
     fn keep_if_passing(&mut self, version: &VersionRef) -> Flow {
         if self.walk.plan.load(version, None, self.row, self.env)? {
+            self.require_room(version.value.len())?;
             self.kept.push(Held::of(version));
         }
         Ok(())

@@ -107,7 +107,8 @@ impl Guards {
         }
         for Guarded { table, guard } in &self.tables {
             let reader = viewer.reader(table.through);
-            if !today.has_guard(reader, table.id, guard.as_ref())
+            let has_lapsed = today.security(table.id).is_some_and(|it| it.has_lapsed);
+            if (has_lapsed || !today.has_guard(reader, table.id, guard.as_ref()))
                 && today.is_guarded(reader, table.id)
             {
                 return Err(policies_changed(&table.name));

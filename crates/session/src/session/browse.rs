@@ -31,15 +31,23 @@ impl Session {
         Ok(Moment { position, time, horizon: snapshot.horizon(), latest })
     }
 
-    /// Today's tables that this role may read, each with what it has been.
-    pub async fn readable_tables(&self) -> Result<Vec<(Arc<Table>, Lineage)>> {
+    /// Those of today's tables that are wanted and that this role may read, each with what it has been.
+    pub async fn readable_tables(
+        &self,
+        is_wanted: impl Fn(&Table) -> bool + Send + 'static,
+    ) -> Result<Vec<(Arc<Table>, Lineage)>> {
         let snapshot = self.snapshot(Some(ReadPoint::AtLeast(Position::ORIGIN))).await?;
         let today = self.shared().catalogs.of(&snapshot)?;
-        let may_read =
-            |table: &&Arc<Table>| today.allows(self.role(), table.id, Privileges::SELECT);
-        let with_lineage =
-            |table: &Arc<Table>| Ok((table.clone(), Lineage::read(&snapshot, table.id)?));
-        today.tables().filter(may_read).map(with_lineage).collect()
+        let (role, limits) = (self.role(), self.shared().options.limits);
+        let list = move || {
+            let may_read = |table: &&Arc<Table>| {
+                is_wanted(table) && today.allows(role, table.id, Privileges::SELECT)
+            };
+            let with_lineage =
+                |table: &Arc<Table>| Ok((table.clone(), Lineage::read(&snapshot, table.id)?));
+            today.tables().filter(may_read).map(with_lineage).collect()
+        };
+        self.caller().on_thread(move || limits.account().charge(list)).await?
     }
 
     /// Since when a table has had every column that the role's policies use, unless it always has.

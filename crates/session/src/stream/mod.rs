@@ -85,7 +85,8 @@ pub(crate) async fn start(
     (plan, permit): (&ReadPlan, &Permit),
 ) -> Result<Start> {
     let began = Instant::now();
-    let thread = job.caller.thread_in_time(Lane::Queries).await?;
+    let lane = if source.holds_up_writers { Lane::Holders } else { Lane::Queries };
+    let thread = job.caller.thread_in_time(lane).await?;
     let ((channel, receiver), is_packed) = (mpsc::channel(1), source.is_packed);
     // It has a flag of its own, since it may outlast its statement.
     let (caller, mut interrupt) = (&job.caller, Interrupt::new(Some(job.number), Arc::default()));

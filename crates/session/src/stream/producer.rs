@@ -13,7 +13,7 @@ use daybook_query::Sink;
 use daybook_queue::{Run, Ticket};
 use daybook_runtime::{Instant, block_on, first, spawn, spawn_yielding, timeout};
 use daybook_value::interrupt::Interrupt;
-use daybook_value::{Result, SqlError, Value};
+use daybook_value::{Result, Value};
 use tokio::sync::mpsc;
 
 use super::progress::Progress;
@@ -108,10 +108,10 @@ impl Producer {
             ahead_bytes: 0,
             has_stopped: false,
         };
-        let result = interrupt.watch(|| (source.query)(is_resumed, &mut |row| pass.push(row)));
+        let query = || (source.query)(is_resumed, &mut |row| pass.push(row));
+        let result = permit.spend(|| interrupt.watch(query));
         interrupt.end_stretch();
         let Pass { mut ahead, has_stopped, .. } = pass;
-        drop(permit);
         if run.end() || has_stopped {
             spawn(self.deliver(ahead, Some(source)));
             return;
@@ -131,16 +131,6 @@ impl Producer {
         }
     }
 
-    async fn next_run(&self) -> Result<Run> {
-        let too_old = |_| {
-            SqlError::limit("the reports that wait keep too much old data on this projection")
-                .with_hint("Try later, or on another projection.")
-        };
-        let check =
-            || self.interrupt.check().and_then(|()| self.caller.pins.check().map_err(too_old));
-        Run::next(&self.ticket, check).await
-    }
-
     /// Hands over what was read ahead, and starts again once the client has taken it all.
     async fn deliver(self, ahead: Vec<Batch>, source: Option<Source>) {
         let taken = async {
@@ -150,7 +140,7 @@ impl Producer {
             let source = source?;
             self.channel.reserve().await.ok()?;
             let resumed = async {
-                match self.next_run().await {
+                match self.caller.next_run(&self.ticket, &self.interrupt).await {
                     Ok(run) => Some((source, run, self.caller.thread(Lane::Queries).await)),
                     Err(error) => {
                         drop(source);

@@ -166,7 +166,7 @@ impl Work {
         self.confirm().await?;
         let call = &order.job.call;
         if call.is_write() || call.locks_rows() || order.fingerprint.is_some() {
-            let effect = self.lend(order.clone(), perform_patiently).await?;
+            let effect = self.lend_to_perform(order.clone(), perform_patiently).await?;
             self.is_long = was_long || !effect.only_draws;
             return Ok(effect);
         }

@@ -54,9 +54,11 @@ use self::tries::{Logged, Try};
 use crate::TrueAt;
 use crate::caller::Caller;
 use crate::fate::Fate;
-use crate::job::Pace;
+use crate::job::{Job, Pace};
 use crate::pins::Pin;
+use crate::plans::Plan;
 use crate::settings::{Scopes, Settings};
+use crate::statement::Action;
 use crate::threads::Lane;
 
 /// Encoding or freeing more than this would hold up the other sessions of a thread.
@@ -201,6 +203,24 @@ impl Work {
         self.run.own().is_some_and(|run| !run.savepoints.is_empty())
     }
 
+    /// [`Work::lend`], for work that performs the statement. A query that holds up no writer is a
+    /// report like any other.
+    async fn lend_to_perform(
+        &mut self,
+        order: Order,
+        work: impl Fn(&mut Attempt, &Order) -> Result<Effect> + Send + Sync + 'static,
+    ) -> Result<Effect> {
+        if order.job.call.is_write() || order.job.call.locks_rows() || self.has_locks() {
+            return self.lend(order, work).await;
+        }
+        let job = order.job.clone();
+        let is_repeatable = self.run.get().can_repeat(&job).await;
+        let mut run = Some(self.run.take());
+        let result = job.in_queue(is_repeatable, &mut run, move |run| work(run, &order)).await;
+        self.run = run.map_or(Current::Absent, Current::Own);
+        result
+    }
+
     /// Moves the run to a thread of its own for one statement.
     async fn lend(
         &mut self,
@@ -214,6 +234,15 @@ impl Work {
             self.caller.on_thread_with(permit, move || (work(&mut run, &order), run)).await?;
         self.run = Current::Own(run);
         result
+    }
+}
+
+impl Attempt {
+    /// Whether a query may give way to other reports. It reports any error itself, when it runs.
+    async fn can_repeat(&self, job: &Job) -> bool {
+        let Action::Planned(source) = job.call.action() else { return false };
+        let planned = job.plan_anywhere_by_rules(source, (&self.catalog, self.catalogs()[0])).await;
+        planned.is_ok_and(|it| matches!(&it.plan, Plan::Read(plan) if plan.is_repeatable()))
     }
 }
 

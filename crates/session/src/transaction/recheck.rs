@@ -34,19 +34,25 @@ impl Recheck {
         self.ahead.lock().0.agrees_with(taken)
     }
 
-    /// Finds that out.
-    pub async fn judge(self: Arc<Self>, job: &Job, taken: Prefix) -> Result<bool> {
+    /// Finds that out. Unless its transaction `has_locks`, that may wait for reports.
+    pub async fn judge(self: Arc<Self>, job: &Job, taken: Prefix, has_locks: bool) -> Result<bool> {
         if let Some(verdict) = self.verdict(taken) {
             return Ok(verdict);
         }
-        let query = job.clone();
+        let (query, own) = (job.clone(), Arc::clone(&self));
         let look = move || {
-            let digest = Digest::new(query.layout(&self.run.query(&query)?.1)?.columns);
-            let ahead = digest.look_ahead(taken, |sink| self.run.stream(&query, true, sink))?;
-            let claim = Claim::new(&query.caller, ahead.memory_bytes())?;
-            *self.ahead.lock() = (ahead, Some(claim));
-            Ok(self.verdict(taken) == Some(true))
+            let digest = Digest::new(query.layout(&own.run.query(&query)?.1)?.columns);
+            digest.look_ahead(taken, |sink| own.run.stream(&query, true, sink))
         };
-        job.caller.on_thread(look).await?
+        let ahead = match has_locks {
+            true => job.caller.on_thread(look).await??,
+            false => {
+                job.in_queue(self.run.can_repeat(job).await, &mut Some(()), move |()| look())
+                    .await?
+            }
+        };
+        let claim = Claim::new(&job.caller, ahead.memory_bytes())?;
+        *self.ahead.lock() = (ahead, Some(claim));
+        Ok(self.verdict(taken) == Some(true))
     }
 }

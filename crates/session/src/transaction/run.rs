@@ -368,7 +368,10 @@ impl Attempt {
     }
 
     fn show_counters(&self, planned: &Planned) -> Result<()> {
-        planned.catalog.as_ref().map_or(Ok(()), |_| self.drawn.note_own_counts(&self.txn))
+        planned
+            .catalog
+            .as_ref()
+            .map_or(Ok(()), |_| self.drawn.note_own_counts(&self.txn, &self.catalog))
     }
 
     fn sight(&self) -> Sight<'_> {

@@ -135,7 +135,7 @@ impl Work {
     /// Call before more of a query's rows leave. They must be true of the transaction's snapshot.
     /// After an error, drop the query: the rows that were refused no longer count as taken.
     pub async fn confirm_rows(&mut self) -> Result<()> {
-        let run = self.run.any();
+        let (run, has_locks) = (self.run.any(), self.has_locks());
         for Streaming { place, position, seen, confirmed } in &mut self.streams {
             let (Step { order, result }, taken) = (&self.steps[*place], *seen.lock());
             let Ok(effect) = result else { continue };
@@ -148,7 +148,7 @@ impl Work {
                 Box::pin(self.run_again()).await?;
                 return Box::pin(self.settle()).await;
             };
-            let verdict = Box::pin(Arc::clone(recheck).judge(&order.job, taken)).await;
+            let verdict = Box::pin(Arc::clone(recheck).judge(&order.job, taken, has_locks)).await;
             match verdict {
                 Ok(true) => *confirmed = Some(taken),
                 _ => *seen.lock() = known.unwrap_or(taken),

@@ -1,8 +1,8 @@
 //! Which allowance a session's records and writes count against, and what happens past it.
 
-use daybook_catalog::{Catalog, Privileges, Role};
+use daybook_catalog::{Catalog, Role};
 use daybook_evidence::read_log::Record;
-use daybook_format::{Label, Position};
+use daybook_format::{Label, Position, Space};
 use daybook_lock::Mutex;
 use daybook_projection::Transaction;
 use daybook_read_log::Allowance;
@@ -13,9 +13,9 @@ use crate::caller::Caller;
 /// About what an entry takes beside its label and its writes.
 const ENTRY_BYTES: usize = 64;
 
-/// With the version of the catalog that decided it.
+/// With the version of the catalog that decided it, and the object that earned it.
 #[derive(Default)]
-pub(crate) struct KnownAllowance(Mutex<(Option<Position>, Allowance)>);
+pub(crate) struct KnownAllowance(Mutex<(Option<Position>, Allowance, Option<Space>)>);
 
 impl KnownAllowance {
     pub(super) fn get(&self) -> Allowance {
@@ -56,17 +56,16 @@ impl Caller {
     }
 
     fn allowance_by(&self, today: &Catalog) -> Allowance {
-        let (version, allowance) = &mut *self.allowance.0.lock();
+        let (version, allowance, usable) = &mut *self.allowance.0.lock();
         if version.replace(today.version()) != Some(today.version()) {
-            let may_use = |(object, _)| {
-                today.holds(self.role, object, Privileges::CREATE)
-                    || today.holds_columns(self.role, object, Privileges::ON_COLUMN, [])
-                    || Privileges::ON_TABLE.iter().any(|it| today.allows(self.role, object, it))
+            let mut may_use_any = || {
+                *usable = today.any_usable(self.role, *usable);
+                usable.is_some()
             };
             let takes_roles = |it: &Role| it.inherits_nothing && !it.member_of.is_empty();
             let is_granted =
                 today.role(self.role).is_some_and(|it| it.superuser || takes_roles(it))
-                    || today.accesses().any(may_use);
+                    || may_use_any();
             *allowance = if is_granted { Allowance::Usual } else { Allowance::Ungranted };
         }
         *allowance

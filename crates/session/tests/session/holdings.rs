@@ -155,6 +155,38 @@ async fn the_catalog_has_a_total_and_one_that_is_past_it_can_be_made_smaller() {
 }
 
 #[tokio::test]
+async fn dropped_tables_policies_give_up_their_room_only_with_their_past_and_still_guard() {
+    let limits = Limits { catalog_bytes: 1 << 20, ..Limits::default() };
+    let ((cluster, mut admin), long) =
+        (start(Options { limits, ..Options::default() }).await, "x".repeat(600_000));
+    let guarded = |name| {
+        format!(
+            "CREATE TABLE {name} (s TEXT); INSERT INTO {name} VALUES ('open'), ('secret');
+            GRANT SELECT ON {name} TO ann; ALTER TABLE {name} ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY p ON {name} USING (s IN ('open', '{long}'))"
+        )
+    };
+    admin.query(&guarded("first")).await.unwrap();
+    let past = format!("SELECT s FROM first AS OF POSITION {}", admin.position().unwrap());
+    admin.query("DROP TABLE first").await.unwrap();
+    let dropped = admin.position().unwrap();
+    let advance = |to| format!("CALL daybook.advance_horizon({to})");
+
+    admin.query(&advance(dropped.previous())).await.unwrap();
+    assert_eq!(say(&mut admin, &guarded("second")).await, REFUSED);
+    let ann = &mut cluster.session(0, "ann").await;
+    let shown = say(ann, &past).await.concat();
+    assert!(shown.contains("open") && !shown.contains("secret"), "{shown}");
+
+    admin.query(&advance(dropped)).await.unwrap();
+    admin.query(&guarded("second")).await.unwrap();
+    let latest = cluster.running.projection(0).view().latest();
+    let today = daybook_catalog::CatalogCache::default().of(&latest).unwrap();
+    let (first, security) = today.securities().next().unwrap();
+    assert!(security.has_lapsed && today.is_guarded(today.role_named("ann").unwrap().id, first));
+}
+
+#[tokio::test]
 async fn tokens_are_counted_whatever_quotes_come_before_them() {
     let (_cluster, mut admin) = start(Options::default()).await;
     for start in ["/* it's */", "AS \"it's\"", "|| $$it's$$", "|| E'it\\'s'"] {

@@ -145,7 +145,7 @@ fn with_editor(
         editor.follow_up().everywhere = true;
     }
     let has_changed = keys::write_catalog(editor.run.txn, before, &mut editor.catalog)?;
-    editor.check_size()?;
+    editor.find_room()?;
     let catalog = has_changed.then(|| editor.catalog.uncommitted().into());
     Ok(Outcome { catalog, ..editor.outcome })
 }

@@ -177,10 +177,14 @@ impl Editor<'_, '_> {
         Ok(Edition::in_force(self.run.txn.snapshot())?.is_corrected())
     }
 
+    pub(super) fn cluster_version(&self) -> Result<Option<ClusterVersion>> {
+        let stored = self.run.txn.snapshot().view().latest().get(key::VERSION)?;
+        Ok(stored.map(|found| ClusterVersion::decode(&found.value)).transpose()?)
+    }
+
     /// That of a new definition: the latest that every member knows.
     pub(super) fn reading(&self) -> Result<Reading> {
-        let stored = self.run.txn.snapshot().view().latest().get(key::VERSION)?;
-        Ok(match stored.map(|found| ClusterVersion::decode(&found.value)).transpose()? {
+        Ok(match self.cluster_version()? {
             Some(version) if version >= ClusterVersion::SEVENTH => Reading::Fifth,
             Some(ClusterVersion::SIXTH) => Reading::Fourth,
             _ => Reading::Third,
