@@ -11,6 +11,7 @@ CONTROL=1 lets the syncs return.
 import os
 import subprocess
 import time
+from pathlib import Path
 
 from rig import Cluster, daybook, run
 
@@ -40,6 +41,11 @@ def preload(c: Cluster) -> None:
     os.environ.update(LD_PRELOAD=str(library), HUNG=str(c.scratch / "flag"))
 
 
+def resident_mib(c: Cluster) -> float:
+    status = Path(f"/proc/{c.processes['proj1'].pid}/status").read_text()
+    return int(status.partition("RssAnon:")[2].split()[0]) / 1024
+
+
 def check() -> list[str]:
     with Cluster(before_start=preload) as c:
         archive, db = c.scratch / "shared-archive", c.connect()
@@ -52,9 +58,15 @@ def check() -> list[str]:
         time.sleep(2)
         for _ in range(4):
             db.execute("INSERT INTO scans VALUES (%b)", [os.urandom(1 << 18)])
-        time.sleep(100)
+        time.sleep(20)
+        before = resident_mib(c)
+        time.sleep(80)
+        grown = resident_mib(c) - before
+        print(f"it grew by {grown:.1f} MiB")
         large = [it for it in archive.rglob("*#*") if it.stat().st_size > 1 << 19]
-        return [f"{len(large)} hung tries each keep a part"] * (len(large) > 1)
+        return [f"{len(large)} hung tries each keep a part"] * (len(large) > 1) + [
+            f"it grew by {grown:.0f} MiB"
+        ] * (grown > 16)
 
 
 run(check)

@@ -44,7 +44,7 @@ def check() -> list[str]:
         c.settle()
         new, old, wrong = c.connect(), c.connect("proj2"), []
         new.execute("CREATE TABLE t (id INT PRIMARY KEY)")
-        for number, call in enumerate(["daybook.table_id('t')"] if CONTROL else CALLS):
+        for number, call in enumerate(["daybook.cluster_version()"] if CONTROL else CALLS):
             new.execute(f"SELECT {call}")
             for place, use in enumerate(USES):
                 store, need = (it.format(name=f"r{number}_{place}", call=call) for it in use)

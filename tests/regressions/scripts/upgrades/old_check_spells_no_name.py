@@ -15,12 +15,20 @@ from rig import Cluster, run
 
 NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FIFTH"]
 TYPES = ["integer", "bpchar[]"] + ["public.state"] * (os.environ.get("CONTROL") != "1")
+UNSPELT = (psycopg.errors.FeatureNotSupported, psycopg.errors.UndefinedObject)
+REFUSALS = {
+    "spelt": UNSPELT,
+    "formatted": UNSPELT,
+    "named": UNSPELT,
+    "guarded": (psycopg.errors.InsufficientPrivilege,),
+}
 SCHEMA = """CREATE TYPE state AS ENUM ('open'); CREATE ROLE clerk;
 CREATE TABLE spelt (ty bigint CHECK (ty::regtype::text <> 'state'));
 CREATE TABLE formatted (ty bigint CHECK (format_type(ty::oid, NULL) <> 'state'));
 CREATE TABLE guarded (ty bigint); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
 CREATE POLICY p ON guarded USING (ty::regtype::text <> 'state');
-GRANT ALL ON spelt, formatted, guarded TO clerk"""
+CREATE TABLE named (name text CHECK (name::regtype IS NOT NULL));
+GRANT ALL ON named, spelt, formatted, guarded TO clerk"""
 
 
 def check() -> list[str]:
@@ -34,11 +42,12 @@ def check() -> list[str]:
         db = c.connect()
         for path in "public", "":
             db.execute(f"SET ROLE clerk; SET search_path = '{path}'")
-            for table in "spelt", "formatted", "guarded":
+            for table in REFUSALS:
                 saved = []
                 for ty in TYPES:
-                    with suppress(psycopg.DatabaseError):
-                        db.execute(f"INSERT INTO public.{table} VALUES ('{ty}'::regtype::bigint)")
+                    with suppress(*REFUSALS[table]):
+                        cast = "" if table == "named" else "::regtype::bigint"
+                        db.execute(f"INSERT INTO public.{table} VALUES ('{ty}'{cast})")
                         saved.append(ty)
                 wrong += [f"under '{path}', {table} took {saved}"] * (saved != TYPES[:2])
     return wrong
