@@ -6,7 +6,9 @@
 
 **Cause.** The function refused itself when called, and a value that nobody reads is never worked out. W188's fix widened that to a call whose error another condition made needless.
 
-**Fix.** Binding refuses it, with the `0A000` that the manual gives. A stored view that has such a call still binds.
+**Fix.** It counts as a call with effects, so it runs for each row that reaches it, and gives the manual's `0A000`.
+
+**What failed.** The first fix refused it at binding. The `sqlfix3` tester, a model, found that this stopped every pg_dump, which sends a call that no row reaches.
 
 **Cost.** A program that sent this, and lost its setting, now gets an error.
 

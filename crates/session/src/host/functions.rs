@@ -35,7 +35,11 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
     function("current_schema", &[], Type::Name, |host, _| Ok(host.path().iter().next().into())),
     function("current_setting", &[Type::Text], Type::Text, current_setting),
     function("current_setting", &[Type::Text, Type::Bool], Type::Text, current_setting),
-    function("set_config", &[Type::Text, Type::Text, Type::Bool], Type::Text, set_config),
+    // It must run, and refuse, even if its value is not read. pg_dump has a call that no row reaches.
+    SessionFunction {
+        may_block: true,
+        ..function("set_config", &[Type::Text, Type::Text, Type::Bool], Type::Text, set_config)
+    },
     function("version", &[], Type::Text, |_, _| Ok(format!("PostgreSQL {SERVER_VERSION}").into())),
     function("pg_backend_pid", &[], Type::Int4, |host, _| Ok(host.job.caller.key.session.into())),
     // No session can have taken one.
@@ -146,7 +150,8 @@ fn current_setting(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
 
 /// A statement may run more than once, so it cannot change the session as it goes.
 fn set_config(_: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
-    Err(SqlError::unsupported("set_config in a definition"))
+    Err(SqlError::unsupported("set_config within a larger statement")
+        .with_hint("Send SELECT set_config(...) alone, with constants or parameters."))
 }
 
 /// Unpredictable, but the same if the statement runs again: the client may have seen it.
