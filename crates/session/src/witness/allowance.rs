@@ -74,7 +74,8 @@ impl Caller {
     /// What this record counts against. If it counts at all, the output waits for the role's turn.
     pub(super) fn allowance_for(&self, record: &Record<'_>) -> Allowance {
         let allowance = self.allowance.get();
-        let bytes = record.statement.len() + record.parameters.len() + record.types.len();
+        let texts = [record.actor, record.statement, record.time_zone, record.types];
+        let bytes = record.parameters.len() + texts.map(str::len).iter().sum::<usize>();
         if bytes >= allowance.free_bytes() {
             self.unsent.note_counted();
         }
