@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -182,7 +183,7 @@ class Site:
 
     def check_work(self, without: str, seconds: float) -> None:
         for name in (it for it in self.c.projections if it != without):
-            self.expect(f"{name} works", lambda name=name: self.works(name), seconds)
+            self.expect(f"{name} works", partial(self.works, name), seconds)
         commit = max(it.get("commit_position") or 0 for it in self.status()["nodes"])
 
         def is_archived() -> bool:
