@@ -90,7 +90,7 @@ class Thing:
 
 def preload(c: Cluster) -> None:
     library, flag = c.scratch / "hung.so", c.scratch / "hung"
-    command = ["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"]
+    command = ["cc", "-shared", "-fPIC", "-o", str(library), "-xc", "-"]
     subprocess.run(command, input=HUNG_MOUNT, text=True, check=True)
     flag.write_bytes(bytes(4096))
     os.environ.update(LD_PRELOAD=str(library), HUNG=str(flag))
