@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Script in `files/` |
 |---|---|---|---|
-| "Operator does not exist", for a column with a domain | There the column has its domain's type, and here the base type | A dump casts each use to the base type | `dump_of_domain_unrestorable` |
+| "Operator does not exist", for a column with a domain | There the column has its domain's type, and here the base type | A dump casts each use of an enum's domain, and any domain in an array | `dump_of_domain_unrestorable` |
 | A `UNION` with two NULLs first, or sorted by an expression | PostgreSQL types by pairs, and sorts only by bare columns | The first constant is cast, and the union becomes a subquery | `dump_that_postgres_refuses` |
 | "Must be marked IMMUTABLE" | The test missed casts between arrays, and those of constants, which binding had folded | It sees both, and refuses the new formula, as the manual says | `dump_of_formula_unrestorable` |
 | An array of `char` held one letter | `format_type` wrote `bpchar` only for the scalar | It writes `bpchar[]` | `char_array_dumps_as_one_letter` |
@@ -12,6 +12,8 @@
 | No text would mean a policy | Its table had taken the name by which a lookup went | That lookup gets another alias | `renamed_table_stops_dump` |
 
 Each new spelling is used only if it binds to the same lineage. A key of `GROUP BY` is never cast, since PostgreSQL would then not see the primary key.
+
+The first fix cast every domain, and the `sqlfix3` tester, a model, found grouped views that then failed: `dump_casts_break_grouped_views`.
 
 **Cost.** A dump binds each definition twice more.
 

@@ -8,6 +8,8 @@
 
 **Fix.** Each batch, and the entry that ends the build, checks that the role still owns the table and may use its schema. A repeat's do too.
 
+**What it broke.** The `sqlfix3` tester, a model, made an index and gave its table away in one transaction, which stopped the build. The check now applies only if the role had the table at its commit: `schema/own_handover_stops_index_build`.
+
 **Cost.** Such a build stays unfinished, with `40003`, until an owner runs it again or drops it.
 
 **Test.** `access/index_build_outlives_revoke`.

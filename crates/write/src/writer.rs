@@ -112,6 +112,10 @@ impl AfterCommit<'_> {
 }
 
 impl Terms {
+    pub fn with_role(self, role: Option<RoleId>) -> Self {
+        Self { role, ..self }
+    }
+
     pub async fn transact<T>(
         &self,
         work: impl FnMut(&mut Transaction) -> Result<T>,

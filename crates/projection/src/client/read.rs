@@ -89,6 +89,9 @@ impl Projection {
     }
 }
 
+/// The log's clock is rounded down to a millisecond, and its replicas' readings differ by about another.
+const CLOCK_GRAIN_MICROS: i64 = 2000;
+
 /// A view with an entry later than `time`. Until then, more entries could still fall before it.
 async fn past(waits: &mut Waits, time: Timestamp) -> Result<View, ReadError> {
     let mut view = waits.at_least(Position::ORIGIN).await?;
@@ -97,7 +100,8 @@ async fn past(waits: &mut Waits, time: Timestamp) -> Result<View, ReadError> {
     }
     let point = waits.commit_point(None).await?;
     view = waits.applied(point.position).await?;
-    if let Some(clock) = point.clock.filter(|&clock| clock.max(view.time()) < time) {
+    let rounded = Timestamp(time.0.saturating_sub(CLOCK_GRAIN_MICROS));
+    if let Some(clock) = point.clock.filter(|&clock| clock.max(view.time()) < rounded) {
         return Err(ReadError::FutureTime { requested: time, clock, commit: point.position });
     }
     while view.time() <= time {

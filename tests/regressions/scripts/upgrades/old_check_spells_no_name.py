@@ -42,10 +42,10 @@ def check() -> list[str]:
         db = c.connect()
         for path in "public", "":
             db.execute(f"SET ROLE clerk; SET search_path = '{path}'")
-            for table in REFUSALS:
+            for table, refusals in REFUSALS.items():
                 saved = []
                 for ty in TYPES:
-                    with suppress(*REFUSALS[table]):
+                    with suppress(*refusals):
                         cast = "" if table == "named" else "::regtype::bigint"
                         db.execute(f"INSERT INTO public.{table} VALUES ('{ty}'{cast})")
                         saved.append(ty)

@@ -19,12 +19,20 @@ pub(super) fn add_casts(
     casts: BTreeMap<Location, Type>,
     catalog: &Catalog,
 ) {
-    let ControlFlow::Continue(()) = tree.visit(&mut Casting { casts, catalog });
+    let ControlFlow::Continue(()) = tree.visit(&mut Casting { casts, catalog, open_arrays: 0 });
 }
 
 struct Casting<'a> {
     casts: BTreeMap<Location, Type>,
     catalog: &'a Catalog,
+    open_arrays: usize,
+}
+
+fn makes_array(expr: &Expr) -> bool {
+    match expr {
+        Expr::Function(call) => call.name.to_string().to_lowercase().contains("array"),
+        other => matches!(other, Expr::Array(_)),
+    }
 }
 
 impl Casting<'_> {
@@ -40,7 +48,8 @@ impl Casting<'_> {
     }
 
     fn cast(&mut self, expr: &Expr) -> Option<Expr> {
-        let ty = self.take(expr)?;
+        let is_needed = self.open_arrays > 0 || matches!(expr, Expr::Value(_));
+        let ty = self.take(expr).filter(|ty| is_needed || ty.enum_id().is_some())?;
         let name = match ty.enum_id() {
             Some(id) => {
                 let name = self.catalog.type_by_id(Space(id))?.qualified_name().quoted();
@@ -57,23 +66,11 @@ impl VisitorMut for Casting<'_> {
 
     /// Only a bare key lets a table's other columns go ungrouped.
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Infallible> {
-        use ast::SelectItem::{ExprWithAlias, UnnamedExpr};
         if let ast::GroupByExpr::Expressions(keys, _) = &select.group_by {
             for key in keys {
-                let written = key.to_string();
-                self.take(key);
-                for (item, number) in select.projection.iter().zip(1..) {
-                    match item {
-                        ExprWithAlias { expr, alias } if alias.to_string() == written => {
-                            self.take(expr)
-                        }
-                        UnnamedExpr(expr) | ExprWithAlias { expr, .. }
-                            if written.parse() == Ok(number) =>
-                        {
-                            self.take(expr)
-                        }
-                        _ => None,
-                    };
+                match key {
+                    Expr::Tuple(parts) => parts.iter().for_each(|part| _ = self.take(part)),
+                    _ => _ = self.take(key),
                 }
             }
         }
@@ -81,6 +78,7 @@ impl VisitorMut for Casting<'_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        self.open_arrays += usize::from(makes_array(expr));
         match expr {
             Expr::Cast { expr: inner, .. } => _ = self.take(inner),
             // A subscript gives the base type's item.
@@ -101,6 +99,7 @@ impl VisitorMut for Casting<'_> {
         if let Some(cast) = self.cast(expr) {
             *expr = cast;
         }
+        self.open_arrays -= usize::from(makes_array(expr));
         ControlFlow::Continue(())
     }
 }

@@ -189,6 +189,13 @@ impl Build {
         if let Some(position) = self.finished_at(begun, &latest, &today).map_err(interrupted)? {
             return Ok(after.terms.position.max(position));
         }
+        // A transaction that has itself given the table up still gets its index.
+        let then = latest.snapshot_at(begun).ok().and_then(|it| writer.catalogs.of(&it).ok());
+        let role = after
+            .terms
+            .role
+            .filter(|_| then.is_none_or(|it| self.find_for(&after.terms, &it).is_ok()));
+        let after = &AfterCommit { writer, terms: after.terms.clone().with_role(role) };
         // `TRUNCATE` cannot move the rows during a build.
         let rows = today.table_by_id(self.table).map_or(self.table, |table| table.space());
         let ranges = lanes::cut(&latest, rows).map_err(interrupted)?;
