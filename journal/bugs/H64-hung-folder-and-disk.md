@@ -13,3 +13,4 @@
 **Tests.** `hangs/folder` and `hangs/projection_disk`.
 
 **What they cannot show.** The mount is hung by a preloaded library, which misses calls that go straight to the kernel, such as `statfs`.
+With that one delayed by `strace`, a single `status` froze a whole node, which asked for its disk's free space as it answered. A thread of its own now measures that ten times a second: `the_last_figure_is_given_while_the_next_hangs`.

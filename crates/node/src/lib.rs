@@ -18,6 +18,7 @@ mod driver;
 mod error;
 mod folder;
 mod front;
+mod gauge;
 pub mod http;
 mod life;
 mod log_driver;

@@ -11,6 +11,7 @@ use daybook_format::ClusterVersion;
 use daybook_format::protocol::{Answer, Query};
 
 use crate::driver::Condition;
+use crate::gauge::Gauge;
 use crate::log_driver::LogHandle;
 use crate::projection_driver::ProjectionHandle;
 use crate::report::{NodeState, Process, Report};
@@ -21,7 +22,8 @@ pub(crate) struct Node {
     pub network: Network,
     pub role: Role,
     pub address: Address,
-    data: PathBuf,
+    /// The bytes that are free on its disk, and its size.
+    room: Gauge<(u64, u64)>,
     disk: Arc<RealDisk>,
     stopping: AtomicBool,
 }
@@ -48,7 +50,12 @@ impl Node {
         address: Address,
         (data, disk): (PathBuf, Arc<RealDisk>),
     ) -> Self {
-        Self { membership, network, role, address, data, disk, stopping: AtomicBool::new(false) }
+        let room = Gauge::start("room", move || {
+            rustix::fs::statvfs(&data).map_or((0, 0), |disk| {
+                (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize)
+            })
+        });
+        Self { membership, network, role, address, room, disk, stopping: AtomicBool::new(false) }
     }
 
     /// Gives up whatever others depend on, so that this node's going costs nobody an error.
@@ -86,8 +93,7 @@ impl Node {
         let seconds = |time: SystemTime| {
             time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_secs())
         };
-        let (disk_free_bytes, disk_total_bytes) = rustix::fs::statvfs(&self.data)
-            .map_or((0, 0), |disk| (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize));
+        let (disk_free_bytes, disk_total_bytes) = self.room.latest();
         let (roster, connected) = (self.membership.roster(), self.network.connected());
         let mut unreachable: Vec<_> = roster.node.iter().map(|member| member.name).collect();
         unreachable.retain(|name| *name != self.membership.me() && !connected.contains(name));
