@@ -7,9 +7,11 @@
 **Cause,** by reading. `HeldHome::clear` removes the folder, where it should empty it. `init` uses it too.
 
 **Fix.** The file `unfinished` names the new cluster's id before any node's folder is written. The next run empties a node's folder only if its label has that id and no process holds it. The label goes last.
-Anything else stays, and the run is refused. A link or a mount point is never removed.
+Anything else stays, and the run is refused. A node's link or mount point is never removed.
 
-**Cost.** What 0.5.0 left behind a link or a mount point has no such proof, nor has a linked `keys` or `bundles`. The error names the folder, and the operator empties it.
+**Cost.** What 0.5.0 left behind a link or a mount point has no such proof. The error names the folder, and the operator empties it.
+
+**Left.** A linked `keys` or `bundles` has no label, so its link is deleted as before, and the second run writes them under `--dir`. Refusing those stopped ordinary work, as the `opsfix3` tester, a model, showed: `operations/restore_stuck_on_linked_keys`. A mount point with `lost+found` is refused even at the first run.
 
 **Tests.** `operations/second_restore_leaves_its_disk` and `second_restore_erases_linked_log`.
 

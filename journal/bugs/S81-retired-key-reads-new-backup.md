@@ -1,14 +1,16 @@
 # S81: after `rotate-key`, an auditor's old keys still read new backups
 
-**Found by** a tester's lead, which the `archive` fixer, a model, showed.
+**Found by** a tester's lead, which the `archive` fixer, a model, showed. **It is open,** and one fix was undone.
 
-**Cause.** A backup's key was always derived from `checkpoint.key`, and `archive key` prints that one too.
+**Cause.** A backup's key is always derived from `checkpoint.key`, and `archive key` prints that one too.
 
-**Fix.** `backup` writes with the newest key of `archive.key`, once a rotation has put one there. If the cluster has a newer one than the folder, it warns.
+**What failed.** `backup` wrote with the newest key of its folder's `archive.key`, and warned if the cluster had a newer one. The `opsfix3` tester, a model, showed that this was worse than the bug:
 
-**What was weighed.** Taking the key from the cluster would need no copying. But if the operator has lost the file, every backup would then be useless, and a backup is the way out.
-Refusing would stop a nightly backup for the same reason. The lone key of 0.5.0's `archive set` is not used, since the off-site copy may lack it.
+- Another cluster's file made a backup that the cluster's own keys could not restore: `archives/backup_takes_foreign_key`.
+- A machine without the file could no longer add to a backup: `archives/backup_machine_stops_after_rotation`.
+- After `archive stop` there was no warning.
 
-**Cost.** Later parts of a backup need `archive.key`, as the archives do. A machine that lacks it uses the retired key, and cannot add to a backup that has the new one.
+Taking the key from the cluster was weighed too. If the operator has lost the file, every backup would then be useless, and a backup is the way out.
+A fix must prove that the key is this cluster's, and add to a backup without opening its last part.
 
-**Test.** `archives/retired_key_reads_new_backup`.
+**Test.** `archives/retired_key_reads_new_backup`, which is expected to fail.

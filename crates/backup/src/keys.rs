@@ -31,12 +31,6 @@ pub(crate) fn writing_keys(home: &Home) -> Result<Keyring, BackupError> {
     Ok(archive_keys(home)?.unwrap_or_else(|| Keyring::of_archives(seed.expose())))
 }
 
-/// The same, but empty until `rotate-key` has put one in front. Only that command makes sure that
-/// the off-site copy has a key which is not derived.
-pub(crate) fn rotated_keys(home: &Home) -> Result<Keyring, BackupError> {
-    Ok(archive_keys(home)?.filter(|it| it.ids().count() > 1).unwrap_or_default())
-}
-
 /// `None` until `archive set` has saved them.
 pub(crate) fn archive_keys(home: &Home) -> Result<Option<Keyring>, BackupError> {
     let path = home.key_path(Peer::Operator, KeyFile::Archive);

@@ -15,7 +15,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
-use crate::keys::{backup_keys, rotated_keys};
+use crate::keys::backup_keys;
 use crate::{BackupError, Source, operators_keys};
 
 /// How long one question goes round the replicas. It outlasts a restart or an election.
@@ -146,28 +146,9 @@ impl LiveLog {
         }))
     }
 
-    /// The keys to write a backup with. A rotated one is never taken from the cluster: if the
-    /// operator has lost it, a backup is the way out.
+    /// The keys to write a backup with. A machine that has only the operator's TLS key gets the
+    /// first from a replica, which would give it every entry anyway.
     pub fn backup_keys(&self) -> Result<Keyring, BackupError> {
-        Ok(rotated_keys(self.operator.home())?.and(self.first_backup_keys()?))
-    }
-
-    /// Whether a projection says that `rotate-key` has made a key which is not among these.
-    pub fn has_newer_key(&self, keys: &Keyring) -> bool {
-        let ask = async |id| {
-            Control::connect(&self.operator, Peer::Projection(id)).await?.archives().await
-        };
-        let asks = FuturesUnordered::from_iter(self.operator.roster().projections().map(ask));
-        let mut answers = asks.filter_map(|it| std::future::ready(it.ok()));
-        let first = async { tokio::time::timeout(RECORDS_PATIENCE, answers.next()).await };
-        let Ok(Some((Some(settings), _))) = self.runtime.block_on(first) else { return false };
-        // Before any rotation there are two: that of the archives, and that of the backups.
-        matches!(settings.key_ids[..], [newest, _, _, ..] if keys.ids().all(|it| it != newest))
-    }
-
-    /// A machine that has only the operator's TLS key gets the derived key from a replica, which
-    /// would give it every entry anyway.
-    fn first_backup_keys(&self) -> Result<Keyring, BackupError> {
         let home = self.operator.home();
         let (own, path) =
             (operators_keys(home)?, home.key_path(Peer::Operator, KeyFile::Checkpoint));

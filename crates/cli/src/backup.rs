@@ -76,12 +76,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if checked.cold_parts > 0 {
         remark!("warning: {} parts are in cold storage, and were not read", checked.cold_parts);
     }
-    if !is_plain && log.has_newer_key(&keys) {
-        remark!(
-            "warning: this folder lacks the key that `archive rotate-key` made, so a retired key opens \
-             this backup. Copy keys/operator/archive.key here"
-        );
-    }
     if is_plain {
         say!("It is not encrypted, so that 0.4.0 can restore it, until every node is upgraded.");
     } else if plain_upto > Position::ORIGIN {

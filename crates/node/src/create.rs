@@ -146,6 +146,10 @@ impl HeldHome {
             let path = self.home.folder().join(name);
             let removal = match owner.zip(name.parse().ok()) {
                 Some((cluster, node)) => folder::empty_if_of(&path, cluster, node),
+                // A link gives way, and what it leads to stays.
+                None if path.is_symlink() && name.parse::<Peer>().is_err() => {
+                    fs::remove_file(&path)
+                }
                 None => remove_unless_elsewhere(&path),
             };
             match removal {
