@@ -11,7 +11,7 @@ Anything else stays, and the run is refused. A node's link or mount point is nev
 
 **Cost.** What 0.5.0 left behind a link or a mount point has no such proof. The error names the folder, and the operator empties it.
 
-**Left.** A linked `keys` or `bundles` has no label, so its link is deleted as before, and the second run writes them under `--dir`. Refusing those stopped ordinary work, as the `opsfix3` tester, a model, showed: `operations/restore_stuck_on_linked_keys`. A mount point with `lost+found` is refused even at the first run.
+**Left.** A linked `keys` or `bundles` has no label, so its link is deleted as before, and the second run writes them under `--dir`. Refusing those stopped ordinary work, as the `opsfix3` tester, a model, showed: `operations/restore_stuck_on_linked_keys`, which is still expected to fail. A mount point with `lost+found` is refused even at the first run.
 
 **Tests.** `operations/second_restore_leaves_its_disk` and `second_restore_erases_linked_log`.
 

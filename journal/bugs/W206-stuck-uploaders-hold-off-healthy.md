@@ -36,3 +36,6 @@ Each projection whose parts alone hung cost 6 s, and one whose applying lagged k
 All three have one cause: the one that waited went by the other's word. Now each has [a deadline of its own](../archive-deadline.md).
 
 **Tests.** `archives/slow_joiner_keeps_turn` is level after 9 s (one run, debug build, load of 100). `turns.rs` has all three cases on a virtual clock.
+
+**Still open.** The `opsfix3` tester, a model, put twelve projections on one link of 3 MB/s each way. From the first full join on they step in one by one, and a lost site loses 58 s, as it did before the deadline: `archives/shared_link_still_stampedes`.
+Giving every join and take-over a turn of 120 s was tried, and lost 58 s too.

@@ -24,7 +24,9 @@ def check() -> list[str]:
             if file.stem != "tls":
                 file.unlink()
         if os.environ.get("CONTROL") != "1":
-            daybook("archive", "rotate-key", "--config", c.config, "--keys", safe).check_returncode()
+            daybook(
+                "archive", "rotate-key", "--config", c.config, "--keys", safe
+            ).check_returncode()
         daybook("backup", "--config", c.config, "--to", backup).check_returncode()
         db.execute("CREATE TABLE t (n INT)")
         quick = daybook("backup", "--config", other / "cluster.toml", "--to", backup, "--quick")

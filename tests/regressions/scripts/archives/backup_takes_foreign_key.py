@@ -18,11 +18,15 @@ NEEDED = ["cluster.toml", "keys/ca.crt", "keys/operator/tls.key", "keys/operator
 def check() -> list[str]:
     with Cluster() as trial, Cluster() as c:
         backup, safe, machine = (c.scratch / it for it in ("backup", "safe", "machine"))
-        daybook("archive", "set", "--config", trial.config, c.scratch / "archive").check_returncode()
+        daybook(
+            "archive", "set", "--config", trial.config, c.scratch / "archive"
+        ).check_returncode()
         shutil.copytree(trial.dir / "keys", safe / "keys")
         shutil.copy(trial.config, safe)
         if os.environ.get("CONTROL") != "1":
-            daybook("archive", "rotate-key", "--config", trial.config, "--keys", safe).check_returncode()
+            daybook(
+                "archive", "rotate-key", "--config", trial.config, "--keys", safe
+            ).check_returncode()
         (machine / "keys/operator").mkdir(0o700, parents=True)
         shutil.copy(trial.dir / "keys/operator/archive.key", machine / "keys/operator")
         for name in NEEDED:

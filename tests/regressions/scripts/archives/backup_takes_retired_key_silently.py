@@ -26,7 +26,9 @@ def check() -> list[str]:
         done = daybook("backup", "--config", other / "cluster.toml", "--to", backup)
         done.check_returncode()
         opens = daybook("verify", "--data", backup, "--keys", other).returncode == 0
-        return ["retired keys open the backup, and nothing warned"] * (opens and "retired" not in done.stderr)
+        return ["retired keys open the backup, and nothing warned"] * (
+            opens and "retired" not in done.stderr
+        )
 
 
 run(check)
