@@ -134,9 +134,7 @@ impl Layout {
         }
         let base = match (base, label) {
             (base, None) => base,
-            (None, Some(label)) => {
-                Some(Base { position: manifest.head.tip.position, label }.into())
-            }
+            (None, Some(label)) => Some(Base::new(manifest.head.tip.position, label).into()),
             (Some(_), Some(_)) => return Err(StoreError::Caching),
         };
         if let Some(base) = &base {

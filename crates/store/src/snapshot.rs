@@ -34,21 +34,36 @@ impl Snapshot {
         through: Position,
     ) -> Result<Box<dyn Cursor>> {
         let window = Window { after, through: through.min(self.position) };
-        Ok(Box::new(Live::new(&self.view, range, window)?))
+        self.live(range, window)
+    }
+
+    fn live(&self, range: &KeyRange, window: Window) -> Result<Box<dyn Cursor>> {
+        self.view.cursor_on_any_base(range, move |view, range| {
+            Ok(Box::new(Live::new(view, range, window)?))
+        })
     }
 
     fn window(&self) -> Window {
         Window::through(self.position)
     }
 
-    fn changes(&self, range: &KeyRange, from: Position, to: Position) -> Result<Latest> {
+    fn changes(
+        &self,
+        range: &KeyRange,
+        from: Position,
+        to: Position,
+        inserts: Inserts,
+    ) -> Result<Box<dyn Cursor>> {
         self.view.check(from, self.position)?;
         self.view.check(to, self.position)?;
         if from > to {
             return Err(StoreError::Backward { from, to });
         }
         let window = Window { after: from, through: to };
-        Ok(Latest::new(self.view.sources(range, window)?, end_of(range), window))
+        self.view.cursor_on_any_base(range, move |view, range| {
+            let changes = Latest::new(view.sources(range, window)?, end_of(range), window);
+            Ok(Box::new(Diff::new(changes, view.clone(), inserts)))
+        })
     }
 
     fn tail_sample(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], u64)> {
@@ -79,7 +94,7 @@ impl Reader for Snapshot {
     }
 
     fn scan(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
-        Ok(Box::new(Live::new(&self.view, range, self.window())?))
+        self.live(range, self.window())
     }
 
     fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
@@ -87,7 +102,7 @@ impl Reader for Snapshot {
     }
 
     fn scan_after(&self, range: &KeyRange, after: Position) -> Result<Box<dyn Cursor>> {
-        Ok(Box::new(Live::new(&self.view, range, Window { after, through: self.position })?))
+        self.live(range, Window { after, through: self.position })
     }
 
     fn history_within(
@@ -99,11 +114,9 @@ impl Reader for Snapshot {
         // Only the versions up to the horizon can tell which of them was live at it.
         let (horizon, through) = (self.horizon(), through.clamp(self.horizon(), self.position));
         let window = Window { after: after.max(horizon), through };
-        Ok(Box::new(if after < horizon {
-            History::with_start(&self.view, range, window)?
-        } else {
-            History::within(&self.view, range, window)?
-        }))
+        let open = if after < horizon { History::with_start } else { History::within };
+        self.view
+            .cursor_on_any_base(range, move |view, range| Ok(Box::new(open(view, range, window)?)))
     }
 
     fn position_at(&self, time: Timestamp) -> Result<Option<Position>> {
@@ -111,11 +124,7 @@ impl Reader for Snapshot {
     }
 
     fn diff(&self, range: &KeyRange, from: Position, to: Position) -> Result<Box<dyn Cursor>> {
-        Ok(Box::new(Diff::new(
-            self.changes(range, from, to)?,
-            self.view.clone(),
-            Inserts::Anywhere,
-        )))
+        self.changes(range, from, to, Inserts::Anywhere)
     }
 
     fn diff_of_rows(
@@ -124,7 +133,7 @@ impl Reader for Snapshot {
         from: Position,
         to: Position,
     ) -> Result<Box<dyn Cursor>> {
-        Ok(Box::new(Diff::new(self.changes(range, from, to)?, self.view.clone(), Inserts::OnlyNew)))
+        self.changes(range, from, to, Inserts::OnlyNew)
     }
 
     fn stamp(&self, position: Position) -> Result<Stamp> {
@@ -167,9 +176,12 @@ impl Reader for Snapshot {
         let parts = parts.clamp(1, 1 << 16);
         let mut samples: Vec<_> =
             self.tail_sample(range).map(|(key, versions)| (key.to_vec(), versions)).collect();
-        for run in self.view.runs(self.window()) {
-            run.sample(range, SAMPLES_PER_PART * parts, &mut samples)?;
-        }
+        let of_tail = samples.len();
+        self.view.on_any_base(|view| {
+            samples.truncate(of_tail);
+            let mut runs = view.runs(self.window());
+            runs.try_for_each(|run| run.sample(range, SAMPLES_PER_PART * parts, &mut samples))
+        })?;
         samples.sort_unstable();
         let total: u64 = samples.iter().map(|(_, versions)| versions).sum();
         let (mut ranges, mut start, mut passed) = (Vec::new(), range.start.clone(), 0);
@@ -194,12 +206,16 @@ impl Reader for Snapshot {
         for segment in self.view.segments(self.window()) {
             segment.keep_last(&mut rest, versions, self.position);
         }
-        self.view.runs(self.window()).try_for_each(|run| run.keep_last(&mut rest, versions))?;
+        self.view.on_any_base(|view| {
+            view.runs(self.window()).try_for_each(|run| run.keep_last(&mut rest, versions))
+        })?;
         Ok(rest.start)
     }
 
     fn estimate(&self, range: &KeyRange) -> Result<u64> {
-        let tail = self.tail_sample(range).map(|(_, versions)| Ok(versions));
-        self.view.runs(self.window()).map(|run| run.estimate(range)).chain(tail).sum()
+        self.view.on_any_base(|view| {
+            let tail = self.tail_sample(range).map(|(_, versions)| Ok(versions));
+            view.runs(self.window()).map(|run| run.estimate(range)).chain(tail).sum()
+        })
     }
 }

@@ -217,13 +217,15 @@ impl View {
                 }
             }
         }
-        let mut changes = Latest::new(self.run_sources(range, window)?, end_of(range), window);
-        while let Some(source) = changes.next(Deletes::Keep)? {
-            if matters(source.key())? {
-                return Ok(Some(source.position()));
+        self.on_any_base(|view| {
+            let mut changes = Latest::new(view.run_sources(range, window)?, end_of(range), window);
+            while let Some(source) = changes.next(Deletes::Keep)? {
+                if matters(source.key())? {
+                    return Ok(Some(source.position()));
+                }
             }
-        }
-        Ok(None)
+            Ok(None)
+        })
     }
 
     /// Starts a digest of what `horizon` retains up to `position`.
@@ -287,14 +289,18 @@ impl View {
                 return Ok(in_window(segment.version(id).to_version()));
             }
         }
-        let Layout { runs, directory, .. } = &*self.parts.layout;
-        let found = directory.search(runs, window, sought, |run| {
-            let Some(table) = run.table_for(key, lead, at) else { return Ok(None) };
-            match &mut trail {
-                _ if !table.may_have(key, hash)? => Ok(None),
-                Some(trail) => trail.get(table, key, at),
-                None => table.get(key, at),
-            }
+        let found = self.on_any_base(|view| {
+            // Its handles are those of the first base.
+            let mut trail = trail.take();
+            let Layout { runs, directory, .. } = &*view.parts.layout;
+            directory.search(runs, window, sought, |run| {
+                let Some(table) = run.table_for(key, lead, at) else { return Ok(None) };
+                match &mut trail {
+                    _ if !table.may_have(key, hash)? => Ok(None),
+                    Some(trail) => trail.get(table, key, at),
+                    None => table.get(key, at),
+                }
+            })
         })?;
         Ok(found.and_then(in_window))
     }
@@ -342,9 +348,9 @@ impl View {
     pub(crate) fn with_stamps<T>(
         &self,
         position: Position,
-        read: impl FnOnce(&[StampRef<'_>]) -> T,
+        mut read: impl FnMut(&[StampRef<'_>]) -> T,
     ) -> Result<T> {
-        let found = self.find_stamps(position, read)?;
+        let found = self.on_any_base(|view| view.find_stamps(position, &mut read))?;
         Ok(found
             .unwrap_or_else(|| panic!("no run holds the stamp of entry {position}, in {self:?}")))
     }

@@ -93,6 +93,10 @@ impl Patience {
         }
     }
 
+    pub fn is_for_client(&self) -> bool {
+        self.interrupt.is_some()
+    }
+
     pub fn has_ended(&self) -> bool {
         self.began.elapsed() >= self.limit
             || self.interrupt.as_ref().is_some_and(|it| it.check().is_err())

@@ -102,6 +102,10 @@ impl Reach for Outside {
         !patience.has_ended()
     }
 
+    fn is_for_client(&self, patience: &Patience) -> bool {
+        patience.is_for_client()
+    }
+
     fn close(&self, place: &str, unused: impl Send + 'static) {
         self.pool(place).spawn_blocking(move || drop(unused));
     }

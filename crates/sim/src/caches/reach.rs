@@ -152,5 +152,9 @@ impl Reach for Outside {
         false
     }
 
+    fn is_for_client(&self, (): &()) -> bool {
+        false
+    }
+
     fn close(&self, _: &str, _: impl Send) {}
 }

@@ -43,6 +43,9 @@ pub trait Reach: Access<Objects: Sync> + 'static {
     /// Waits a moment, and returns whether there is patience for another try.
     fn pause(&self, patience: &Self::Patience) -> bool;
 
+    /// Whether it is a statement's. The node's own threads must not wait for a change of lender, which they make.
+    fn is_for_client(&self, patience: &Self::Patience) -> bool;
+
     /// Drops what may wait for an archive as it closes.
     fn close(&self, place: &str, unused: impl Send + 'static);
 }

@@ -22,6 +22,8 @@ pub struct Shelf<R: Reach> {
     doubt: Mutex<Option<(Chunk, Option<Failure>)>>,
     /// Whether the lender failed to renew the loan's advance, when it was last asked.
     pub has_lost_lender: AtomicBool,
+    /// Whether the store rests on another, from which its readers can go on.
+    pub is_left: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -33,9 +35,9 @@ pub struct Failure {
 
 impl<R: Reach> Shelf<R> {
     pub fn new(reach: Arc<R>, loan: Loan) -> Self {
-        let (excerpts, opening, doubt, has_lost_lender) = Default::default();
+        let (excerpts, opening, doubt, has_lost_lender, is_left) = Default::default();
         let keys = reach.keys(&loan.settings);
-        Self { reach, loan, keys, excerpts, opening, doubt, has_lost_lender }
+        Self { reach, loan, keys, excerpts, opening, doubt, has_lost_lender, is_left }
     }
 
     pub fn has_keys(&self) -> bool {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use daybook_archive::snapshot::{Loan, Registry, hold};
+use daybook_format::ProjectionId;
 use daybook_lock::{Mutex, RwLock};
 use daybook_projection::{Projection, Wanted};
 use daybook_store::{Care, Chunk, Store, Supplier};
@@ -67,9 +68,11 @@ impl<R: Reach> Supply<R> {
         let (shelves, mut outcome) = (labels.iter().filter_map(|it| self.shelf(it)), Ok(()));
         for shelf in shelves {
             let Loan { place, named, advance, .. } = &shelf.loan;
+            shelf.is_left.store(projection.store().label() != Some(shelf.loan.encode()), Relaxed);
             if let Some(advance) = advance {
                 let wanted = Wanted::Renewal(advance.manifest);
-                let answer = self.reach.patiently(|it| self.reach.ask(advance.lender, wanted, it));
+                let ask = || self.reach.patiently(|it| self.reach.ask(advance.lender, wanted, it));
+                let answer = self.is_connected(advance.lender).then(ask).flatten();
                 shelf.has_lost_lender.store(answer.is_none(), Relaxed);
             }
             outcome = outcome.and(match registry(place) {
@@ -101,6 +104,10 @@ impl<R: Reach> Supply<R> {
             wrong_reads: stats.wrong_reads,
             problem: unread.or_else(|| self.unadopted.lock().clone()),
         }
+    }
+
+    fn is_connected(&self, lender: ProjectionId) -> bool {
+        self.reach.peers().full.contains(&lender)
     }
 
     fn fetch_from(
@@ -135,12 +142,16 @@ impl<R: Reach> Supply<R> {
             Ok(None) => unlent(&shelf.loan),
             Err(failure) => failure.why,
         };
-        // Nobody else need have this file, so a lender that is only busy is waited for.
-        while let Some(lender) = lender.filter(|it| self.reach.peers().full.contains(it)) {
-            if let Some(bytes) = ask(lender) {
+        // Nobody else need have this file, so a lender that is only busy is waited for. If it has
+        // gone, its successor is: the store then goes on with the read from that one's files.
+        let Some(lender) = lender else { return Err(problem) };
+        while !(shelf.is_left.load(Relaxed) && shelf.has_lost_lender.load(Relaxed)) {
+            let is_connected = self.is_connected(lender);
+            if is_connected && let Some(bytes) = ask(lender) {
                 return Ok(bytes);
             }
-            if !self.reach.pause(patience) {
+            let may_wait = is_connected || self.reach.is_for_client(patience);
+            if !(may_wait && self.reach.pause(patience)) {
                 break;
             }
         }

@@ -8,8 +8,9 @@ mod adoption;
 mod borrowed;
 mod clip;
 mod pages;
+mod resumed;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use daybook_format::{Position, Tip};
@@ -19,6 +20,7 @@ pub(crate) use adoption::Adopter;
 pub(crate) use borrowed::Borrowed;
 
 use crate::layout::Layout;
+use crate::store::Shared;
 use crate::{Chunk, Result, Store};
 
 /// Where the bytes of published files come from.
@@ -67,6 +69,15 @@ pub(crate) struct Base {
     pub position: Position,
     /// Tells the supplier where the files are.
     pub label: Vec<u8>,
+    /// The store, once that has begun to move to another.
+    #[serde(skip)]
+    left_by: OnceLock<Weak<Shared>>,
+}
+
+impl Base {
+    pub fn new(position: Position, label: Vec<u8>) -> Self {
+        Self { position, label, left_by: OnceLock::new() }
+    }
 }
 
 /// Another store's durable state, which a caching store may take as its base.
@@ -101,13 +112,21 @@ impl Store {
     /// Durably replaces the whole state with `published`, even by an earlier one. Nothing may be
     /// applied meanwhile. Open views stay valid.
     pub fn start_from(&self, published: Published) -> Result<()> {
+        self.leave_base();
         self.0.replace(published.0, None)
     }
 
     /// Has [`Store::merge_step`] put `published` in place of all that it covers, once that is durable.
     /// It changes no answer. It is forgotten after an error, or unless it follows the present base.
     pub fn adopt(&self, published: Published) {
+        self.leave_base();
         self.0.adopter.lock().begin(published.0);
+    }
+
+    fn leave_base(&self) {
+        if let Some(base) = &self.0.layout().base {
+            base.left_by.get_or_init(|| Arc::downgrade(&self.0));
+        }
     }
 
     pub fn is_adopting(&self, label: &[u8]) -> bool {

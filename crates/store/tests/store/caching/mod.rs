@@ -6,10 +6,10 @@ mod site;
 
 use std::sync::Arc;
 
-use daybook_store::{Chunk, Options, Progress, Result, Store, StoreError};
+use daybook_store::{Chunk, Options, Progress, Result, Store, StoreError, View};
 use rand::Rng;
 
-use crate::harness::check_all;
+use crate::harness::{check_all, check_some};
 use site::Site;
 
 #[derive(Debug, Default)]
@@ -156,6 +156,46 @@ fn an_outage_stops_no_flush_merge_scrub_or_adoption() {
     assert_eq!(site.cache.store.cache_stats().unwrap().base.get(), 700);
     assert!(!site.read());
     site.finish();
+}
+
+/// Returns a view from before it moved to another store's files, and that view's label.
+fn change_lender(site: &mut Site) -> (View, Vec<u8>) {
+    let (view, label) = (site.cache.store.view(), site.cache.store.label().unwrap());
+    site.model.append_random(100);
+    site.full[1].settle(&mut site.model);
+    site.publish(1);
+    site.cache.settle(&mut site.model);
+    site.offer(true).unwrap();
+    site.cache.settle(&mut site.model);
+    (view, label)
+}
+
+#[test]
+fn a_read_whose_base_is_lost_at_any_fetch_goes_on_from_the_next() {
+    let mut site = resting(512);
+    let (view, label) = change_lender(&mut site);
+    let mut cut_short = 0;
+    for fetches in (0..1200).map(|round| round % 400) {
+        for is_whole in [false, true].into_iter().filter(|it| !it || fetches % 10 == 0) {
+            site.shelf.0.lock().dying = Some((label.clone(), fetches));
+            match is_whole {
+                true => check_all(&view, &site.model).unwrap(),
+                false => check_some(&view, &mut site.model).unwrap(),
+            }
+            cut_short += u32::from(matches!(site.shelf.0.lock().dying, Some((_, 0))));
+        }
+    }
+    assert!(cut_short > 200, "{cut_short}");
+}
+
+#[test]
+fn a_read_whose_base_is_lost_is_refused_if_the_next_may_lack_its_versions() {
+    let mut site = resting(512);
+    site.model.horizon_moves = 0.2;
+    let (view, label) = change_lender(&mut site);
+    assert!(site.cache.store.view().horizon() > view.horizon());
+    site.shelf.0.lock().dying = Some((label, 0));
+    assert!(matches!(check_all(&view, &site.model), Err(StoreError::Unfetched { .. })));
 }
 
 #[test]

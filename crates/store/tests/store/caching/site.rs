@@ -24,6 +24,8 @@ pub struct Archive {
     pub lies: f64,
     /// Whether even the surest source lies.
     pub is_never_sure: bool,
+    /// A label, and how many more of its fetches are answered.
+    pub dying: Option<(Vec<u8>, u32)>,
     random: ChaCha8Rng,
 }
 
@@ -31,7 +33,11 @@ pub struct Shelf(pub Mutex<Archive>);
 
 impl Supplier for Shelf {
     fn fetch(&self, label: &[u8], chunk: Chunk, care: Care) -> Result<Bytes, String> {
-        let Archive { snapshots, failures, lies, is_never_sure, random } = &mut *self.0.lock();
+        let Archive { snapshots, failures, lies, is_never_sure, dying, random } =
+            &mut *self.0.lock();
+        if let Some((_, left)) = dying.as_mut().filter(|it| it.0 == label) {
+            *left = left.checked_sub(1).ok_or("its lender has gone")?;
+        }
         let snapshot = snapshots.get(label).expect("a reader's snapshot was deleted");
         let mut bytes = snapshot.read(chunk).expect("it asked for an unpublished file").to_vec();
         if random.random_bool(*failures) {
@@ -66,7 +72,7 @@ impl Site {
         let (mut model, random) = (Model::new(seed), ChaCha8Rng::seed_from_u64(!seed));
         model.append_random(entries);
         let (snapshots, failures, lies, is_never_sure) = Default::default();
-        let archive = Archive { snapshots, failures, lies, is_never_sure, random };
+        let archive = Archive { snapshots, failures, lies, is_never_sure, dying: None, random };
         let mut site = Self {
             cache_bytes: [512, 2048, 1 << 20][model.random.random_range(0..3)],
             model,
