@@ -27,7 +27,12 @@ impl PeerMessage {
 
     /// The version that its receiver's build must support, unless every build knows it.
     pub fn since(&self) -> Option<ClusterVersion> {
-        let is_seventh = matches!(self.0, Message::AskHolding(_) | Message::Holding(_));
+        let is_seventh = matches!(
+            self.0,
+            Message::AskHolding(_)
+                | Message::Holding(_)
+                | Message::Raft { says: Says::AskPledge(_) | Says::Pledge { .. }, .. }
+        );
         is_seventh.then_some(ClusterVersion::SEVENTH)
     }
 
@@ -70,7 +75,7 @@ pub(crate) enum Message {
     Tip(Position, Option<Hash>),
     /// From a replica that takes no part: how much of the log have you synced?
     AskHolding(u64),
-    /// The answer, which only a confirmed replica gives.
+    /// The answer.
     Holding(Holding),
 }
 
@@ -78,8 +83,10 @@ pub(crate) enum Message {
 pub(crate) struct Holding {
     pub ask: u64,
     pub term: Term,
-    /// Its disk holds the log of that term's leader up to here.
+    /// Its disk holds the log of that term's leader up to here. The origin, unless it is confirmed.
     pub durable: Position,
+    /// It knows the log to be committed up to here, and has that on its disk or below its floor.
+    pub settled: Position,
     /// Where its log ends, if it is that leader.
     pub leader_last: Option<Position>,
 }
@@ -96,8 +103,7 @@ pub(crate) enum Says {
     Outdated,
     /// My log has named a later incarnation of you than this one, and that one is silent.
     Retired(Incarnation),
-    /// From the leader: nothing can commit while this incarnation of you stays confirmed and lacks
-    /// my last incarnation entry.
+    /// Only a leader of 0.5.0 or earlier says this, and it is ignored.
     InTheWay(Incarnation),
     /// From the leader: stand for election now, if your log ends at `last` as mine does.
     TakeOver {
@@ -108,6 +114,13 @@ pub(crate) enum Says {
     Resigned,
     /// From the leader: go on from here, since I have left what you lack to the archives.
     Floor(Box<Floor>),
+    /// From the leader: a majority holds my incarnation entry at this position. Vote as if you did.
+    AskPledge(Position),
+    /// The answer.
+    Pledge {
+        to: Incarnation,
+        at: Position,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
