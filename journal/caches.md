@@ -112,5 +112,4 @@ The main job met its limits meanwhile. No larger store was tried here.
 
 - The first snapshot after a cleanup has new files only, so it starts every cache cold.
 - No cache in the simulator has SQL sessions, and a fetch there takes no time.
-- A statement whose lender has died is not run again on the next one.
 - The console's queries, and logins, wait the default five seconds for a fetch.

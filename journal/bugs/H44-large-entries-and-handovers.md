@@ -9,9 +9,11 @@
 | K37, waits | A projection that shed ended an open transaction | It ended every wait to catch up, 16 times a second | It does so only after half a second with no gain | `availability/shedding_ends_open_transaction` |
 | K33 | Beside two busy programs, a report of a fraction of a second had not ended after a minute | Under `SCHED_IDLE` it got 0.15% of the core, whatever locks it held | Reports run at nice 10. It took 9 s | `availability/report_gets_no_core` |
 | K38 | Half of a crowd of 900 began TLS within 0.04 s | All their waits ended after the same 3 s | The line's pace follows its length, and a second line comes before the password | `availability/crowd_passes_at_once`, and the turnstile's own |
+| K41 | A projection that was far behind began a row again each time that it lost its source | A parcel is of use only when whole | After one such loss, the entry is offered, and gathered in parts. Always offering would cost round trips for each large entry | The scenario `old-long-entry-outlasts-sources` |
 
 **Not reproduced.** Two scripts tried to stall a small range behind a report that was sorting the tail at idle priority, and the range took 0.11 s at most. So K33's test shows the starved thread, and not a waiter behind it.
 Neither the cleanup of 1.2 billion versions nor `scripts/benchmark crowd` was run again.
+For K45, a shim was to slow the syncs at the first large write, but it never saw that write. K44 and K48 were not tried.
 
 ## Choices
 

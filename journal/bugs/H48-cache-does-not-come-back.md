@@ -11,6 +11,19 @@
 
 **Cost.** A cache that starts again replays from the older snapshot, or takes a peer's files, and does not serve meanwhile.
 
-**Not covered.** K39 and K40, which are about load and a lender's death.
-
 **Tests.** `caches/cold_cache_never_leaves_lost_archive`, `cold_cache_blames_upgrade`, `empty_cache_waits_on_spoiled_manifest` and `blip_uses_up_caches_doubt`.
+
+## A lender's death (K40)
+
+**How it showed.** The moment that its lender was killed, a cache's scan, write, open transaction and open cursor all got `YD003`.
+
+**Cause.** Only the lender has an advance's newest files, and a view keeps the files that it began with. No other source can give those bytes.
+
+**Fix.** A statement's miss waits until the cache rests on another lender. The store then repeats the lookup on those files, or opens the cursor again after the last version that it gave.
+Running the statement again was not chosen, since rows may have left, and an open transaction would still hold the old view.
+
+**Test.** `caches/lenders_death_fails_statements`, where they now wait 0.7 to 1.1 s. In `crates/store`, a base is lost after each of its first 400 fetches, and every answer is compared with the model.
+
+**Cost.** A cache's cursors copy each key that they give. A lender counts as lost as soon as its connection closes, and not 2 s later, so a brief cut can leave the cache cold.
+
+**What remains.** The read still fails if the horizon or the floor of reads has moved meanwhile, since the new files may lack its versions. K39, where emptied caches were seen to fail others' requests, was not reproduced or traced.

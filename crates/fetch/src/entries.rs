@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use daybook_format::parts::Offer;
 use daybook_format::protocol::Stretch;
 use daybook_format::pull::{Piece, Pull, WantedEntries};
 use daybook_format::{Batch, LogId, MAX_BODY_BYTES, Position, Term, Time, Tip, packable};
@@ -59,6 +60,8 @@ pub enum Found {
     Damaged,
     /// It has committed, and the source leaves it to archives that it cannot read just now.
     Unavailable,
+    /// It is large, and the receiver has asked to gather such entries in parts.
+    Offer(Offer),
 }
 
 impl Found {
@@ -145,6 +148,7 @@ impl EntryFetch {
             // A source that has run out may well have more in a moment.
             match found {
                 Some(Found::Absent { .. }) if reached > asked.after => self.fetch.stop(),
+                Some(Found::Offer(offer)) if offer.before.position == reached => self.fetch.stop(),
                 _ => self.fetch.pass_over(from),
             }
             return found;
@@ -167,6 +171,11 @@ impl EntryFetch {
     /// As [`Fetch::pass_over`]: for a source that has gone, or whose blocks were unsound.
     pub fn pass_over(&mut self, source: LogId) {
         self.fetch.pass_over(source);
+    }
+
+    /// As [`Fetch::partial_bytes`].
+    pub fn partial_bytes(&self) -> usize {
+        self.fetch.partial_bytes()
     }
 
     /// As [`Fetch::expect`].

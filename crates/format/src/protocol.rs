@@ -72,6 +72,8 @@ pub enum ToLog {
     /// To the leader, with each `AskCommit` of a projection that serves, from cluster version 7 on.
     /// `round_trip` is the usual wait for a commit point. It affects only who waits for whom.
     Pace { applied: Position, round_trip: Duration },
+    /// `Pull`, from cluster version 7 on. A stream that it opens ends at a large entry, with an offer of that.
+    PullOffers(Pull<WantedEntries>),
 }
 
 /// A proposal is bulk if its body has this many bytes.

@@ -68,7 +68,7 @@ impl Mending {
         self.others.hear(&input);
         match input {
             Input::Peer { from, message: PeerMessage(Message::Pull(pull)) } => {
-                self.loans.hear(now, Borrower::Peer(from), pull);
+                self.loans.hear(now, Borrower::Peer(from), pull, false);
             }
             Input::Peer { from, message: PeerMessage(Message::Piece(piece)) } => {
                 for found in self.fetch.take(now, from, piece) {
@@ -135,7 +135,7 @@ impl Mending {
                 question.refusals.insert(from, Some(last));
                 committed_term > hole.term
             }
-            Found::Unavailable => return Ok(()),
+            Found::Unavailable | Found::Offer(_) => return Ok(()),
             Found::Damaged => {
                 question.refusals.insert(from, None);
                 false

@@ -58,7 +58,9 @@ impl Running {
                 Message::AskHolding(_) | Message::Holding(_) => {}
                 Message::AskTip(position) => self.vouch(from, position),
                 Message::Tip(at, hash) => core.storage.catch_up.hear_tip(from, at, hash),
-                Message::Pull(pull) => self.loans.hear(core.now.time, Borrower::Peer(from), pull),
+                Message::Pull(pull) => {
+                    self.loans.hear(core.now.time, Borrower::Peer(from), pull, false)
+                }
                 Message::Piece(piece) => {
                     core.storage.upkeep.take(core.now.time, from, piece.clone());
                     core.storage.catch_up.take(core.now.time, from, piece);
@@ -119,7 +121,7 @@ impl Running {
         if let ToLog::AskCommit { .. } = message {
             core.reach.hear_ask(core.now.time, client);
         }
-        let takes_offers = matches!(message, ToLog::FollowOffers { .. });
+        let takes_offers = matches!(message, ToLog::FollowOffers { .. } | ToLog::PullOffers(_));
         match (message, &mut self.raft.leader) {
             (
                 ToLog::Follow { feed, after, round_trip }
@@ -133,12 +135,12 @@ impl Running {
             (ToLog::Witness(_), _) => {}
             (ToLog::Stranded { term }, _) => core.reach.hear_stranded(core.now.time, client, term),
             (ToLog::Unfollow { feed }, _) => self.feeds.unfollow(client, feed),
-            (ToLog::Pull(mut pull), _) => {
+            (ToLog::Pull(mut pull) | ToLog::PullOffers(mut pull), _) => {
                 // An unconfirmed replica says that it has nothing, which is quicker than silence.
                 if let Some(wanted) = pull.want.as_mut().filter(|_| !core.me.confirmed) {
                     wanted.last = wanted.after;
                 }
-                self.loans.hear(core.now.time, Borrower::Client(client), pull)
+                self.loans.hear(core.now.time, Borrower::Client(client), pull, takes_offers)
             }
             (ToLog::Query { ask, query: Query::Entries { after, last } }, _) => {
                 if core.me.confirmed && after <= last && last <= core.storage.commit() {

@@ -19,7 +19,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use priority::{give_way, lower_priority, take_only_spare_time, takes_only_spare_time};
+pub use priority::{give_way, lower_priority, work_for_reports, works_for_reports};
 pub use random::{Random, random};
 pub use simulated::{Driven, Simulated};
 pub use task::{

@@ -20,7 +20,7 @@ const LONGEST_REST: Duration = Duration::from_secs(10);
 
 thread_local! {
     static MAY_GIVE_WAY: Cell<bool> = const { Cell::new(false) };
-    static TAKES_SPARE_TIME: Cell<bool> = const { Cell::new(false) };
+    static WORKS_FOR_REPORTS: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Whoever takes one from here sends it work.
@@ -37,21 +37,20 @@ pub fn lower_priority() {
 
 /// The same, for a thread that will work only for reports. It must still get a share of a busy
 /// core, since it takes locks that all threads need: see `journal/bugs/H44-large-entries-and-handovers.md`.
-pub fn take_only_spare_time() {
-    TAKES_SPARE_TIME.set(true);
+pub fn work_for_reports() {
+    WORKS_FOR_REPORTS.set(true);
     lower_priority();
 }
 
-/// If so, every thread that this one starts does too.
-pub fn takes_only_spare_time() -> bool {
-    TAKES_SPARE_TIME.get()
+pub fn works_for_reports() -> bool {
+    WORKS_FOR_REPORTS.get()
 }
 
-/// [`take_only_spare_time`], once, if the thread came from [`crate::spawn_yielding`].
+/// [`work_for_reports`], once, if the thread came from [`crate::spawn_yielding`].
 #[inline]
 pub fn give_way() {
     if MAY_GIVE_WAY.replace(false) {
-        take_only_spare_time();
+        work_for_reports();
     }
 }
 

@@ -11,16 +11,25 @@ use crate::message::Message;
 use crate::storage::{Borrower, LendJob, Lent, Shelf};
 use crate::storage::{Requests, Work};
 
+/// Each stream has what is wanted, and whether a large entry is to be offered.
 #[derive(Debug, Default)]
-pub struct Loans(Lender<Borrower, WantedEntries>);
+pub struct Loans(Lender<Borrower, (WantedEntries, bool)>);
 
 impl Loans {
-    pub fn hear(&mut self, now: Time, from: Borrower, mut pull: Pull<WantedEntries>) {
+    pub fn hear(
+        &mut self,
+        now: Time,
+        from: Borrower,
+        mut pull: Pull<WantedEntries>,
+        takes_offers: bool,
+    ) {
         // Whatever a projection asks, it gets committed entries only.
         if let (Borrower::Client(_), Some(wanted)) = (from, &mut pull.want) {
             wanted.hash = None;
         }
-        self.0.hear(now, from, pull);
+        let Pull { stream, want, until, piece_bytes } = pull;
+        let want = want.map(|wanted| (wanted, takes_offers));
+        self.0.hear(now, from, Pull { stream, want, until, piece_bytes });
     }
 
     /// Returns the error that the read met, if any.
@@ -40,8 +49,8 @@ impl Loans {
             Borrower::Peer(peer) => out.peer(peer, Message::Piece(piece)),
             Borrower::Client(client) => out.client(client, FromLog::Piece(piece)),
         });
-        while let Some((loan, wanted)) = self.0.next_read() {
-            out.run(Work::Lend(LendJob { loan, wanted, shelf: find(wanted) }));
+        while let Some((loan, (wanted, takes_offers))) = self.0.next_read() {
+            out.run(Work::Lend(LendJob { loan, wanted, takes_offers, shelf: find(wanted) }));
         }
     }
 }

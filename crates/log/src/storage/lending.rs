@@ -5,6 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use daybook_disk::Disk;
 use daybook_fetch::{Block, Found, Loan};
+use daybook_format::codec::Decoder;
+use daybook_format::parts::Offer;
 use daybook_format::probe::planted;
 use daybook_format::protocol::Stretch;
 use daybook_format::pull::WantedEntries;
@@ -14,6 +16,9 @@ use super::catalog::Catalog;
 use super::segment::Segment;
 use super::{Recall, Storage, sealed};
 use crate::{ClientId, LogError, Sizes};
+
+/// A longer entry is offered to a receiver that has asked for that. It is about a parcel.
+const OFFERED_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Borrower {
@@ -25,6 +30,7 @@ pub enum Borrower {
 pub struct LendJob {
     pub loan: Loan<Borrower>,
     pub wanted: WantedEntries,
+    pub takes_offers: bool,
     pub shelf: Shelf,
 }
 
@@ -51,7 +57,8 @@ pub enum Shelf {
 pub struct Lent {
     pub loan: Loan<Borrower>,
     pub parcel: Bytes,
-    pub rest: Option<WantedEntries>,
+    /// With [`LendJob::takes_offers`].
+    pub rest: Option<(WantedEntries, bool)>,
     pub error: Option<LogError>,
 }
 
@@ -115,8 +122,31 @@ fn gather<E>(
     Ok(stretches)
 }
 
+/// The entries before the first large one, or else an offer of that.
+fn up_to_large(stretches: &[Stretch]) -> Option<Found> {
+    let (at, start, bytes) = stretches.iter().enumerate().find_map(|(at, stretch)| {
+        let mut rest = Decoder(stretch.entries.bytes());
+        loop {
+            let left = rest.0.len();
+            if rest.bytes().ok()?.len() > OFFERED_BYTES {
+                return Some((at, stretch.entries.len_bytes() - left, left - rest.0.len()));
+            }
+        }
+    })?;
+    let (Stretch { before, entries, .. }, earlier) = (&stretches[at], &stretches[..at]);
+    if at == 0 && start == 0 {
+        let after = entries.slice(0..bytes).chain(*before).ok()?;
+        return Some(Found::Offer(Offer { before: *before, after, bytes }));
+    }
+    let entries = entries.slice(0..start);
+    let head = Stretch { before: *before, after: entries.chain(*before).ok()?, entries };
+    Some(Found::Blocks(earlier.iter().chain((start > 0).then_some(&head)).map(Block::of).collect()))
+}
+
 impl Shelf {
-    fn read(self, after: Position) -> Result<Found, LogError> {
+    fn read(self, after: Position, takes_offers: bool) -> Result<Found, LogError> {
+        // The parts of an archived entry are not lent.
+        let takes_offers = takes_offers && !matches!(self, Self::Archive { .. });
         let stretches = match self {
             Self::Empty(found) => return Ok(found),
             Self::Memory(stretches) => stretches,
@@ -127,18 +157,23 @@ impl Shelf {
                 let stored =
                     || sealed::read_blocks(&*disk, &segment, after..last, sizes.message_bytes);
                 if let Some(blocks) = segment.is_sealed().then(stored).flatten() {
-                    return Ok(Found::Blocks(blocks));
+                    let unpack = || blocks.iter().map(Block::unpack).collect::<Option<Vec<_>>>();
+                    let is_long =
+                        takes_offers && blocks.iter().any(|it| it.bytes.len() > OFFERED_BYTES);
+                    let cut = is_long.then(unpack).flatten().and_then(|it| up_to_large(&it));
+                    return Ok(cut.unwrap_or(Found::Blocks(blocks)));
                 }
                 gather(after, last, &sizes, |after| segment.read(&*disk, after, last, 1))?
             }
         };
-        Ok(Found::Blocks(stretches.iter().map(Block::of).collect()))
+        let cut = takes_offers.then(|| up_to_large(&stretches)).flatten();
+        Ok(cut.unwrap_or_else(|| Found::Blocks(stretches.iter().map(Block::of).collect())))
     }
 }
 
 impl LendJob {
     pub fn run(self) -> Lent {
-        let found = self.shelf.read(self.wanted.after);
+        let found = self.shelf.read(self.wanted.after, self.takes_offers);
         let refusal = match found {
             Err(LogError::Archived { .. }) if planted("trim-outage-is-absence") => {
                 Found::Absent { committed_term: Default::default(), last: self.wanted.after }
@@ -147,6 +182,7 @@ impl LendJob {
             _ => Found::Damaged,
         };
         let (parcel, rest) = found.as_ref().unwrap_or(&refusal).parcel(self.wanted);
+        let rest = rest.map(|rest| (rest, self.takes_offers));
         Lent { loan: self.loan, parcel, rest, error: found.err() }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use daybook_fetch::{Block, Demand, EntryFetch, Found};
+use daybook_format::parts::Offer;
 use daybook_format::protocol::ToLog;
 use daybook_format::pull::{Piece, WantedEntries};
 use daybook_format::{LogId, Position, Time};
@@ -13,6 +14,8 @@ use crate::{Config, Effect};
 
 /// Parcels that may be waiting to be applied.
 const MAX_UNAPPLIED: usize = 4;
+/// Losing this much of a parcel suggests a large entry.
+const LOST_BYTES: usize = 64 << 10;
 
 pub(crate) struct CatchUp {
     fetch: EntryFetch,
@@ -24,6 +27,13 @@ pub(crate) struct CatchUp {
     unapplied: VecDeque<Position>,
     packed: Packed,
     is_store_full: bool,
+    /// Set when part of a parcel is lost. An entry that is gathered outlasts its source, but costs
+    /// more round trips.
+    wants_offers: bool,
+    /// Whether the cluster's version has [`ToLog::PullOffers`].
+    pub knows_offers: bool,
+    /// The fetch has stopped at this, until the entries before it have been applied.
+    offer: Option<(LogId, Offer)>,
 }
 
 pub(crate) struct Goal {
@@ -52,6 +62,9 @@ impl CatchUp {
             unapplied,
             packed: Packed::default(),
             is_store_full,
+            wants_offers: false,
+            knows_offers: false,
+            offer: None,
         }
     }
 
@@ -76,6 +89,7 @@ impl CatchUp {
     pub fn aim(&mut self, goal: Option<Goal>) {
         if goal.is_none() && self.goal.is_some() {
             self.fetch.finish();
+            (self.wants_offers, self.offer) = (false, None);
             if let Some(end) = self.packed.start() {
                 self.packed.forget_waiting();
                 self.unapplied.iter_mut().for_each(|parcel| *parcel = end.min(*parcel));
@@ -97,6 +111,7 @@ impl CatchUp {
     /// The entries that waited will not be applied.
     pub fn start_over(&mut self) {
         self.attempt += 1;
+        self.offer = None;
         self.unapplied.clear();
         self.packed = Packed::default();
     }
@@ -114,8 +129,17 @@ impl CatchUp {
             if let Found::Blocks(blocks) = found {
                 self.unapplied.extend(blocks.last().map(|block| block.after.position));
                 self.packed.add(from, blocks);
+            } else if let Found::Offer(offer) = found
+                && offer.before.position == self.taken()
+            {
+                self.offer = Some((from, offer));
             }
         }
+    }
+
+    /// The offer at which the fetch stopped, and its sender, once the applying has got there.
+    pub fn due_offer(&mut self) -> Option<(LogId, Offer)> {
+        self.offer.take_if(|(_, offer)| offer.before.position <= self.applied)
     }
 
     /// Returns the attempt, and the blocks that there is room for. They must be applied in order,
@@ -132,12 +156,18 @@ impl CatchUp {
     }
 
     pub fn advance(&mut self, now: Time, effects: &mut Vec<Effect>) {
-        if let Some(Goal { last, write_rate, sources }) = &self.goal {
+        if let Some(Goal { last, write_rate, sources }) = &self.goal
+            && self.offer.is_none()
+        {
+            let in_hand = self.fetch.partial_bytes();
             let wanted = WantedEntries { after: self.taken(), last: *last, hash: None };
             let least_rate = EntryFetch::outrunning(*write_rate);
             let has_room = self.unapplied.len() < MAX_UNAPPLIED && !self.is_store_full;
             self.fetch.advance(now, wanted, Demand { sources, least_rate, has_room });
+            self.wants_offers |= in_hand >= self.fetch.partial_bytes() + LOST_BYTES;
         }
-        effects.extend(self.fetch.pulls().map(|(to, pull)| Effect::ToLog(to, ToLog::Pull(pull))));
+        let message =
+            if self.wants_offers && self.knows_offers { ToLog::PullOffers } else { ToLog::Pull };
+        effects.extend(self.fetch.pulls().map(|(to, pull)| Effect::ToLog(to, message(pull))));
     }
 }

@@ -78,10 +78,16 @@ impl Feed {
         };
         self.backlog.lock().note_cluster(leader, distance).advance(now, effects);
         let is_full = self.is_held || self.store(shared).is_full();
+        self.catch_up.lock().knows_offers =
+            shared.host.cluster_version() >= ClusterVersion::SEVENTH;
         self.catch_up.lock().note_store(is_full).advance(now, effects);
         if is_full {
             self.source.heard(now, commit, commit);
             return self.stop(effects);
+        }
+        let offer = self.catch_up.lock().due_offer();
+        if let Some((from, offer)) = offer {
+            self.take_offer(shared, from, offer, effects);
         }
         for log in self.source.probe(now, leader, commit, ask) {
             let ask = self.source.probe_number().unwrap_or(ask);

@@ -9,9 +9,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_queue::Helpers;
-use daybook_runtime::{
-    give_way, is_parallel, lower_priority, take_only_spare_time, takes_only_spare_time,
-};
+use daybook_runtime::{give_way, is_parallel, lower_priority, work_for_reports, works_for_reports};
 use daybook_value::interrupt;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
@@ -22,9 +20,8 @@ use crate::limits::MACHINE_CORES;
 const NAME: &str = "query";
 const STACK_BYTES: usize = 4 << 20;
 
-/// They get the time that no other thread wants.
-static FOR_REPORTS: LazyLock<Option<Pool>> = LazyLock::new(|| Pool::start(take_only_spare_time));
-/// For short queries, writes, and queries that hold locks. These must go on while every core is busy.
+static FOR_REPORTS: LazyLock<Option<Pool>> = LazyLock::new(|| Pool::start(work_for_reports));
+/// For short queries, writes, and queries that hold locks. These must find threads however many reports run.
 static FOR_OTHERS: LazyLock<Option<Pool>> = LazyLock::new(|| Pool::start(lower_priority));
 
 struct Pool {
@@ -46,7 +43,7 @@ impl Pool {
 
     /// That for this thread's work.
     fn current() -> Option<&'static Self> {
-        let pool = if takes_only_spare_time() { &FOR_REPORTS } else { &FOR_OTHERS };
+        let pool = if works_for_reports() { &FOR_REPORTS } else { &FOR_OTHERS };
         is_parallel().then_some(pool)?.as_ref()
     }
 }
