@@ -62,6 +62,8 @@ const PURGE_DELAY: mi_option_t = 15;
 const KEEP_FREED_MS: std::ffi::c_long = 30_000;
 /// In this time, many threads together can touch about a hundred megabytes.
 const WATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// With huge pages they can touch far more, so those end this much sooner.
+const HUGE_PAGE_MARGIN_BYTES: usize = 512 << 20;
 
 /// Keeps freed memory for reuse, where mimalloc would give it back after a second.
 ///
@@ -78,18 +80,21 @@ static IS_LARGE: AtomicBool = AtomicBool::new(false);
 /// Gives back what has been freed whenever the process is larger than `bytes`. Large buffers seldom
 /// fit where others were, so what is kept could otherwise be most of the process.
 ///
-/// Meanwhile it takes no huge pages. Each thread has a run of memory for each size of block, and
+/// Near that size it takes no huge pages. Each thread has a run of memory for each size of block, and
 /// touches little of most, but a huge page is resident whole. That triples what reports take.
 pub fn keep_freed_memory_within(bytes: usize) -> std::io::Result<()> {
     // It stays open, since clients may later take every descriptor. Only Linux has it.
     let Ok(figures) = File::open("/proc/self/statm") else { return Ok(()) };
     daybook_memory::release_spare_by(release_if_large);
     let watch = move || {
+        let mut was_near = false;
         loop {
-            let is_large = resident_bytes(&figures).is_some_and(|resident| resident > bytes);
-            if IS_LARGE.swap(is_large, Relaxed) != is_large {
-                forbid_huge_pages(is_large);
+            let resident = resident_bytes(&figures).unwrap_or(0);
+            let is_near = resident + HUGE_PAGE_MARGIN_BYTES > bytes;
+            if std::mem::replace(&mut was_near, is_near) != is_near {
+                forbid_huge_pages(is_near);
             }
+            IS_LARGE.store(resident > bytes, Relaxed);
             release_if_large();
             std::thread::sleep(WATCH_INTERVAL);
         }

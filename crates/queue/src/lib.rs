@@ -27,9 +27,10 @@ mod room;
 mod run;
 mod seats;
 mod ticket;
+mod trials;
 mod turns;
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use daybook_lock::Mutex;
 use daybook_runtime::Instant;
@@ -62,6 +63,8 @@ pub struct Queue {
     /// No report's thread takes this.
     last_stats: Mutex<Stats>,
     tickets_issued: AtomicU64,
+    /// How many tickets are on trial. Two threads of one query may briefly take it below zero.
+    trials: AtomicI64,
 }
 
 /// Figures for metrics.
@@ -78,7 +81,7 @@ pub struct Stats {
 
 impl Queue {
     pub fn new(capacity: Capacity) -> Self {
-        let (lent, last_stats, tickets_issued) = Default::default();
+        let (lent, last_stats, tickets_issued, trials) = Default::default();
         let (notes, unread) = unbounded_channel();
         Self {
             capacity,
@@ -87,6 +90,7 @@ impl Queue {
             lent,
             last_stats,
             tickets_issued,
+            trials,
         }
     }
 

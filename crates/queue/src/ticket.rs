@@ -18,10 +18,10 @@ use crate::{Progress, Queue, Resource, Wait};
 
 /// A query is a report once it has handled this many rows,
 const REPORT_ROWS: u64 = 50_000;
-/// or this many, if they have taken this long,
+/// or this many, if they have taken this long or it finds no place on trial,
 const SLOW_ROWS: (u64, Duration) = (2_000, Duration::from_secs(1));
 /// or if it holds this much.
-const REPORT_BYTES: u64 = 8 << 20;
+pub(crate) const REPORT_BYTES: u64 = 8 << 20;
 
 /// A report is long once it has had this much of the cores, or spills,
 const LONG_TIME: Duration = Duration::from_secs(2);
@@ -48,6 +48,7 @@ pub struct Ticket {
     /// Whether the query is doing work that the line may hold up.
     is_queued: AtomicBool,
     is_report: AtomicBool,
+    pub(crate) is_on_trial: AtomicBool,
     /// Copies of what the line last gave it. The turn's end is in microseconds from `issued`.
     turn_end: AtomicU64,
     granted: [AtomicU64; 2],
@@ -73,6 +74,7 @@ impl Ticket {
             has_run: false.into(),
             is_queued: false.into(),
             is_report: false.into(),
+            is_on_trial: false.into(),
             turn_end: 0.into(),
             granted: Default::default(),
             comfortable_bytes: u64::MAX.into(),
@@ -104,7 +106,12 @@ impl Ticket {
         }
         let (age, (slow_rows, slow_age)) = (now - self.issued, SLOW_ROWS);
         let is_long = total >= REPORT_ROWS || total >= slow_rows && age >= slow_age;
-        if !(is_long || self.is_report() || self.used(Resource::Memory) >= REPORT_BYTES) {
+        let is_in_crowd = || total >= slow_rows && self.id.can_restart && !self.has_trial();
+        if !(is_long
+            || self.is_report()
+            || self.used(Resource::Memory) >= REPORT_BYTES
+            || is_in_crowd())
+        {
             return Ok(());
         }
         give_way();
@@ -203,6 +210,7 @@ impl Ticket {
 
     pub(crate) fn end_run(&self) {
         self.has_run.store(false, Relaxed);
+        self.end_trial();
         self.meter.reset();
         self.granted.iter().chain([&self.turn_end]).for_each(|it| it.store(0, Relaxed));
         if self.is_report() {
@@ -320,6 +328,7 @@ impl Ticket {
         self.queue.with_line(|line, now| {
             line.report(&self.id);
             self.is_report.store(true, SeqCst);
+            self.end_trial();
             work(line, now)
         })
     }

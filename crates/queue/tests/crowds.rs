@@ -339,3 +339,22 @@ fn the_disk_refuses_a_report_for_good_only_once_it_has_had_the_disk_alone() {
         assert!(!second.end());
     });
 }
+
+#[test]
+fn a_crowd_of_queries_become_reports_before_they_can_fill_the_memory() {
+    Simulated::run(0, async {
+        let queue = Arc::new(Queue::new(CAPACITY));
+        for _ in 0..2 {
+            let mut runs = Vec::new();
+            for earlier in 0..200 {
+                let ticket = Ticket::new(&queue, 0, true);
+                runs.push(Run::first(&ticket));
+                let step =
+                    move || ticket.queued(|| ticket.advance(3000, Instant::now(), || Ok(())));
+                // 64 of 8 MiB are half of the memory, and the role has four seats.
+                let expected = if earlier < 64 + 4 { Ok(()) } else { Err(Stop::Recalled) };
+                assert_eq!(spawn_blocking(step).await.unwrap(), expected, "after {earlier}");
+            }
+        }
+    });
+}
