@@ -10,10 +10,11 @@
 | K33 | Beside two busy programs, a report of a fraction of a second had not ended after a minute | Under `SCHED_IDLE` it got 0.15% of the core, whatever locks it held | Reports run at nice 10. It took 9 s | `availability/report_gets_no_core` |
 | K38 | Half of a crowd of 900 began TLS within 0.04 s | All their waits ended after the same 3 s | The line's pace follows its length, and a second line comes before the password | `availability/crowd_passes_at_once`, and the turnstile's own |
 | K41 | A projection that was far behind began a row again each time that it lost its source | A parcel is of use only when whole | After one such loss, the entry is offered, and gathered in parts. Always offering would cost round trips for each large entry | The scenario `old-long-entry-outlasts-sources` |
+| K45 | A small write got `YD003` when syncs turned to 400 ms just at an entry of 60 MB | The slices were sized by the write before, so there were fifteen | There are at most five | `availability/large_entry_on_slow_disks` |
 
 **Not reproduced.** Two scripts tried to stall a small range behind a report that was sorting the tail at idle priority, and the range took 0.11 s at most. So K33's test shows the starved thread, and not a waiter behind it.
 Neither the cleanup of 1.2 billion versions nor `scripts/benchmark crowd` was run again.
-For K45, a shim was to slow the syncs at the first large write, but it never saw that write. K44 and K48 were not tried.
+K44 and K48 were not tried.
 
 ## Choices
 
@@ -30,6 +31,7 @@ The leader cannot ask, since it does not know the cluster's version.
 
 `daybook lead` and a leader's SIGTERM can take 6 s more. A proposal that is put off is sent again whole, about once a second at 60 MB.
 Each projection sends the leader ten more small messages a second. One that is really slow keeps its clients beside large entries until it is 5 to 13 s stale.
+A record of a read can find 13 MiB ahead of it on a replica's disk, in place of 4.
 On an overloaded machine, a login in a crowd of thousands can wait 7 s in place of 3.
 Writes are slower beside reports (K63): [an earlier comparison](../report-queue.md#why-writes-waited) had a p99 of 51 ms at nice 10, against 24. It was not measured again.
 

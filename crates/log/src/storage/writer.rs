@@ -18,6 +18,9 @@ use super::vote::{self, Ballot};
 use super::{ceiling, end};
 use crate::{LogError, Sizes};
 
+/// Every commit waits for a sync of each, and the disk may have turned slow only just now.
+const MOST_SLICES: usize = 5;
+
 /// The file of the last open segment, while appends may go to it.
 #[derive(Clone, Debug)]
 pub struct Active {
@@ -182,7 +185,8 @@ impl WriteJob {
             let stamp = Stamp { synced_bytes: offset, term: self.term, commit: done.commit };
             let at = written + bytes.len() as u64;
             let payload = frame::begin_open(&mut bytes, salt, at, stamp, stretch);
-            let mut slices = payload.chunks(self.slice_bytes);
+            let slice_bytes = self.slice_bytes.max(payload.len().div_ceil(MOST_SLICES));
+            let mut slices = payload.chunks(slice_bytes);
             let last = slices.next_back().unwrap_or_default();
             for slice in slices {
                 for part in [&bytes[..], slice].into_iter().filter(|it| !it.is_empty()) {
