@@ -34,4 +34,4 @@ The first random runs failed through a fault of the model, which gave two proces
 
 Two messages, which go only to builds of cluster version 7. A marker with a pledge has a form that 0.5.0 takes for another's, so a replica that is rolled back then starts unconfirmed.
 
-Pledges replace the rule by which full replicas gave up their confirmations. So while the leader or a full replica still runs 0.5.0, a reboot beside it waits for space or for that upgrade.
+The rule by which full replicas gave up their confirmations was deleted at first. The `logfix3` tester, a model, showed that writes then stop during an upgrade: `upgrades/mixed_releases_never_make_way`. It is back, for peers that give no pledge, and can go once 0.5.0 is no longer a peer.

@@ -10,7 +10,9 @@
 
 **Not taken.** A ping says whether its sender is ready for entries, which does not say what it holds. Answering the leader as a new incarnation would need no new message, but would cost the replica its confirmation when the fault passes.
 
-**Cost.** Two new messages, which go only to builds of cluster version 7. A damaged replica now waits while no majority of others is up to date: beside one full disk of three, or two of five. It also waits while most of its peers run 0.5.0, which cannot answer. `status` gives the step for a file that is really lost.
+**Cost.** Two new messages, which go only to builds of cluster version 7. A damaged replica now waits while no majority of others is up to date: beside one full disk of three, or two of five. `status` gives the step for a file that is really lost.
+
+**What the fix broke.** 0.5.0 cannot answer, so during an upgrade a damaged replica was never mended. The `opsfix3` and `logfix3` testers, models, showed it: `upgrades/damaged_replica_waits_beside_old_one`, `hole_waits_beside_old_replica` and `upgraded_replica_is_never_mended`. Such a peer now counts once it has given the hash of a late enough committed entry, and has then called its disk ready for five seconds. That is no proof: a slow disk with a long queue may still lack the entry.
 
 **What is left.** A read error at the very end of a segment cannot be told from a torn write. That, and a hole whose last entry never committed, still make the disk an old one at once. It then counts as one of the damaged minority, even if the error would have passed.
 

@@ -103,7 +103,8 @@ pub(crate) enum Says {
     Outdated,
     /// My log has named a later incarnation of you than this one, and that one is silent.
     Retired(Incarnation),
-    /// Only a leader of 0.5.0 or earlier says this, and it is ignored.
+    /// From the leader: nothing can commit while this incarnation of you stays confirmed and lacks
+    /// my last incarnation entry. It stands in for a pledge while one of the two runs 0.5.0.
     InTheWay(Incarnation),
     /// From the leader: stand for election now, if your log ends at `last` as mine does.
     TakeOver {
