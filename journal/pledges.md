@@ -30,6 +30,10 @@ It came before the code. It now takes any number of replicas, and treats states 
 
 The first random runs failed through a fault of the model, which gave two processes of one replica the same incarnation.
 
+## The simulator
+
+A campaign of 20,000 fresh seeds was stopped for lack of time after 17,705. It ran before the fixes of H61 and those for peers of 0.5.0. No check of safety failed. Four seeds [missed the bound on catching up](bugs/R81-disk-barely-fits-copy.md). In three, the simulator emptied a third replica of five beside one that it had paused for good, which it no longer does.
+
 ## Cost
 
 Two messages, which go only to builds of cluster version 7. A marker with a pledge has a form that 0.5.0 takes for another's, so a replica that is rolled back then starts unconfirmed.

@@ -42,3 +42,13 @@ A's other files would have to say where its log ends, which takes a second sync 
 ## A disk of 100 MiB that did not trim
 
 It showed again, but also with no outage worth the name. Only sealed segments are trimmed, and an open one of 64 MiB cannot be sealed on such a disk. The manual asks for 300 MiB. Disks of 320 and 400 MiB filled during an outage, trimmed afterwards, and took 150 MiB more: `recovery/full_log_trims_after_outage`.
+
+## Gaps in the fix of `vote`
+
+The `logfix3` tester, a model, found three, which are open. Each needs a second fault on the same disk, and no fix was tried.
+
+| Script in `recovery/` | Cause |
+|---|---|
+| `marker_vote_needs_ceiling` | Without a `ceiling`, nothing shows that the folder is this cluster's, so the marker's vote is not used |
+| `full_disk_loses_its_ceiling` | One that a full disk had to drop is made again only with the next vote |
+| `full_disk_keeps_bad_vote` | The new `vote` needs 8 KiB |

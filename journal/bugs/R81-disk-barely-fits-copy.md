@@ -16,4 +16,4 @@
 
 Fresh seed 13672426612275 missed it on the tree that brought pledges. A clogged path had left a projection's fetch with a round trip of 1.47 s. After healing its stream brought nothing more, and a fetch allows three round trips of silence (`Fetch::review`). Its pings were answered at once, but they are not timed.
 
-Seeds 13672426614923 and 13672426614949 missed it with one log replica and twelve projections. They were not traced.
+Seeds 13672426614923, 13672426614949 and 13672426627699 missed it with one log replica. They were not traced.
