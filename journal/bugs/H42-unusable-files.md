@@ -50,5 +50,5 @@ The `logfix3` tester, a model, found three, which are open. Each needs a second 
 | Script in `recovery/` | Cause |
 |---|---|
 | `marker_vote_needs_ceiling` | Without a `ceiling`, nothing shows that the folder is this cluster's, so the marker's vote is not used |
-| `full_disk_loses_its_ceiling` | One that a full disk had to drop is made again only with the next vote |
+| `full_disk_loses_its_ceiling` | One that a full disk had to drop is made again only with the next vote. The script does not show it every time |
 | `full_disk_keeps_bad_vote` | The new `vote` needs 8 KiB |
