@@ -30,8 +30,12 @@ It came before the code. It now takes any number of replicas, and treats states 
 
 The first random runs failed through a fault of the model, which gave two processes of one replica the same incarnation.
 
+## The simulator
+
+A campaign of 20,000 fresh seeds was stopped for lack of time after 17,705. It ran before the fixes of H61 and those for peers of 0.5.0. No check of safety failed. Four seeds [missed the bound on catching up](bugs/R81-disk-barely-fits-copy.md). In three, the simulator emptied a third replica of five beside one that it had paused for good, which it no longer does. Seed 13672426628715 failed with the same message as those, and was not traced.
+
 ## Cost
 
 Two messages, which go only to builds of cluster version 7. A marker with a pledge has a form that 0.5.0 takes for another's, so a replica that is rolled back then starts unconfirmed.
 
-Pledges replace the rule by which full replicas gave up their confirmations. So while the leader or a full replica still runs 0.5.0, a reboot beside it waits for space or for that upgrade.
+The rule by which full replicas gave up their confirmations was deleted at first. The `logfix3` tester, a model, showed that writes then stop during an upgrade: `upgrades/mixed_releases_never_make_way`. It is back, for peers that give no pledge, and can go once 0.5.0 is no longer a peer.
