@@ -77,7 +77,7 @@ pub use permit::{Permit, UNCHECKED_BYTES};
 pub use pool::Share;
 pub use position::{Reported, TrueAt};
 pub use script::{has_copy, lacks_commit};
-pub use session::{Freshness, Moment, Session, Then, TransactionStatus};
+pub use session::{Calls, Freshness, Moment, Session, Then, TransactionStatus};
 pub use settings::POSITION;
 pub use statement::{Call, Statement};
 pub use stream::RowStream;

@@ -8,6 +8,7 @@ mod abort;
 mod barrier;
 mod bind;
 mod browse;
+mod calls;
 mod commands;
 mod copy_in;
 mod cursors;
@@ -38,6 +39,7 @@ use daybook_value::{Context, Result, SqlError, SqlState, Timestamp};
 use foldhash::HashMap;
 
 pub use self::browse::Moment;
+pub use self::calls::Calls;
 use self::cursors::Cursor;
 pub(crate) use self::pooled::Descriptions;
 pub use self::prepare::Freshness;

@@ -13,7 +13,7 @@ use crate::{Call, Reply, Statement};
 impl Session {
     /// The commands about savepoints that a script starts with. Drivers put them before each
     /// statement and rely on them after its error, so they run even if the rest cannot be parsed.
-    pub fn leading_savepoints(&self, script: &str) -> Vec<Call> {
+    pub(super) fn leading_savepoints(&self, script: &str) -> Vec<Call> {
         let is_open = self.status == TransactionStatus::Open;
         let call = |sql| {
             let command = Command::parse(sql).ok()??;

@@ -55,7 +55,7 @@ impl Session {
     }
 
     /// Call with each simple query, before it runs.
-    pub fn note_script(&mut self, script: &str) {
+    pub(super) fn note_script(&mut self, script: &str) {
         self.guest.is_asyncpgs_copy = script.ends_with(" FROM STDIN (FORMAT binary) ");
         self.pooling.note_script(script);
         // No pooler logs in as psql, whose user may well type the same.

@@ -2,7 +2,7 @@
 
 use daybook_value::{Result, SqlError, SqlState, Type};
 
-use super::{Freshness, Session, Then};
+use super::{Calls, Freshness, Session, Then};
 use crate::witness::Refused;
 use crate::{Argument, Call, Outcome, Reply};
 
@@ -10,14 +10,15 @@ impl Session {
     /// Runs a script, as a simple query does, and returns each statement's whole result.
     pub async fn query(&mut self, script: &str) -> Result<Vec<Outcome>> {
         self.forget_cancel();
-        let calls = self.parse_script(script).await;
+        let calls = self.begin_script(script).await;
         self.request(calls).await
     }
 
     /// Runs one statement, with its arguments in text form.
     pub async fn query_with(&mut self, sql: &str, arguments: &[Option<&str>]) -> Result<Outcome> {
         let call = self.bind_text(sql, &[], arguments).await;
-        Ok(self.request(call.map(|call| vec![call])).await?.pop().unwrap_or_default())
+        let error = call.as_ref().err().cloned();
+        Ok(self.request(Calls::of(Vec::from_iter(call), error)).await?.pop().unwrap_or_default())
     }
 
     pub(super) async fn bind_text<'a>(
@@ -43,20 +44,28 @@ impl Session {
         self.bind(statement, &arguments.iter().map(as_sent).collect::<Vec<_>>()).await
     }
 
-    async fn request(&mut self, calls: Result<Vec<Call>>) -> Result<Vec<Outcome>> {
-        let outcomes = match async { self.run_all(calls?).await }.await {
-            Ok(outcomes) => Ok(outcomes),
+    async fn request(&mut self, calls: Calls) -> Result<Vec<Outcome>> {
+        let mut outcomes = Vec::new();
+        let ended = self.run_all(calls, &mut outcomes).await;
+        let told = match self.finish_output(ended).await {
+            Ok(told) => told,
+            // There is no connection to end.
             Err(error) => Err(self.abort(error).await),
         };
-        self.released.clear();
+        let mut released = std::mem::take(&mut self.released).into_iter();
         self.rest();
-        outcomes
+        told.map(|()| {
+            outcomes.into_iter().filter_map(|it| it.or_else(|| released.next())).collect()
+        })
     }
 
-    async fn run_all(&mut self, calls: Vec<Call>) -> Result<Vec<Outcome>> {
-        let (count, mut outcomes) = (calls.len(), Vec::new());
-        for (place, call) in calls.into_iter().enumerate() {
-            let then = if place + 1 == count { Then::Sync } else { Then::More };
+    /// `None` stands for a result that is held.
+    async fn run_all(
+        &mut self,
+        mut calls: Calls,
+        outcomes: &mut Vec<Option<Outcome>>,
+    ) -> Result<()> {
+        while let Some((call, then)) = calls.take_next()? {
             outcomes.push(match self.execute(call, then).await? {
                 Reply::Done(outcome) => Some(outcome),
                 Reply::Held => None,
@@ -66,10 +75,6 @@ impl Session {
                 }
             });
         }
-        self.sync().await?;
-        self.release().await?;
-        self.wait_for_records().await?;
-        let mut released = self.take_released();
-        Ok(outcomes.into_iter().filter_map(|outcome| outcome.or_else(|| released.next())).collect())
+        self.sync().await
     }
 }

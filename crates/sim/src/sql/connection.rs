@@ -100,13 +100,11 @@ async fn beside<T>(other: impl Future<Output = Infallible>, work: impl Future<Ou
 
 impl Connection {
     async fn respond(&mut self, texts: &[String]) -> Response {
-        let error = match self.run(texts).await {
-            Ok(()) => None,
-            Err(error) => Some(self.session.abort(error).await),
+        let ended = self.run(texts).await;
+        let error = match self.session.finish_output(ended).await {
+            Ok(told) => told.err(),
+            Err(fatal) => return Response { error: Some(fatal), ..Response::default() },
         };
-        if let Err(fatal) = self.session.wait_for_records().await {
-            return Response { error: Some(fatal), ..Response::default() };
-        }
         let mut released = self.session.take_released().map(|outcome| lines(&outcome));
         let answers = self.answers.drain(..).map_while(|it| it.or_else(|| released.next()));
         let mut response = Response { answers: answers.collect(), error, ..Response::default() };
@@ -125,28 +123,22 @@ impl Connection {
     async fn run(&mut self, texts: &[String]) -> Result<()> {
         if let Some(mut copy) = self.copy.take() {
             copy.push(texts.concat().as_bytes())?;
-            let reply = self.session.execute(copy.finish(), Then::More).await?;
-            self.deliver(reply).await?;
+            self.execute(copy.finish(), Then::More).await?;
+        } else if self.prepared.is_none() {
+            self.session.forget_cancel();
+            let mut calls = self.session.begin_script(&texts.join("; ")).await;
+            while let Some((call, then)) = calls.take_next()? {
+                self.execute(call, then).await?;
+            }
         } else {
             self.session.forget_cancel();
-            let mut script = match self.prepared {
-                Some(_) => Default::default(),
-                None => self.session.parse_script(&texts.join("; ")).await?.into_iter(),
-            };
             for (place, text) in texts.iter().enumerate() {
-                let call = match script.next() {
-                    Some(call) => call,
-                    None => self.bind(text).await?,
-                };
+                let call = self.bind(text).await?;
                 let then = if place + 1 == texts.len() { Then::Sync } else { Then::More };
-                let reply = self.session.execute(call, then).await?;
-                self.deliver(reply).await?;
+                self.execute(call, then).await?;
             }
         }
-        if self.copy.is_none() {
-            self.session.sync().await?;
-        }
-        self.session.release().await
+        if self.copy.is_none() { self.session.sync().await } else { Ok(()) }
     }
 
     /// Each number that follows `= ` becomes a parameter.
@@ -160,7 +152,7 @@ impl Connection {
                 sql.extend([word, " "]);
             }
         }
-        let prepared = self.prepared.as_mut().expect("a script has a call for each statement");
+        let prepared = self.prepared.as_mut().expect("only a client that prepares binds");
         let statement = match prepared.get(&sql) {
             Some(statement) => statement.clone(),
             None => self.session.prepare(&sql, &[], Freshness::Local).await?,
@@ -169,8 +161,8 @@ impl Connection {
         self.session.bind(statement, &arguments).await
     }
 
-    async fn deliver(&mut self, reply: Reply) -> Result<()> {
-        let answer = match reply {
+    async fn execute(&mut self, call: Call, then: Then) -> Result<()> {
+        let answer = match self.session.execute(call, then).await? {
             Reply::Done(outcome) => Some(lines(&outcome)),
             Reply::Held => None,
             Reply::Streaming(mut rows) => {

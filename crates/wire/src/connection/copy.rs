@@ -1,9 +1,9 @@
 //! The COPY sub-protocol.
 
+use std::mem;
 use std::pin::pin;
-use std::{mem, vec};
 
-use daybook_session::{Call, CopyIn, CopyOut, Tag, Then};
+use daybook_session::{Calls, CopyIn, CopyOut, Tag, Then};
 use daybook_value::{SqlError, SqlState};
 
 use super::results::Presentation;
@@ -16,7 +16,7 @@ use crate::input::Input;
 pub struct Copying {
     pub copy: CopyIn,
     /// The rest of a simple query's script.
-    pub later_calls: vec::IntoIter<Call>,
+    pub later_calls: Calls,
 }
 
 impl Connection {

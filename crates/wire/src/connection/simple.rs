@@ -1,9 +1,8 @@
 //! The simple query protocol: a script of statements, with results in text.
 
 use std::pin::pin;
-use std::vec;
 
-use daybook_session::{Call, Then};
+use daybook_session::Calls;
 
 use super::results::Presentation;
 use super::{Connection, HOLD_BYTES, Mode, hangup};
@@ -21,37 +20,25 @@ impl Connection {
         let sql = fields.text()?;
         fields.end()?;
         self.replace_statement("", None);
-        self.session.note_script(sql);
         let calls =
-            hangup::watch(&self.stream, &self.interrupter, pin!(self.session.parse_script(sql)))
+            hangup::watch(&self.stream, &self.interrupter, pin!(self.session.begin_script(sql)))
                 .await;
-        let calls = match calls {
-            Ok(calls) => calls,
-            Err(error) => {
-                for call in self.session.leading_savepoints(sql) {
-                    let reply = self.session.execute(call, Then::More).await?;
-                    self.deliver(reply, Presentation::SIMPLE, input).await?;
-                }
-                return Err(error.into());
-            }
-        };
         if calls.is_empty() {
             self.out.signal(Signal::EmptyQuery);
         } else {
             self.portals.close("");
         }
-        self.run_script(calls.into_iter(), input).await
+        self.run_script(calls, input).await
     }
 
     /// Runs to the end of the script, or to a COPY that waits for the client's data.
     pub(super) async fn run_script(
         &mut self,
-        mut calls: vec::IntoIter<Call>,
+        mut calls: Calls,
         input: &Input,
     ) -> Result<(), Fault> {
-        while let Some(call) = calls.next() {
+        while let Some((call, then)) = calls.take_next()? {
             tokio::task::consume_budget().await;
-            let then = if calls.len() == 0 { Then::Sync } else { Then::More };
             self.session.check_ends_no_result(&call).await.map_err(Fault::Fatal)?;
             let reply = self.execute_call(call, then).await?;
             self.deliver(reply, Presentation::SIMPLE, input).await?;
@@ -59,7 +46,7 @@ impl Connection {
                 copying.later_calls = calls;
                 return Ok(());
             }
-            if calls.len() > 0 && self.out.len_bytes() > HOLD_BYTES {
+            if !calls.is_empty() && self.out.len_bytes() > HOLD_BYTES {
                 self.send().await?;
             }
         }
