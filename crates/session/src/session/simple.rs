@@ -2,7 +2,7 @@
 
 use daybook_value::{Result, SqlError, SqlState, Type};
 
-use super::{Calls, Freshness, Session, Then};
+use super::{Calls, Freshness, Session};
 use crate::witness::Refused;
 use crate::{Argument, Call, Outcome, Reply};
 
