@@ -378,6 +378,11 @@ impl Store {
         self.0.folder.free_bytes()
     }
 
+    /// What its disk has for a copy that takes this store's place, if that is known. It blocks.
+    pub fn room_bytes(&self) -> Option<u64> {
+        self.0.folder.room_bytes()
+    }
+
     /// Whether it has been reset or erased since the last [`Store::end_repair`], so that its durable
     /// position may be lower than an earlier one. It counts as so if the disk cannot say.
     pub fn is_under_repair(&self) -> bool {
