@@ -164,9 +164,9 @@ impl Session {
 
     /// Starts a bound query before its client has asked for rows. The inner error is the query's
     /// own, to be given when they are asked for, and the transaction goes on until then.
-    pub async fn start_bound(&mut self, call: Call) -> Result<Result<RowStream>> {
+    pub async fn start_bound(&mut self, call: Call, portal: u64) -> Result<Result<RowStream>> {
         self.release().await?;
-        let error = match self.start_rows(call, Then::More).await {
+        let error = match self.start_cursor(call, Then::More, Some(portal)).await {
             Ok(rows) => return Ok(Ok(rows)),
             Err(error) => error,
         };

@@ -186,7 +186,8 @@ impl Session {
         // are part of what its commit vouches for, so all must be read before it.
         let is_alone = is_outside && self.work.is_none() && then == Then::Sync;
         let then = if is_alone { Then::Sync } else { Then::More };
-        let mut rows = self.open_query(sql, call, None, then).await?;
+        let query = self.inner_query(sql, call, None)?;
+        let mut rows = self.start_cursor(query, then, (!with_hold).then_some(number)).await?;
         if with_hold && !is_alone {
             rows = rows.collect(u64::MAX).await?.into();
             self.work.iter_mut().for_each(Work::note_held_cursor);
@@ -257,6 +258,9 @@ impl Session {
     async fn take_rows(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {
         self.cursors.values_mut().for_each(|cursor| cursor.rows.return_collected());
         self.at_fault = self.cursors.get(name).and_then(|it| self.prepare_to_fetch(&it.rows));
+        if let Some(cursor) = self.cursors.get(name) {
+            self.confirm_part(cursor.number, count)?;
+        }
         let cursor = self.cursors.get_mut(name).filter(|cursor| !cursor.has_failed);
         let rows = &mut cursor.ok_or_else(|| no_cursor(name))?.rows;
         rows.pause();
@@ -300,7 +304,8 @@ impl Session {
         if self.status != TransactionStatus::Idle || self.work.is_some() || then == Then::More {
             sql = self.query_of_first_copy(source, outer)?.unwrap_or(sql);
         }
-        let rows = self.open_query(&sql, outer, Some(Arc::new(options.clone())), then).await?;
+        let query = self.inner_query(&sql, outer, Some(Arc::new(options.clone())))?;
+        let rows = self.start_rows(query, then).await?;
         let encoder = CopyEncoder::new(options.clone(), rows.layout().clone())?;
         Ok(Reply::CopyOut(Box::new(CopyOut::new(rows, encoder))))
     }
@@ -326,14 +331,8 @@ impl Session {
         Ok(catalog.resolve(&path, schema, name).and_then(|it| it.as_table()).cloned())
     }
 
-    /// Starts the query inside a COPY or a DECLARE, which has the outer statement's arguments.
-    async fn open_query(
-        &mut self,
-        sql: &str,
-        outer: &Call,
-        copy: Option<Arc<CopyOptions>>,
-        then: Then,
-    ) -> Result<RowStream> {
+    /// The query inside a COPY or a DECLARE, which has the outer statement's arguments.
+    fn inner_query(&self, sql: &str, outer: &Call, copy: Option<Arc<CopyOptions>>) -> Result<Call> {
         let call = match outer.statement.parameters() {
             [] => unprepared(self.shared(), sql, (self.role(), &self.settings().search_path))?,
             types => {
@@ -348,16 +347,31 @@ impl Session {
         let is_untyped = copy.as_ref().is_some_and(|it| it.format == daybook_copy::Format::Binary);
         let described = self.statements.described.as_ref().filter(|_| is_untyped);
         let expected = described.and_then(|it| it.expected_of(sql)).unwrap_or(crate::Expected::Any);
-        self.start_rows(Call { copy, expected, ..call }, then).await
+        Ok(Call { copy, expected, ..call })
     }
 
     /// Starts a query whose rows are final, and can be set aside.
     pub(super) async fn start_rows(&mut self, call: Call, then: Then) -> Result<RowStream> {
+        self.start_cursor(call, then, None).await
+    }
+
+    /// The same, with the number of its cursor if that ends with the transaction.
+    pub(super) async fn start_cursor(
+        &mut self,
+        call: Call,
+        then: Then,
+        cursor: Option<u64>,
+    ) -> Result<RowStream> {
         match Box::pin(self.execute(call, then)).await? {
             Reply::Streaming(rows) => Ok(*rows),
             Reply::Done(outcome) => Ok(outcome.into()),
-            _ => Ok(self.release_last().await?.into()),
+            _ => Ok(self.release_to(cursor).await?.into()),
         }
+    }
+
+    /// Call before up to `count` more rows are taken from the cursor or portal with this number.
+    pub fn confirm_part(&mut self, number: u64, count: u64) -> Result<()> {
+        self.work.iter_mut().try_for_each(|work| work.confirm_part(number, count))
     }
 }
 

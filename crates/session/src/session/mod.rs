@@ -469,7 +469,13 @@ impl Session {
 
     /// Releases, and returns the result of the call that has just been held.
     pub async fn release_last(&mut self) -> Result<Outcome> {
+        self.release_to(None).await
+    }
+
+    /// The same, with the number of any cursor that gives it in parts and ends with the transaction.
+    pub async fn release_to(&mut self, cursor: Option<u64>) -> Result<Outcome> {
         self.release().await?;
+        self.work.iter_mut().zip(cursor).for_each(|(work, cursor)| work.give_in_parts(cursor));
         Ok(self.released.pop().expect("the last call was held"))
     }
 

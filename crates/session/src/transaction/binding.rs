@@ -1,4 +1,4 @@
-//! What a write was bound to. Once it has been answered, a later run must bind it to the same.
+//! What a write or a lock was bound to. Once it has been answered, a later run must bind it to the same.
 //!
 //! Only objects that had committed are compared by their ids. What the transaction made itself may
 //! get other ids in each run, and is vouched for by the step that made it.
@@ -71,6 +71,12 @@ impl Binding {
                 .extend(relations.filter_map(|it| committed.relation_by_id(it.id).cloned()));
         }
         binding
+    }
+
+    /// For a statement that has locked these tables, or rows of them.
+    pub fn of_locks(tables: impl IntoIterator<Item = Space>, committed: &Catalog) -> Arc<Self> {
+        let sources = tables.into_iter().filter_map(|id| committed.relation_by_id(id).cloned());
+        Arc::new(Self { sources: sources.collect(), ..Self::default() })
     }
 
     /// That part, with what one run of the plan has done. Most runs add nothing.

@@ -187,3 +187,20 @@ async fn a_replaced_or_widened_column_stops_only_a_write_that_uses_it() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_lock_does_not_pass_to_a_table_that_takes_its_tables_name() {
+    let remake = "DROP TABLE dose CASCADE; CREATE TABLE dose (id INT PRIMARY KEY);
+        INSERT INTO dose VALUES (1)";
+    let own = "CREATE TABLE own (k INT PRIMARY KEY); INSERT INTO own VALUES (1); LOCK TABLE own;
+        SELECT k FROM own FOR UPDATE";
+    for (lock, change, expected) in [
+        ("SELECT id FROM dose FOR UPDATE", remake, "error 40001"),
+        ("LOCK TABLE fill", REPLACE_FILL, "error 40001"),
+        ("SELECT id FROM dose WHERE id = 7 FOR UPDATE", remake, "COMMIT"),
+        ("SELECT id FROM dose FOR UPDATE", "ALTER TABLE dose ADD x INT", "COMMIT"),
+        (own, NEW_TABLE, "COMMIT"),
+    ] {
+        assert_eq!(commit_after(lock, change).await, [expected], "{lock} beside {change}");
+    }
+}

@@ -332,7 +332,10 @@ impl Connection {
         input: &Input,
     ) -> Result<(), Fault> {
         let reply = match reply {
-            Reply::Held => Reply::Done(self.session.release_last().await?),
+            Reply::Held => {
+                let number = self.portals.find(name).map(|portal| portal.number);
+                Reply::Done(self.session.release_to(number).await?)
+            }
             reply => reply,
         };
         let rows = match reply {
@@ -357,6 +360,9 @@ impl Connection {
         limit: Option<u64>,
     ) -> Result<(), Fault> {
         self.session.take_up(&rows);
+        if let Some(portal) = self.portals.find(name) {
+            self.session.confirm_part(portal.number, limit.unwrap_or(u64::MAX))?;
+        }
         let has_ended = self.stream_rows(&mut rows, formats, limit).await?;
         // A statement that stands alone has committed by now, which has ended its portal.
         self.close_ended_portals();
@@ -379,8 +385,9 @@ impl Connection {
 
     pub(super) async fn start_bound(&mut self, name: &str, call: Call) -> Result<()> {
         self.session.resume()?;
-        self.portals.get(name)?.state = State::Failed;
-        let started = Box::pin(self.session.start_bound(call));
+        let portal = self.portals.get(name)?;
+        portal.state = State::Failed;
+        let started = Box::pin(self.session.start_bound(call, portal.number));
         let started = hangup::watch(&self.stream, &self.interrupter, pin!(started)).await?;
         self.place_released();
         self.portals.get(name)?.state = match started {

@@ -36,6 +36,7 @@ impl Connection {
                 return Err(portal.cannot_run());
             }
         };
+        self.session.confirm_part(portal.number, count)?;
         let outcome = {
             let skipped = pin!(self.session.skip_rows(&mut rows, count));
             hangup::watch(&self.stream, &self.interrupter, skipped).await?

@@ -276,3 +276,35 @@ async fn a_stall_after_execute_neither_delays_a_cursors_commit_nor_cuts_a_batch(
         assert_eq!(saved(other).await, format!("1 columns, [{count}], SELECT 1, ready I"));
     }
 }
+
+#[tokio::test]
+async fn only_the_rows_that_a_writer_has_asked_for_must_stay_the_same() {
+    // The table that the other client makes moves the writer on, at its next write.
+    for (change, moves, more, expected) in [
+        ("DELETE FROM t WHERE k = 3", false, 1, "[2], suspended, ready T; COMMIT, ready I"),
+        ("DELETE FROM t WHERE k = 3", true, 1, "[2], suspended, ready T; COMMIT, ready I"),
+        ("DELETE FROM t WHERE k = 2", false, 1, "[2], suspended, ready T; error 40001, ready I"),
+        ("DELETE FROM t WHERE k = 2", true, 1, "error 40001, ready E; error 40001, ready I"),
+        ("INSERT INTO t VALUES (9999)", true, 2, "[2], [3], suspended, ready T; COMMIT, ready I"),
+        ("INSERT INTO t VALUES (9999)", true, 3, "error 40001, ready E; error 40001, ready I"),
+        (
+            "INSERT INTO t VALUES (9999)",
+            false,
+            0,
+            "[2], [3], SELECT 2, ready T; error 40001, ready I",
+        ),
+    ] {
+        let cluster = Cluster::start().await;
+        let query = "SELECT k FROM t WHERE k IN (1, 2, 3, 9999) ORDER BY k";
+        let (client, mut other) = (&mut in_block(&cluster, query).await, cluster.client().await);
+        assert_eq!(fetch(client, 1).await, "[1], suspended, ready T");
+        other.script(change).answer().await;
+        if moves {
+            other.script("CREATE TABLE other (k INT)").answer().await;
+            other.script("SELECT * FROM other").answer().await;
+        }
+        assert_eq!(client.script("INSERT INTO t VALUES (0)").answer().await, "INSERT 0 1, ready T");
+        let (fetched, ended) = (fetch(client, more).await, client.script("COMMIT").answer().await);
+        assert_eq!(format!("{fetched}; {ended}"), expected, "{change}, {moves}");
+    }
+}
