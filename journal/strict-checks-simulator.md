@@ -13,7 +13,7 @@ A review of 0.5.0's tests, by a model, found checks that excused more than a fau
 | False gaps in seeds with SQL | A gap must name a kind of loss that its projection has had in the run, or seal a stream that was born lost | [S57](bugs/S57-power-cut-leaves-gap.md) |
 | Lost write | Only a record whose client was waiting when a write to a file of records was spoiled | Nothing |
 | A needless `40001` | It needs a changed result, a lock that was granted, or a change of schema under an answered write | [R93](bugs/R93-unrelated-change-conflicts.md) |
-| Lost savepoint command | The error must have taken such a command with it, or hidden the reserving of an id. To excuse the next `40001` it needs a run with faults, a cancel or a writer that may conflict. A lost `COMMIT` excuses only a writer | K60 is open, as `open-reader-loses-savepoint`. Until it is fixed, a reader's lost savepoint command stays excused |
+| Lost savepoint command | The error must have taken such a command with it, or hidden the reserving of an id. To excuse the next `40001` it needs a run with faults, a cancel or a writer that may conflict. A lost `COMMIT` excuses only a writer | K60, which [R88](bugs/R88-needless-conflicts.md) has since fixed. No reader is excused now |
 | `has_revoked`, and a repeat's feed | That role must have lacked `SELECT` on a table during the request | Nothing new. P231's two bugs are now `open-` scenarios, which no shift of the seeds can hide |
 | `YD004` | That row is about `tests/outside`. Here it now needs an earlier try that could reserve the id | Nothing |
 | `long-proposal-goes-ahead` | Its wait is 5 s again | Nothing |

@@ -24,6 +24,17 @@
 
 **Tests.** `transactions/undone_write_stops_mending`, and four cases of `a_run_is_mended_only_if_nothing_else_in_it_depends_on_the_changed_rows`.
 
+## A cursor's unfetched rows
+
+**How it showed.** A transaction fetched the first of ten rows and wrote. It got `40001` when another client added an eleventh.
+
+**Cause.** A short result was compared whole.
+
+**Fix.** For a writer, only the rows that were asked for are compared, and the end if it was reached. A fetch of rows that a later run has changed gets `40001` before they leave.
+Portals go the same way. A cursor `WITH HOLD` or `FOR UPDATE` still counts whole, since it outlives the commit or has locked every row.
+
+**Tests.** `transactions/unfetched_cursor_rows_conflict`, and `only_the_rows_that_a_writer_has_asked_for_must_stay_the_same`.
+
 ## A reader's savepoints (K60)
 
 **How it showed.** `SELECT ...; SAVEPOINT s` got `40001` when the query's wait ran out, though the transaction had only read.

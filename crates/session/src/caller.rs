@@ -170,11 +170,6 @@ impl Caller {
         })
     }
 
-    /// `None` if the statement's wait limit passes first.
-    pub async fn within_wait_limit<T>(&self, wait: impl Future<Output = T>) -> Option<T> {
-        self.wait_for((Cause::Thread, Cancel::Ignored), wait).await.ok()
-    }
-
     pub async fn snapshot(&self, at: ReadAt) -> Result<Snapshot> {
         self.ask(Cancel::Ends, |left| self.engine.0.projection.read(at, left)).await
     }

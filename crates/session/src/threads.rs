@@ -11,11 +11,12 @@ use daybook_memory::{Kind, Share};
 use daybook_queue::{Run, Ticket};
 use daybook_runtime::{JobFailed, spawn_blocking, spawn_yielding};
 use daybook_value::interrupt::Interrupt;
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError};
+use daybook_write::Cause;
 use foldhash::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::caller::Caller;
+use crate::caller::{Caller, Cancel};
 use crate::job::Job;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -89,15 +90,7 @@ impl Caller {
 
     /// Waits up to the statement's wait limit.
     pub async fn thread_in_time(&self, lane: Lane) -> Result<Permit> {
-        let busy = || {
-            let message =
-                format!("waited {:?} for other long statements to end", self.waits.limit());
-            SqlError::new(SqlState::WAIT_LIMIT, message)
-        };
-        self.unless_canceled(async {
-            self.within_wait_limit(self.thread(lane)).await.ok_or_else(busy)
-        })
-        .await
+        self.wait_for((Cause::Thread, Cancel::Ends), self.thread(lane)).await
     }
 
     /// Does long work, other than a report, where it delays no other session.

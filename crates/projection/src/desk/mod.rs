@@ -302,12 +302,7 @@ impl Desk {
 
     pub fn expire(&mut self, now: Time) {
         self.vigil.tick(now, self.link.pending() > 0 || !self.commit_points.silence(now).is_zero());
-        self.commit_points.expire(now);
-        self.roll_call.expire(now);
-        self.groups.expire(now);
-        self.link.expire(now, self.commit_points.complete_at());
-        self.positions.retain(|_, waiter| waiter.is_waiting(now));
-        self.queries.retain(|_, waiter| waiter.is_waiting(now));
+        self.end_overdue_waits(now);
     }
 
     pub fn end_waits_to_catch_up(&mut self) {

@@ -55,7 +55,8 @@ impl Work {
     /// Whether a later run's effect is the same to its client. A reader's must be so in full, since
     /// its next fetch could not be refused as a conflict.
     pub(super) fn looks_same(&self, place: usize, before: &Effect, now: &Effect) -> bool {
-        match self.fetched.results.get(&place).filter(|_| self.intent.writes() || self.has_locks()) {
+        match self.fetched.results.get(&place).filter(|_| self.intent.writes() || self.has_locks())
+        {
             Some(part) => have_same_rows(&before.outcome, &now.outcome, 0..part.asked),
             None => before.is_identical(now),
         }

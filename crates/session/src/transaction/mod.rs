@@ -7,6 +7,7 @@ mod binding;
 mod commit;
 mod current;
 mod deferred;
+mod fetched;
 mod idle;
 mod mending;
 mod moving;
@@ -41,6 +42,7 @@ use daybook_write::Drawn;
 pub use self::adding::Added;
 pub use self::binding::Binding;
 use self::current::Current;
+use self::fetched::Fetched;
 use self::report::Report;
 use self::revocation::HeldSince;
 use self::run::Attempt;
@@ -70,6 +72,7 @@ pub struct Work {
     run: Current,
     streams: Vec<Streaming>,
     steps: Transcript,
+    fetched: Fetched,
     /// `None` before the first statement.
     held_since: Option<HeldSince>,
     schema_errors: SchemaErrors,
@@ -110,6 +113,7 @@ impl Work {
             run: Current::Absent,
             streams: Vec::new(),
             steps: Transcript::new(),
+            fetched: Fetched::default(),
             held_since: None,
             schema_errors: SchemaErrors::default(),
             request: Try::default(),

@@ -42,7 +42,7 @@ pub struct Effect {
     pub follow_up: Option<Box<FollowUp>>,
     /// Stands for rows that were streamed to the client and not kept.
     pub streamed: Option<Prefix>,
-    /// `None` unless it is a write that really ran, and may be answered before its commit.
+    /// `None` unless it is a write or a lock that really ran, and may be answered before its commit.
     pub binding: Option<Arc<Binding>>,
     /// It is a query such as drivers send unasked.
     pub is_drivers: bool,
@@ -240,9 +240,10 @@ impl Attempt {
                     self.sight().today,
                     (job.role(), &job.settings.search_path),
                 )?;
+                let binding = Some(Binding::of_locks(tables.iter().copied(), &self.committed));
                 let locks = tables.into_iter().filter_map(|id| lock.lock(id, &self.committed));
                 locks.for_each(|lock| self.txn.lock(lock));
-                Ok(Some(Outcome::of("LOCK TABLE").into()))
+                Ok(Some(Effect { binding, ..Outcome::of("LOCK TABLE").into() }))
             }
             Action::Command(command) => {
                 self.mark(command, order).map(|outcome| Some(outcome.into()))
@@ -297,6 +298,9 @@ impl Attempt {
                 if !job.read((source, planned, plan), &self.sight(), pace, sink)? {
                     return Ok(None);
                 }
+                let tables = plan.bound.locked.iter().map(|it| it.table.id);
+                let binding =
+                    (!locks.is_empty()).then(|| Binding::of_locks(tables, &self.committed));
                 locks.into_iter().for_each(|lock| self.txn.lock(lock));
                 let (layout, is_drivers) = (job.layout(planned)?, is_drivers_query(source, plan));
                 // Its options must fit before the commit that may come next.
@@ -306,7 +310,7 @@ impl Attempt {
                 let notices = job.notices(plan, self.txn.snapshot())?;
                 let outcome = Outcome { notices, ..plan.outcome(layout, rows, permit.clone()) };
                 let shows_records = plan.needs.shows_records;
-                Ok(Some(Effect { is_drivers, shows_records, ..outcome.into() }))
+                Ok(Some(Effect { binding, is_drivers, shows_records, ..outcome.into() }))
             }
         }
     }

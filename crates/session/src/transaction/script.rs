@@ -172,7 +172,7 @@ impl Work {
             }
             let is_same = match (&self.steps[place].result, &result) {
                 (_, Err(error)) if is_transient(error) => return Err(error.clone()),
-                (Ok(before), Ok(now)) => before.is_identical(now),
+                (Ok(before), Ok(now)) => self.looks_same(place, before, now),
                 (before, now) => before.as_ref().err() == now.as_ref().err(),
             };
             if place < self.steps.seen() && !is_same {

@@ -40,7 +40,8 @@ impl Ledger {
         let was_cut_short =
             self.has_faults && self.troubles.may_have_stopped(wait) || transcript.is_canceled;
         let mut waiting = transcript.sent.iter().filter(|sent| sent.told.is_none());
-        let loses_savepoint = waiting.any(|sent| is_about_savepoint(&sent.step));
+        let loses_savepoint =
+            is_writer(transcript) && waiting.any(|sent| is_about_savepoint(&sent.step));
         let has_id = transcript.id().is_some();
         // Another try may have held the id when this one began, and have let go of it since.
         let (request, start) = (&self.requests[attempt.request], transcript.sent[0].known.commit);
@@ -55,7 +56,7 @@ impl Ledger {
             // The replay judges these.
             "23503" | "23505" | "23514" | "42501" => true,
             "57014" => transcript.is_canceled,
-            // It also stands for any error that takes a command about a savepoint with it,
+            // It also stands for any error that takes a writer's command about a savepoint with it,
             // or hides the error that reserved its id, and for another try's reservation that could not be closed.
             "40001" => {
                 may_conflict(transcript) && self.has_lost_ground(transcript)
@@ -111,9 +112,10 @@ impl Ledger {
         };
         transcript.has_answered(Step::locks)
             || transcript.has_answered(has_other_columns)
-            // Only a change to what its names mean should count: see `open-unrelated-change-conflicts`.
-            || transcript.has_answered(Step::writes) && self.schema_changed > oldest
-            || timeline.span(oldest, self.known.commit).iter().any(|it| is_changed(oldest.max(it.0)))
+            || timeline
+                .span(oldest, self.known.commit)
+                .iter()
+                .any(|it| is_changed(oldest.max(it.0)))
     }
 
     /// Whether a name has stood for another table, or other columns, since then.
@@ -125,20 +127,24 @@ impl Ledger {
     }
 }
 
+fn is_writer(transcript: &Transcript) -> bool {
+    let writes = |step: &Step| step.writes() || step.locks();
+    transcript.has(writes) || transcript.unanswered.iter().any(writes)
+}
+
 fn is_about_savepoint(step: &Step) -> bool {
     matches!(step, Step::Savepoint | Step::Release | Step::RollbackTo)
 }
 
-/// Whether its last answer was an error that took a savepoint's command with it, or a writer's `COMMIT`.
+/// Whether its last answer was an error that took a writer's savepoint command or `COMMIT` with it.
 fn has_lost_command(transcript: &Transcript, has_faults: bool) -> bool {
     let Some(last) = transcript.sent.iter().rfind(|sent| sent.told.is_some()) else { return false };
     let mut lost = transcript.unanswered.iter().chain([&last.step]);
-    let writes = |step: &Step| step.writes() || step.locks();
-    let may_lose_commit = has_faults && (transcript.has(writes) || lost.clone().any(writes));
     let may_lose_savepoint = has_faults || transcript.is_canceled || may_conflict(transcript);
     matches!(&last.told, Some((Err(code), _)) if is_transient(code))
+        && is_writer(transcript)
         && lost.any(|it| {
-            may_lose_savepoint && is_about_savepoint(it) || may_lose_commit && *it == Step::Commit
+            may_lose_savepoint && is_about_savepoint(it) || has_faults && *it == Step::Commit
         })
 }
 
