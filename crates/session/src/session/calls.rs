@@ -44,8 +44,8 @@ impl Session {
     }
 
     /// Readies all output for a client that has nothing more in flight, given how its calls have
-    /// ended. The inner error follows the released results. After the outer, none of them may leave.
-    pub async fn finish_output(&mut self, ended: Result<()>) -> Result<Result<()>> {
+    /// ended. The first error follows the released results. After the second, none of them may leave.
+    pub async fn finish_output(&mut self, ended: Result<()>) -> (Result<()>, Result<()>) {
         let released = match ended {
             Ok(()) => self.release_for_output().await,
             failed => failed,
@@ -54,6 +54,6 @@ impl Session {
             Ok(()) => Ok(()),
             Err(error) => Err(self.abort(error).await),
         };
-        self.wait_for_records().await.map(|()| told)
+        (told, self.wait_for_records().await)
     }
 }

@@ -48,9 +48,9 @@ impl Session {
         let mut outcomes = Vec::new();
         let ended = self.run_all(calls, &mut outcomes).await;
         let told = match self.finish_output(ended).await {
-            Ok(told) => told,
             // There is no connection to end.
-            Err(error) => Err(self.abort(error).await),
+            (Ok(()), Err(error)) => Err(self.abort(error).await),
+            (told, recorded) => recorded.and(told),
         };
         let mut released = std::mem::take(&mut self.released).into_iter();
         self.rest();

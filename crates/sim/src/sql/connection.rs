@@ -102,8 +102,8 @@ impl Connection {
     async fn respond(&mut self, texts: &[String]) -> Response {
         let ended = self.run(texts).await;
         let error = match self.session.finish_output(ended).await {
-            Ok(told) => told.err(),
-            Err(fatal) => return Response { error: Some(fatal), ..Response::default() },
+            (told, Ok(())) => told.err(),
+            (_, Err(fatal)) => return Response { error: Some(fatal), ..Response::default() },
         };
         let mut released = self.session.take_released().map(|outcome| lines(&outcome));
         let answers = self.answers.drain(..).map_while(|it| it.or_else(|| released.next()));
