@@ -10,4 +10,6 @@
 
 **What is left.** With `ON CONFLICT`, every column of the target still counts, since the plan does not list those that the clause names.
 
+**The simulator** excused any write's `40001` after any change of schema. Deleting that line failed 50 of 400 seeds, since its model does not know what a write's names stood for. Most writes now need their own table to have been redefined.
+
 **Tests.** The scenario `unrelated-change-conflicts`, and `a_replaced_or_widened_column_stops_only_a_write_that_uses_it`.

@@ -75,10 +75,11 @@ impl Work {
                     && !expired.txn.has_locks() =>
             {
                 let requested = expired.position();
-                self.run = match self.steps.held() {
-                    [] => Current::Own(expired),
-                    _ => Current::Absent,
-                };
+                self.run = Current::Own(expired);
+                if self.steps.held().iter().any(|step| !step.order.changes_savepoints()) {
+                    // Those results are of the expired snapshot too.
+                    self.note_failed_output();
+                }
                 Err(read_error(ReadError::BeforeHorizon { requested, horizon }))
             }
             moved => {

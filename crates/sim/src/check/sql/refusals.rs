@@ -110,7 +110,19 @@ impl Ledger {
             }
             _ => false,
         };
+        // Nor do they show what a write's names stood for.
+        let is_bound_anew = |step: &Step| match *step {
+            Step::Write(_, Write::Summarize(_) | Write::Truncate) | Step::Alter(..) => {
+                self.schema_changed > oldest
+            }
+            Step::Write(table, _)
+            | Step::CopyIn(table)
+            | Step::CopyData(table, _)
+            | Step::Restore(table, _) => self.is_redefined_since(table, oldest),
+            _ => false,
+        };
         transcript.has_answered(Step::locks)
+            || transcript.has_answered(is_bound_anew)
             || transcript.has_answered(has_other_columns)
             || timeline
                 .span(oldest, self.known.commit)
