@@ -45,6 +45,7 @@ Portals go the same way. A cursor `WITH HOLD` or `FOR UPDATE` still counts whole
 If a transaction's very first savepoint fails, later statements repeat that error in place of `40001`.
 
 **What failed.** With its excuse gone, the simulator's seed 1188446965021227 found a reader that lost its run to the horizon while a `ROLLBACK TO` was held. It keeps that run now, and gets `YD002`.
+Seed 1188446965021256 found one whose `COMMIT` was skipped too. It now goes on from its savepoint.
 
 **Not taken.** Making a reader's commands final at once, as the review advised. That needs the results before them to be final too, and a pipeline that goes on to write could then get `40001` for rows that it had not been sent.
 

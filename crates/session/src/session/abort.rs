@@ -37,7 +37,7 @@ impl Session {
                     // The client's later messages are read again, and none of them may take
                     // effect before the one that ends the block.
                     is_in_block |= ending == Some(TransactionStatus::Open);
-                    has_lost_end = ending.is_some();
+                    has_lost_end = ending.is_some() && !replaced.outlasts_end;
                     self.has_lost_savepoint |= replaced.loses_savepoint && !has_lost_end;
                 }
                 if refused.is_none() || !is_transient(&error) {

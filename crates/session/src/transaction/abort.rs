@@ -30,6 +30,8 @@ pub struct Replaced {
     pub is_at_fault: bool,
     /// It, or a later one, was a command about a savepoint, and the transaction cannot do without.
     pub loses_savepoint: bool,
+    /// The transaction only reads, so a `COMMIT` that the error has cut short has changed nothing.
+    pub outlasts_end: bool,
 }
 
 impl Work {
@@ -83,6 +85,7 @@ impl Work {
             is_in_block: step.order.is_in_block,
             is_at_fault,
             loses_savepoint: loses_savepoint && !keeps_run,
+            outlasts_end: keeps_run && !self.has_locks(),
         });
         // A repeat is given the same error, so that it goes on in the same way.
         let held = self.steps.held().first().map(|step| step.order.clone());
