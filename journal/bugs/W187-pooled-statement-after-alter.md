@@ -49,6 +49,8 @@ Three more scripts showed state that was still kept with a connection. Now all o
 | `other_loader_clears_stale_copy` | Another client's query of the table vouched for a load | That query is noted in its own client's mark. The projection's list of such queries is gone |
 | `set_date_style_drops_mark` | A `SET` in PgBouncer's spelling passed for a new client | It keeps the mark's age, which is also safe for a newcomer |
 
+**What failed.** The `sqlfix3` tester, a model, found that a client's own `SET DateStyle='ISO';` then disowned its statements (`own_datestyle_disowns_statements`). After a `SET` with no stamp, owners are not checked until a stamp comes back.
+
 **A wrong guess.** The first was thought to have the bytes of one direct client. But 1.18 carries the stamp too, though it does not follow statements.
 
 **Cost.** A client that names a statement gets a mark of its own, so PgBouncer 1.18 sends a `SET` whenever its connection changes hands.

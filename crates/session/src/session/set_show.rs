@@ -70,6 +70,8 @@ impl Session {
         if Settings::is_stamp(date_style) {
             self.guest.is_behind_pgbouncer |= self.is_changing_hands;
         } else {
+            // The present client may have sent this itself, and keeps its statements.
+            self.guest.is_behind_pgbouncer = false;
             self.change(false, |settings| settings.set(STAMP, date_style))?;
         }
         // The pooler learns the connection's stamp only from a report.

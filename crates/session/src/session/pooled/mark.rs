@@ -70,7 +70,7 @@ pub struct Guest {
     pub(super) turn: u64,
     /// The stamp of its labels and the mark that a pooler would now take it to have, if known.
     pub reported: Option<(Text, Option<Mark>)>,
-    /// A stamp has come back in PgBouncer's own spelling, which no direct client sends.
+    /// It came with a stamp in PgBouncer's own spelling, which no direct client sends.
     pub is_behind_pgbouncer: bool,
     /// The script under way is spelt as asyncpg's `copy_records_to_table` spells it.
     pub is_asyncpgs_copy: bool,
