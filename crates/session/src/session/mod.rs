@@ -8,6 +8,7 @@ mod abort;
 mod barrier;
 mod bind;
 mod browse;
+mod calls;
 mod commands;
 mod copy_in;
 mod cursors;
@@ -38,6 +39,7 @@ use daybook_value::{Context, Result, SqlError, SqlState, Timestamp};
 use foldhash::HashMap;
 
 pub use self::browse::Moment;
+pub use self::calls::Calls;
 use self::cursors::Cursor;
 pub(crate) use self::pooled::Descriptions;
 pub use self::prepare::Freshness;
@@ -467,7 +469,13 @@ impl Session {
 
     /// Releases, and returns the result of the call that has just been held.
     pub async fn release_last(&mut self) -> Result<Outcome> {
+        self.release_to(None).await
+    }
+
+    /// The same, with the number of any cursor that gives it in parts and ends with the transaction.
+    pub async fn release_to(&mut self, cursor: Option<u64>) -> Result<Outcome> {
         self.release().await?;
+        self.work.iter_mut().zip(cursor).for_each(|(work, cursor)| work.give_in_parts(cursor));
         Ok(self.released.pop().expect("the last call was held"))
     }
 

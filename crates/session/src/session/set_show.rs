@@ -55,7 +55,7 @@ impl Session {
     }
 
     /// Call with each simple query, before it runs.
-    pub fn note_script(&mut self, script: &str) {
+    pub(super) fn note_script(&mut self, script: &str) {
         self.guest.is_asyncpgs_copy = script.ends_with(" FROM STDIN (FORMAT binary) ");
         self.pooling.note_script(script);
         // No pooler logs in as psql, whose user may well type the same.
@@ -70,6 +70,8 @@ impl Session {
         if Settings::is_stamp(date_style) {
             self.guest.is_behind_pgbouncer |= self.is_changing_hands;
         } else {
+            // The present client may have sent this itself, and keeps its statements.
+            self.guest.is_behind_pgbouncer = false;
             self.change(false, |settings| settings.set(STAMP, date_style))?;
         }
         // The pooler learns the connection's stamp only from a report.
