@@ -57,7 +57,7 @@ The first three were mended, but the last two come from the rule itself. Another
 
 ## One turn at a time
 
-The second try gives the slow projection a share. Projections now report their round trips to the leader. When a slow one's turn ends while a far quicker one waits,
+This try was undone too, since [far lockers starved](bugs/H49-slow-lockers-and-long-writes.md). It gave the slow projection a share. Projections report their round trips to the leader. When a slow one's turn ends while a far quicker one waits,
 its other claims on those keys stand aside for about 100 ms, and then arrive again in their order. The pause is needed since a writer that was refused as held must pass the queue twice.
 
 At first only the claims on the turn's own keys stood aside. By reading, a slow claim of a whole table could then be passed for ever by its own projection's claims of other rows.

@@ -36,3 +36,5 @@ On an overloaded machine, a login in a crowd of thousands can wait 7 s in place 
 Writes are slower beside reports (K63): [an earlier comparison](../report-queue.md#why-writes-waited) had a p99 of 51 ms at nice 10, against 24. It was not measured again.
 
 After an unplanned election, writers still wait for the entry. Its bytes must cross before anything later is applied.
+
+**Open.** The `opsfix3` tester, a model, found that a handover waits only for single entries of over 2 MiB, and not for a backlog of smaller ones: `availability/handover_beside_entries_of_2mb`.

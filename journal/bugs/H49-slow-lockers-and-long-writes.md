@@ -1,13 +1,13 @@
-# H49: a slow projection's lockers failed others' writes
+# H49: a slow projection's lockers fail others' writes
 
-**Found by** the [third promise check of 0.5.0](../promise-check-0.5.0-third.md).
+**Found by** the [third promise check of 0.5.0](../promise-check-0.5.0-third.md). **It is open.**
 
-**How it showed.** While clients of a projection on a slow link kept locking a row, its writers on a healthy projection got `YD003`.
+**How it shows.** While clients of a projection on a slow link keep locking a row, its writers on a healthy projection get `YD003`.
 
-**Cause.** Claims were granted in order of arrival, so a quick writer waited for every slow turn ahead of it.
+**Cause.** Claims are granted in order of arrival, so a quick writer waits for every slow turn ahead of it.
 
-**Fix.** A slow projection gets [one turn at a time](../slow-projection.md#one-turn-at-a-time). That page has the figures, and why three scripts about waiting stay open.
+**Tried, and undone.** A slow projection got [one turn at a time](../slow-projection.md#one-turn-at-a-time), and near writers' failures fell from 8 to 0.
+But the `opsfix3` tester, a model, put a projection 120 ms away, with no fault. 20 of its 33 lockers timed out, and one that wanted two rows was passed by over 160 later ones. That is worse than the old bug.
+A next try must bound how often a claim is sent back.
 
-**Test.** `availability/slow_lockers_fail_near_writers`, and `after_its_turn_a_slow_projection_lets_quick_ones_pass_and_keeps_its_own_order` in `crates/log`.
-
-**Cost.** Between projections whose round trips differ that much, lockers are no longer served in order of arrival. The slow one's each wait about 100 ms more for each turn ahead of them.
+**Tests.** `availability/slow_lockers_fail_near_writers` and three older scripts are expected to fail. `far_locker_never_gets_its_turn` and `far_site_lockers_time_out` guard the order.

@@ -15,3 +15,6 @@
 **What is left.** A receipt cannot run again. While 192 of a role's wait, its other long queries, without locks, get `YD003`.
 
 **Tests.** Those scripts, and one of the disk in `crates/queue/tests/crowds.rs`.
+
+**Undone for reruns.** The `memfix3` tester, a model, found that a queued rerun held its `COMMIT` past the wait limit, and under the wrong timeout, and could lack a thread or memory. That is worse, so `rerun_skips_report_queue` is open again, and the four `limits/commit_*` scripts guard it.
+Two more of its finds are open: `report_under_id_recorded_many_times`, which this fix caused in place of a `54000`, and `holders_cursor_waits_for_threads`, since a resumed cursor takes a query's thread.

@@ -50,3 +50,5 @@ Seed 1188446965021256 found one whose `COMMIT` was skipped too. It now goes on f
 **Not taken.** Making a reader's commands final at once, as the review advised. That needs the results before them to be final too, and a pipeline that goes on to write could then get `40001` for rows that it had not been sent.
 
 **Tests.** The scenario `reader-loses-savepoint`, and `a_reader_goes_on_after_an_error_has_skipped_its_savepoint_commands`.
+
+**Open.** The `sqlfix3` tester, a model, found that a copy into a parent and its child is never mended. By reading, the child's lookup meets its row's own insert. No fix has been tried: `transactions/parent_and_child_stop_mending`.

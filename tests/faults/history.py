@@ -15,7 +15,6 @@ from record import (
     OK,
     POWER_LOSS,
     STALL,
-    STORM,
     Operation,
     Record,
     Sample,
@@ -150,10 +149,6 @@ class History:
     def met_stalled_disk(self, operation: Operation) -> bool:
         names = {sample.name for sample in self.samples[operation.address] if sample.name}
         return any(STALL in self.faults_on(it, operation.began, operation.ended) for it in names)
-
-    def met_storm(self, operation: Operation) -> bool:
-        names = {name for mark in self.marks if mark.kind == STORM for name in mark.nodes}
-        return any(STORM in self.faults_on(it, operation.began, operation.ended) for it in names)
 
     def may_be_damaged(self, operation: Operation) -> bool:
         """Whether its projection had a file damaged, and has not been seen to mend it since."""

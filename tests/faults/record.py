@@ -225,3 +225,9 @@ def load(folder: Path) -> Record:
         reads=[ReadRow(*line) for line in _lines(folder, "reads")],
         logins=[Login(*line) for line in _lines(folder, "clerk")],
     )
+
+
+def is_shed_after_outcome(operation: Operation) -> bool:
+    """Whether its 40003 takes the place of a 57P01, which would have said that its id was free."""
+    has_outcome = operation.named and operation.message.startswith("the request has an outcome")
+    return operation.outcome == "40003" and has_outcome and "SQLSTATE 57P01" in operation.message

@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from findings import Findings, Rule
 from history import DATA_ERRORS, UNKNOWN, History, Peak
-from record import OK, ROLLED_BACK, Operation, Sample, summarize
+from record import OK, ROLLED_BACK, Operation, Sample, is_shed_after_outcome, summarize
 from statements import AUDITOR, FIRST_PASSWORD, SETUP, takes_locks
 
 
@@ -111,11 +111,9 @@ def _refusal_is_justified(history: History, operation: Operation) -> bool:
         sent = bool(operation.tag) and (operation.committing or operation.named)
         # Clocks may run 2% apart.
         timed_out = operation.ended - operation.began >= 0.98 * operation.wait_limit
-        # It stands for any error that would hide a request's outcome, as a sick projection's does.
-        was_shed = operation.named and "57P01" in operation.message and history.met_storm(operation)
         return sent and (
             timed_out
-            or was_shed
+            or is_shed_after_outcome(operation)
             or history.saw_recovery(operation)
             or history.may_be_damaged(operation)
         )

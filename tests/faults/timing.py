@@ -9,7 +9,7 @@ from statistics import median
 
 from findings import Findings, Rule
 from history import History, Peak
-from record import GAVE_UP, HEALED, LOST, MAINTENANCE, OK, Operation
+from record import GAVE_UP, HEALED, LOST, MAINTENANCE, OK, Operation, is_shed_after_outcome
 from statements import NOTES_AT_ONCE, SYNCED_ROLES, is_phased, takes_locks
 
 STALE_AFTER_SECONDS = 10
@@ -108,7 +108,7 @@ def connections(history: History, findings: Findings, slack: float) -> None:
         since = bisect_left(moments, operation.connected - 1 - slack)
         calm = since == 0 or history.marks[since - 1].kind == HEALED
         if operation.connected and calm and since == bisect_left(moments, operation.ended):
-            kept = operation.outcome not in (LOST, "57P01")
+            kept = operation.outcome not in (LOST, "57P01") and not is_shed_after_outcome(operation)
             kept = kept or history.may_be_damaged(replace(operation, began=operation.connected))
             findings.expect(Rule.CONNECTION, kept, "closed with no fault:", operation)
 

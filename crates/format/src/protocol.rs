@@ -70,8 +70,8 @@ pub enum ToLog {
     /// `Propose`, for the one of that number and size, which has all arrived.
     ProposeAhead { link: Position, number: u64, bytes: usize, sequence: u64 },
     /// To the leader, with each `AskCommit` of a projection that serves, from cluster version 7 on.
-    /// `round_trip` is the usual wait for a commit point. It affects only who waits for whom.
-    Pace { applied: Position, round_trip: Duration },
+    /// It affects only when a handover begins.
+    Pace { applied: Position },
     /// `Pull`, from cluster version 7 on. A stream that it opens ends at a large entry, with an offer of that.
     PullOffers(Pull<WantedEntries>),
 }

@@ -11,7 +11,6 @@ mod parts;
 mod queue;
 mod ranges;
 mod sequencer;
-mod sidings;
 
 pub use certifier::KeyTable;
 pub use feeds::{Feeds, Following};

@@ -2,8 +2,7 @@
 //!
 //! A first claim is granted once no conflicting one is ahead of it, held or waiting, so each key
 //! is served in order of arrival and first claims never deadlock. A further claim waits only for
-//! holders, since those who wait may be waiting for its own place. A slow projection's first
-//! claims may have to arrive again: see [`super::sidings`].
+//! holders, since those who wait may be waiting for its own place.
 //!
 //! The leader has one thread, so an idle claim costs it nothing, and a large place goes in pieces.
 
@@ -22,7 +21,6 @@ use serde::{Deserialize, Serialize};
 
 use super::certifier::Certifier;
 use super::lines::{Lines, Mark};
-use super::sidings::Sidings;
 use crate::ClientId;
 use crate::core::Core;
 
@@ -62,8 +60,6 @@ struct Place {
     /// In order of step.
     held: Vec<Held>,
     wanted: Option<Claim>,
-    /// Whether `wanted` is in a siding, and not in the lines.
-    is_aside: bool,
     /// Of `held` and `wanted`.
     weight: usize,
     /// The last step that was asked for, and its denial if it had one.
@@ -115,7 +111,6 @@ pub struct Queue {
     /// Places whose last step has an answer to send.
     answered: BTreeSet<u64>,
     swept: Time,
-    pub sidings: Sidings,
 }
 
 impl Queue {
@@ -133,7 +128,7 @@ impl Queue {
         let place = self.places.get_mut(&ticket).expect("a ticket has a place");
         (place.heard, place.client) = (now, Some(client));
         match note {
-            Note::Leave { .. } => self.remove(now, ticket),
+            Note::Leave { .. } => self.remove(ticket),
             Note::Join { step, claim, .. } if is_new || step > place.step => {
                 if claim.spans.len() > MAX_SPANS || place.wanted.is_some() && !place.has_lock() {
                     return self.evict(core, ticket);
@@ -162,9 +157,8 @@ impl Queue {
 
     fn admit(&mut self, name: PlaceName) -> u64 {
         self.last_ticket += 1;
-        let (client, heard, held, wanted, is_aside, denial) = Default::default();
-        let place =
-            Place { name, client, heard, held, wanted, is_aside, weight: 0, step: 0, denial };
+        let (client, heard, held, wanted, denial) = Default::default();
+        let place = Place { name, client, heard, held, wanted, weight: 0, step: 0, denial };
         let ticket =
             if planted("queue-served-backward") { !self.last_ticket } else { self.last_ticket };
         self.places.insert(ticket, place);
@@ -206,12 +200,6 @@ impl Queue {
         }
         place.weight += claim.weight();
         self.weight += claim.weight();
-        let is_movable = claim.may_wait && place.held.is_empty();
-        if is_movable && self.sidings.take(ticket, place.client, &claim.spans) {
-            (place.wanted, place.is_aside) = (Some(claim), true);
-            self.answered.remove(&ticket);
-            return;
-        }
         if !is_blocked {
             return self.hold(now, ticket, claim);
         }
@@ -235,7 +223,7 @@ impl Queue {
     fn withdraw(&mut self, ticket: u64) {
         let place = self.places.get_mut(&ticket).expect("a ticket has a place");
         if let Some(claim) = place.wanted.take() {
-            (place.denial, place.is_aside) = (Some(Denial::Unheard), false);
+            place.denial = Some(Denial::Unheard);
             place.weight -= claim.weight();
             self.weight -= claim.weight();
             self.growing.remove(&ticket);
@@ -301,51 +289,8 @@ impl Queue {
         seen.contains(&ticket)
     }
 
-    /// Call as `place` ends. If it has held up a far quicker projection, no other slow one comes next.
-    fn let_quick_pass(&mut self, now: Time, place: &Place) {
-        if place.weight > MAX_SPANS || !self.sidings.may_be_slow(place.client) {
-            return;
-        }
-        let spans = Vec::from_iter(place.held.iter().flat_map(|it| it.claim.spans.clone()));
-        let marks = self.lines.opposed(&spans).flat_map(|it| it.range(Mark::FIRST_WAITER..));
-        let round_trip =
-            |mark: &Mark| self.sidings.round_trip(self.places.get(&mark.ticket())?.client);
-        let waiting: BTreeSet<_> = marks.filter_map(round_trip).collect();
-        let is_open =
-            waiting.first().is_some_and(|&it| self.sidings.open(now, place.client, &spans, it));
-        if !is_open || waiting.len() == 1 {
-            return;
-        }
-        let mut taken = Vec::new();
-        for (&ticket, waiter) in &mut self.places {
-            if let Some(claim) =
-                waiter.wanted.as_ref().filter(|_| waiter.held.is_empty() && !waiter.is_aside)
-                && self.sidings.take(ticket, waiter.client, &claim.spans)
-            {
-                taken.push((claim.clone(), Mark::Waits(ticket)));
-                waiter.is_aside = true;
-            }
-        }
-        taken.iter().for_each(|(claim, mark)| self.release(claim, *mark));
-    }
-
-    /// Has a place that stood aside arrive again.
-    fn rejoin(&mut self, now: Time, old: u64) {
-        let Some((_, mut place)) = self.places.extract_if(old..=old, |_, it| it.is_aside).next()
-        else {
-            return;
-        };
-        let claim = place.wanted.take().expect("it stood aside with a claim");
-        self.weight -= std::mem::take(&mut place.weight);
-        place.is_aside = false;
-        let ticket = self.admit(place.name);
-        self.places.insert(ticket, place);
-        self.claim(now, ticket, claim);
-    }
-
-    fn remove(&mut self, now: Time, ticket: u64) {
+    fn remove(&mut self, ticket: u64) {
         let place = self.places.remove(&ticket).expect("a ticket has a place");
-        self.let_quick_pass(now, &place);
         self.tickets.remove(&place.name);
         self.growing.remove(&ticket);
         self.weight -= place.weight;
@@ -381,7 +326,7 @@ impl Queue {
 
     fn evict(&mut self, core: &mut Core, ticket: u64) {
         let Place { client, name, .. } = self.places[&ticket];
-        self.remove(core.now.time, ticket);
+        self.remove(ticket);
         tell(core, client, name, ENDED);
     }
 
@@ -452,11 +397,11 @@ impl Queue {
     }
 
     /// A proposal that names this place has been accepted.
-    pub fn used(&mut self, now: Time, name: PlaceName) {
+    pub fn used(&mut self, name: PlaceName) {
         if let Some(&ticket) = self.tickets.get(&name)
             && self.places[&ticket].has_lock()
         {
-            self.remove(now, ticket);
+            self.remove(ticket);
         }
     }
 
@@ -471,10 +416,8 @@ impl Queue {
             self.sweep(core);
         }
         self.clear_away(MAX_SPANS);
-        self.sidings.close(now).into_iter().for_each(|ticket| self.rejoin(now, ticket));
         while let Some(ticket) = self.hopeful.pop_first() {
-            let place = self.places.get(&ticket).filter(|place| !place.is_aside);
-            let wanted = place.and_then(|place| place.wanted.as_ref());
+            let wanted = self.places.get(&ticket).and_then(|place| place.wanted.as_ref());
             if wanted.is_some_and(|claim| self.blockers(ticket, claim).next().is_none())
                 && let Some(claim) = self.places.get_mut(&ticket).and_then(|it| it.wanted.take())
             {

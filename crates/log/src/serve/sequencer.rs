@@ -205,9 +205,8 @@ impl Sequencer {
             ToLog::Behind { link } if is_ours(link) => {
                 self.links.entry(link).and_modify(|link| link.brake.ask(core.now.time));
             }
-            ToLog::Pace { applied, round_trip } => {
+            ToLog::Pace { applied } => {
                 self.drain.hear_applied(core.now.time, client, applied);
-                self.queue.sidings.hear_round_trip(core.now.time, client, round_trip);
             }
             ToLog::OpenLink(name) if is_open => self.open_link(core, appender, client, name),
             ToLog::AskMark { after }
@@ -329,7 +328,7 @@ impl Sequencer {
         let position = appender.append(core, Kind::Transaction { link, sequence }, body);
         self.drain.note_entry(core, body.len());
         self.certifier.record(position, body, writes);
-        place.into_iter().for_each(|place| self.queue.used(core.now.time, (link, place)));
+        place.into_iter().for_each(|place| self.queue.used((link, place)));
         Ok(())
     }
 }

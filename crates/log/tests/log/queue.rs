@@ -10,7 +10,7 @@ use daybook_format::queue::{
 use daybook_format::{KeyRange, LinkName, Op, Position, Proposal, Refusal};
 use daybook_log::{Input, Sizes};
 
-use crate::cluster::{Cluster, UNHEARD};
+use crate::cluster::Cluster;
 use crate::proposals::{Script, full_key, start, writing};
 
 /// A name that ends with a slash stands for all the keys that start with it.
@@ -92,37 +92,6 @@ fn a_range_waits_for_the_rows_in_it_and_is_not_overtaken() {
     );
     assert!(script.propose(cluster, write(script, "rx/9", Some(2))).is_ok());
     assert_eq!(say(cluster, script, [leave(2)]), "3");
-}
-
-/// The script's projection has this round trip. It holds a row, and has more claims waiting before
-/// that of a projection with 1 ms. Tells what it is granted as each holder leaves, and 150 ms later.
-fn turns_beside_a_quick_projection(round_trip_ms: u64) -> [String; 3] {
-    let (cluster, script) = &mut start(Sizes::default());
-    let pace =
-        |ms| ToLog::Pace { applied: Position::ORIGIN, round_trip: Duration::from_millis(ms) };
-    let quick = |cluster: &mut Cluster, message| {
-        cluster.give(script.leader, Input::Client { from: UNHEARD, message });
-    };
-    let note = |note| ToLog::Queue { link: script.link, notes: vec![note] };
-    cluster.send(script.leader, pace(round_trip_ms));
-    quick(cluster, pace(1));
-    let claims = [&["row"][..], &["row", "next"], &["next"]].into_iter().zip(1..);
-    let notes = Vec::from_iter(claims.map(|(names, place)| join(place, Access::Both, names)));
-    assert_eq!(say(cluster, script, notes), "1");
-    quick(cluster, note(join(4, Access::Both, &["row"])));
-    let first = say(cluster, script, [leave(1)]);
-    quick(cluster, note(leave(4)));
-    let second =
-        say(cluster, script, [join(5, Access::Both, &["row"]), join(6, Access::Both, &["else"])]);
-    cluster.heard.clear();
-    cluster.run(150);
-    [first, second, heard(cluster)]
-}
-
-#[test]
-fn after_its_turn_a_slow_projection_lets_quick_ones_pass_and_keeps_its_own_order() {
-    assert_eq!(turns_beside_a_quick_projection(400), ["", "6", "2"]);
-    assert_eq!(turns_beside_a_quick_projection(100), ["2", "6", ""]);
 }
 
 #[test]

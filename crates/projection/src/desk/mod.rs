@@ -290,7 +290,7 @@ impl Desk {
             let asked = (0..self.logs).map(LogId).filter(|&log| leader.is_none_or(|to| to == log));
             effects.extend(asked.map(|log| Effect::ToLog(log, ToLog::AskCommit { ask })));
             if self.reports_applied && self.state == State::Serving {
-                let report = ToLog::Pace { applied, round_trip: self.round_trip.usual() };
+                let report = ToLog::Pace { applied };
                 effects.extend(self.leader().map(|log| Effect::ToLog(log, report)));
             }
             if leader.is_none() && self.link.pending() > 0 {

@@ -201,11 +201,11 @@ impl Work {
                     .repeat(earlier, |sink| run.stream(&order.job, false, sink))
                     .map(Effect::of_stream)
             };
-            return self.lend_to_perform(step.order.clone(), repeat).await;
+            return self.lend(step.order.clone(), repeat).await;
         }
         match run.perform(&step.order, Pace::Brief)? {
             Some(effect) => Ok(effect),
-            None => self.lend_to_perform(step.order.clone(), perform_patiently).await,
+            None => self.lend(step.order.clone(), perform_patiently).await,
         }
     }
 
