@@ -110,4 +110,64 @@ Scripts marked * were also run: each still shows its bug on 986f03c0.
 | Known issues in place of a fix | New: W209, W223, S70, S74, R101, R104, R105, R107, R109 and R110. `clients.md` still says that postgres.js prepares again, against R109 |
 
 Since then, the pattern of `quoting_error_still_hides_reader` and the line on postgres.js are mended. The other looser rows stand. R91's fix was taken out, which reopened its script.
-Nobody has reviewed 991956ab, in which `pooled_clients_recover_after_alter` requires an untouched statement to run, where it had required a refusal.
+
+## From 7888f71b to ae1ad1e2
+
+A model that wrote none of these changes read them, and compared new scripts with the originals of the last seven testers. It built nothing, and ran only the script marked *.
+Other new scripts had no original at hand. Those up to 1bf1571c were compared with their first commit.
+
+### Looser
+
+| Change | What now passes | Narrowest fix |
+|---|---|---|
+| `is_shed_after_outcome` in `tests/faults` | An early `40003` in place of `57P01`, beside any fault, though P8 forbids it. It was widened from storms to all runs after one failed | Require that its own projection was sick, and keep an open script for P8 |
+| `met_stalled_disk`, 3144fe34 | In storms, a `synced` role's `YD003` at once, from a stall of its disk until healing, even with the log in reach | Require that the wait limit ran out and the log was away |
+| The simulator's `40001` after a cancelled long result, 6e4c21a9 | Any write to its table excuses it, even if no row had left | Record whether rows left, and require that |
+| The simulator's `40001` after a `diff()`, 6e4c21a9 | Any change of the table's columns excuses it. The seed showed only a swap of names | Count only another table, or a column that the diff reads |
+| `full_log_trims_after_outage`, new here | Its finder's three replicas became one. Its disk grew from 100 to 400 MiB, where the manual asks for 300 | Three replicas, on 320 MiB |
+| `a_slow_disk_stays_confirmed...`, `a_disk_that_is_only_slow...` and the case in `old_disks.rs`, bb8e9a67 | They were rewritten for pledges. 52a6ba23 put making way back for peers of 0.5.0, and they no longer reach its guards | Run the old forms with pledges dropped |
+| `enum_column_cannot_become_text` is deleted, bd9df737 | `0A000`. `schema.md` was changed to fit, which the journal says its finder allowed | Put it back under Limits |
+| `old_ring_leaves_no_gap` and `reboot_beside_unopenable_file` moved to Limits | Nothing more, but they no longer count as bugs | Note both limits in `promises.md` |
+
+### The rest
+
+| Change | Verdict |
+|---|---|
+| `hung_writes_fill_memory`, `old_check_spells_no_name`, `way_back_lacks_archive_key` | Stricter. They mend three looser rows of the last review |
+| `pooled_clients_recover_after_alter`, 991956ab | As strict. The two stale statements must still be refused, and the third must now be right |
+| The simulator excuses no reader's `40001` at a savepoint, and fewer changes of schema. Two `open-` scenarios must pass | Stricter |
+| Storms, a node's panic in `runner.py`, `large_entry_on_slow_disks`, `diff_refused_for_later_change`, `write_fails_for_unused_column`, `turns.rs`, and cases added to other tests | Stricter |
+| The log's model has five replicas, pledges and lost votes | Stricter. The old bounds and mistakes stay, and states that differ only in ids now count once. The largest new case is ignored by default |
+| The shadow reads a speculated commit's rebased rows from its entry | As strict. The test was wrong. It skips such a commit if the entry is not yet applied, as it does a merged one |
+| The simulator empties no third replica beside a paused one | As strict. The test was wrong |
+| A fetch that failed with cause explains a `YD003` in SQL seeds | As strict for the old seeds, which have no caches. In the new ones it also excuses `57P03`, needlessly |
+| 20 pinned seeds for seldom paths | As strict. The test's own rule asks for them, and the old seeds stay |
+| `repair_sweeps_live_tables` lets the log return first | As strict. It still requires a stall inside the replay |
+| `large_view_fails_on_hidden_row`* gave way to a script with other data and another join order, c79d3dc0 | As strict. The original passes on 25b99794 |
+| `reboot_beside_unopenable_vote` is split off; `start_replays_everything`, `projection_clock_decides`, one control, and the simulator's request loop | As strict |
+| The other scripts that have an original | As strict. Only `pg_dump_always_fails` was not taken in, and other scripts run pg_dump |
+| Fixes of H49, S81 and part of R87 were taken out | As strict as 7888f71b. That deleted the test of H49's fix, and put the old patterns back |
+| `timed.txt` gains only new scripts | As strict. Twelve older ones that are fixed now run only with `--all` |
+
+### Promises that got weaker, or gained a caveat
+
+| Where | What changed |
+|---|---|
+| `README.md` | What is trimmed needs an archive and its key. Backups are encrypted only from 0.5.0 on. Three reboots stop reads too |
+| `guarantees.md` | `40003` also follows the commit of a part, or of an index's first entry |
+| `schema.md`, `sql.md` | An enum cannot become `TEXT`. Only a query's clauses are never ignored |
+| `clients.md` | psqlODBC's `commit()` and asyncpg's `executemany` can report a false success. More errors end psqlODBC's connection. Behind PgBouncer, keep one statement of each text, and an older one gives `0A000` |
+| `retries.md` | Under some views any lost privilege withholds a repeat's rows, and past the horizon that needs a superuser |
+| `bulk-work.md` | A large write may end an overdue lock. One more case is not mended |
+| `read-log.md` | An error with no room ends its connection with no record, against P87. Pacing begins at 128 bytes |
+| `reports.md`, `limits.md`, `architecture.md` | Reports take more than spare time, and in a crowd begin at 2,000 rows. A role gets less query memory. A login may wait 7 s, not 3 |
+| `failover.md` | A projection may keep its clients while 5 s stale, or more. A handover may wait 6 s. A slow projection holds a row for its own round trips |
+| `archive.md` | Rotation leaves the key of backups alone. A stand-in may wait three times its own upload. "No projection can hold off a better one" omits W206 |
+| `caches.md`, `trimming.md` | A full cache may start again. Sealing takes 64 MiB more |
+| `roles.md`, `row-security.md` | 0.3.0 recorded some passwords. Some views are read whole. A dropped table's policies take room until the horizon passes |
+| `formats.md`, `threat-model.md` | Corrections and `_op = 'initial'` hold at every position. `checkpoint.key` can forge a backup |
+| `operations.md`, and Limits | After a power cut, the fifth replica must also open its newest segment. S50's missing record is now a limit |
+| Known issues in place of a fix | New or back: S78, S81, S86, H60, H63 and R91. W206 is worse, at 58 s. H42, H43, R87 and R88 name new cases |
+| R87 | A report under a request id now gets several records, against P179. A fix in this range caused that |
+
+Since then, `met_stalled_disk` needs the wait limit to have run out, the enum's script is back, and `archive.md` names W206. The other looser rows stand.

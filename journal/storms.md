@@ -11,7 +11,7 @@ Its first runs broke no rule on writes or answers. They showed three faults of t
 | What showed | Cause | Change |
 |---|---|---|
 | A debug build ended a connection with no fault | The shadow of a speculated commit compared its own rows, where the leader had also rebased one | It compares the entry's. The runner now fails on any node's panic, which it had seen only if no fault was under way |
-| A `synced` role's `AS OF` got `YD003` | Its disk was slow or full, and the log was away too. The manual allows that | Excused while its own disk is so, in these runs alone |
+| A `synced` role's `AS OF` got `YD003` | Its disk was slow or full, and the log was away too. The manual allows that | Excused at the wait limit while its own disk is so, in these runs alone |
 | `40003` came before the wait limit | A sick projection sent away a repeat that had found its outcome | It is judged as the `57P01` that it stands for. A run without storms met it too |
 
 **Not moved:** failing syncs, lost unsynced names, clocks, and faults of archives, caches and members. `tests/outside` and the simulator have those, though `tests/outside` does not overlap them.

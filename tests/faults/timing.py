@@ -62,7 +62,8 @@ def stale_after(history: History, findings: Findings, slack: float) -> None:
             stale = ages[0] + operation.ended - samples[0].began > STALE_AFTER_SECONDS - slack
             # A synced role's record needs its own disk or the log, and a storm can take both.
             if not stale and "for the record of this statement" in operation.message:
-                stale = history.met_stalled_disk(operation)
+                ran_out = operation.ended - operation.began >= 0.98 * operation.wait_limit
+                stale = ran_out and history.met_stalled_disk(operation)
             findings.expect(Rule.STALE_AFTER, stale, "refused:", operation, samples[0])
 
 

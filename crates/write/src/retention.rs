@@ -3,6 +3,8 @@
 //! All three are ordinary keys. Moving the horizon reads the holds and the period, and placing a
 //! hold reads the horizon, so the leader's check of reads settles every race between them.
 
+use std::future::pending;
+use std::pin::pin;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, spaces};
@@ -10,7 +12,7 @@ use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{DecodeError, Label, Position, Timestamp, key};
 use daybook_projection::{ReadAt, ReadError, Transaction};
 use daybook_query::{Binder, Expr};
-use daybook_runtime::{Instant, block_on, sleep};
+use daybook_runtime::{Instant, block_at_most};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState, Type, Value, interrupt};
 use sqlparser::ast;
@@ -110,13 +112,17 @@ fn committed(run: &Execution<'_>, position: i64) -> Result<(Position, Snapshot)>
         let read = run.writer.projection.read(ReadAt::AtLeast(position), left).await;
         read.map_err(|error| run.waits.refusal(error))
     };
-    Ok((position, block_on(run.waits.wait(Cause::SelfTimed, interrupted(), read))?))
+    Ok((position, unless_interrupted(run.waits.wait(Cause::SelfTimed, pending(), read))?))
 }
 
-async fn interrupted<T>() -> Result<T> {
+/// It needs no timer, which this thread may lack.
+fn unless_interrupted<T>(wait: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut wait = pin!(wait);
     loop {
-        sleep(CHECK_EVERY).await;
-        interrupt::check()?;
+        match block_at_most(CHECK_EVERY, &mut wait) {
+            Some(output) => return output,
+            None => interrupt::check()?,
+        }
     }
 }
 
@@ -134,7 +140,8 @@ fn advance(run: &mut Execution<'_>, to: i64) -> Result<Snapshot> {
         if let Some(period) = period(run.txn)? {
             let expiry = expiry(latest.stamp(to)?.time, period)?;
             let reaching = |left| clock_after(run.writer, expiry, left);
-            if block_on(run.waits.wait(Cause::SelfTimed, interrupted(), reaching))?.is_none() {
+            if unless_interrupted(run.waits.wait(Cause::SelfTimed, pending(), reaching))?.is_none()
+            {
                 let message = format!("position {to} is still within the retention period");
                 return Err(refusal(message).with_hint("See daybook.set_retention."));
             }

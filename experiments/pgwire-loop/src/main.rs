@@ -5,6 +5,7 @@
 //! `cargo run --release`. The figures are in `journal/wire-protocol.md`.
 
 #![allow(deprecated)]
+#![recursion_limit = "256"]
 
 mod client;
 mod on_pgwire;
