@@ -171,3 +171,4 @@ Other new scripts had no original at hand. Those up to 1bf1571c were compared wi
 | R87 | A report under a request id now gets several records, against P179. A fix in this range caused that |
 
 Since then, `met_stalled_disk` needs the wait limit to have run out, the enum's script is back, and `archive.md` names W206. The other looser rows stand.
+After a failed run, and with no review, the pattern of `slow_lockers_fail_near_writers` came to allow `40003`, which a writer also gets at its wait limit.
