@@ -24,12 +24,16 @@ No tester has tried the fixes of the last five's finds, or H59, H61, H62, H64, R
 | Run | Build | Seeds | Size | Result |
 |---|---|---|---|---|
 | `tests/outside`, 5 + 12 at 25,000 a second | 3faf2b64 | 329085933 | 120,379 requests, 1,395,147 entries | Every rule held |
+| `tests/outside`, 5 + 12 at 25,000 a second, beside all of CI | ae1ad1e2 | 1590113255 | | **Failed** the rules on waits, availability and connections, and none on data |
+| The same, on a nearly quiet machine | ae1ad1e2 | 1590113255 | 1,387,642 entries | Every rule held |
 | Storms | 3faf2b64 | 930101, 930202, 930404, 930505 | 563,689 requests, 312 faults | Nothing lost or wrong |
 | `tests/outside` | 3faf2b64 | 930303 | 267,871 requests, 16 faults | **Failed,** with nothing lost or wrong. The failures were not traced |
 | The project's [storms](storms.md) | Between 3faf2b64 and 3ee66a22 | 1 to 5 | Eight runs | Three **failed** on faults of the checks, and passed once those were mended |
 | Storms of disks | 25b99794 | 1 to 12 | 115,288 writes | Nothing lost or stale |
 | Fresh seeds | With pledges | | 17,705 of 20,000 | [Eight **failed**](pledges.md), none on safety |
 | Seeds with SQL on a trimmed log | | 3000000000000000 on | 500 | [Two **failed**](storms.md) |
+
+CI then failed on c534a3b2. The open script `handover_beside_entries_of_2mb` got `40003`, where its pattern allowed only `YD003` and `57P01`.
 
 Not run: `--all`, every control, planted bugs, and a campaign of fresh seeds with SQL.
 

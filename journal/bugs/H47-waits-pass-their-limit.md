@@ -20,7 +20,7 @@
 
 **Not taken.** A timer in each wait on the projection. Dropping a proposal's wait would turn each "not written" into "unknown".
 
-**What failed.** A cancel was also let end an error's wait for its record. A request's stored error then became `40003`, as `transactions/canceled_request_keeps_error` showed. That wait again ends only at the limit.
+**What failed.** A cancel was also let end an error's wait for its record. A request's stored error then became `40003`, as `transactions/canceled_request_keeps_error` showed. That wait again ends only at the limit. The cancel of `advance_horizon` first polled by a timer, on a thread that may have none. `an_entry_that_was_dated_in_the_future_expires_nothing` panicked on that, so it now blocks in short steps.
 
 **What is left.** After its limit, an error's record may take 0.1 s more to be written.
 
