@@ -5,7 +5,7 @@
 /** @typedef {{name: string, isNumber: boolean}} Column */
 /** @typedef {(string | null)[]} Row */
 /** @typedef {{columns: Column[], rows: Row[], hasMore: boolean, position: string}} Answer */
-/** @typedef {{name: string, kind: "text" | "number" | "date" | "time" | "boolean"}} Field */
+/** @typedef {{name: string, kind: "text" | "label" | "number" | "date" | "time" | "boolean"}} Field */
 /**
  * @typedef {object} Shape
  * @property {string} name For people to read. No statement may have it.
@@ -69,7 +69,9 @@ async function post(name, body, signal) {
     body: JSON.stringify(body),
     signal,
   }).catch(() => {
-    throw new Error("This projection does not answer. Every other one serves the same console.");
+    throw new Error(
+      `The projection at ${location.host} does not answer. Every other one serves the same console.`,
+    );
   });
   if (response.ok) {
     return response;

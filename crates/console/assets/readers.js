@@ -50,8 +50,17 @@ export function readersCard(view, key) {
     "readers",
     question,
     later(source.then((it) => summary(view, it))),
-    place.reader && later(source.then((it) => reads(view, it))),
+    place.reader && later(source.then((it) => reads(view, it)).then(broughtIntoView)),
   );
+}
+
+/**
+ * Each step draws the page anew, from its top.
+ * @param {HTMLElement} card
+ */
+function broughtIntoView(card) {
+  requestAnimationFrame(() => card.scrollIntoView());
+  return card;
 }
 
 /**

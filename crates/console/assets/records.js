@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { box, el, grouped, later, problem, value } from "./dom.js";
-import { amend, go } from "./place.js";
+import { amend, go, link } from "./place.js";
 import { readersCard } from "./readers.js";
 import { extent, grid, heading, pager } from "./results.js";
 import { condition, historyOf, matching, searchForm, tidied } from "./search.js";
@@ -32,7 +32,9 @@ export async function recordsPage(place, moment, signal) {
     : tables[0];
   if (!table) {
     const which = place.table ? `no table named “${place.table}”` : "no table";
-    return box("card empty", `There is ${which} that this role may read.`);
+    const words = `There is ${which} that this role may read whole. The Query page reads views and single columns. `;
+    const own = { table: "", id: "", column: "", equals: "", key: [], skip: "" };
+    return box("card empty", words, tables.length > 0 && link(own, "Go to this role's tables"));
   }
   // A link may be to a table that this one has replaced.
   const isOther = place.id !== "" && place.id !== table.id && table.was?.name !== table.is.name;

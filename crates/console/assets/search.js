@@ -42,7 +42,7 @@ export function tidied({ kind }, typed) {
 }
 
 /**
- * Text is found by any part in any case, and a time by its day or minute.
+ * Text is found by any part in any case, an enum by its whole label, and a time by its day or minute.
  * @param {api.Field} column
  * @param {string} text
  * @returns {Promise<Condition>}
@@ -52,6 +52,10 @@ export async function condition({ name, kind }, text) {
   if (kind === "text") {
     const sql = `strpos(lower(${column}::text), lower($1)) > 0`;
     return { sql, parameters: [text], words: `${name} contains “${text}”` };
+  }
+  if (kind === "label") {
+    const sql = `lower(${column}::text) = lower($1)`;
+    return { sql, parameters: [text], words: `${name} is “${text}”` };
   }
   if (kind === "time") {
     const { start, end } = await api.span(text);

@@ -87,7 +87,8 @@ async fn locate(session: &Session, point: Option<ReadPoint>, time: Option<&str>)
 
 pub fn parse_position(text: &str) -> Result<Position> {
     let position = text.parse().map(Position::new);
-    position.map_err(|_| SqlError::invalid_parameter("A position is a whole number, from 1 up."))
+    let rule = "A position is a whole number, from 1 up, such as 2711 or 2,711.";
+    position.map_err(|_| SqlError::invalid_parameter(rule))
 }
 
 pub async fn span<S: Surroundings>(

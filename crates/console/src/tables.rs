@@ -65,6 +65,7 @@ fn kind(ty: Type) -> &'static str {
         Type::Timestamp(_) | Type::TimestampTz(_) => "time",
         Type::Bool => "boolean",
         _ if ty.category() == 'N' => "number",
+        _ if ty.category() == 'E' => "label",
         _ => "text",
     }
 }
