@@ -53,6 +53,15 @@ pub enum Chosen {
     All,
 }
 
+impl CopyOptions {
+    /// Whether the output of `COPY ... TO` depends on this name of a column.
+    pub fn uses_name(&self, name: &str) -> bool {
+        let is_forced = |names: &[String]| names.iter().any(|it| it == name);
+        self.header != Header::Absent
+            || matches!(&self.force_quote, Chosen::Named(names) if is_forced(names))
+    }
+}
+
 impl Chosen {
     /// For each column, whether it is chosen.
     pub fn among(&self, columns: &[Column]) -> Result<Vec<bool>> {

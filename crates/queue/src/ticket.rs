@@ -45,6 +45,8 @@ pub struct Ticket {
     issued: Instant,
     /// Whether it has a [`crate::Run`]. Without one, it can get nothing from the line.
     has_run: AtomicBool,
+    has_run_before: AtomicBool,
+    is_recorded: AtomicBool,
     /// Whether the query is doing work that the line may hold up.
     is_queued: AtomicBool,
     is_report: AtomicBool,
@@ -72,6 +74,8 @@ impl Ticket {
             helpers: 0.into(),
             issued: Instant::now(),
             has_run: false.into(),
+            has_run_before: false.into(),
+            is_recorded: false.into(),
             is_queued: false.into(),
             is_report: false.into(),
             is_on_trial: false.into(),
@@ -210,12 +214,26 @@ impl Ticket {
 
     pub(crate) fn end_run(&self) {
         self.has_run.store(false, Relaxed);
+        self.has_run_before.store(true, Relaxed);
         self.end_trial();
         self.meter.reset();
         self.granted.iter().chain([&self.turn_end]).for_each(|it| it.store(0, Relaxed));
         if self.is_report() {
             self.queue.leave(Note::RunEnded(self.id.number));
         }
+    }
+
+    pub fn has_run_before(&self) -> bool {
+        self.has_run_before.load(Relaxed)
+    }
+
+    /// Call once its read has the one record that serves all of its runs.
+    pub fn note_record(&self) {
+        self.is_recorded.store(true, Relaxed);
+    }
+
+    pub fn is_recorded(&self) -> bool {
+        self.is_recorded.load(Relaxed)
     }
 
     /// From now on the query waits for no report, since writers may be waiting for it.

@@ -264,9 +264,15 @@ impl Job {
         Ok(Some(planned))
     }
 
+    /// It has no name that a `COPY` keeps from its client, so a later run may have another there.
     pub fn layout(&self, planned: &Planned) -> Result<Layout> {
         let context = self.context_with(planned.catalog.as_ref())?;
-        Ok(Layout { columns: planned.columns.clone().unwrap_or_default(), context })
+        let mut columns = planned.columns.clone().unwrap_or_default();
+        if let Some(copy) = &self.call.copy {
+            let unseen = Arc::make_mut(&mut columns).iter_mut();
+            unseen.filter(|it| !copy.uses_name(&it.name)).for_each(|it| it.name.clear());
+        }
+        Ok(Layout { columns, context })
     }
 
     /// The call's arguments, in the types that this plan wants. `None` if reading them is too long
@@ -378,8 +384,12 @@ impl Job {
         }
         let (budget, kept) = (&Budget::new(self, pace), planned.catalog.as_ref());
         let view = || HostView::new(sight.snapshot, sight.host_reads, self.barrier.as_deref());
+        // A report can give way before its record too, while an argument runs a query.
+        let ticket = (pace == Pace::Patient).then(interrupt::ticket).flatten();
+        let resumed = ticket.as_ref().filter(|it| it.has_run_before());
+        let is_recorded = resumed.map_or(sight.is_recorded_apart, |it| it.is_recorded());
         // A query that goes on after a stop must have the values that it began with.
-        if computes && !(sight.is_recorded_apart && self.call.arguments.are_volatile()) {
+        if computes && !(is_recorded && self.call.arguments.are_volatile()) {
             let catalog = self.shared().catalogs.read(sight.reader)?;
             self.compute_arguments(planned, (view(), sight.today), &catalog)?;
         }
@@ -405,14 +415,14 @@ impl Job {
                 let is_past = source.at.as_ref().is_some_and(ReadClause::is_past);
                 plan.bound.history.check(env, !is_past && self.settings.as_of.is_none())
             };
-            let record = |may_block| match sight.is_recorded_apart {
+            let record = |may_block| match is_recorded {
                 true => Ok(()),
                 false => {
                     let asked = self.call.asking(source).with_sight(sight).bound_by(&plan.needs);
                     self.witness_read(asked, (sight.reader.position(), sight.today), may_block)
                 }
             };
-            let failed = |error: &_| self.witness_failed_read(error, sight.reader.position());
+            let failed = |error: &_| self.witness_failed_read(error, &plan.bound, sight.reader.position());
             if pace == Pace::Brief {
                 // One that turns out to be long is recorded when it runs again.
                 let result = budget
@@ -421,6 +431,7 @@ impl Job {
                 return record(false).and(result.inspect_err(failed)).map(|_| true);
             }
             record(true)?;
+            ticket.iter().for_each(|it| it.note_record());
             check_question()?;
             context
                 .limits

@@ -1,7 +1,7 @@
 //! What is stored under the name of work in parts. A name stands for one statement for ever.
 
 use daybook_catalog::{Catalog, Relation, Table, View, spaces};
-use daybook_format::{KeyRange, Space};
+use daybook_format::{KeyRange, Position, Space};
 use daybook_projection::Transaction;
 use daybook_store::Reader;
 use daybook_value::{Precision, Result, SqlError, Timestamp, Type};
@@ -75,6 +75,12 @@ impl Progress {
                 .with_hint("Give new work a new name. To go on, send the first call again."));
         }
         Ok(stored)
+    }
+
+    /// Where the first part committed, or the horizon if that is later.
+    pub fn first_retained(name: &str, reader: &dyn Reader) -> Result<Option<Position>> {
+        let mut versions = reader.history(&KeyRange::single(&key(name)))?;
+        Ok(versions.next()?.map(|first| first.position.max(reader.horizon())))
     }
 
     fn decode(value: &[u8]) -> Option<Self> {

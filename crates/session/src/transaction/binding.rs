@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Relation, RoleId};
+use daybook_catalog::{Catalog, Index, Relation, RoleId, Table};
 use daybook_format::Space;
 use daybook_value::Type;
 use daybook_write::Target;
@@ -15,8 +15,6 @@ use daybook_write::Target;
 pub struct Binding {
     /// The table that it writes, as that had committed.
     target: Option<Relation>,
-    /// It has `ON CONFLICT`, whose names of the target's columns are not all in `columns`.
-    may_name_any: bool,
     /// The columns that an insert gives values for, in order.
     given: Vec<(String, Type)>,
     /// What it reads besides, as that had committed.
@@ -37,7 +35,8 @@ type UsedColumn = (Space, u16, String, Type);
 enum Changed {
     Relation(Space),
     Column { table: Space, cell: u16 },
-    Index(Space),
+    /// Its space is no identity, since `TRUNCATE` can move it.
+    Index { table: Space, name: String, definition: Vec<u8> },
     Grants(Space),
     Role(RoleId),
 }
@@ -45,12 +44,11 @@ enum Changed {
 impl Binding {
     /// `committed` is the catalog without the transaction's own changes.
     pub fn of_rows(target: Target<'_>, committed: &Catalog) -> Self {
-        let Target { table, given, assigned, passes_conflicts } = target;
+        let Target { table, given, assigned, .. } = target;
         let written = given.iter().chain(assigned).map(|&place| table.columns[place].cell);
         let given = given.iter().map(|&place| &table.columns[place]);
         Self {
             target: committed.relation_by_id(table.id).cloned(),
-            may_name_any: passes_conflicts,
             given: given.map(|column| (column.name.clone(), column.ty)).collect(),
             columns: written
                 .filter_map(|cell| committed_column(committed, table.id, cell))
@@ -62,10 +60,13 @@ impl Binding {
     /// The part that is the same whenever the plan runs in a transaction that began with `committed`.
     pub fn of_plan(plan: &daybook_write::Plan, committed: &Catalog, reads_past: bool) -> Self {
         let mut binding = plan.target().map(|it| Self::of_rows(it, committed)).unwrap_or_default();
+        // Beside a query of the past, only `ON CONFLICT` uses today's columns.
+        let conflicting = plan.target().filter(|it| it.passes_conflicts).map(|it| it.table.id);
+        let used = plan.bound().columns.iter();
+        let used = used.filter(|it| !reads_past || Some(it.table) == conflicting);
+        binding.columns.extend(used.filter_map(|it| committed_column(committed, it.table, it.cell)));
         if !reads_past {
-            let (columns, relations) = (plan.bound().columns.iter(), plan.bound().relations.iter());
-            let columns = columns.filter_map(|it| committed_column(committed, it.table, it.cell));
-            binding.columns.extend(columns);
+            let relations = plan.bound().relations.iter();
             binding
                 .sources
                 .extend(relations.filter_map(|it| committed.relation_by_id(it.id).cloned()));
@@ -106,9 +107,7 @@ impl Binding {
     /// Whether a later run's binding does the same work.
     pub fn is_kept_by(&self, later: &Self) -> bool {
         let is_target_kept = match (&self.target, &later.target) {
-            (Some(was), Some(is)) => {
-                is_kept(was, is) && (!self.may_name_any || has_kept_names(was, is))
-            }
+            (Some(was), Some(is)) => is_kept(was, is),
             (was, is) => was.is_none() && is.is_none(),
         };
         let mut sources = self.sources.iter().zip(&later.sources);
@@ -136,13 +135,13 @@ fn is_kept(was: &Relation, is: &Relation) -> bool {
         }
 }
 
-/// Whether each name that both have means the same column.
-fn has_kept_names(was: &Relation, is: &Relation) -> bool {
-    let Some((was, is)) = was.as_table().zip(is.as_table()) else { return true };
-    was.columns.iter().all(|old| {
-        let new = is.columns.iter().find(|new| new.name == old.name);
-        new.is_none_or(|new| (new.cell, new.ty) == (old.cell, old.ty))
-    })
+impl Changed {
+    fn index(table: &Table, index: &Index) -> Self {
+        let cells = Vec::from_iter(index.columns.iter().map(|&place| table.columns[place].cell));
+        let definition = (cells, index.unique, index.constraint, &index.computed);
+        let definition = postcard::to_extend(&definition, Vec::new()).expect("a vector has room");
+        Self::Index { table: table.id, name: index.name.clone(), definition }
+    }
 }
 
 /// What had committed, and differs between `before` and `after`.
@@ -161,10 +160,10 @@ fn changes(committed: &Catalog, before: &Catalog, after: &Catalog) -> BTreeSet<C
             let [was, is] = [old, new].map(|it| it.columns.iter().find(|c| c.cell == cell));
             changed.extend((was != is).then_some(Changed::Column { table: id, cell }));
         }
-        for space in original.indexes.iter().map(|index| index.space) {
-            let [was, is] = [old, new].map(|it| it.indexes.iter().find(|i| i.space == space));
-            let is_same = was.map(|index| &index.name) == is.map(|index| &index.name);
-            changed.extend((!is_same).then_some(Changed::Index(space)));
+        for index in &original.indexes {
+            let [was, is] = [old, new].map(|it| it.indexes.iter().find(|i| i.name == index.name));
+            let is_same = was.map(|it| it.space) == is.map(|it| it.space);
+            changed.extend((!is_same).then(|| Changed::index(original, index)));
         }
     }
     let grants = committed.accesses().map(|(id, _)| id);

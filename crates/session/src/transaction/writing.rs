@@ -62,8 +62,13 @@ impl Attempt {
         let (rows, keys) = (driver.space(), progress.settle_order(driver, may_use_key)?);
         let range = parts.cut(&progress, keys, read)?;
         let (sweep, portion) = if keys == rows {
-            let sweep = self.begin_sweep(order, (planned, plan), Some(&range));
-            (sweep, Portion { rows, range: range.clone(), keys: None })
+            let portion = match driver.added_key().filter(|_| order.past().is_none()) {
+                Some(index) => parts.unless_covered((driver, index), &range, &self.txn)?,
+                None => Portion { rows, range: range.clone(), keys: None },
+            };
+            // Mending knows only the range.
+            let is_whole = portion.keys.is_none();
+            (is_whole.then(|| self.begin_sweep(order, (planned, plan), Some(&range))).flatten(), portion)
         } else {
             (None, holders(&self.txn, &range, rows)?)
         };

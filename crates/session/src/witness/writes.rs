@@ -4,10 +4,12 @@ use daybook_catalog::{ReadLogMode, SearchPath};
 use daybook_evidence::read_log::{Kind, may_quote_rows, meaning};
 use daybook_format::probe::planted;
 use daybook_format::{Position, Space};
+use daybook_query::Bound;
 use daybook_value::{SqlError, SqlState};
 use daybook_write::{Moved, Outcome, Plan};
 
 use super::{Asked, fit_to_record};
+use crate::errors::is_transient;
 use crate::job::Job;
 use crate::statement::Action;
 
@@ -46,6 +48,13 @@ pub(super) fn may_be_of_value(error: &SqlError) -> bool {
 /// Whether an error with this code may show what a row holds.
 pub fn may_quote_value(error: &SqlError) -> bool {
     may_quote_rows(error.code.as_str()) || may_be_of_value(error)
+}
+
+/// Whether a function or a system table may have refused a row's value, such as a position.
+fn may_be_of_argument(error: &SqlError, bound: &Bound) -> bool {
+    let is_about_argument = [SqlState::BEYOND_COMMIT, SqlState::BEFORE_HORIZON].contains(&error.code)
+        || !is_transient(error) && error.code != SqlState::INSUFFICIENT_PRIVILEGE;
+    is_about_argument && !(bound.host_calls.is_empty() && bound.virtual_tables.is_empty())
 }
 
 /// One that skips all its rows has a count of none, and is recorded for that.
@@ -87,7 +96,7 @@ impl Job {
                 }
             }
             // Its code does not say that it got as far as the rows, which a function can quote.
-            Err(error) if !is_recorded && source.is_shared && may_be_of_value(error) => {
+            Err(error) if !is_recorded && source.is_shared && (may_be_of_value(error) || may_be_of_argument(error, plan.bound())) => {
                 record(is_of_own_schema);
             }
             _ => {}
@@ -97,9 +106,11 @@ impl Job {
 
     /// A query's error may quote a row that its `WHERE` leaves out, under a code that a refusal's
     /// record would pass off as one of its text.
-    pub fn witness_failed_read(&self, error: &SqlError, at: Position) {
+    pub fn witness_failed_read(&self, error: &SqlError, bound: &Bound, at: Position) {
         let code = error.code.as_str();
-        if code.starts_with("42") && may_be_of_value(error) && !may_quote_rows(code) {
+        let may_quote = code.starts_with("42") && may_be_of_value(error)
+            || !bound.relations.is_empty() && may_be_of_argument(error, bound);
+        if may_quote && !may_quote_rows(code) {
             self.witness_late(Some(at), true);
         }
     }

@@ -242,3 +242,36 @@ async fn what_one_entry_cannot_hold_goes_in_small_parts_as_its_refusal_says() {
         (SELECT sum(length(scan)) AS bytes FROM rx GROUP BY _position) parts";
     assert_eq!(say(&mut admin, largest).await, ["| t"]);
 }
+
+#[tokio::test]
+async fn work_by_hidden_keys_takes_no_added_key_twice() {
+    for (sql, done) in [
+        ("UPDATE dose SET id = id, n = n + 1 / days", "SELECT id, n FROM dose"),
+        ("UPDATE dose SET id = id + 0 * n, n = n + 1 / days WHERE n < 9", "SELECT id, n FROM dose"),
+        (
+            "INSERT INTO billed SELECT id, 1 / days FROM dose ON CONFLICT DO NOTHING",
+            "SELECT id, sum(n) FROM billed GROUP BY id",
+        ),
+    ] {
+        let cluster = Cluster::start();
+        let admin = &mut cluster.session(0, "admin").await;
+        admin
+            .query(
+                "CREATE TABLE dose (id INT, n INT, days INT); CREATE TABLE billed (id INT, n INT);
+                 INSERT INTO dose SELECT g, 0, (g <> 2000)::int FROM generate_series(1, 3000) g",
+            )
+            .await
+            .unwrap();
+        admin.query("ALTER TABLE dose ADD PRIMARY KEY (id)").await.unwrap();
+        assert_eq!(say(admin, &call("work", sql)).await, ["error 40003"], "{sql}");
+        // Rows that are done and rows that are not are saved again, in one entry or in two.
+        admin.query("CREATE TABLE saved AS SELECT * FROM dose WHERE id % 3 = 0").await.unwrap();
+        admin.query("DELETE FROM dose WHERE id % 6 = 0").await.unwrap();
+        let again = "DELETE FROM dose WHERE id % 3 = 0; INSERT INTO dose SELECT * FROM saved";
+        admin.query(again).await.unwrap();
+        admin.query("UPDATE dose SET days = 1 WHERE id = 2000").await.unwrap();
+        assert_eq!(say(admin, &call("work", sql)).await[0], "| 3000", "{sql}");
+        let once = format!("SELECT count(*) FROM ({done}) done (id, n) WHERE n = 1");
+        assert_eq!(say(admin, &once).await[0], "| 3000", "{sql}");
+    }
+}

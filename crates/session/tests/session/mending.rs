@@ -22,12 +22,13 @@ const SCHEMA: &str = "CREATE TABLE shop (id INT PRIMARY KEY, rate INT);
         other INT REFERENCES rx ON DELETE CASCADE);
     CREATE INDEX ON fill (rx);
     CREATE TABLE old (id INT PRIMARY KEY, n INT); CREATE TABLE done (id INT PRIMARY KEY);
+    CREATE TABLE part (id INT PRIMARY KEY, old INT REFERENCES old);
     INSERT INTO shop SELECT g, g FROM generate_series(0, 9) g;
     INSERT INTO rx SELECT g, g % 10, g, g % 10, g % 7 FROM generate_series(0, 59) g;
     INSERT INTO rx SELECT g, NULL, NULL, NULL, NULL FROM generate_series(1000, 1500) g;
     INSERT INTO fill SELECT g, g * 3, g * 3 + 10 FROM generate_series(0, 9) g";
 
-/// `#` stands for a digit, and `?` for an id.
+/// `#` stands for a digit, `?` for an id, and every `@` for one multiple of 100.
 const BULK: [&str; 22] = [
     "UPDATE rx SET n = (n * 3 + 1) % 1000",
     "UPDATE rx SET n = n + 1, kind = (kind + #) % 10 WHERE id < 100",
@@ -80,6 +81,15 @@ const PASSING: [&str; 6] = [
      UPDATE rx SET n = n + 1 WHERE kind NOT IN (SELECT id FROM old) AND id < 70",
     "UPDATE rx SET n = n + 1 WHERE id < 70; UPDATE rx SET n = n % 50 WHERE id < 70",
 ];
+/// Copies into a parent and its child. Some children need the parent that another row makes.
+const FAMILIES: [&str; 3] = [
+    "INSERT INTO old SELECT id + @, n FROM rx WHERE id < 70; \
+     INSERT INTO part SELECT id + @, id + @ FROM rx WHERE id < 70 AND n <> #",
+    "INSERT INTO old SELECT id + @, n FROM rx WHERE id < 70 AND n < 1#; \
+     INSERT INTO part SELECT id + @, id + @ FROM rx WHERE id < 70 AND n < 9",
+    "INSERT INTO old SELECT id + @, n FROM rx WHERE id < 70 AND n < 8; \
+     INSERT INTO part SELECT id + @, id / 2 * 2 + @ FROM rx WHERE id < 1#",
+];
 /// Writes to a few busy rows, which the leader merges, or which speculate.
 const BUSY: [&str; 3] = [
     "UPDATE rx SET n = n + 1 WHERE id = # % 2",
@@ -96,7 +106,11 @@ fn draw(forms: &[&str]) -> String {
         '?' => Random.random_range(0..70).to_string(),
         c => c.to_string(),
     };
-    forms.choose(&mut Random).unwrap().chars().map(fill).collect()
+    let drawn: String = forms.choose(&mut Random).unwrap().chars().map(fill).collect();
+    match drawn.contains('@') {
+        true => drawn.replace('@', &(100 * Random.random_range(0..1_000_000)).to_string()),
+        false => drawn,
+    }
 }
 
 type Told = (Position, String, Vec<String>);
@@ -257,6 +271,36 @@ async fn a_run_is_mended_only_if_nothing_else_in_it_depends_on_the_changed_rows(
         let (answer, was_mended) = commit_after(first, meanwhile).await;
         assert_eq!((&*answer, was_mended), expected, "{first} beside {meanwhile}");
     }
+}
+
+#[tokio::test]
+async fn a_parent_is_mended_with_its_children_unless_another_row_needs_it() {
+    const PARENTS: &str = "INSERT INTO old SELECT 100 + id, n FROM rx WHERE id < 60 AND n < 90";
+    let children = |parent| format!("INSERT INTO part SELECT id, {parent} FROM rx WHERE id < 60 AND n < 90");
+    let raise = "UPDATE rx SET n = 50 WHERE id = 2";
+    let replace = "UPDATE rx SET n = 99 WHERE id = 2; INSERT INTO rx VALUES (-2, 1, 700, 1, 1)";
+    let several = "INSERT INTO part SELECT id * 10 + g, 100 + id FROM rx, generate_series(1, 3) g
+        WHERE id < 60 AND n < 90";
+    let by_hand = format!("{}; INSERT INTO part VALUES (70, 102)", children("100 + id"));
+    for (then, meanwhile, expected) in [
+        (children("100 + id"), raise, ("COMMIT", true)),
+        (children("100 + id"), replace, ("COMMIT", true)),
+        (several.to_owned(), replace, ("COMMIT", true)),
+        // Row 3 has the parent that row 2 made.
+        (children("100 + id / 2 * 2"), raise, ("COMMIT", false)),
+        (children("100 + id / 2 * 2"), replace, ("error 40001", false)),
+        (by_hand, replace, ("error 40001", false)),
+    ] {
+        let first = format!("{PARENTS}; {then}");
+        let (answer, was_mended) = commit_after(&first, meanwhile).await;
+        assert_eq!((&*answer, was_mended), expected, "{then} beside {meanwhile}");
+    }
+}
+
+#[test]
+fn racing_copies_into_parents_and_children_store_what_they_would_one_after_another() {
+    (0..10).for_each(|seed| Simulated::run(seed, race_and_replay(seed, [&FAMILIES, &SMALL])));
+    assert!(take_reached().get("run-mended") >= Some(&10));
 }
 
 #[tokio::test]

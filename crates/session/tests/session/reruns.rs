@@ -15,6 +15,7 @@ const TABLES: &str = "
 const SWAP: &str = "ALTER TABLE dose RENAME am TO x; ALTER TABLE dose RENAME pm TO am;
     ALTER TABLE dose RENAME x TO pm";
 const REPLACE_FILL: &str = "DROP TABLE fill; CREATE TABLE fill (dose INT REFERENCES dose)";
+const UPSERT: &str = "INSERT INTO dose (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET";
 const NEW_TABLE: &str = "CREATE TABLE other (dose INT REFERENCES dose)";
 
 /// The commit's answer, which must be the same if its projection has yet to hear of the change.
@@ -100,6 +101,8 @@ async fn a_change_that_leaves_its_work_alone_fails_no_write() {
         ("INSERT INTO dose SELECT id FROM intake", "ALTER TABLE intake DROP old"),
         ("INSERT INTO dose SELECT id FROM intake", "ALTER TABLE intake RENAME old TO x"),
         (own, NEW_TABLE),
+        ("DROP INDEX by_pm", "INSERT INTO dose SELECT generate_series(2, 2000); TRUNCATE dose, fill"),
+        ("INSERT INTO dose (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET old = 2", SWAP),
     ] {
         assert_eq!(commit_after(write, change).await, ["COMMIT"], "{write}, {change}");
     }
@@ -164,6 +167,12 @@ async fn a_replaced_or_widened_column_stops_only_a_write_that_uses_it() {
             ("UPDATE dose SET am = 2 WHERE id = 1", "COMMIT"),
             ("INSERT INTO dose (id, am) VALUES (5, 1)", "COMMIT"),
             ("DELETE FROM dose WHERE am = 1", "COMMIT"),
+            ("INSERT INTO dose (id) VALUES (1) ON CONFLICT DO NOTHING", "COMMIT"),
+            (&format!("{UPSERT} am = dose.am + excluded.pm WHERE dose.pm = 1"), "COMMIT"),
+            (&format!("{UPSERT} am = dose.old"), "error 40001"),
+            (&format!("{UPSERT} am = excluded.old"), "error 40001"),
+            (&format!("{UPSERT} am = 2 WHERE dose.old = 1"), "error 40001"),
+            (&format!("{UPSERT} (am, old) = (2, 2)"), "error 40001"),
             ("INSERT INTO fill SELECT id FROM dose", "COMMIT"),
             ("UPDATE dose SET old = 2 WHERE id = 1", "error 40001"),
             ("UPDATE dose SET am = old WHERE id = 1", "error 40001"),
@@ -184,6 +193,51 @@ async fn a_replaced_or_widened_column_stops_only_a_write_that_uses_it() {
         ] {
             let answer = commit_after(write, &format!("ALTER TABLE dose {change}")).await;
             assert_eq!(answer, [expected], "{write} beside {change}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn on_conflict_keeps_its_columns_beside_a_query_of_the_past() {
+    for (action, expected) in [
+        ("(id) DO UPDATE SET old = 2", "COMMIT"),
+        ("(id) DO UPDATE SET am = 2", "error 40001"),
+        ("(id) DO UPDATE SET old = dose.am", "error 40001"),
+        ("(pm) DO NOTHING", "error 40001"),
+    ] {
+        let cluster = Cluster::start();
+        let a = &mut cluster.session(0, "admin").await;
+        a.query(&format!("{TABLES}; ALTER TABLE dose ADD UNIQUE (am), ADD UNIQUE (pm)"))
+            .await
+            .unwrap();
+        let past = format!("SELECT id FROM intake AS OF POSITION {}", a.position().unwrap());
+        a.query(&format!("BEGIN; INSERT INTO dose (id) {past} ON CONFLICT {action}")).await.unwrap();
+        cluster.session(1, "admin").await.query(SWAP).await.unwrap();
+        assert_eq!(say(a, "COMMIT").await, [expected], "{action}");
+    }
+}
+
+#[tokio::test]
+async fn a_renamed_column_stops_only_a_copy_whose_output_it_changes() {
+    let long = "(SELECT *, repeat('x', 100000) FROM dose, generate_series(1, 30))";
+    for source in ["dose", long] {
+        for (options, expected) in [
+            ("FORMAT text", "COMMIT"),
+            ("FORMAT binary", "COMMIT"),
+            ("FORMAT csv, FORCE_QUOTE (old)", "COMMIT"),
+            ("FORMAT csv, FORCE_QUOTE (am)", "error 40001"),
+            ("FORMAT csv, HEADER", "error 40001"),
+        ] {
+            let copy = format!("COPY {source} TO STDOUT ({options})");
+            let cluster = Cluster::start();
+            let a = &mut cluster.session(0, "admin").await;
+            a.query(&format!("{TABLES}; COMMIT; BEGIN; DELETE FROM intake")).await.unwrap();
+            let call = a.parse_script(&copy).await.unwrap().remove(0);
+            let Ok(Reply::CopyOut(mut out)) = a.execute(call, Then::More).await else { panic!() };
+            a.release().await.unwrap();
+            while out.next().await.unwrap().is_some() {}
+            cluster.session(1, "admin").await.query(SWAP).await.unwrap();
+            assert_eq!(say(a, "COMMIT").await, [expected], "{copy}");
         }
     }
 }

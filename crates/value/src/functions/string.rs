@@ -154,7 +154,8 @@ fn character(code: i64) -> Result<char> {
         return Err(SqlError::invalid_parameter("character number must be positive"));
     }
     let valid = char::from_u32(code as u32).filter(|&character| character != '\0');
-    valid.ok_or_else(|| SqlError::limit(format!("character number {code} is not allowed in text")))
+    // The read log takes an error of this class for one that quotes no value.
+    valid.ok_or_else(|| SqlError::limit("the character number is not allowed in text"))
 }
 
 fn repeat(text: &str, times: usize) -> Result<Value> {

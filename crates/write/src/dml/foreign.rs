@@ -20,8 +20,8 @@ pub(super) type Departures = BTreeMap<Vec<u8>, Option<Vec<Value>>>;
 /// What staged rows mean for foreign keys.
 #[derive(Default)]
 pub(super) struct References {
-    /// Parent keys that must exist, by place in [`Table::foreign_keys`].
-    required: BTreeSet<(usize, Vec<u8>)>,
+    /// Parent keys that must exist, by place in [`Table::foreign_keys`], and for how many rows.
+    required: BTreeMap<(usize, Vec<u8>), usize>,
     /// By place in [`Rules::referrers`].
     pub departed: BTreeMap<usize, Departures>,
 }
@@ -34,14 +34,18 @@ impl References {
 
     /// Takes over what other inserts require.
     pub fn absorb_inserts(&mut self, other: Self) {
-        self.required.extend(other.required);
+        for (parent, rows) in other.required {
+            *self.required.entry(parent).or_default() += rows;
+        }
     }
 
     #[inline]
     pub fn note(&mut self, rules: &Rules, old: Option<&[Value]>, new: Option<&[Value]>) {
         for (number, foreign) in rules.table.foreign_keys.iter().enumerate() {
             let new = new.filter(|new| old.is_none_or(|old| differ(&foreign.columns, old, new)));
-            self.required.extend(new.and_then(|new| parent_key(foreign, new)).map(|k| (number, k)));
+            if let Some(key) = new.and_then(|new| parent_key(foreign, new)) {
+                *self.required.entry((number, key)).or_default() += 1;
+            }
         }
         let Some(old) = old else { return };
         for (number, referrer) in rules.referrers.iter().enumerate() {
@@ -77,7 +81,7 @@ pub(super) fn require_parents_of_children(
 ) -> Result<()> {
     let mut missing = Departures::new();
     for key in keys {
-        if !is_held(run.txn, parent_of(catalog, foreign), &key)? {
+        if !is_held(run.txn, parent_of(catalog, foreign), &key, None)? {
             missing.insert(key, None);
         }
     }
@@ -124,9 +128,9 @@ pub(super) fn test(
     }
     for (Rules { table: child, .. }, references, is_changed_again) in all {
         let mut doubted = BTreeMap::<usize, Vec<Vec<u8>>>::new();
-        for (number, key) in &references.required {
+        for ((number, key), &rows) in &references.required {
             let foreign = &child.foreign_keys[*number];
-            if is_held(run.txn, parent_of(catalog, foreign), key)?
+            if is_held(run.txn, parent_of(catalog, foreign), key, Some(rows))?
                 || run.drawn.deferred.accepts(child, foreign, key)
             {
                 continue;

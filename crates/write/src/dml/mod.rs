@@ -77,7 +77,7 @@ pub struct Target<'a> {
     pub table: &'a Table,
     /// The places of the columns that an insert gives values for, in order.
     pub given: &'a [usize],
-    /// The places of those that an update sets.
+    /// The places of those that an update sets, or `ON CONFLICT DO UPDATE`.
     pub assigned: &'a [usize],
     /// An insert has `ON CONFLICT`, so the order of its rows may decide which it keeps.
     pub passes_conflicts: bool,
@@ -123,8 +123,11 @@ impl Dml {
 
     pub fn target(&self) -> Target<'_> {
         let given = if let Verb::Insert(it) = &self.verb { &it.layout.given[..] } else { &[] };
-        let assigned =
-            if let Verb::Update(it) = &self.verb { &it.assignments.places[..] } else { &[] };
+        let assigned = match &self.verb {
+            Verb::Update(update) => &update.assignments.places[..],
+            Verb::Insert(insert) => insert.on_conflict.as_ref().map_or(&[][..], |it| it.assigned()),
+            Verb::Delete(_) => &[],
+        };
         let passes_conflicts = matches!(&self.verb, Verb::Insert(it) if it.on_conflict.is_some());
         Target { table: &self.rules.table, given, assigned, passes_conflicts }
     }

@@ -65,8 +65,8 @@ struct KeyRead {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ReadKind {
     Whole,
-    /// As `Whole`, but made anew for each row that needs it, so that it goes with that row's work.
-    ForRow,
+    /// As `Whole`, but for just so many rows, so that it goes with their work.
+    ForRows(u16),
     /// As `Whole`, unless a rebasable update follows.
     Peek,
     /// A rebase stands in for it at the leader, as long as that update stays in the transaction.

@@ -80,15 +80,23 @@ impl ReadSet {
     /// Voids the reads that were made for the rows of `part` alone. Any other read that it made, such
     /// as a subquery's, may have served the other rows too.
     pub fn void(&mut self, part: &Self) {
-        let own = part.later_keys().filter(|&(_, kind)| kind == ReadKind::ForRow);
         let mut counts = BTreeMap::<_, usize>::new();
-        own.for_each(|(key, _)| *counts.entry(key).or_default() += 1);
+        for (key, kind) in part.later_keys() {
+            if let ReadKind::ForRows(rows) = kind {
+                *counts.entry(key).or_default() += usize::from(rows);
+            }
+        }
         for index in (0..self.keys.len()).take(if counts.is_empty() { 0 } else { usize::MAX }) {
-            if (self.keys[index].role, self.keys[index].kind) == (Role::Later, ReadKind::ForRow)
+            if let (Role::Later, ReadKind::ForRows(rows)) =
+                (self.keys[index].role, self.keys[index].kind)
                 && let Some(count @ 1..) = counts.get_mut(self.key(index))
             {
-                *count -= 1;
-                self.keys[index].role = Role::Void;
+                let taken = rows.min((*count).try_into().unwrap_or(u16::MAX));
+                *count -= usize::from(taken);
+                match rows - taken {
+                    0 => self.keys[index].role = Role::Void,
+                    left => self.keys[index].kind = ReadKind::ForRows(left),
+                }
             }
         }
     }

@@ -34,16 +34,18 @@ impl Transaction {
 
     /// As [`Reader::get`], for a test that is made anew for each row that takes or gives up `key`.
     pub fn get_for_row(&self, key: &[u8]) -> Result<Option<Version>> {
-        self.read_key(key, ReadKind::ForRow)
+        self.read_key(key, ReadKind::ForRows(1))
     }
 
     /// Whether a key has a live row. If it has, others may update that row without a conflict.
-    pub fn exists(&self, key: &[u8]) -> Result<bool> {
+    /// `rows` is how many of the statement's rows need it, if it is asked only for those.
+    pub fn exists(&self, key: &[u8], rows: Option<usize>) -> Result<bool> {
         // An own write says nothing new of the snapshot: its writer read what it depends on.
         if let Some(op) = self.own_op(key) {
-            // But mending could take that write back.
+            // But mending could take that write back, unless it takes those rows with it.
             if self.has_sweeps() {
-                self.reads.lock().add_key(key, ReadKind::Live);
+                let rows = rows.filter(|_| op == Op::Insert).and_then(|it| it.try_into().ok());
+                self.reads.lock().add_key(key, rows.map_or(ReadKind::Live, ReadKind::ForRows));
             }
             return Ok(op != Op::Delete);
         }
