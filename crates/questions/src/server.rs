@@ -1,12 +1,12 @@
 //! A PostgreSQL server of a test's own, on loopback.
 
-use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
 use daybook_client::Target;
+use tokio::net::TcpSocket;
 
 /// Stops, and loses its data, when dropped.
 pub struct PostgresServer(tempfile::TempDir);
@@ -32,7 +32,11 @@ impl PostgresServer {
         };
         let server = Self(tempfile::tempdir()?);
         std::fs::set_permissions(server.0.path(), PermissionsExt::from_mode(0o755))?;
-        let port = TcpListener::bind("127.0.0.1:0")?.local_addr()?.port().to_string();
+        // While it is bound, the system hands the port to nobody else, yet the server may listen.
+        let claim = TcpSocket::new_v4()?;
+        claim.set_reuseaddr(true)?;
+        claim.bind(([127, 0, 0, 1], 0).into())?;
+        let port = claim.local_addr()?.port().to_string();
         let options =
             "--standbys 0 --memory-mb 256 --set fsync=off --set timezone=UTC --port".split(' ');
         let started =

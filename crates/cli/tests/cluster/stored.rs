@@ -27,10 +27,11 @@ pub async fn untar(folder: &Path) -> Cluster {
 }
 
 async fn extract(file: &Path) -> Cluster {
-    let cluster = Cluster::empty();
+    let mut cluster = Cluster::empty();
     let mut tar = Command::new("tar");
     tar.arg("--no-same-owner").arg("-xzf").arg(file);
     assert!(tar.current_dir(cluster.scratch()).status().await.unwrap().success());
+    cluster.avoid_configured_ports();
     cluster
 }
 

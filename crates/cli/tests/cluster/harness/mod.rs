@@ -7,6 +7,7 @@
 //! ```
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
 use std::path::{Path, PathBuf};
@@ -70,6 +71,21 @@ impl Cluster {
             .start_up(&format!("--logs {logs} --projections {projections} --base-port {port}"))
             .await;
         cluster
+    }
+
+    /// For a stored cluster. Other tests' copies look for their original at the stored ports, and
+    /// would take this one for it.
+    pub fn avoid_configured_ports(&mut self) {
+        let (layout, mut passed_over) = (self.config().layout(), Vec::new());
+        while layout.addresses().any(|it| self.ports().contains(&it.port())) {
+            let (base_port, claim) = reserve_ports();
+            self.base_port = base_port;
+            passed_over.push(std::mem::replace(&mut self._ports, claim));
+        }
+    }
+
+    fn ports(&self) -> Range<u16> {
+        self.base_port..self.base_port + 200
     }
 
     /// Commands run here, so the cluster is in its default place.
@@ -242,9 +258,8 @@ impl Drop for Cluster {
             }
         }
         // Nodes die with their `up`, and must not write into a folder that is being removed.
-        let ports = self.base_port..self.base_port + 200;
         let deadline = Instant::now() + Duration::from_secs(5);
-        while !ports.clone().all(is_free) && Instant::now() < deadline {
+        while !self.ports().all(is_free) && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(10));
         }
     }
