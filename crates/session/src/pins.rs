@@ -28,6 +28,14 @@ pub(crate) struct Pin {
     /// It has outlasted its statement. One that runs is bounded by its thread and its time.
     is_left: AtomicBool,
     is_too_old: AtomicBool,
+    is_given_up: AtomicBool,
+}
+
+impl Pin {
+    /// Its query has been told to stop, so its session must not be ended for it meanwhile.
+    pub fn give_up(&self) {
+        self.is_given_up.store(true, Relaxed);
+    }
 }
 
 /// One session's.
@@ -36,9 +44,9 @@ pub(crate) struct Pins(Mutex<Vec<Weak<Pin>>>);
 
 impl Pins {
     pub fn add(&self, view: &View) -> Arc<Pin> {
-        let (is_left, is_too_old) = Default::default();
-        let (pin, mut pins) =
-            (Arc::new(Pin { view: view.clone(), is_left, is_too_old }), self.0.lock());
+        let (is_left, is_too_old, is_given_up) = Default::default();
+        let pin = Arc::new(Pin { view: view.clone(), is_left, is_too_old, is_given_up });
+        let mut pins = self.0.lock();
         pins.retain(|pin| pin.strong_count() > 0);
         pins.push(Arc::downgrade(&pin));
         pin
@@ -49,7 +57,8 @@ impl Pins {
     }
 
     fn live(&self) -> Vec<Arc<Pin>> {
-        self.0.lock().iter().filter_map(Weak::upgrade).collect()
+        let pins = self.0.lock();
+        pins.iter().filter_map(Weak::upgrade).filter(|pin| !pin.is_given_up.load(Relaxed)).collect()
     }
 
     /// Call between statements.

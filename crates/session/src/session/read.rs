@@ -228,12 +228,13 @@ impl Session {
         let pin = job.caller.pins.add(query.snapshot.view());
         let share = job.caller.hold_plan(&planned)?;
         let source = stream::Source {
+            pin,
             is_repeatable: plan.is_repeatable(),
             is_packed: packer.is_some(),
             digest: None,
             holds_up_writers: false,
             query: Box::new(move |is_resumed, sink| {
-                let _held_with_the_query = (&pin, &share);
+                let _held_with_the_query = &share;
                 query.run(Pace::Patient, (packer.as_ref(), is_resumed), sink).map(drop)
             }),
         };

@@ -26,6 +26,7 @@ use crate::caller::{Caller, until_stopped};
 use crate::holdings::Claim;
 use crate::job::Job;
 use crate::permit::{Needs, PROMPT_ANSWER, Permit, UNCHECKED_BYTES};
+use crate::pins::Pin;
 use crate::plans::ReadPlan;
 use crate::threads::Lane;
 use crate::witness::may_quote_value;
@@ -105,6 +106,7 @@ pub(crate) async fn start(
         caller: Arc::clone(caller),
         interrupt: Arc::clone(&interrupt),
         ticket: Arc::downgrade(&ticket),
+        pin: Arc::downgrade(&source.pin),
         is_idle: false,
         _arguments: None,
     };
@@ -153,6 +155,7 @@ struct Rest {
     /// The query's. Only a cancel that comes while its client wants rows is passed on to it.
     interrupt: Arc<Interrupt>,
     ticket: Weak<Ticket>,
+    pin: Weak<Pin>,
     /// No statement has waited for a batch since the client paused.
     is_idle: bool,
     /// What the query has read its arguments as.
@@ -199,6 +202,7 @@ impl Rest {
 
 impl Drop for Rest {
     fn drop(&mut self) {
+        self.pin.upgrade().iter().for_each(|pin| pin.give_up());
         if !planted("sql-cancel-breaks-other-cursor") {
             self.interrupt.cancel();
         }

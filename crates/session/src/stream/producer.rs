@@ -20,6 +20,7 @@ use super::progress::Progress;
 use super::{Batch, Digest, Parcel, Returns};
 use crate::caller::{Caller, until_stopped};
 use crate::holdings::Claim;
+use crate::pins::Pin;
 use crate::threads::{Lane, Permit};
 use crate::{Rows, errors};
 
@@ -34,6 +35,8 @@ pub type Query = dyn Fn(bool, &mut Sink<'_>) -> Result<()> + Send;
 
 pub struct Source {
     pub query: Box<Query>,
+    /// Of the view that the query reads.
+    pub pin: Arc<Pin>,
     /// Whether it would give the same rows again. If not, it keeps its thread.
     pub is_repeatable: bool,
     /// Each row is one value, which holds any number of encoded rows.

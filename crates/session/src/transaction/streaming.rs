@@ -61,9 +61,10 @@ impl Work {
         let (lent, moved) = (Arc::clone(&run), Job { settings, ..job.clone() });
         let source = Source {
             query: Box::new(move |is_resumed, sink| {
-                let _held_with_the_run = (&claim, &pin);
+                let _held_with_the_run = &claim;
                 lent.stream(&moved, is_resumed, sink)
             }),
+            pin,
             is_repeatable: plan.is_repeatable(),
             is_packed: false,
             holds_up_writers: self.has_locks() || run.txn.has_locks(),

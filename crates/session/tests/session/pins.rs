@@ -155,3 +155,17 @@ async fn a_closed_cursor_holds_no_tail_of_the_snapshot_that_its_transaction_move
     assert_eq!(survivors(&cluster, &mut sessions), [true]);
     assert_eq!(say(&mut sessions[0], "COMMIT; SELECT count(*) FROM t").await, ["COMMIT", "| 3"]);
 }
+
+#[tokio::test]
+async fn a_cursor_stops_counting_when_it_is_closed_though_its_query_has_yet_to_end() {
+    let cursor = "DECLARE c CURSOR FOR SELECT n FROM t, generate_series(1, 1000000) n; FETCH 1 c";
+    for before in ["SELECT 1", "INSERT INTO t VALUES (3, 0)"] {
+        let (cluster, mut admin) = start(0).await;
+        let mut sessions = [opened(&cluster, "ann", &format!("{before}; {cursor}")).await];
+        flush_after(&cluster, &mut admin, "INSERT INTO big VALUES (1, 'a')").await;
+        // The query leaves its thread for a task, which has no turn after the `CLOSE`.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        sessions[0].query("CLOSE c").await.unwrap();
+        assert_eq!(survivors(&cluster, &mut sessions), [true], "{before}");
+    }
+}
