@@ -10,6 +10,7 @@ use daybook_store::{Progress, Reader};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tokio::task::JoinSet;
 
 use crate::{Cluster, say};
 
@@ -23,25 +24,33 @@ const SCHEMA: &str =
     CREATE ROLE officer LOGIN SUPERUSER;
     ALTER ROLE officer SET daybook.read_log = 'off'";
 
-async fn start() -> (Cluster, Session, Session) {
+/// Housekeeping ends with the set. On a cluster that has gone, a sweep would block its thread for
+/// ever, and the test's end would wait for that.
+async fn start() -> (Cluster, JoinSet<()>, Session, Session) {
     let cluster = Cluster::start();
-    cluster.deliver();
+    let housekeeping = cluster.engines.iter().map(|it| it.clone().housekeep()).collect();
     cluster.session(0, "admin").await.query(SCHEMA).await.unwrap();
     let (officer, ann) = (cluster.session(0, "officer").await, cluster.session(1, "ann").await);
-    (cluster, officer, ann)
+    (cluster, housekeeping, officer, ann)
 }
 
 impl Cluster {
     /// Every record so far leaves the stores.
     pub async fn let_reads_go(&self) {
         let projection = &self.running.projection(0);
+        let tip = async || {
+            projection.read(ReadAt::Fresh, Duration::from_secs(60)).await.unwrap().position()
+        };
         for window_bytes in [16_000, 0] {
             // The floor moves only with a new block, so there must be a new record.
             self.session(0, "admin").await;
             self.flush().await;
-            let fresh = projection.read(ReadAt::Fresh, Duration::from_secs(60)).await.unwrap();
-            make_blocks(projection, window_bytes).await.unwrap();
-            assert!(window_bytes > 0 || projection.view().reads_floor() >= fresh.position());
+            let (flushed, mut before) = (tip().await, None);
+            // It stops early if one of its own entries was in doubt, as if another had taken over.
+            while before.replace(tip().await) != before {
+                make_blocks(projection, window_bytes).await.unwrap();
+            }
+            assert!(window_bytes > 0 || projection.view().reads_floor() >= flushed);
         }
         for projection in [0, 1].map(|index| self.running.projection(index)) {
             projection.read(ReadAt::Fresh, Duration::from_secs(60)).await.unwrap();
@@ -87,7 +96,7 @@ async fn blocks_change_no_answer() {
         "CALL daybook.advance_horizon(HALF)",
     ];
     for seed in 0..24 {
-        let (cluster, mut officer, mut ann) = start().await;
+        let (cluster, _housekeeping, mut officer, mut ann) = start().await;
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         for _ in 0..150 {
             let (sql, value) = (READS.choose(random).unwrap(), VALUES.choose(random).unwrap());
@@ -130,7 +139,7 @@ async fn blocks_change_no_answer() {
 
 #[tokio::test]
 async fn a_search_by_another_column_is_listed_only_if_it_may_have_found_the_record() {
-    let (cluster, mut officer, mut ann) = start().await;
+    let (cluster, _housekeeping, mut officer, mut ann) = start().await;
     officer.query("UPDATE rx SET patient = 7 WHERE id = '1'").await.unwrap();
     let moved = officer.position().unwrap();
     let before = moved.previous();
@@ -178,7 +187,7 @@ async fn a_search_by_another_column_is_listed_only_if_it_may_have_found_the_reco
 
 #[tokio::test]
 async fn readers_needs_the_log_only_for_batches_that_may_list_someone() {
-    let (cluster, mut officer, mut ann) = start().await;
+    let (cluster, _housekeeping, mut officer, mut ann) = start().await;
     for value in (10..60).map(|it: u32| it.to_string()).chain(["2".into()]) {
         ann.query_with("SELECT * FROM rx WHERE id = $1", &[Some(&value)]).await.unwrap();
         ann.query_with("SELECT * FROM rx WHERE patient = $1", &[Some(&value)]).await.unwrap();
