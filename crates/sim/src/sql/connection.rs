@@ -45,6 +45,8 @@ pub struct Response {
     pub answers: Vec<Lines>,
     /// It belongs to the first statement with no answer.
     pub error: Option<SqlError>,
+    /// The first rows of that statement's long result had left.
+    pub is_amid_rows: bool,
     /// The value of `daybook.position`, if that was reported.
     pub position: Option<String>,
     /// `None` if the connection has ended.
@@ -58,6 +60,7 @@ struct Connection {
     copy: Option<CopyIn>,
     /// `None` for a result that is held.
     answers: Vec<Option<Lines>>,
+    is_amid_rows: bool,
 }
 
 /// A failed login only closes the connection.
@@ -71,6 +74,7 @@ pub async fn serve(engine: Engine, Opening { role, wait_limit, prepares, mut mes
         prepared: prepares.then(BTreeMap::new),
         copy: None,
         answers: Vec::new(),
+        is_amid_rows: false,
     };
     let mut next = messages.recv().await;
     while let Some(Message { texts, cancel_after, respond }) = next {
@@ -109,6 +113,7 @@ impl Connection {
         let answers = self.answers.drain(..).map_while(|it| it.or_else(|| released.next()));
         let mut response = Response { answers: answers.collect(), error, ..Response::default() };
         drop(released);
+        response.is_amid_rows = std::mem::take(&mut self.is_amid_rows);
         self.session.report_parameters(|name, value| {
             if name == POSITION {
                 response.position = Some(value.to_owned());
@@ -167,7 +172,9 @@ impl Connection {
             Reply::Held => None,
             Reply::Streaming(mut rows) => {
                 self.session.note_rows(&rows);
-                Some(lines(&rows.collect(u64::MAX).await?))
+                let outcome = rows.collect(u64::MAX).await;
+                self.is_amid_rows = outcome.is_err();
+                Some(lines(&outcome?))
             }
             Reply::CopyIn(copy) => {
                 self.copy = Some(*copy);

@@ -93,7 +93,7 @@ impl Ledger {
         let (known, sent) = (self.known, &mut self.transcript_mut(attempt).sent);
         let place = sent.iter().take_while(|sent| sent.told.is_some()).count();
         if place == sent.len() {
-            sent.push(Sent { step: Step::End, known, told: None });
+            sent.push(Sent::new(Step::End, known));
         }
         let sent = &self.transcript(attempt).sent;
         if !self.has_cause(code, &sent[place].step, attempt, exchange.wait) {
@@ -116,6 +116,7 @@ impl Ledger {
         let unrun = transcript.sent.split_off(place + 1);
         transcript.unanswered = unrun.iter().map(|sent| sent.step.clone()).collect();
         transcript.sent[place].told = Some((Err(code.into()), now));
+        transcript.sent[place].is_cut_short = exchange.response.is_amid_rows;
         self.explain(attempt)?;
         // All that was sent may yet commit.
         if code == "40003" {

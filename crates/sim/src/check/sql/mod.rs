@@ -179,7 +179,7 @@ impl Ledger {
         let text = steps.iter().map(Step::text).collect::<Vec<_>>().join("; ");
         self.dialogue.push(format!("{attempt} as {:?}: {text}", self.transcript(attempt).role));
         let (known, transcript) = (self.known, self.transcript_mut(attempt));
-        transcript.sent.extend(steps.iter().cloned().map(|step| Sent { step, known, told: None }));
+        transcript.sent.extend(steps.iter().cloned().map(|step| Sent::new(step, known)));
         transcript.messages += 1;
         transcript.is_canceled &= matches!(steps[0], Step::CopyData(..));
         transcript.is_canceled |= is_canceled;

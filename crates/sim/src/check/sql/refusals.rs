@@ -37,6 +37,8 @@ impl Ledger {
                 self.known.commit,
             );
         let has_expired = transcript.began.commit < self.horizon;
+        let mut named = transcript.sent.iter().filter_map(|sent| oldest_named(&sent.step));
+        let needs_expired = has_expired || named.any(|position| position < self.horizon);
         let was_cut_short =
             self.has_faults && self.troubles.may_have_stopped(wait) || transcript.is_canceled;
         let mut waiting = transcript.sent.iter().filter(|sent| sent.told.is_none());
@@ -61,7 +63,7 @@ impl Ledger {
             "40001" => {
                 may_conflict(transcript) && self.has_lost_ground(transcript)
                     || (loses_savepoint || has_id && may_reserve(transcript))
-                        && (was_cut_short || has_expired)
+                        && (was_cut_short || needs_expired)
                     || has_lost_command(transcript, self.has_faults)
                     || has_rival && (was_cut_short || request.last_mark > start)
             }
@@ -76,10 +78,7 @@ impl Ledger {
             }
             // It has gone on from a denial that took the place of a failed request's rows.
             "22023" => may_be_withheld && self.requests[attempt.request].written.is_none(),
-            "YD002" => {
-                let mut named = transcript.sent.iter().filter_map(|sent| oldest_named(&sent.step));
-                has_expired || named.any(|position| position < self.horizon)
-            }
+            "YD002" => needs_expired,
             // Beside a foreign key, or an index that is being built.
             "0A000" => matches!(step, Step::Write(_, Write::Truncate)),
             "YD004" => has_rival,
@@ -103,10 +102,13 @@ impl Ledger {
         };
         // The names of its columns are part of such a result, and the model's answers lack them.
         let has_other_columns = |step: &Step| match *step {
-            // A diff is refused once its name has meant another table.
-            Step::Select(table, Query::All | Query::Diff(..), _)
-            | Step::Declare { table, query: Query::All, .. } => {
+            Step::Select(table, Query::All, _) | Step::Declare { table, query: Query::All, .. } => {
                 self.is_redefined_since(table, oldest)
+            }
+            // It would now be refused. It reads no column that changes, so one must have in its span.
+            Step::Select(table, Query::Diff(from, to), _) => {
+                self.is_swapped_since(table, oldest)
+                    || self.is_redefined_since(table, oldest) && self.is_redefined(table, from, to)
             }
             _ => false,
         };
@@ -130,9 +132,19 @@ impl Ledger {
                 .any(|it| is_changed(oldest.max(it.0)))
     }
 
+    /// Whether a name has stood for another table since then.
+    fn is_swapped_since(&self, name: Name, position: Position) -> bool {
+        let mut states = self.timeline.span(position, self.known.commit).array_windows();
+        states.any(|[old, new]| old.1.named(name).id != new.1.named(name).id)
+    }
+
     /// Whether a name has stood for another table, or other columns, since then.
     fn is_redefined_since(&self, name: Name, position: Position) -> bool {
-        let states = self.timeline.span(position, self.known.commit).array_windows();
+        self.is_redefined(name, position, self.known.commit)
+    }
+
+    fn is_redefined(&self, name: Name, from: Position, to: Position) -> bool {
+        let states = self.timeline.span(from, to).array_windows();
         states
             .map(|[old, new]| (old.1.named(name), new.1.named(name)))
             .any(|(old, new)| (old.id, old.columns) != (new.id, new.columns))

@@ -24,6 +24,14 @@ pub struct Sent {
     pub known: Known,
     /// With the commit point when it came.
     pub told: Option<(Answer, Position)>,
+    /// Its error came after the first rows of a long result.
+    pub is_cut_short: bool,
+}
+
+impl Sent {
+    pub fn new(step: Step, known: Known) -> Self {
+        Self { step, known, told: None, is_cut_short: false }
+    }
 }
 
 pub struct Transcript {
@@ -124,15 +132,14 @@ impl Transcript {
     }
 
     /// The tables whose rows its errors quote. The model knows only an error's code. A write's
-    /// `YD003` may stand for such an error, whose record was late. A long result's first rows may have left before a cancel.
+    /// `YD003` may stand for such an error, whose record was late. So may a cancel for the rows
+    /// that had left before it.
     pub fn quoted_at<'a>(&self, timeline: &'a Timeline, at: Position) -> Vec<&'a Table> {
         let failed = self.sent.iter().filter_map(|sent| match &sent.told {
             Some((Err(code), _)) if is_modelled(code) || code == "YD003" && sent.step.writes() => {
                 Some((&sent.step, code))
             }
-            Some((Err(code), _))
-                if code == "57014" && matches!(sent.step, Step::Select(_, Query::Padded, _)) =>
-            {
+            Some((Err(code), _)) if code == "57014" && sent.is_cut_short => {
                 Some((&sent.step, code))
             }
             _ => None,
@@ -165,7 +172,7 @@ impl Transcript {
     /// A statement goes by privileges that were in force at some time while it ran.
     fn check_access(
         &self,
-        Sent { step, known, told }: &Sent,
+        Sent { step, known, told, .. }: &Sent,
         reads: &[TableId],
         timeline: &Timeline,
         at: Position,
@@ -192,7 +199,8 @@ impl Transcript {
             Some((Ok(lines), _)) if !self.is_first && (lines.is_empty() || !step.shows_rows()) => {
                 Ok(())
             }
-            Some((Ok(_), now)) if !verdicts(oldest, *now).any(|allows| allows) => {
+            // It was judged up to `now` when it came. At a later position its names may mean other tables.
+            Some((Ok(_), now)) if !verdicts(oldest, at.max(*now)).any(|allows| allows) => {
                 Err("was answered after REVOKE had returned")
             }
             Some((Err(code), now))
