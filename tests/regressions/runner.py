@@ -22,7 +22,8 @@ from pathlib import Path
 import releases
 
 HERE = Path(__file__).parent.absolute()
-LIMIT_S = 300
+#: Only so that a script that hangs ends. The second is for one that says "Takes minutes".
+LIMIT_S, LONG_LIMIT_S = 300, 1200
 
 
 class Outcome(Enum):
@@ -47,6 +48,9 @@ class Script:
         """The versions that it uses, by their variables."""
         variables = {it.variable: version for version, it in releases.RELEASES.items()}
         return {name: version for name, version in variables.items() if name in self.text}
+
+    def is_long(self) -> bool:
+        return "Takes minutes" in self.text
 
     def needs_root(self) -> bool:
         return re.search(r"Needs root(?!, or user namespaces)", self.text) is not None
@@ -88,7 +92,7 @@ def execute(script: Script, env: dict[str, str]) -> tuple[Outcome, str]:
             command, env=env, stdout=output, stderr=output, start_new_session=True
         )
         with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(LIMIT_S)
+            process.wait(LONG_LIMIT_S if script.is_long() else LIMIT_S)
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
         code = process.wait()
@@ -143,8 +147,8 @@ def main() -> int:
         scripts.remove(script)
     if options.all and len(scripts) < chosen:
         sys.exit("--all may skip no script")
-    # The others need not wait while an old release is built.
-    scripts.sort(key=lambda it: bool(it.old_releases()))
+    # The others need not wait while an old release is built, nor for a long one at the end.
+    scripts.sort(key=lambda it: (bool(it.old_releases()), not it.is_long()))
 
     judges_timed, results = options.all or bool(options.names), list[bool]()
     for group, jobs in [

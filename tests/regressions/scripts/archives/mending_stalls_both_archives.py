@@ -10,6 +10,7 @@ Expected: both are mended, and the row is archived within seconds.
 Got: after 45 s the row is in neither.
 
 CONTROL=1 deletes nothing. LOSE=bucket deletes only the first. PARTS sets the number of parts.
+Takes minutes, since each part needs a backup of its own.
 """
 
 import json

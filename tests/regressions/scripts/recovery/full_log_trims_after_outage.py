@@ -1,10 +1,10 @@
 """Log disks that fill during an archive's outage must be trimmed once it is over.
 
-Needs root, or user namespaces, for a small tmpfs.
+Needs root, or user namespaces, for a small tmpfs. Takes minutes on a debug build.
 Promise: P68, and docs/formats.md: the floor is overwritten in place "so that a full disk can be trimmed".
-Steps: a cluster trims. One archive goes away, and writes go on until the log's disk of 400 MiB is full. The archive returns.
+Steps: a cluster trims. One archive goes away, and writes go on until three log disks of 320 MiB are full. The archive returns.
 Expected: the log is trimmed, and takes 150 MiB more.
-CONTROL=1 ends the outage before the disk is full. LOGS=3 has three replicas.
+CONTROL=1 ends the outage before they are full.
 """
 
 import os
@@ -28,7 +28,7 @@ def own_disks(c: Cluster) -> None:
         folder, first = c.dir / name, c.scratch / name
         folder.rename(first)
         folder.mkdir()
-        mount = ["mount", "-t", "tmpfs", "-o", "size=400m,mode=700", "small", str(folder)]
+        mount = ["mount", "-t", "tmpfs", "-o", "size=320m,mode=700", "small", str(folder)]
         subprocess.run(mount, check=True)
         shutil.copytree(first, folder, dirs_exist_ok=True)
 
@@ -48,7 +48,7 @@ def is_full(c: Cluster) -> bool:
 
 
 def check() -> list[str]:
-    with Cluster(logs=int(os.environ.get("LOGS", "1")), before_start=own_disks) as c:
+    with Cluster(logs=3, before_start=own_disks) as c:
         try:
             archives = Archives(c)
             archives.trim()

@@ -53,6 +53,9 @@ async def load(c: Cluster) -> list[str]:
                 )
                 answers["committed"] += 1
             except asyncpg.PostgresError as error:
+                # Any other may have ended the connection, and the next try would not say why.
+                if error.sqlstate not in ("YD003", "40003"):
+                    raise
                 answers[error.sqlstate] += 1
 
     clients, wrong = await asyncio.gather(*map(connect, range(CLIENTS))), []
@@ -66,8 +69,6 @@ async def load(c: Cluster) -> list[str]:
         until, answers = time.monotonic() + SECONDS, collections.Counter()
         await asyncio.gather(*(dispense(db, kind, until, answers) for db in clients))
         print(kind, dict(answers))
-        if set(answers) - {"committed", "YD003", "40003"}:
-            raise RuntimeError(f"other errors: {answers}")
         if failed := answers["YD003"] + answers["40003"]:
             wrong.append(
                 f"with a default {kind}, {failed} transactions met the wait limit, and {answers['committed']} committed"
