@@ -10,6 +10,8 @@
 
 **What failed.** The first fix refused it at binding. The `sqlfix3` tester, a model, found that this stopped every pg_dump, which sends a call that no row reaches.
 
+[W230](W230-set-config-still-ignored.md) has since replaced this fix.
+
 **Cost.** A program that sent this, and lost its setting, now gets an error.
 
 **Test.** `statements/nested_set_config_ignored`.

@@ -37,7 +37,7 @@ pub use plan::{Plan, is_insert, is_write, not_for_parts};
 pub use run::{Execution, Moved, Outcome};
 pub use sweep::Leftovers;
 pub use wait_budget::{Cause, WaitBudget};
-pub use writer::{FollowUp, SettingCheck, Stopped, Writer};
+pub use writer::{Builder, FollowUp, SettingCheck, Stopped, Writer};
 
 /// The one volatile function that never waits, and gives a later run the same values.
 pub const RANDOM_UUID: &str = "gen_random_uuid";

@@ -42,8 +42,15 @@ pub struct FollowUp {
     pub(crate) everywhere: bool,
     /// Only its entry tells which indexes it left.
     pub(crate) has_unlisted_builds: bool,
-    /// A build stops once this role may no longer alter its table.
-    pub role: Option<RoleId>,
+    /// A build stops once it may no longer alter its table.
+    pub builder: Option<Builder>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Builder {
+    pub login: RoleId,
+    /// The login's own, or the one that it has taken.
+    pub role: RoleId,
 }
 
 impl FollowUp {
@@ -57,7 +64,7 @@ impl FollowUp {
                 .collect(),
             everywhere: !planted("sql-repeat-does-not-wait"),
             has_unlisted_builds: builds.is_none(),
-            role: None,
+            builder: None,
         }
     }
 
@@ -96,7 +103,7 @@ pub(crate) struct Terms {
     projection: Projection,
     /// Of the statement's latest entry.
     pub position: Position,
-    pub role: Option<RoleId>,
+    pub builder: Option<Builder>,
     actor: String,
     reason: String,
     wait_limit: Duration,
@@ -112,8 +119,8 @@ impl AfterCommit<'_> {
 }
 
 impl Terms {
-    pub fn with_role(self, role: Option<RoleId>) -> Self {
-        Self { role, ..self }
+    pub fn with_builder(self, builder: Option<Builder>) -> Self {
+        Self { builder, ..self }
     }
 
     pub async fn transact<T>(
@@ -176,7 +183,8 @@ impl Writer {
         }
         let (projection, actor, reason) =
             (self.projection.clone(), label.actor.into(), label.reason.into());
-        let terms = Terms { projection, position, role: work.role, actor, reason, wait_limit };
+        let terms =
+            Terms { projection, position, builder: work.builder, actor, reason, wait_limit };
         let mut after = AfterCommit { writer: self, terms };
         let mut builds = work.builds;
         if work.has_unlisted_builds {

@@ -183,6 +183,12 @@ impl Binder<'_> {
                 let what = format_args!("daybook.{name} in a view, a check or a default");
                 return Err(SqlError::unsupported(what).with_hint("Call it in the statement."));
             }
+            // A call whose value is not needed never runs, so it cannot be left to refuse itself.
+            self.refuse_new(
+                name == "set_config",
+                "set_config within a larger statement",
+                "Send SELECT set_config(...) alone, with constants or parameters.",
+            )?;
             // PostgreSQL has forms of these that take text, to which a view is not tied.
             if matches!(name, "has_table_privilege" | "pg_get_viewdef")
                 && let Some(first) = args.first_mut()

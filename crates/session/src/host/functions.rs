@@ -35,7 +35,7 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
     function("current_schema", &[], Type::Name, |host, _| Ok(host.path().iter().next().into())),
     function("current_setting", &[Type::Text], Type::Text, current_setting),
     function("current_setting", &[Type::Text, Type::Bool], Type::Text, current_setting),
-    // It must run, and refuse, even if its value is not read. pg_dump has a call that no row reaches.
+    // Only a definition of an older release can call it. It must refuse even if its value is not read.
     SessionFunction {
         may_block: true,
         ..function("set_config", &[Type::Text, Type::Text, Type::Bool], Type::Text, set_config)
@@ -150,8 +150,7 @@ fn current_setting(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
 
 /// A statement may run more than once, so it cannot change the session as it goes.
 fn set_config(_: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
-    Err(SqlError::unsupported("set_config within a larger statement")
-        .with_hint("Send SELECT set_config(...) alone, with constants or parameters."))
+    Err(SqlError::unsupported("set_config in a definition"))
 }
 
 /// Unpredictable, but the same if the statement runs again: the client may have seen it.

@@ -207,6 +207,7 @@ impl Session {
             Command::Show(name) => {
                 (Tag::new("SHOW", None), [[self.setting(name).await?]].iter().collect())
             }
+            Command::SetAbsent => (Tag::counted("SELECT", 0), Rows::default()),
             Command::Settings(calls) => {
                 self.has_queried = true;
                 let mut row = Vec::with_capacity(calls.len());

@@ -10,6 +10,7 @@ use super::lexer::Kind;
 use super::words::Words;
 use crate::copy::CopyFrom;
 use crate::copy_source::CopySource;
+use crate::settings::Settings;
 use crate::table_lock::{LockMode, TableLock};
 
 #[derive(Debug)]
@@ -47,6 +48,8 @@ pub enum Command {
     ShowAll,
     /// A SELECT of nothing but calls of `set_config` and `current_setting`.
     Settings(Vec<SettingCall>),
+    /// `set_config` for the row of `pg_settings` with a name that it lacks. pg_dump sends this.
+    SetAbsent,
     Prepare {
         name: String,
         types: Vec<Type>,
@@ -124,7 +127,15 @@ impl Command {
         lower.make_ascii_lowercase();
         let words = &mut words;
         let command = match &*lower {
-            b"select" => return Ok(setting_calls(words).ok().map(Self::Settings)),
+            b"select" => {
+                let is_setting = words.is_at("set_config");
+                return Ok(match setting_calls(words) {
+                    Ok(calls) => Some(Self::Settings(calls)),
+                    Err(()) => {
+                        (is_setting && sets_absent(sql) == Ok(true)).then_some(Self::SetAbsent)
+                    }
+                });
+            }
             b"begin" => {
                 words.eat_any(&["work", "transaction"]);
                 Self::Begin { tag: "BEGIN", is_read_only: transaction_modes(words)? }
@@ -351,6 +362,15 @@ fn setting_calls(words: &mut Words<'_>) -> Result<Vec<SettingCall>, ()> {
         return Err(());
     }
     words.end().map(|()| calls).map_err(drop)
+}
+
+fn sets_absent(sql: &str) -> Result<bool> {
+    let words = &mut Words::new(sql);
+    words.expect("select set_config ( name ,")?;
+    operand(words)?;
+    words.expect(", false ) from pg_settings where name =")?;
+    let Operand::Constant(Some(name)) = operand(words)? else { return Ok(false) };
+    words.end().map(|()| Settings::names().all(|it| it != name))
 }
 
 fn setting_call(words: &mut Words<'_>) -> Result<SettingCall> {

@@ -260,7 +260,8 @@ impl Work {
         self.caller.engine.0.writer.await_everywhere(&mut follow_ups, committed).await;
         let interrupt = self.caller.interrupt_after_commit();
         for (mut follow_up, job) in follow_ups.into_iter().zip(&builders) {
-            follow_up.role = Some(job.role());
+            follow_up.builder =
+                Some(daybook_write::Builder { login: job.caller.role, role: job.role() });
             let interrupt = Arc::clone(&interrupt);
             let (caller, settings) = (Arc::clone(&self.caller), Arc::clone(settings));
             // Not a `Long`: the entry has committed, so there is no refusing for want of a thread.

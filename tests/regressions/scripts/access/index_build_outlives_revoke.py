@@ -1,9 +1,10 @@
 """A role's build of a unique key goes on, and answers it, after the role has lost the table (P78, P79).
 
 Steps: a member of a table's owner adds a UNIQUE constraint to 300,000 rows. While it builds, the administrator revokes
-that membership. In a second round, the administrator then also gives the last row the value of the one before it.
+that membership. In a second round the member has taken the owner's role with SET ROLE.
+In a third, the administrator also gives the last row the value of the one before it.
 Expected: once REVOKE has returned, the statement stops with 42501 or 40003, as an added CHECK or `in_parts` does.
-Got: it writes more entries and puts the key in force. In the second round it gets 23505, which tells of a write after the REVOKE.
+Got: it writes more entries and puts the key in force. In the third round it gets 23505, which tells of a write after the REVOKE.
 CONTROL=1 revokes just before the statement.
 """
 
@@ -36,8 +37,9 @@ def check() -> list[str]:
         def is_building() -> bool:
             return bool(db.execute("SELECT 1 FROM pg_index WHERE NOT indisvalid").fetchall())
 
-        for has_duplicate in (False, True):
+        for role, has_duplicate in (("NONE", False), ("owners", False), ("NONE", True)):
             db.execute("GRANT owners TO ana; ALTER TABLE rx DROP CONSTRAINT IF EXISTS once")
+            ana.execute(f"SET ROLE {role}")
             if CONTROL:
                 db.execute("REVOKE owners FROM ana")
             answer = pool.submit(build)
@@ -46,6 +48,7 @@ def check() -> list[str]:
             db.execute("REVOKE owners FROM ana")
             at = db.info.parameter_status("daybook.position")
             if not (CONTROL or is_building()):
+                answer.result()
                 continue
             if has_duplicate:
                 try:

@@ -46,7 +46,7 @@ impl Session {
                 Outcome::of("SET")
             }
             Command::ResetAll => self.reset_all("RESET")?,
-            Command::Show(_) | Command::ShowAll | Command::Settings(_) => {
+            Command::Show(_) | Command::ShowAll | Command::Settings(_) | Command::SetAbsent => {
                 self.show(command, &call).await?
             }
             _ => return Box::pin(self.rare_command(command, &call, then)).await,
@@ -176,6 +176,7 @@ impl Session {
             }
             Command::ShowAll => Some(["name", "setting", "description"].map(text).into()),
             Command::Settings(calls) => Some(calls.iter().map(|call| text(&call.column)).collect()),
+            Command::SetAbsent => Some([text("set_config")].into()),
             Command::InParts(_) => Some(in_parts::columns()),
             Command::Execute { name, .. } => self.statement(name)?.0.description.clone()?,
             Command::Fetch { name, is_move: false, .. } => {

@@ -23,7 +23,7 @@ use crate::dml::reload::left_behind;
 use crate::dml::without_values;
 use crate::errors::{too_large, write_error};
 use crate::limits::{self, MAX_KEY_BYTES};
-use crate::writer::{AfterCommit, Terms};
+use crate::writer::{AfterCommit, Builder, Terms};
 use crate::{Execution, Stopped, Writer, keys};
 
 /// An index that is maintained, but not yet valid.
@@ -191,11 +191,11 @@ impl Build {
         }
         // A transaction that has itself given the table up still gets its index.
         let then = latest.snapshot_at(begun).ok().and_then(|it| writer.catalogs.of(&it).ok());
-        let role = after
+        let builder = after
             .terms
-            .role
+            .builder
             .filter(|_| then.is_none_or(|it| self.find_for(&after.terms, &it).is_ok()));
-        let after = &AfterCommit { writer, terms: after.terms.clone().with_role(role) };
+        let after = &AfterCommit { writer, terms: after.terms.clone().with_builder(builder) };
         // `TRUNCATE` cannot move the rows during a build.
         let rows = today.table_by_id(self.table).map_or(self.table, |table| table.space());
         let ranges = lanes::cut(&latest, rows).map_err(interrupted)?;
@@ -241,8 +241,9 @@ impl Build {
 
     fn find_for<'c>(self, terms: &Terms, catalog: &'c Catalog) -> Result<(&'c Table, &'c Index)> {
         let (table, index) = self.find(catalog)?;
-        if let Some(role) = terms.role {
-            if !catalog.owns(role, table.id) {
+        if let Some(Builder { login, role }) = terms.builder {
+            let keeps_role = login == role || catalog.may_act_as(login, role);
+            if !keeps_role || !catalog.owns(role, table.id) {
                 return Err(denied(format!("must be owner of relation {}", table.name)));
             }
             let mut schema = catalog.schema(&table.schema).into_iter();
