@@ -14,6 +14,10 @@ from record import Mark, add_mark
 from recorder import health
 
 PORT = 7400
+#: A machine that has no node at first.
+SPARE = "spare"
+#: For an operator's command, with its repeats.
+COMMAND_SECONDS = 180
 
 
 def node_names(logs: int, projections: int) -> list[str]:
@@ -23,7 +27,7 @@ def node_names(logs: int, projections: int) -> list[str]:
 class Cluster:
     def __init__(self, binary: Path, folder: Path, network: Network, record: Path | None) -> None:
         self.binary, self.folder, self.network, self.record = binary, folder, network, record
-        self.names = list(network.hosts)
+        self.names = [name for name in network.hosts if name != SPARE]
         self.logs = [name for name in self.names if name.startswith("log")]
         self.projections = [name for name in self.names if name.startswith("proj")]
         #: Each node's program. `binary` is the one that runs commands.
@@ -77,17 +81,29 @@ class Cluster:
         return status.returncode == 0
 
     def start(self, name: str) -> None:
-        if name not in self.network.here:
-            return
-        command = [str(self.builds[name]), "node", "--config", str(self.folder), "--name", name]
+        if name in self.network.here:
+            self._running[name] = self.launch(self.builds[name], name, name)
+
+    def launch(self, build: Path, name: str, host: str) -> subprocess.Popen[bytes]:
+        command = [str(build), "node", "--config", str(self.folder), "--name", name]
         command += ["--threads", "2", "--marker-dir", f"{self._markers.name}/{name}"]
         with (self.folder / "output" / f"{name}.log").open("ab") as output:
-            self._running[name] = subprocess.Popen(
-                self.network.prefix(name) + command,
+            return subprocess.Popen(
+                self.network.prefix(host) + command,
                 stdout=output,
                 stderr=output,
-                env=os.environ | self.environment(name),
+                env=os.environ | self.environment(host),
             )
+
+    def insist(self, *words: object) -> None:
+        """Runs an operator's command, again and again while faults make it fail."""
+        command = [str(word) for word in (self.binary, *words, "--config", self.folder)]
+        deadline = time.monotonic() + COMMAND_SECONDS
+        while (done := subprocess.run(command, capture_output=True, check=False)).returncode:
+            print(" ", *words, done.stderr.decode().strip(), flush=True)
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{command} failed for {COMMAND_SECONDS} s")
+            time.sleep(1)
 
     def hand_over(self, name: str) -> None:
         command = [str(self.binary), "lead", "--config", str(self.folder), name]
@@ -112,12 +128,17 @@ class Cluster:
         for process in processes:
             process.wait(timeout=60)
 
+    def has_cause_to_end(self, name: str) -> bool:
+        return False
+
     def _note_deaths(self) -> None:
         for name, process in list(self._running.items()):
-            if process.poll() is not None:
+            if process.poll() is None:
+                continue
+            del self._running[name]
+            if not self.has_cause_to_end(name):
                 print(f"VIOLATION {name} ended by itself, with {process.returncode}", flush=True)
                 self.deaths += 1
-                del self._running[name]
 
     def heal(self) -> None:
         self._note_deaths()

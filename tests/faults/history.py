@@ -9,11 +9,12 @@ from chain import Chain
 from findings import Findings
 from record import (
     DAMAGE,
+    FAILING_DISK,
     GAVE_UP,
     HEALED,
     LOST,
     OK,
-    POWER_LOSS,
+    SPARING_DISKS,
     STALL,
     Operation,
     Record,
@@ -65,6 +66,7 @@ class History:
         self.samples: dict[str, list[Sample]] = defaultdict(list)
         for sample in sorted(record.samples, key=lambda sample: sample.began):
             self.samples[sample.address].append(sample)
+        self.log_names = {s.name for s in record.samples if s.name.startswith("log")}
         #: The entries of statements that take several. They change no row.
         self.phases = {
             entry.position: attempts[0]
@@ -134,11 +136,11 @@ class History:
 
     def disk_was_hurt(self, name: str, start: float, end: float) -> bool:
         """Whether a fault on that node's disk was under way at some moment in between."""
-        return bool(self.faults_on(name, start, end) - {POWER_LOSS, STALL})
+        return bool(self.faults_on(name, start, end) - SPARING_DISKS)
 
     def disk_was_lost(self, name: str, start: float, end: float) -> bool:
         """The same, for one that emptied it or brought back an old one."""
-        return bool(self.faults_on(name, start, end) - {POWER_LOSS, STALL, DAMAGE})
+        return bool(self.faults_on(name, start, end) - {*SPARING_DISKS, DAMAGE})
 
     def faults_on(self, name: str, start: float, end: float) -> set[str]:
         """The kinds of fault that named that node, and were under way at some moment in between."""
@@ -148,7 +150,26 @@ class History:
 
     def met_stalled_disk(self, operation: Operation) -> bool:
         names = {sample.name for sample in self.samples[operation.address] if sample.name}
-        return any(STALL in self.faults_on(it, operation.began, operation.ended) for it in names)
+        faults = (self.faults_on(name, operation.began, operation.ended) for name in names)
+        return any({STALL, FAILING_DISK} & kinds for kinds in faults)
+
+    def met_failing_disk(self, sample: Sample) -> bool:
+        is_failing = FAILING_DISK in self.faults_on(sample.name, sample.began, sample.ended)
+        return is_failing and "Input/output error" in (sample.problem or "")
+
+    def saw_quick_commit(self, operation: Operation, slack: float) -> bool:
+        """Whether a later write went through its projection, and returned `slack` before it did."""
+        first, end = (
+            bisect_left(self.operations, moment, key=lambda o: o.began)
+            for moment in (operation.began, operation.ended)
+        )
+        return any(
+            other.address == operation.address
+            and other.outcome == OK
+            and self.writes.get(other.position) is other
+            and other.ended < operation.ended - slack
+            for other in self.operations[first:end]
+        )
 
     def may_be_damaged(self, operation: Operation) -> bool:
         """Whether its projection had a file damaged, and has not been seen to mend it since."""

@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from findings import Findings, Rule
 from history import History, Peak
-from record import OK, Operation, ReadRow
+from record import LARGEST_CLOCK_ERROR, OK, WRONG_CLOCK, Operation, ReadRow
 from statements import GAP, SYNCED_ROLES
 
 #: A record has committed this long after its read, if the log is keeping up.
@@ -21,6 +21,8 @@ def covers(gap: ReadRow, read: Operation, history: History) -> bool:
     """Whether the read may have been recorded within the gap."""
     has_jumped = any(m.kind == "jump-clock" and gap.projection in m.nodes for m in history.marks)
     error = math.inf if has_jumped else CLOCK_SECONDS
+    if WRONG_CLOCK in history.faults_on(gap.projection, gap.began, gap.ended):
+        error += LARGEST_CLOCK_ERROR
     return gap.began - error <= read.ended and read.began <= gap.ended + error
 
 

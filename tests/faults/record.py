@@ -129,6 +129,12 @@ POWER_LOSS = "power-loss"
 STORM = "storm"
 #: The nodes' disks are slow or full, and lose nothing.
 STALL = "stall"
+#: The nodes' clocks are wrong, by up to `LARGEST_CLOCK_ERROR` seconds.
+WRONG_CLOCK, LARGEST_CLOCK_ERROR = "wrong-clock", 0.3
+#: The nodes' syncs fail.
+FAILING_DISK = "failing-disk"
+#: The kinds that name nodes, and leave them all that they have synced.
+SPARING_DISKS = {POWER_LOSS, STALL, WRONG_CLOCK, FAILING_DISK}
 
 
 @dataclass(slots=True)

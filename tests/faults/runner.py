@@ -8,22 +8,38 @@ import time
 from pathlib import Path
 
 import network
-from cluster import Cluster, node_names
+from cluster import SPARE, Cluster, node_names
+from exposed import ExposedCluster
 from nemesis import Nemesis
 from power import FrailCluster
-from record import HEALED
+from record import HEALED, load
 from storm import Storm
+from tempest import Tempest
 
 HERE = Path(__file__).parent
 RECOVERY_SECONDS = 120
 
 
-def torment(cluster: Cluster, options: argparse.Namespace) -> list[str]:
-    """Causes every fault once, then more until the time is up."""
-    draws = (options.seed, options.durations)
-    nemesis = (
-        Storm(cluster, *draws) if isinstance(cluster, FrailCluster) else Nemesis(cluster, *draws)
+def summon(options: argparse.Namespace) -> Nemesis:
+    """With a new cluster that has what its faults need."""
+    hosts = node_names(options.logs, options.projections) + [SPARE] * options.exposed
+    parts = (
+        options.binary,
+        options.dir / "cluster",
+        network.Namespaces(hosts),
+        options.dir / "record",
     )
+    draws = (options.seed, options.durations)
+    if options.exposed:
+        return Tempest(ExposedCluster(*parts), *draws)
+    if options.frail:
+        return Storm(FrailCluster(*parts), *draws)
+    return Nemesis(Cluster(*parts), *draws)
+
+
+def torment(nemesis: Nemesis, options: argparse.Namespace) -> list[str]:
+    """Causes every fault once, then more until the time is up."""
+    cluster = nemesis.cluster
     end = time.monotonic() + options.seconds
     time.sleep(2)
     faults = nemesis.named(options.faults)
@@ -45,14 +61,14 @@ def torment(cluster: Cluster, options: argparse.Namespace) -> list[str]:
 
 def run(options: argparse.Namespace) -> list[str]:
     """Makes the record, and returns what went wrong outside it."""
-    record = options.dir / "record"
-    namespaces = network.Namespaces(node_names(options.logs, options.projections))
-    kind = FrailCluster if options.frail else Cluster
-    cluster = kind(options.binary, options.dir / "cluster", namespaces, record)
+    record, nemesis = options.dir / "record", summon(options)
+    cluster = nemesis.cluster
     try:
         cluster.heal()
         if not cluster.wait_until_serving(RECOVERY_SECONDS):
             return ["the cluster did not start"]
+        if isinstance(nemesis, Tempest):
+            nemesis.archives.begin()
         command = [sys.executable, str(HERE / "recorder.py"), *cluster.layout()]
         command += ["--url-file", str(cluster.folder / "admin.url"), "--out", str(record)]
         for name in ("processes", "rate", "seed"):
@@ -60,17 +76,21 @@ def run(options: argparse.Namespace) -> list[str]:
         command += ["--probes"] * options.probes
         recorder = subprocess.Popen(command, stdout=subprocess.PIPE)
         assert recorder.stdout
-        problems = torment(cluster, options) if recorder.stdout.readline() else []
+        problems = torment(nemesis, options) if recorder.stdout.readline() else []
         recorder.terminate()
         if recorder.wait():
             problems.append("the recorder failed")
+        elif isinstance(nemesis, Tempest):
+            problems += nemesis.archives.check(load(record).log)
     finally:
         cluster.close()
     outputs = (cluster.folder / "output").glob("*.log")
     problems += [f"{it.stem} met a bug" for it in outputs if b"a bug of its own" in it.read_bytes()]
     if isinstance(cluster, FrailCluster):
         print("power cuts undid", cluster.lost_sectors, "sectors")
-        problems += ["no power cut met an unsynced write"] * (cluster.lost_sectors == 0)
+        problems += ["no power cut met an unsynced write"] * (
+            options.frail and not cluster.lost_sectors
+        )
     return problems + ["a node ended by itself"] * bool(cluster.deaths)
 
 
@@ -103,6 +123,7 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=3, help="of clients")
     parser.add_argument("--rate", type=float, default=1500, help="see recorder.py")
     parser.add_argument("--frail", action="store_true", help="allows the faults of storm.py")
+    parser.add_argument("--exposed", action="store_true", help="and those of tempest.py")
     parser.add_argument("--probes", action="store_true", help="see recorder.py")
     options = parser.parse_args()
     if not network.available():

@@ -1,5 +1,6 @@
 /* Preloaded into each node. While the file $SLOW_DISK exists, every sync takes 0.4 s longer,
- * which is what a disk of 20 operations a second does to one. */
+ * which is what a disk of 20 operations a second does to one. While $FAILING_DISK does, each fails. */
+#include <errno.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -7,9 +8,17 @@
 /* From unsynced.c, if that is loaded too. */
 extern void forget_unsynced(int file) __attribute__((weak));
 
+static int is_raised(const char *variable) {
+  const char *flag = getenv(variable);
+  return flag && access(flag, F_OK) == 0;
+}
+
 static int sync_slowly(long call, int file) {
-  const char *flag = getenv("SLOW_DISK");
-  if (flag && access(flag, F_OK) == 0) usleep(400000);
+  if (is_raised("SLOW_DISK")) usleep(400000);
+  if (is_raised("FAILING_DISK")) {
+    errno = EIO;
+    return -1;
+  }
   if (forget_unsynced) forget_unsynced(file);
   return syscall(call, file);
 }

@@ -2,25 +2,27 @@
 
 import shutil
 import signal
-import threading
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 
-from nemesis import Nemesis
+from nemesis import Fault, Nemesis
 from power import FrailCluster
 from record import DAMAGE, STALL, STORM
 
 #: Between two strikes.
 GAPS_SECONDS = (0.05, 0.2, 0.5, 1)
-STRIKES = 10
 
 
 class Storm(Nemesis):
+    strikes = 10
+
     def __init__(self, cluster: FrailCluster, seed: int, durations: list[float]) -> None:
         super().__init__(cluster, seed, durations)
         self.frail = cluster
         self.groups["storms"] = [self.cut_all_power, self.storm, self.cut_some_power, self.storm]
         #: Only these nodes' disks forget what was synced, in one storm.
         self._weak: list[str] = []
-        self._commands: list[threading.Thread] = []
+        self._commands: list[Future[None]] = []
+        self._terminals = ThreadPoolExecutor(self.strikes)
 
     def _cut_power(self, names: list[str]) -> None:
         """Their syncs are first made slow, so that some are under way."""
@@ -42,16 +44,25 @@ class Storm(Nemesis):
         self._weak = self._minority() + self._projections()
         self.cluster.mark(STORM, self._weak)
         self._save(self._weak)
-        weights = {self._mend: 6, self._stop: 6, self._cut: 4, self._slow: 4, self._spoil: 4}
-        weights[self._move_lead] = 1
-        for strike in self.random.choices(list(weights), list(weights.values()), k=STRIKES):
+        weights = self._weights()
+        for strike in self.random.choices(list(weights), list(weights.values()), k=self.strikes):
             strike()
             self.cluster.wait(self.random.choice(GAPS_SECONDS))
-        self.cluster.heal()
-        while self._commands:
-            self._commands.pop().join()
+        self._finish()
         for name in self._weak:
             shutil.rmtree(self.cluster.folder / f"{name}.old", ignore_errors=True)
+
+    def _weights(self) -> dict[Fault, int]:
+        weights = {self._mend: 6, self._stop: 6, self._cut: 4, self._slow: 4, self._spoil: 4}
+        return weights | {self._move_lead: 1}
+
+    def _finish(self) -> None:
+        """A command may need a node that has ended since the last healing."""
+        self._mend()
+        while wait(self._commands, timeout=1).not_done:
+            self._mend()
+        while self._commands:
+            self._commands.pop().result()
 
     def _victims(self) -> list[str]:
         return self._some(self.cluster.names, 3)
@@ -98,5 +109,4 @@ class Storm(Nemesis):
 
     def _move_lead(self) -> None:
         heir = self.random.choice(self.cluster.logs)
-        self._commands.append(threading.Thread(target=self.cluster.hand_over, args=(heir,)))
-        self._commands[-1].start()
+        self._commands.append(self._terminals.submit(self.cluster.hand_over, heir))

@@ -19,6 +19,8 @@ from record import (
     HEALED,
     OK,
     POWER_LOSS,
+    STALL,
+    WRONG_CLOCK,
     Login,
     LogRow,
     Mark,
@@ -712,6 +714,43 @@ def test_one_clock_leaves_an_entry_less_room(original: bytes, one_clock: bool) -
     next(write for write in history.writes.values() if write.outcome == OK).ended -= 0.08
     entry_times(history, findings, one_clock)
     assert (Rule.ENTRY_TIME in findings.violations) == one_clock
+
+
+@pytest.mark.parametrize(
+    ("wrong_clocks", "error", "is_wrong"),
+    [(0, 0.08, True), (2, 0.08, False), (2, 0.25, True), (3, 0.25, False), (5, 0.55, True)],
+)
+def test_only_a_majority_of_wrong_clocks_moves_an_entry_far(
+    original: bytes, wrong_clocks: int, error: float, is_wrong: bool
+) -> None:
+    record = pickle.loads(original)
+    record.marks = [Mark(1, WRONG_CLOCK, [f"log{n + 1}" for n in range(wrong_clocks)])]
+    history, findings = History(record, Findings()), Findings()
+    for position, write in history.writes.items():
+        write.began = write.ended = history.chain.times[position] / 1e6
+    next(write for write in history.writes.values() if write.outcome == OK).ended -= error
+    entry_times(history, findings, one_clock=True)
+    assert (Rule.ENTRY_TIME in findings.violations) == is_wrong
+
+
+@pytest.mark.parametrize("reaches_log", [False, True])
+def test_a_stalled_disk_excuses_a_late_record_only_without_the_log(
+    original: bytes, reaches_log: bool
+) -> None:
+    record = pickle.loads(original)
+    write = transfer(record)
+    read = replace(find(record, mode="position"), role=LOOKOUT, address=write.address)
+    read.outcome, read.message, read.wait_limit = "YD003", f"waited 5s for {RECORD}", 5
+    read.began, read.ended = write.began - 0.1, write.began + 5
+    write.ended = write.began + 0.1
+    record.operations = [read, write] if reaches_log else [read]
+    record.marks = [Mark(1, STALL, list({sample.name for sample in record.samples}))]
+    for sample in record.samples:
+        sample.state, sample.staleness_ms, sample.position = "serving", 0, read.at
+        sample.began = sample.ended
+    findings = Findings()
+    stale_after(History(record, findings), findings, slack=1)
+    assert (Rule.STALE_AFTER in findings.violations) == reaches_log
 
 
 def test_a_slack_longer_than_every_wait_limit_leaves_a_rule_idle(original: bytes) -> None:

@@ -9,7 +9,17 @@ from statistics import median
 
 from findings import Findings, Rule
 from history import History, Peak
-from record import GAVE_UP, HEALED, LOST, MAINTENANCE, OK, Operation, is_shed_after_outcome
+from record import (
+    GAVE_UP,
+    HEALED,
+    LARGEST_CLOCK_ERROR,
+    LOST,
+    MAINTENANCE,
+    OK,
+    WRONG_CLOCK,
+    Operation,
+    is_shed_after_outcome,
+)
 from statements import NOTES_AT_ONCE, SYNCED_ROLES, is_phased, takes_locks
 
 STALE_AFTER_SECONDS = 10
@@ -63,7 +73,8 @@ def stale_after(history: History, findings: Findings, slack: float) -> None:
             # A synced role's record needs its own disk or the log, and a storm can take both.
             if not stale and "for the record of this statement" in operation.message:
                 ran_out = operation.ended - operation.began >= 0.98 * operation.wait_limit
-                stale = ran_out and history.met_stalled_disk(operation)
+                stalled = ran_out and history.met_stalled_disk(operation)
+                stale = stalled and not history.saw_quick_commit(operation, slack)
             findings.expect(Rule.STALE_AFTER, stale, "refused:", operation, samples[0])
 
 
@@ -129,7 +140,16 @@ def entry_times(history: History, findings: Findings, one_clock: bool) -> None:
     slack = ONE_CLOCK_SECONDS if one_clock else CLOCK_SECONDS
     for time, write in writes:
         error = max(write.began - (time - origin), time - origin - write.ended)
-        findings.expect(Rule.ENTRY_TIME, error <= slack, f"{error:.3f} s off:", write)
+        is_true = error <= slack or error <= _room_among_wrong_clocks(history, write)
+        findings.expect(Rule.ENTRY_TIME, is_true, f"{error:.3f} s off:", write)
+
+
+def _room_among_wrong_clocks(history: History, write: Operation) -> float:
+    """Only a majority that is wrong takes entry times with it. They never fall, so that lingers."""
+    names = history.log_names
+    since = write.began - LARGEST_CLOCK_ERROR - CLOCK_SECONDS
+    wrong = sum(WRONG_CLOCK in history.faults_on(name, since, write.ended) for name in names)
+    return CLOCK_SECONDS * (wrong > 0) + LARGEST_CLOCK_ERROR * (wrong > len(names) / 2)
 
 
 def bystanders(history: History, findings: Findings, slack: float) -> None:
