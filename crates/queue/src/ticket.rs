@@ -238,9 +238,22 @@ impl Ticket {
 
     /// From now on the query waits for no report, since writers may be waiting for it.
     pub fn excuse(&self) {
-        if !self.id.bell.is_excused.swap(true, SeqCst) && self.is_report() {
-            self.queue.leave(Note::Excused(self.id.number));
+        if !self.id.bell.is_excused.swap(true, SeqCst) {
+            if self.is_report() {
+                self.queue.leave(Note::Excused(self.id.number));
+            }
             self.wake();
+        }
+    }
+
+    /// Completes after [`Ticket::excuse`].
+    pub async fn excused(&self) {
+        loop {
+            let changed = self.id.bell.changed.notified();
+            if self.is_excused() {
+                return;
+            }
+            changed.await;
         }
     }
 

@@ -422,7 +422,8 @@ impl Job {
                     self.witness_read(asked, (sight.reader.position(), sight.today), may_block)
                 }
             };
-            let failed = |error: &_| self.witness_failed_read(error, &plan.bound, sight.reader.position());
+            let failed =
+                |error: &_| self.witness_failed_read(error, &plan.bound, sight.reader.position());
             if pace == Pace::Brief {
                 // One that turns out to be long is recorded when it runs again.
                 let result = budget

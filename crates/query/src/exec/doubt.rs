@@ -24,14 +24,21 @@ const MOST_WASTED_ROWS: usize = 20_000_000;
 const JOINED_ROW_WEIGHT: usize = 20;
 
 impl Env<'_> {
-    /// No try counts from now on, or the moment at which they ran out would tell of hidden rows.
+    /// From now on only the finished rows of joins count, and only outside views. Otherwise the
+    /// moment at which the tries ran out would tell of hidden rows.
     pub(crate) fn note_hidden_rows(&self) {
         self.has_hidden_rows.store(true, Relaxed);
     }
 
     #[cold]
     pub(super) fn waste(&self, rows: usize) {
-        if !self.has_wasted_enough() && !self.has_hidden_rows.load(Relaxed) {
+        if !self.has_hidden_rows.load(Relaxed) {
+            self.waste_in_sight(rows);
+        }
+    }
+
+    fn waste_in_sight(&self, rows: usize) {
+        if !self.has_wasted_enough() {
             self.wasted.fetch_add(rows.min(MOST_WASTED_ROWS), Relaxed);
         }
     }
@@ -42,7 +49,8 @@ impl Env<'_> {
 
     #[inline]
     pub(super) fn may_keep(&self, doubt: &Doubt) -> Result<()> {
-        doubt.as_ref().filter(|_| self.has_wasted_enough()).map_or(Ok(()), |it| Err(raised(it)))
+        let is_due = || self.has_wasted_enough() && !self.has_hidden_rows.load(Relaxed);
+        doubt.as_ref().filter(|_| is_due()).map_or(Ok(()), |it| Err(raised(it)))
     }
 }
 
@@ -111,12 +119,14 @@ impl<'a> Stream<'a> {
         })
     }
 
-    /// For a join's finished rows.
+    /// For a join's finished rows, if no view can hide them.
     pub(super) fn with_bounded_doubts(self, env: &'a Env) -> Self {
         self.each(|row, out| {
             if row.doubt.is_some() {
-                env.waste(JOINED_ROW_WEIGHT);
-                env.may_keep(&row.doubt)?;
+                env.waste_in_sight(JOINED_ROW_WEIGHT);
+                if env.has_wasted_enough() {
+                    row.require_sure()?;
+                }
             }
             out(row)
         })

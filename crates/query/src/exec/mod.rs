@@ -54,6 +54,7 @@ pub use parallel::map as map_in_parallel;
 pub(crate) use past::PastCache;
 pub(crate) use rescan::Rescan;
 pub(crate) use scan::ScanPlan;
+pub(crate) use simple::try_generator;
 pub(crate) use stamps::StampCache;
 pub use stamps::label_values;
 pub(crate) use start::StartCache;
@@ -297,7 +298,11 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
             env,
         ),
     });
-    let stream = if step.ends_join { stream.map(|it| it.with_bounded_doubts(env)) } else { stream };
+    let stream = if step.ends_join && !step.may_be_hidden {
+        stream.map(|it| it.with_bounded_doubts(env))
+    } else {
+        stream
+    };
     let stream = match &step.fenced {
         Some(fenced) => fence::around(stream, fenced),
         None => stream,

@@ -89,6 +89,7 @@ impl Subquery {
         }
         let plan = || {
             Planner::new(env)
+                .beneath_fence(self.is_of_view || self.is_of_policy)
                 .branch(Branch { node: self.node.clone(), outputs: self.outputs.clone() })
                 .map_err(|error| self.discreet(error))
         };
@@ -105,6 +106,11 @@ impl Subquery {
             Ok(answer)
         };
         cached.answer.get_or_init(run).as_deref().map_err(Clone::clone)
+    }
+
+    /// Runs an uncorrelated one whole.
+    pub(crate) fn fails_alone(&self, env: &Env) -> bool {
+        self.only_answer(if self.is_of_policy { env.of_policies() } else { env }).is_err()
     }
 
     pub(crate) fn estimated_rows(&self, env: &Env) -> Result<f64> {

@@ -38,7 +38,8 @@ impl Planner<'_> {
         let given = (may_fail || is_steered)
             .then(|| Fenced { slots: Vec::from_iter(&wanted.slots & &varying), is_steered });
         wanted.top.take_if(|_| is_steered);
-        let mut step = self.plan(input, wanted).map_err(without_values)?;
+        let mut step = self.beneath_fence(true).plan(input, wanted).map_err(without_values)?;
+        step.may_be_hidden = self.is_beneath_fence;
         step.fenced = given.or(step.fenced);
         step.order.retain(|_| !is_steered);
         Ok(step.filtered(held))

@@ -49,7 +49,7 @@ impl Planner<'_> {
         let sound = graph.sound.clone();
         let (mut step, identities) = self.build(graph, choices, slots, [!in_order, gives_few])?;
         step = step.filtered(last);
-        step.ends_join = true;
+        (step.ends_join, step.may_be_hidden) = (true, self.is_beneath_fence);
         if !in_order {
             let carried = Vec::from_iter(&wanted.slots & &varying);
             let keys = identities.into_iter().map(Expr::Slot).map(SortKey::ascending).collect();

@@ -48,6 +48,7 @@ pub(crate) struct Planner<'a> {
     /// Set while planning a second way to run a join's member, whose own members then get none.
     /// Otherwise nested subqueries would take exponential time to plan.
     is_second_try: bool,
+    is_beneath_fence: bool,
 }
 
 /// What a node's consumer needs of it.
@@ -95,7 +96,11 @@ impl<'a> Planner<'a> {
     }
 
     pub fn blind() -> Self {
-        Self { env: None, session: None, is_second_try: false }
+        Self { env: None, session: None, is_second_try: false, is_beneath_fence: false }
+    }
+
+    pub fn beneath_fence(self, is_beneath_fence: bool) -> Self {
+        Self { is_beneath_fence, ..self }
     }
 
     pub fn branch(self, branch: Branch) -> Result<Planned> {

@@ -44,6 +44,8 @@ pub(crate) struct Step {
     pub fenced: Option<Fenced>,
     /// Its rows have passed all the conditions of a join.
     pub ends_join: bool,
+    /// A view may yet leave its rows out.
+    pub may_be_hidden: bool,
 }
 
 #[derive(Debug)]
@@ -210,6 +212,7 @@ impl Step {
             seen: AtomicU64::new(0),
             fenced: None,
             ends_join: false,
+            may_be_hidden: false,
         }
     }
 

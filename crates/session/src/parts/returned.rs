@@ -33,7 +33,12 @@ impl Parts {
             interrupt::spend(1)?;
             if row.position > began
                 && then.get(row.key)?.is_none()
-                && self.has_covered(table, &table.entry_key(index, row.key, row.value)?, began, now)?
+                && self.has_covered(
+                    table,
+                    &table.entry_key(index, row.key, row.value)?,
+                    began,
+                    now,
+                )?
             {
                 has_left_out = true;
             } else {
@@ -55,7 +60,8 @@ impl Parts {
         while let Some(version) = versions.next()? {
             interrupt::spend(1)?;
             if let Some(row) = holder.filter(|_| version.position >= began) {
-                let progress = self.start.or_stored(&self.name, &now.snapshot_at(version.position)?)?;
+                let progress =
+                    self.start.or_stored(&self.name, &now.snapshot_at(version.position)?)?;
                 if !progress.rest_of(table.space()).contains(&row) {
                     return Ok(true);
                 }

@@ -134,6 +134,21 @@ impl Producer {
         }
     }
 
+    /// Its transaction may take locks while it waits.
+    async fn thread(&self, holds_up_writers: bool) -> Permit {
+        let as_holder = async {
+            if !holds_up_writers {
+                self.ticket.excused().await;
+            }
+            None
+        };
+        let as_query = async { Some(self.caller.thread(Lane::Queries).await) };
+        match first(as_holder, as_query).await {
+            Some(permit) => permit,
+            None => self.caller.thread(Lane::Holders).await,
+        }
+    }
+
     /// Hands over what was read ahead, and starts again once the client has taken it all.
     async fn deliver(self, ahead: Vec<Batch>, source: Option<Source>) {
         let taken = async {
@@ -144,7 +159,10 @@ impl Producer {
             self.channel.reserve().await.ok()?;
             let resumed = async {
                 match self.caller.next_run(&self.ticket, &self.interrupt).await {
-                    Ok(run) => Some((source, run, self.caller.thread(Lane::Queries).await)),
+                    Ok(run) => {
+                        let permit = self.thread(source.holds_up_writers).await;
+                        Some((source, run, permit))
+                    }
                     Err(error) => {
                         drop(source);
                         let last = Batch { parcel: Err(error), seen: None, is_last: true };

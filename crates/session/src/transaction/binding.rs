@@ -34,9 +34,16 @@ type UsedColumn = (Space, u16, String, Type);
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Changed {
     Relation(Space),
-    Column { table: Space, cell: u16 },
+    Column {
+        table: Space,
+        cell: u16,
+    },
     /// Its space is no identity, since `TRUNCATE` can move it.
-    Index { table: Space, name: String, definition: Vec<u8> },
+    Index {
+        table: Space,
+        name: String,
+        definition: Vec<u8>,
+    },
     Grants(Space),
     Role(RoleId),
 }
@@ -64,7 +71,9 @@ impl Binding {
         let conflicting = plan.target().filter(|it| it.passes_conflicts).map(|it| it.table.id);
         let used = plan.bound().columns.iter();
         let used = used.filter(|it| !reads_past || Some(it.table) == conflicting);
-        binding.columns.extend(used.filter_map(|it| committed_column(committed, it.table, it.cell)));
+        binding
+            .columns
+            .extend(used.filter_map(|it| committed_column(committed, it.table, it.cell)));
         if !reads_past {
             let relations = plan.bound().relations.iter();
             binding

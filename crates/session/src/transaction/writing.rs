@@ -68,7 +68,10 @@ impl Attempt {
             };
             // Mending knows only the range.
             let is_whole = portion.keys.is_none();
-            (is_whole.then(|| self.begin_sweep(order, (planned, plan), Some(&range))).flatten(), portion)
+            (
+                is_whole.then(|| self.begin_sweep(order, (planned, plan), Some(&range))).flatten(),
+                portion,
+            )
         } else {
             (None, holders(&self.txn, &range, rows)?)
         };

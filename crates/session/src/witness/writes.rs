@@ -52,7 +52,8 @@ pub fn may_quote_value(error: &SqlError) -> bool {
 
 /// Whether a function or a system table may have refused a row's value, such as a position.
 fn may_be_of_argument(error: &SqlError, bound: &Bound) -> bool {
-    let is_about_argument = [SqlState::BEYOND_COMMIT, SqlState::BEFORE_HORIZON].contains(&error.code)
+    let is_about_argument = [SqlState::BEYOND_COMMIT, SqlState::BEFORE_HORIZON]
+        .contains(&error.code)
         || !is_transient(error) && error.code != SqlState::INSUFFICIENT_PRIVILEGE;
     is_about_argument && !(bound.host_calls.is_empty() && bound.virtual_tables.is_empty())
 }
@@ -96,7 +97,11 @@ impl Job {
                 }
             }
             // Its code does not say that it got as far as the rows, which a function can quote.
-            Err(error) if !is_recorded && source.is_shared && (may_be_of_value(error) || may_be_of_argument(error, plan.bound())) => {
+            Err(error)
+                if !is_recorded
+                    && source.is_shared
+                    && (may_be_of_value(error) || may_be_of_argument(error, plan.bound())) =>
+            {
                 record(is_of_own_schema);
             }
             _ => {}

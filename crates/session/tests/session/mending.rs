@@ -276,7 +276,8 @@ async fn a_run_is_mended_only_if_nothing_else_in_it_depends_on_the_changed_rows(
 #[tokio::test]
 async fn a_parent_is_mended_with_its_children_unless_another_row_needs_it() {
     const PARENTS: &str = "INSERT INTO old SELECT 100 + id, n FROM rx WHERE id < 60 AND n < 90";
-    let children = |parent| format!("INSERT INTO part SELECT id, {parent} FROM rx WHERE id < 60 AND n < 90");
+    let children =
+        |parent| format!("INSERT INTO part SELECT id, {parent} FROM rx WHERE id < 60 AND n < 90");
     let raise = "UPDATE rx SET n = 50 WHERE id = 2";
     let replace = "UPDATE rx SET n = 99 WHERE id = 2; INSERT INTO rx VALUES (-2, 1, 700, 1, 1)";
     let several = "INSERT INTO part SELECT id * 10 + g, 100 + id FROM rx, generate_series(1, 3) g

@@ -101,7 +101,10 @@ async fn a_change_that_leaves_its_work_alone_fails_no_write() {
         ("INSERT INTO dose SELECT id FROM intake", "ALTER TABLE intake DROP old"),
         ("INSERT INTO dose SELECT id FROM intake", "ALTER TABLE intake RENAME old TO x"),
         (own, NEW_TABLE),
-        ("DROP INDEX by_pm", "INSERT INTO dose SELECT generate_series(2, 2000); TRUNCATE dose, fill"),
+        (
+            "DROP INDEX by_pm",
+            "INSERT INTO dose SELECT generate_series(2, 2000); TRUNCATE dose, fill",
+        ),
         ("INSERT INTO dose (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET old = 2", SWAP),
     ] {
         assert_eq!(commit_after(write, change).await, ["COMMIT"], "{write}, {change}");
@@ -211,7 +214,9 @@ async fn on_conflict_keeps_its_columns_beside_a_query_of_the_past() {
             .await
             .unwrap();
         let past = format!("SELECT id FROM intake AS OF POSITION {}", a.position().unwrap());
-        a.query(&format!("BEGIN; INSERT INTO dose (id) {past} ON CONFLICT {action}")).await.unwrap();
+        a.query(&format!("BEGIN; INSERT INTO dose (id) {past} ON CONFLICT {action}"))
+            .await
+            .unwrap();
         cluster.session(1, "admin").await.query(SWAP).await.unwrap();
         assert_eq!(say(a, "COMMIT").await, [expected], "{action}");
     }

@@ -17,7 +17,12 @@ pub(super) fn holder(txn: &Transaction, table: &Table, key: &[u8]) -> Result<Opt
 
 /// Whether there is a [`holder`]. If there is, others may update it without a conflict.
 /// For `rows`, see [`Transaction::exists`].
-pub(super) fn is_held(txn: &Transaction, table: &Table, key: &[u8], rows: Option<usize>) -> Result<bool> {
+pub(super) fn is_held(
+    txn: &Transaction,
+    table: &Table,
+    key: &[u8],
+    rows: Option<usize>,
+) -> Result<bool> {
     let exists = txn.exists(key, rows)?;
     if exists
         && Space::of(key) != Some(table.space())
