@@ -91,7 +91,7 @@ JOIN (SELECT attrelid, attname, attnum, attidentity, attgenerated, attnotnull OR
       FROM pg_attribute JOIN pg_type d ON d.oid = atttypid) a ON attrelid = c.oid
 JOIN pg_type t ON t.oid = atttypid
 LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE relkind IN ('r', 'v');
+WHERE relkind IN ('r', 'v') AND has_column_privilege(c.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES');
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT 'daybook'::name AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,

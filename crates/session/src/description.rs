@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
-use daybook_value::{Column, Result, SqlError, SqlState};
+use daybook_value::{Column, Result, SqlError, SqlState, Type};
 
 const STALE: &str = "cached plan must not change result type";
+const DOUBTFUL: &str = "a binary argument may be from before its type changed";
 
 /// The columns that a result may have.
 #[derive(Clone, Debug)]
@@ -50,6 +51,18 @@ pub(crate) fn stale(detail: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, STALE)
         .with_detail(detail.into())
         .with_hint("Prepare the statement again. To read the past, write its position in the text.")
+}
+
+/// Its client was told both types, and may still hold a statement of each.
+pub(crate) fn doubtful(old: Type, new: Type) -> SqlError {
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, DOUBTFUL)
+        .with_detail(format!("It is one value as {old}, and another as {new}. Nothing was run."))
+        .with_hint("Connect again.")
+}
+
+/// Whether the connection must end with this error. Only that rids a client of its statements.
+pub fn is_doubtful(error: &SqlError) -> bool {
+    error.code == SqlState::FEATURE_NOT_SUPPORTED && error.message == DOUBTFUL
 }
 
 /// Whether drivers should answer this error by preparing their statement again. It is about one

@@ -66,7 +66,7 @@ pub use counts::Stats;
 pub use daybook_catalog::Verifier;
 pub use daybook_copy::CopyEncoder;
 pub use daybook_value::{Column, Layout};
-pub use description::{Expected, is_stale};
+pub use description::{Expected, is_doubtful, is_stale};
 pub use engine::{Engine, Options};
 pub use fate::{Fate, Replaces};
 pub use holdings::Claim;

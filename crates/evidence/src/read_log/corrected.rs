@@ -30,6 +30,15 @@ pub fn corrected_at(snapshot: &Snapshot, edition: Edition) -> Result<Position> {
     Ok(rise.map_or(snapshot.position().next(), |found| found.position))
 }
 
+/// A refusal in an earlier entry may be 0.5.0's of a `FETCH`, which has no statement. Until the
+/// version has risen, this is the origin, so that both releases give one answer.
+pub fn fetches_named_at(snapshot: &Snapshot) -> Result<Position> {
+    let has_risen =
+        |value: &[u8]| ClusterVersion::decode(value).is_ok_and(|it| it >= ClusterVersion::SEVENTH);
+    let rise = snapshot.get(key::VERSION)?.filter(|found| has_risen(&found.value));
+    Ok(rise.map_or(Position::ORIGIN, |found| found.position))
+}
+
 /// Whether the statement, or a view beneath it, has the name of either.
 pub fn was_corrected(sql: &str, meant: &Names<'_>) -> bool {
     let names = |sql: &str| BTreeSet::from_iter(tokens(sql).iter().flatten().filter_map(name_in));

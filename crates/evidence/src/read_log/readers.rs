@@ -11,7 +11,7 @@ use daybook_value::{Result, SqlError, Value, mentions_clock};
 use foldhash::HashMap;
 
 use super::blocks::{Filter, Groups, Shape};
-use super::corrected::{corrected_at, was_corrected};
+use super::corrected::{corrected_at, fetches_named_at, was_corrected};
 use super::held::{Held, all};
 use super::kin::Kin;
 use super::meaning::{Names, ids_in};
@@ -54,6 +54,7 @@ pub struct Sieve<'a> {
     /// The catalog at the horizon has been in force since here.
     first_known: Position,
     corrected_at: Position,
+    fetches_named_at: Position,
     /// By the catalog's version.
     eras: BTreeMap<Position, Era>,
     judged_bytes: usize,
@@ -127,6 +128,7 @@ impl<'a> Sieve<'a> {
             key,
             first_known,
             corrected_at: corrected_at(snapshot, edition)?,
+            fetches_named_at: fetches_named_at(snapshot)?,
             eras: BTreeMap::new(),
             judged_bytes: 0,
         })
@@ -247,8 +249,11 @@ impl<'a> Sieve<'a> {
             }
             (Kind::Gap, _) => Some(Certainty::Gap),
             (Kind::Refusal, _) if may_quote_rows(record.sqlstate) => {
-                let has_expired = entry < self.first_known && !record.statement.is_empty();
-                let is_listed = has_expired || may_have_shown(record, &self.kin.names);
+                let known_from = match record.statement {
+                    "" => self.fetches_named_at,
+                    _ => self.first_known,
+                };
+                let is_listed = entry < known_from || may_have_shown(record, &self.kin.names);
                 is_listed.then_some(Certainty::Possible)
             }
             _ => None,

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use daybook_value::{Aggregate, Coercion, Function, Result, SetFunction, SqlError, Type};
+use daybook_value::{Aggregate, Coercion, Function, Reading, Result, SetFunction, SqlError, Type};
 use sqlparser::ast;
 use sqlparser::tokenizer::Location;
 
@@ -253,11 +253,14 @@ impl Binder<'_> {
                 .filter_map(|arm| arm.columns.get(place))
                 .map(|column| column.value.ty)
                 .collect();
-            columns.push(Column::in_slot(
-                &first.name,
-                self.new_slot(first.name.as_str())?,
-                shared_type(construct, &types)?,
-            ));
+            // PostgreSQL types by pairs, so two constants make text, which drops later padding.
+            let is_text =
+                types.starts_with(&[Type::Unknown; 2]) && self.reading() >= Reading::Fifth;
+            let ty = match shared_type(construct, &types)? {
+                Type::BPCHAR if is_text => Type::Text,
+                ty => ty,
+            };
+            columns.push(Column::in_slot(&first.name, self.new_slot(first.name.as_str())?, ty));
         }
         let branches = arms
             .into_iter()

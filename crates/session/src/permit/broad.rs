@@ -78,3 +78,9 @@ pub(crate) fn check_no_grant_lost((then, today): (&Catalog, &Catalog), role: Rol
     }
     check_nothing_lost((then, today), role)
 }
+
+/// Checks that a role has neither left nor joined another, since `then`.
+pub(crate) fn check_same_roles((then, today): (&Catalog, &Catalog), role: RoleId) -> Result<()> {
+    let is_same = today.keeps_roles(then, role) && then.keeps_roles(today, role);
+    is_same.then_some(()).ok_or_else(lost_privilege)
+}

@@ -20,7 +20,7 @@ use daybook_projection::ReadAt;
 use daybook_query::Bound;
 use daybook_value::{Result, SqlError, SqlState};
 
-pub(crate) use self::broad::{check_no_grant_lost, check_nothing_lost};
+pub(crate) use self::broad::{check_no_grant_lost, check_nothing_lost, check_same_roles};
 pub(crate) use self::grounds::{
     Ground, Grounds, Judge, cells_of_policies, grounds_of_table, view_in,
 };

@@ -54,10 +54,17 @@ impl Needs {
 
     /// Whether some of its grounds are known only as it runs.
     pub(super) fn finds_grounds(&self) -> bool {
-        let Bound { guards, views, host_calls, .. } = &self.bound;
-        self.shows_more
-            || guards.asks_roles
-            || !views.is_empty() && host_calls.iter().any(|call| call.name == "pg_has_role")
+        self.shows_more || self.bound.guards.asks_roles || self.view_may_ask_roles()
+    }
+
+    fn view_may_ask_roles(&self) -> bool {
+        let Bound { views, host_calls, .. } = &self.bound;
+        !views.is_empty() && host_calls.iter().any(|call| call.name == "pg_has_role")
+    }
+
+    /// Whether a new membership can make its policies or views hide a row.
+    pub(crate) fn may_hide_from_members(&self) -> bool {
+        self.bound.guards.asks_roles && !self.only_widens() || self.view_may_ask_roles()
     }
 
     /// The tables and views that it reads, those behind views too.

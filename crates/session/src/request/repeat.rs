@@ -137,6 +137,13 @@ impl Repeat {
         self.record.steps[self.given?].circumstances.as_ref()?.policies.as_deref()
     }
 
+    /// Whether the step that it was last given, or a later one, may have written.
+    pub fn may_write_later(&self) -> bool {
+        let rest = self.record.steps[self.given.unwrap_or(0)..].iter();
+        let kept = rest.filter(|step| matches!(step.part, Part::Kept | Part::Either));
+        kept.flat_map(|step| &step.result).any(|stored| stored.command() != "SELECT")
+    }
+
     /// That of the step that it was last given.
     pub fn part(&self) -> Option<Part> {
         Some(self.record.steps[self.given?].part)

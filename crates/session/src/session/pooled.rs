@@ -14,7 +14,7 @@ use daybook_value::{Result, SqlError};
 
 pub(super) use self::mark::Guest;
 use self::mark::Mark;
-pub use self::shapes::{Described, Descriptions};
+pub use self::shapes::{Described, Descriptions, Shape};
 use super::{Freshness, Session};
 use crate::description::{Expected, stale};
 use crate::errors::unless_final;

@@ -44,13 +44,23 @@ impl Work {
             self.run.spoil();
             result = Box::pin(self.fresh_run()).await?.perform(&order, Pace::Brief).transpose();
         }
-        let mut stream = None;
-        let result = match result {
-            Some(result) => result,
-            None => match Box::pin(self.perform_long(&order, &mut stream)).await {
-                Err(error) if self.steps.has_failed() => return Err(error),
-                result => result,
-            },
+        let (mut stream, mut may_move) = (None, self.steps.seen() > 0);
+        let result = loop {
+            let done = match result {
+                Some(result) => result,
+                None => match Box::pin(self.perform_long(&order, &mut stream)).await {
+                    Err(error) if self.steps.has_failed() => return Err(error),
+                    result => result,
+                },
+            };
+            let is_early = done.as_ref().is_err_and(|it| it.code == SqlState::BEYOND_COMMIT);
+            if !(is_early
+                && std::mem::take(&mut may_move)
+                && Box::pin(self.leave_passed_snapshot()).await?)
+            {
+                break done;
+            }
+            result = self.run.get_mut().perform(&order, Pace::Brief).transpose();
         };
         self.steps.count(order.job.call.arguments.read_bytes());
         match &result {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_format::Position;
 use daybook_projection::{ReadAt, ReadError, Script, Transaction};
-use daybook_value::Result;
+use daybook_value::{Result, SqlError, SqlState};
 use daybook_write::read_error;
 
 use super::run::Attempt;
@@ -68,23 +68,48 @@ impl Work {
     /// Nothing is answered below the horizon. One that only reads cannot get `40001` for that.
     pub(super) async fn leave_expired_snapshot(&mut self, horizon: Position) -> Result<()> {
         let Some(expired) = self.run.take_if(|run| run.position() < horizon) else { return Ok(()) };
+        let requested = expired.position();
+        if self.move_from(expired).await? {
+            return Ok(());
+        }
+        if self.steps.held().iter().any(|step| !step.order.changes_savepoints()) {
+            // Those results are of the expired snapshot too.
+            self.note_failed_output();
+        }
+        Err(read_error(ReadError::BeforeHorizon { requested, horizon }))
+    }
+
+    /// For a statement that names a position after the snapshot, which may have committed since.
+    /// Returns whether the transaction has moved to a later one.
+    pub(super) async fn leave_passed_snapshot(&mut self) -> Result<bool> {
+        let commit = self.caller.snapshot(ReadAt::Fresh).await?.view().tip().position;
+        let Some(passed) = self.run.take_if(|run| run.position() < commit) else {
+            return Ok(false);
+        };
+        let message = format!(
+            "this transaction reads position {}, and the statement needs a later one",
+            passed.position()
+        );
+        match self.move_from(passed).await? {
+            true => Ok(true),
+            false => Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .with_detail("What it has read has changed since.")
+                .with_hint("Ask in a new transaction.")),
+        }
+    }
+
+    /// Returns false, and keeps the old run, if the transaction only reads and its results differ.
+    async fn move_from(&mut self, old: Box<Attempt>) -> Result<bool> {
         match self.run_again().await {
             Err(error)
-                if ends_transaction(&error)
-                    && !self.intent.writes()
-                    && !expired.txn.has_locks() =>
+                if ends_transaction(&error) && !self.intent.writes() && !old.txn.has_locks() =>
             {
-                let requested = expired.position();
-                self.run = Current::Own(expired);
-                if self.steps.held().iter().any(|step| !step.order.changes_savepoints()) {
-                    // Those results are of the expired snapshot too.
-                    self.note_failed_output();
-                }
-                Err(read_error(ReadError::BeforeHorizon { requested, horizon }))
+                self.run = Current::Own(old);
+                Ok(false)
             }
             moved => {
                 moved?;
-                self.settle().await
+                self.settle().await.map(|()| true)
             }
         }
     }

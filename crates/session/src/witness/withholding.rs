@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Privileges, RecordOf, RoleId, Route, spaces};
-use daybook_format::{Position, Space};
+use daybook_format::{Op, Position, Space};
 use daybook_query::Viewer;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState};
 
 use crate::job::Job;
 use crate::permit::{
-    Found, Ground, Grounds, Judge, Permit, check_no_grant_lost, check_nothing_lost, view_in,
+    Found, Ground, Grounds, Judge, Needs, Permit, check_no_grant_lost, check_nothing_lost,
+    check_same_roles, view_in,
 };
 use crate::request::{Part, Relied, Repeat};
 use crate::statement::Action;
@@ -36,7 +37,9 @@ impl Stored<'_> {
     /// The inner error says why it is withheld.
     pub fn permit(&self) -> Result<Result<Permit>> {
         let (Self { job, today, .. }, role) = (self, self.job.role());
-        let planned = self.repeat.grounds().is_none().then(|| self.planned_grounds()).flatten();
+        let is_old = self.repeat.grounds().is_none();
+        let (needs, rules) = is_old.then(|| self.first_plan()).flatten().unzip();
+        let planned = needs.as_ref().zip(rules).and_then(|(it, rules)| it.fixed_grounds(&rules));
         let found = self
             .repeat
             .grounds()
@@ -44,10 +47,15 @@ impl Stored<'_> {
             .map(|grounds| self.with_views(grounds))
             .transpose()?;
         let verdict = match &found {
-            _ if !self.has_same_lookups()? => {
+            _ if !self.has_same_lookups()?
+                || is_old && self.has_own_change(needs.as_deref())? =>
+            {
                 Err(denied("a policy may no longer admit the first try's rows"))
             }
             _ if today.is_superuser(role) => Ok(()),
+            _ if is_old && self.may_go_by_other_roles(needs.as_deref())? => {
+                Err(denied("this role's memberships are not those of the first try"))
+            }
             // Until that position expires, the role can ask the view for the same rows.
             _ if self.at < self.latest.horizon() && self.is_picked_by_view(found.as_ref()) => {
                 Err(denied("a view may no longer show the first try's rows"))
@@ -69,8 +77,8 @@ impl Stored<'_> {
         Ok(verdict.map(|()| Permit::of_repeat(job, found, today)))
     }
 
-    /// Those of an older record's rows, if one retained catalog gives the first try's plan.
-    fn planned_grounds(&self) -> Option<Grounds> {
+    /// What an older record's plan needed, and the catalog of its rules, if a retained one gives it.
+    fn first_plan(&self) -> Option<(Arc<Needs>, Arc<Catalog>)> {
         let Self { job, repeat, .. } = self;
         let Action::Planned(source) = job.call.action() else { return None };
         let at = |position| self.catalog_at(position).ok().flatten();
@@ -84,7 +92,46 @@ impl Stored<'_> {
             None => Arc::clone(&rights),
         };
         let viewer = repeat.policies().map(|_| Viewer { today: &rules, role: job.role() });
-        source.plan_for(&then, &job.path(&then, &rights), viewer).ok()?.needs.fixed_grounds(&rules)
+        let planned = source.plan_for(&then, &job.path(&then, &rights), viewer).ok()?;
+        Some((Arc::clone(&planned.needs), rules))
+    }
+
+    /// An older record does not say whether its request went on to change what its policies looked
+    /// up. Call once [`Self::has_same_lookups`] has found the positions retained.
+    fn has_own_change(&self, needs: Option<&Needs>) -> Result<bool> {
+        let Self { repeat, latest, .. } = self;
+        let Some(used) = repeat.policies().filter(|_| repeat.may_write_later()) else {
+            return Ok(false);
+        };
+        let (before, only_widens) =
+            (repeat.position.previous(), needs.is_some_and(Needs::only_widens));
+        for range in &used.lookups {
+            if before < latest.horizon() || repeat.position > latest.position() {
+                return Ok(true);
+            }
+            let mut changes = latest.diff(range, before, repeat.position)?;
+            while let Some(change) = changes.next()? {
+                if change.op != Op::Insert || !only_widens {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// An older record lacks the answers that `pg_has_role` gave to its policies and views.
+    fn may_go_by_other_roles(&self, needs: Option<&Needs>) -> Result<bool> {
+        let Self { repeat, today, .. } = self;
+        let asks = |sql: &str| sql.to_ascii_lowercase().contains("pg_has_role");
+        let may_ask = needs.map(Needs::may_hide_from_members).unwrap_or_else(|| {
+            let mut conditions = today.policies().flat_map(|(_, it)| it.conditions());
+            let is_used =
+                |id: Space| repeat.relations().is_none_or(|all| all.iter().any(|it| it.id == id.0));
+            let has_policies = repeat.policies().is_some();
+            has_policies && conditions.any(|it| asks(&it.sql))
+                || today.views().any(|it| (has_policies || is_used(it.id)) && asks(&it.sql))
+        });
+        Ok(may_ask && !self.has_kept(self.at, check_same_roles)?)
     }
 
     fn with_views(&self, grounds: &Grounds) -> Result<Found> {

@@ -199,6 +199,7 @@ impl Connection {
             SqlState::QUERY_CANCELED if self.interrupter.is_terminated() => Some(terminated()),
             // Nothing was written, and trying again here would only mean another wait.
             SqlState::WAIT_LIMIT => dismissal(&self.attendee),
+            _ if daybook_session::is_doubtful(error) => Some(Fault::Fatal(error.clone())),
             _ => None,
         }
     }

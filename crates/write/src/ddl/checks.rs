@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Check, Table};
+use daybook_format::Space;
 use daybook_query::{Binder, Extensions, Purpose, identifier, is_value_word, parse_expr};
 use daybook_value::{Reading, Result, Type, quote_identifier};
 use sqlparser::ast::{self, AccessExpr, Expr, VisitMut, VisitorMut};
@@ -65,7 +66,7 @@ pub(super) fn with_types_kept(
     let (old, new) = (old?, new?);
     each_constant(&mut test, |number, constant| {
         if let (Some(&Some(old)), Some(&Some(new))) = (old.get(number), new.get(number)) {
-            keep_type(constant, old, new)?;
+            keep_type(catalog, constant, old, new)?;
         }
         Ok(())
     })?;
@@ -73,19 +74,25 @@ pub(super) fn with_types_kept(
 }
 
 /// The same for a default, which takes its type from its column if it is a quoted constant.
-pub(super) fn default_with_type_kept(stored: &str, old: Type, new: Type) -> Result<String> {
+pub(super) fn default_with_type_kept(
+    catalog: &Catalog,
+    stored: &str,
+    old: Type,
+    new: Type,
+) -> Result<String> {
     let mut default = parse_expr(stored)?;
     let mut inner = &mut default;
     while let Expr::Nested(nested) = inner {
         inner = nested;
     }
-    if is_constant(inner) {
-        keep_type(inner, old.base(), new.base())?;
+    // A label is its own text, and a cast would keep its enum from being dropped.
+    if is_constant(inner) && !matches!(old, Type::Enum(_)) {
+        keep_type(catalog, inner, old.base(), new.base())?;
     }
     stored_text(&default, parse_expr)
 }
 
-fn keep_type(constant: &mut Expr, old: Type, new: Type) -> Result<()> {
+fn keep_type(catalog: &Catalog, constant: &mut Expr, old: Type, new: Type) -> Result<()> {
     let is_text = |ty| matches!(ty, Type::Text | Type::Varchar(_));
     if old == new || is_text(old) && is_text(new) || old.is_integer() && new.is_integer() {
         return Ok(());
@@ -94,6 +101,11 @@ fn keep_type(constant: &mut Expr, old: Type, new: Type) -> Result<()> {
     let ty = match (old, old.element()) {
         (Type::BPCHAR, _) => "bpchar".to_owned(),
         (_, Some(Type::BPCHAR)) => "bpchar[]".to_owned(),
+        (_, element)
+            if let Some(it) = old.enum_id().and_then(|id| catalog.type_by_id(Space(id))) =>
+        {
+            it.qualified_name().quoted() + element.map_or("", |_| "[]")
+        }
         _ => old.to_string(),
     };
     *constant = parse_expr(&format!("CAST({constant} AS {ty})"))?;

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use daybook_catalog::{Check, EarlierType, Lineage, Table};
+use daybook_format::ClusterVersion;
 use daybook_query::Expr;
 use daybook_store::Reader;
 use daybook_value::{
@@ -100,6 +101,13 @@ impl Editor<'_, '_> {
                 .with_detail("Every past version must stay readable, so a type can only widen.")
                 .with_hint(COPY_INSTEAD));
         }
+        if !in_place
+            && from.enum_id().is_some()
+            && self.cluster_version()? < Some(ClusterVersion::SEVENTH)
+        {
+            return Err(SqlError::unsupported(format!("{change}, before cluster version 7,"))
+                .with_hint("Finish the upgrade of every member."));
+        }
         let users = self.views_using(id, table.columns[place].cell);
         if let Some(view) = users.first().filter(|_| from != to) {
             let message = format!("cannot alter the type of column {name} because a view uses it");
@@ -142,7 +150,7 @@ impl Editor<'_, '_> {
         (table.columns[place].ty, table.columns[place].domain) = (to, None);
         formulas::follow_retype(&self.catalog, &before, &mut table, place)?;
         if let Some(default) = &mut table.columns[place].default {
-            *default = checks::default_with_type_kept(default, from, to)?;
+            *default = checks::default_with_type_kept(&self.catalog, default, from, to)?;
         }
         let default = bind_default(&self.catalog, self.run.extensions, &table.columns[place])?;
         if let Some(default) = default.filter(|_| !in_place)
@@ -177,7 +185,6 @@ fn loses_nothing(from: Type, to: Type) -> bool {
         }),
         (Type::Float4, Type::Float8) | (Type::Time(_), Type::Time(None)) => true,
         _ if matches!(from.element().unwrap_or(from), Type::TimestampTz(_)) => false,
-        _ if from.enum_id().is_some() => false,
         (_, to) => to == Type::Text || to == Type::VARCHAR,
     }
 }

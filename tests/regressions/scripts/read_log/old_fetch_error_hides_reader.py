@@ -8,7 +8,7 @@ import os
 
 import psycopg
 import rig
-from rig import Cluster, run
+from rig import Cluster, run, wait_for
 
 NEW = rig.DAYBOOK
 QUERY = "SELECT rx.id, s.mg FROM strength s LEFT JOIN rx ON rx.drug = s.drug AND rx.dose::int >= s.mg WHERE rx.patient = 8"
@@ -36,6 +36,7 @@ def check() -> list[str]:
         rig.DAYBOOK = NEW
         c.start(*c.ports)
         c.settle()
+        wait_for("version 7", lambda: c.status()["proj1"]["cluster_version"] >= 7)
         got = c.connect().execute("SELECT session FROM daybook.readers('rx', '20001')").fetchall()
         return [] if (session,) in got else [f"it was told `{said}`, and is not in readers()"]
 

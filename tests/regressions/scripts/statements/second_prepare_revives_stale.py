@@ -2,7 +2,7 @@
 
 Steps: an asyncpg client holds statements from `prepare()`. Two columns are widened. It runs the same texts by
 `execute()` and `fetchval()`, and then the statements that it holds.
-Expected: 60, or `0A000`. Got: 60 is saved as 0, and the driver cannot decode the row.
+Expected: the same values, or an error from the server. Got: the driver cannot decode the row.
 CONTROL=1 leaves out the second use of the texts.
 """
 
@@ -26,13 +26,13 @@ async def work(c: Cluster, port: int) -> list[str]:
     if not CONTROL:
         await outcome(db.execute(INSERT, 2, 60))
         await outcome(db.fetchval(SELECT))
-    await outcome(insert.fetch(3, 60))
-    rows = admin.execute("SELECT dose::float8 FROM rx WHERE dose <> 60")
-    wrong = [f"60 was acknowledged, and the table has {dose}" for (dose,) in rows]
     try:
         mg = await outcome(select.fetchval())
     except Exception as error:  # noqa: BLE001
         mg = repr(error)
+    await outcome(insert.fetch(3, 60))
+    rows = admin.execute("SELECT dose::float8 FROM rx WHERE dose <> 60")
+    wrong = [f"60 was acknowledged, and the table has {dose}" for (dose,) in rows]
     return wrong + [f"2.5 was read as {mg}"] * (mg not in (2.5, "0A000"))
 
 

@@ -74,9 +74,11 @@ impl Setting {
             (name.to_owned(), local, schemas_in(value))
         };
         let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "_.".contains(c));
-        // It can name only the role that logged in, so all it does is end a `SET ROLE`.
-        let is_role = name.eq_ignore_ascii_case("session_authorization");
-        let name = if is_role { ROLE.into() } else { name.to_ascii_lowercase() };
+        // A session cannot change its login. A dump does so only to say who owns what it makes.
+        let (name, local) = match name.eq_ignore_ascii_case("session_authorization") {
+            true => (ROLE.into(), local.replacen(&name, ROLE, 1)),
+            false => (name.to_ascii_lowercase(), local),
+        };
         is_plain.then_some(Self { name, local, values, line })
     }
 

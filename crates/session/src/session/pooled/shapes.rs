@@ -25,6 +25,7 @@ const MAX_PATHS: usize = 1 << 12;
 const MAX_COMMANDS: usize = 1 << 16;
 const HISTORY_BYTES: u64 = 16 << 20;
 
+#[derive(Clone)]
 pub struct Shape {
     pub parameters: Vec<Type>,
     pub columns: Arc<[Column]>,
@@ -73,6 +74,8 @@ pub struct Descriptions {
     paths: Cache<u64, SearchPath>,
     /// The one shape that a client was last told, where its mark does not show that.
     renewals: Cache<(u64, TextId, Described), Shapes, ByMemory>,
+    /// The shapes that those took the place of, under one path. The client may have kept any.
+    superseded: Cache<(u64, TextId), Shapes, ByMemory>,
     commands: Cache<(u64, TextId), u64>,
     histories: Cache<HistoryKey, Shapes, ByMemory>,
     /// A text's first shape from an age on. A client with no renewal was told no other.
@@ -84,6 +87,7 @@ impl Default for Descriptions {
         Self {
             paths: Cache::new(MAX_PATHS),
             renewals: Cache::with_weighter(4096, RENEWAL_BYTES, ByMemory),
+            superseded: Cache::with_weighter(4096, RENEWAL_BYTES, ByMemory),
             commands: Cache::new(MAX_COMMANDS),
             histories: Cache::with_weighter(4096, HISTORY_BYTES, ByMemory),
             firsts: Cache::with_weighter(4096, HISTORY_BYTES, ByMemory),
@@ -125,6 +129,9 @@ impl Session {
             if has_parameters {
                 mark.typed_at = version;
             }
+            if part == Described::Parameters && mark.age.path == now.path {
+                self.supersede((mark.client, id_of(source)), known.as_deref().unwrap_or_default());
+            }
             // Should the renewal be forgotten, nothing else would show that the paths differ.
             if mark.age.path != now.path && known.is_none_or(|all| !all.is_empty()) {
                 mark.age.path = 0;
@@ -138,6 +145,24 @@ impl Session {
                 .insert((mark.client, id_of(source), part), Some([told].into()));
         }
         Ok(())
+    }
+
+    fn supersede(&self, key: (u64, TextId), shapes: &[Shape]) {
+        let superseded = &self.shared().descriptions.superseded;
+        let mut all = superseded.get(&key).flatten().unwrap_or_default().to_vec();
+        for shape in shapes {
+            if all.iter().all(|it| it.parameters != shape.parameters) {
+                all.push(shape.clone());
+            }
+        }
+        superseded.insert(key, Some(all.into()));
+    }
+
+    /// Those that the client may have been told before it had this text described again.
+    pub(in crate::session) fn shapes_superseded(&self, statement: &Statement) -> Shapes {
+        let Action::Planned(source) = &statement.0.action else { return None };
+        let client = self.guest.mark.map(|it| it.client).filter(|&it| it != 0)?;
+        self.shared().descriptions.superseded.get(&(client, id_of(source)))?
     }
 
     /// The columns of a `FETCH` or an `EXECUTE` have no history, so a hash of them is kept.
