@@ -22,3 +22,6 @@ A record with no ids, just before a change of the schema, is `possible`. The scr
 **The check of the kind** is `random_lookups_list_their_readers`. It found a third form of [S65](S65-quoted-name-hides-reader.md), and nothing wrong with casts.
 
 **Left.** A record from before cluster version 6 does not say whether it followed its transaction's write. One that saw the row and one that did not can have the same bytes, so both stay `possible`. `current_schema` at a past position still skips an empty schema that has since gone, unless the query needs the whole catalog.
+
+**A `FETCH` that failed under 0.5.0** left a refusal with no statement. From cluster version 7, each earlier one whose error can quote a value is `possible` for every record (`old_fetch_error_hides_reader`).
+The cost is that 0.5.0's bad arguments, which have the same bytes, are listed too. A query of an earlier position keeps its answer, so no receipt changes.

@@ -16,3 +16,14 @@
 The first comparison missed a receipt, an added column's default and the columns of the lookup's own policy, which `own_change_still_outlives_lookup` shows.
 
 **A lead that could not happen.** A slow result judged an uncommitted role by its id in today's catalog. That was reached only once the login had lost `SUPERUSER`, which refuses anyway. The permit now asks just that.
+
+## Records of 0.5.0
+
+They have no grounds, so a repeat still got rows that a new membership, or its own later write, had hidden. Both are now judged from the log.
+
+- If the step or a later one may have written, the request's own entry counts as a change to its lookups. An insert does not, if no new row can hide another.
+- If a policy or a view asks `pg_has_role` in a way that a membership can turn false, the role must have the same memberships as then.
+
+**Cost.** Such a record does not say which columns were looked up, or which role was asked about. So a later update of any column, or any change of membership, gives `40003`.
+
+**Test.** `upgrades/old_repeat_gives_hidden_rows`.

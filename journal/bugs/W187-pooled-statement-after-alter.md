@@ -55,6 +55,18 @@ Three more scripts showed state that was still kept with a connection. Now all o
 
 **Cost.** A client that names a statement gets a mark of its own, so PgBouncer 1.18 sends a `SET` whenever its connection changes hands.
 
+## An argument that may be from the older statement
+
+`second_prepare_revives_stale` saved 60 as 0: its client had a text described again, and then ran its older statement. No refusal mends that, since the client can keep that statement through any number of them. Only the end of its connection takes it away.
+
+A projection now remembers the types that a renewal took the place of. If a binary argument is another value by one of those, nothing runs and the connection ends. Its next one has a new mark, and is served.
+Few values are in doubt, since an `ALTER` only widens, and mostly changes the length too: a zero with decimals after `bigint` became `numeric`, and a text that has the old type's form.
+A client with no cache is not asked about the run that follows its own description.
+
+**Cost.** A pooled client that was connected across the `ALTER`, and has dropped its old statement, loses its connection once if it sends such a value. A pooled Bind of a renewed client has one more cached lookup.
+
+**Test.** `older_statement_saves_other_value`.
+
 ## What is left, and why no server can fix it
 
 In each pair the server gets the same bytes, and the first client must be served.
@@ -65,14 +77,19 @@ In each pair the server gets the same bytes, and the first client must be served
 | A new client has one text described here and another on a second projection, and binds that one here | A client from before version 7 has one text described here, and binds another by a description from before the `ALTER` |
 | One direct client parses `S_1` and binds it | A pooler that follows neither statements nor `DateStyle` lets a second client bind it |
 
-In the first pair, PgBouncer gives both statements one name, since it names them by their text, and it answers Close itself. The argument is no help: the `bigint` 2 and the `numeric` 0.00 are the same eight bytes.
-A result's Bind has no types at all. The wrong client may keep its old statement for any length of time, so a rule that ever serves the right one serves it too.
+In the first pair, PgBouncer gives both statements one name, since it names them by their text, and it answers Close itself. A result's Bind has no types at all.
+Nor does an argument help if its column was dropped and added with another type of the same length, or is another table's under another path: then every value is in doubt. The wrong client may keep its old statement for any length of time, so a rule that ever serves the right one serves it too.
 `pooled_clients_recover_after_alter` is the right one. 0.5.0 passed the script on a pool of one connection only by refusing both for good.
 
 Two ways round were weighed, and not built:
 
-- End a client's connection when it is told a second shape. Then each `ALTER` cuts off every client that uses the table, and no driver retries that.
+- End a client's connection whenever it is told a second shape. Then each `ALTER` cuts off every client that uses the table, and no driver retries that.
 - Keep the old types until the client has been refused once. That passes the script, but not a client that is refused and still keeps its old statement.
   It also adds refusals in the middle of a batch, after which asyncpg reports success for rows that it has skipped.
+
+So for results the choice is between that and a misreading: a server sees only the bytes, and can only answer, refuse or hang up. A refusal leaves the wrong client able to send the same bytes again.
+The third pair has no script, since its two sides differ only inside the pooler.
+
+**A lead that did not repeat.** JDBC's batches in autocommit were said to misread generated keys beside an `ALTER`. They were right after six kinds of change, with cold and warm statements, and in 648 batches that raced 60 changes of a type.
 
 **Tests.** In `statements`: the scripts above, `pooled_binary_unchecked` and `pooled_result_misread_after_alter`.

@@ -76,6 +76,10 @@ impl Setting {
         let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "_.".contains(c));
         // A session cannot change its login. A dump does so only to say who owns what it makes.
         let (name, local) = match name.eq_ignore_ascii_case("session_authorization") {
+            // It owns `public`, and stands for whoever loads the dump.
+            true if values == ["pg_database_owner"] => {
+                return Self::read("RESET ROLE;", line);
+            }
             true => (ROLE.into(), local.replacen(&name, ROLE, 1)),
             false => (name.to_ascii_lowercase(), local),
         };

@@ -35,30 +35,39 @@ fn makes_array(expr: &Expr) -> bool {
     }
 }
 
+/// The place by which a column or a constant is known.
+fn start_of(expr: &Expr) -> Option<Location> {
+    match expr {
+        Expr::Identifier(name) => Some(name.span.start),
+        Expr::CompoundIdentifier(parts) => Some(parts.last()?.span.start),
+        Expr::Value(constant) => Some(constant.span.start),
+        Expr::Nested(inner) => start_of(inner),
+        _ => None,
+    }
+}
+
 impl Casting<'_> {
     fn take(&mut self, expr: &Expr) -> Option<Type> {
-        let span = match expr {
-            Expr::Identifier(name) => name.span,
-            Expr::CompoundIdentifier(parts) => parts.last()?.span,
-            Expr::Value(constant) => constant.span,
-            Expr::Nested(inner) => return self.take(inner),
-            _ => return None,
-        };
-        self.casts.remove(&span.start)
+        self.casts.remove(&start_of(expr)?)
     }
 
     fn cast(&mut self, expr: &Expr) -> Option<Expr> {
         let is_needed = self.open_arrays > 0 || matches!(expr, Expr::Value(_));
         let ty = self.take(expr).filter(|ty| is_needed || ty.enum_id().is_some())?;
-        let name = match ty.enum_id() {
-            Some(id) => {
-                let name = self.catalog.type_by_id(Space(id))?.qualified_name().quoted();
-                name + if ty.is_array() { "[]" } else { "" }
-            }
-            None => ty.to_string(),
-        };
+        // An array would keep a modifier, and the arms of a recursive query must agree on that.
+        let name = type_name(ty.base(), self.catalog)?;
         parse_expr(&format!("CAST({expr} AS {name})")).ok()
     }
+}
+
+pub(super) fn type_name(ty: Type, catalog: &Catalog) -> Option<String> {
+    let element = match (ty.enum_id(), ty.element().unwrap_or(ty)) {
+        (Some(id), _) => catalog.type_by_id(Space(id))?.qualified_name().quoted(),
+        // A bare `character` has the length 1.
+        (None, Type::BPCHAR) => "bpchar".into(),
+        _ => return Some(ty.to_string()),
+    };
+    Some(element + if ty.is_array() { "[]" } else { "" })
 }
 
 impl VisitorMut for Casting<'_> {
@@ -80,7 +89,14 @@ impl VisitorMut for Casting<'_> {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
         self.open_arrays += usize::from(makes_array(expr));
         match expr {
-            Expr::Cast { expr: inner, .. } => _ = self.take(inner),
+            // An enum's column is cast everywhere, so that it is the same expression as a key.
+            Expr::Cast { expr: inner, .. } => {
+                if let Some(at) = start_of(inner)
+                    && self.casts.get(&at).is_some_and(|ty| ty.enum_id().is_none())
+                {
+                    self.casts.remove(&at);
+                }
+            }
             // A subscript gives the base type's item.
             Expr::CompoundFieldAccess { root, access_chain } => {
                 self.take(root);

@@ -8,12 +8,12 @@ use std::convert::Infallible;
 use std::fmt::Display;
 use std::ops::{ControlFlow, Range};
 
-use daybook_catalog::{Catalog, Check, Column, Domain, QualifiedName, Table, View};
+use daybook_catalog::{Catalog, Check, Column, Domain, QualifiedName, Table, View, ViewColumn};
 use daybook_format::Space;
-use daybook_value::{Result, TimeZone, Type, interrupt};
+use daybook_value::{Result, TimeZone, Type, interrupt, quote_identifier};
 use sqlparser::ast::{self, VisitMut, VisitorMut};
 
-use super::casts::add_casts;
+use super::casts::{add_casts, type_name};
 use super::{Trial, grammar};
 use crate::bind::{Binder, OpenView};
 use crate::{Extensions, parse_expr, parse_query};
@@ -47,7 +47,32 @@ impl Portable<'_> {
     /// `shown` is the view's [`super::shown_definition`].
     pub fn view(self, view: &View, shown: &str) -> Result<String> {
         let bind = |sql: &str| self.trial((Some(view.id), None), view.zone_name(), sql);
-        self.respell(shown, parse_query, bind)
+        let text = self.respell(shown, parse_query, bind)?;
+        if self.prerequisites(view)?.keyed.is_empty() {
+            return Ok(text);
+        }
+        match self.with_own_types(view, &text) {
+            Some(typed) if bind(&typed)?.is_some() => Ok(typed),
+            _ => Ok(text),
+        }
+    }
+
+    /// A view that relies on a key is restored as a stub with the types that it has here. The query
+    /// that replaces the stub must have just those, where PostgreSQL would find a domain, a modifier
+    /// or a collation.
+    fn with_own_types(self, view: &View, text: &str) -> Option<String> {
+        let names = Vec::from_iter(view.columns.iter().map(|it| quote_identifier(&it.name)));
+        let mut items = Vec::new();
+        for (name, ViewColumn { ty, .. }) in names.iter().zip(&view.columns) {
+            let element = ty.element().unwrap_or(*ty);
+            let collation = if element.is_string() { " COLLATE \"default\"" } else { "" };
+            let ty = type_name(*ty, self.catalog)?;
+            items.push(format!("CAST({name} AS {ty}){collation} AS {name}"));
+        }
+        let start = format!("SELECT {} FROM (", items.join(", "));
+        // One that came from a dump has them already.
+        let end = format!(") AS typed ({})", names.join(", "));
+        (!text.ends_with(&end)).then(|| start + text + &end)
     }
 
     pub fn check(self, table: &Table, check: &Check) -> Result<String> {
