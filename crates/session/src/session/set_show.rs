@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use daybook_catalog::Catalog;
 use daybook_value::setting::{boolean, invalid};
-use daybook_value::{Result, SqlError, SqlState, Value};
+use daybook_value::{Result, SqlError, SqlState, Text, Value};
 
 use super::{Session, TransactionStatus};
 use crate::errors::needs_block;
 use crate::settings::{
-    POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, STAMP, Settings, Taken, announces_client,
+    BLANK, POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, STAMP, Settings, Taken, announces_client,
 };
 use crate::syntax::{Command, SettingCall, SettingUse};
 use crate::transaction::Work;
@@ -64,6 +64,16 @@ impl Session {
             && !matches!(self.baseline.get("application_name"), Ok((_, "psql")));
     }
 
+    /// A pooler takes a stamp to its other connections, and a projection of 0.5.0 refuses it.
+    fn may_stamp_labels(&self) -> bool {
+        self.shared().has_version(ClusterVersion::SEVENTH)
+    }
+
+    pub(super) fn stamp_to_report(&self) -> Text {
+        let stamp = self.settings().stamp(&self.baseline);
+        if stamp == BLANK || self.may_stamp_labels() { stamp } else { Text::new_static(BLANK) }
+    }
+
     /// A pooler has given the connection to a client with this `DateStyle`.
     fn change_hands(&mut self, date_style: &str, tag: &'static str) -> Result<Outcome> {
         let date_style = self.guest.arrive(date_style);
@@ -78,7 +88,9 @@ impl Session {
         self.guest.reported = None;
         let baseline = Arc::clone(&self.baseline);
         let (own, given) = (self.settings().stamp(&baseline), self.pooling.stamp_of(date_style));
-        if given != Some(&own) {
+        // While labels are not stamped, a client that comes without a stamp of any may be theirs.
+        let is_known = self.may_stamp_labels() || given.is_some_and(|it| it != BLANK);
+        if is_known && given != Some(&own) {
             // If the labels may be this client's, it may neither use them nor go on without them.
             self.change(false, |settings| {
                 settings.change_hands(given.unwrap_or(&own), &baseline);

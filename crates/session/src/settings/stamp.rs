@@ -17,7 +17,7 @@ use super::label::Spent;
 /// PgBouncer takes this for `DateStyle`, while drivers, which match its case, leave it alone.
 pub const STAMP: &str = "datestyle";
 /// Of no labels. Nobody else spells it so, and earlier releases take it for the plain value.
-const BLANK: &str = "ISO,  MDY";
+pub const BLANK: &str = "ISO,  MDY";
 const PREFIX: &str = "ISO, MDY, daybook-";
 
 /// Whether a client that is announced with no stamp surely has no labels.
