@@ -245,7 +245,7 @@ impl Session {
         }
         // A connection changes hands only between transactions.
         if self.status == TransactionStatus::Idle
-            && let Some(stamp) = self.guest.take_report(current.stamp(&self.baseline))
+            && let Some(stamp) = self.guest.take_report(self.stamp_to_report())
         {
             report(STAMP, &stamp);
         }

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
+use daybook_format::ClusterVersion;
 use daybook_value::setting::{boolean, invalid};
 use daybook_value::{Result, SqlError, SqlState, Text, Value};
 
