@@ -110,6 +110,7 @@ impl Session {
         }
         let now = self.age_of(statement)?;
         let version = self.shared().local_catalog()?.version();
+        let was_told_types = self.guest.was_told_types();
         let mut mark = self.guest.mark.unwrap_or(Mark::new(now));
         if has_parameters && mark.typed_at == Position::ORIGIN {
             mark.typed_at = version;
@@ -129,7 +130,7 @@ impl Session {
             if has_parameters {
                 mark.typed_at = version;
             }
-            if part == Described::Parameters && mark.age.path == now.path {
+            if part == Described::Parameters && was_told_types && mark.age.path == now.path {
                 self.supersede((mark.client, id_of(source)), known.as_deref().unwrap_or_default());
             }
             // Should the renewal be forgotten, nothing else would show that the paths differ.
