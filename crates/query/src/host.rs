@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 
 use daybook_catalog::SearchPath;
-use daybook_format::Position;
+use daybook_format::{Position, Space};
 use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, Type, Value};
 
@@ -107,6 +107,11 @@ pub trait Host: Sync {
     /// The path by which `AS OF` would read an earlier snapshot, unless it is the statement's own.
     fn path_at(&self, _then: &Snapshot) -> Result<Option<SearchPath>> {
         Ok(None)
+    }
+
+    /// Whether its reader could read all of this table without a view.
+    fn shows_whole(&self, _table: Space) -> bool {
+        true
     }
 
     /// Without one, a statement that is under a policy is refused.

@@ -1,7 +1,7 @@
 //! All that a receipt's statement can reach outside its snapshot.
 
 use daybook_catalog::SearchPath;
-use daybook_format::Position;
+use daybook_format::{Position, Space};
 use daybook_query::{
     Bounds, Edition, Extensions, Host, HostFunction, NoExtensions, Occasion, VirtualTable,
 };
@@ -54,6 +54,10 @@ impl Host for ReceiptHost<'_> {
 
     fn path_at(&self, then: &daybook_store::Snapshot) -> Result<Option<SearchPath>> {
         self.asker.path_at(then)
+    }
+
+    fn shows_whole(&self, table: Space) -> bool {
+        self.asker.shows_whole(table)
     }
 
     fn edition(&self) -> Result<Edition> {

@@ -1,6 +1,7 @@
-//! Whether a view's reader may have put its hidden rows in doubt, as by a bad setting.
+//! Whether a view's hidden rows may be in doubt, by a bad value or by its reader's bad setting.
 //!
-//! Her conditions must not reject such a row, or the queries that fail would spell it out.
+//! Her conditions must not reject such a row, or the queries that fail would spell it out. So unless
+//! she may read its tables anyway, they enter a view only if it is shown that nothing there can fail.
 
 use daybook_value::{Type, Value};
 
@@ -16,6 +17,23 @@ use crate::{Env, Expr, Slots, with_stack};
 pub(crate) fn may_be_steered(node: &Node) -> bool {
     let is_open = |term: &Expr| matches!(term, Expr::Host { .. } | Expr::Subquery { .. });
     node.nodes().flat_map(Node::exprs).any(|expr| expr.any(is_open))
+        || Planner::blind().may_fail(node, &[], Slots::new(), true)
+}
+
+/// Whether it reads a table that its reader may not.
+fn keeps_secrets(node: &Node, outputs: &[Expr], env: &Env) -> bool {
+    let is_secret = |node: &Node| match node {
+        Node::Scan(scan) => !env.context.host.shows_whole(scan.table.id),
+        _ => false,
+    };
+    let mut terms = node.nodes().flat_map(Node::exprs).chain(outputs).flat_map(Expr::terms);
+    node.nodes().any(is_secret)
+        || terms.any(|term| match term {
+            Expr::Subquery { query, .. } => {
+                with_stack(|| keeps_secrets(&query.node, &query.outputs, env))
+            }
+            _ => false,
+        })
 }
 
 /// Whether it asks the session for anything but its role.
@@ -75,9 +93,13 @@ fn takes_any_value(call: &AggregateCall) -> bool {
 }
 
 impl Planner<'_> {
-    /// Whether a part that is the same for every row fails. If it asks the session, whether any can.
+    /// Whether a part that is the same for every row fails. If it asks the session or keeps
+    /// secrets, whether any can.
     pub(super) fn is_steered(self, node: &Node) -> bool {
-        may_be_steered(node) && self.may_fail(node, &[], Slots::new(), asks_session(node, &[]))
+        let by_row = || {
+            asks_session(node, &[]) || self.session.is_none_or(|env| keeps_secrets(node, &[], env))
+        };
+        may_be_steered(node) && self.may_fail(node, &[], Slots::new(), by_row())
     }
 
     fn may_fail(self, node: &Node, outputs: &[Expr], mut varying: Slots, by_row: bool) -> bool {
@@ -158,11 +180,12 @@ impl Planner<'_> {
                     || self.may_fail(&query.node, &query.outputs, varying.clone(), by_row)
             }
             Expr::Subquery { query, .. } => query.draws || fails(),
+            _ if is_total(term) => in_parts(),
             Expr::Cast { .. } | Expr::Call { .. } | Expr::Host { .. } | Expr::Quantified { .. } => {
                 let mut folded = term.clone();
                 self.session.into_iter().for_each(|env| folded.fold(env));
                 folded.has_failing_constant()
-                    || by_row && if is_total(term) { in_parts() } else { folded.can_fail(varying) }
+                    || by_row && folded.can_fail(varying)
                     || term.has_subquery() && (in_parts() || stands_alone(term) && fails())
             }
             _ => in_parts(),

@@ -15,7 +15,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use daybook_catalog::{Catalog, Privileges, SearchPath, Table, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
-use daybook_format::Position;
+use daybook_format::{Position, Space};
 use daybook_pgcatalog::{Dump, FIRST_ID, Listing, PgCatalog, Server};
 use daybook_projection::ReadAt;
 use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, Occasion, VirtualTable};
@@ -325,6 +325,10 @@ impl Host for SessionHost<'_> {
             self.budget.may_block()?;
         }
         (function.call)(self, args)
+    }
+
+    fn shows_whole(&self, table: Space) -> bool {
+        self.today.check_whole(self.job.role(), table, "").is_ok()
     }
 
     fn rows(&self, id: u32, args: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {

@@ -72,10 +72,8 @@ impl Work {
         if self.move_from(expired).await? {
             return Ok(());
         }
-        if self.steps.held().iter().any(|step| !step.order.changes_savepoints()) {
-            // Those results are of the expired snapshot too.
-            self.note_failed_output();
-        }
+        // They are of the expired snapshot too.
+        self.give_up_held_results();
         Err(read_error(ReadError::BeforeHorizon { requested, horizon }))
     }
 
@@ -98,19 +96,28 @@ impl Work {
         }
     }
 
-    /// Returns false, and keeps the old run, if the transaction only reads and its results differ.
+    /// One that only reads keeps its old run unless it has moved. Returns false if its results differ.
     async fn move_from(&mut self, old: Box<Attempt>) -> Result<bool> {
         match self.run_again().await {
-            Err(error)
-                if ends_transaction(&error) && !self.intent.writes() && !old.txn.has_locks() =>
-            {
+            Err(error) if !self.intent.writes() && !old.txn.has_locks() => {
                 self.run = Current::Own(old);
-                Ok(false)
+                if ends_transaction(&error) {
+                    return Ok(false);
+                }
+                // The run that failed may have replaced some.
+                self.give_up_held_results();
+                Err(error)
             }
             moved => {
                 moved?;
                 self.settle().await.map(|()| true)
             }
+        }
+    }
+
+    fn give_up_held_results(&mut self) {
+        if self.steps.held().iter().any(|step| !step.order.changes_savepoints()) {
+            self.note_failed_output();
         }
     }
 
