@@ -109,3 +109,14 @@ Each refuses or doubts, and none loses or shows anything. No fix has confirmed a
 
 Two more failed after tables had swapped names. In 60009011 a repeat got `42501` for a query `AS OF` of a table that its role may read, whose name had since gone to one that it may not.
 In 60000210 the check seems wrong: each answer came from a table that the role could then read, but the check judges the first one's privilege by the name's later table. It is unchanged.
+
+## The campaign for 0.6.0
+
+Of 6,321 seeds from 2064492688539507, 20 failed:
+
+| Seeds' last digits | Cause |
+|---|---|
+| 39674, 39686 and 15 more | [A reader lost its run](bugs/R127-reader-outlives-its-history.md), now fixed |
+| 40351 | [A moved index passed for another](bugs/R93-unrelated-change-conflicts.md), now fixed |
+| 40693 | The check was wrong. A writer's later run can get `YD002` for a position that it names, as well as for its snapshot, and so lose a savepoint |
+| 40397 | The check was wrong. After tables had swapped names, it judged an answer by the privileges that the name's later table had had then |

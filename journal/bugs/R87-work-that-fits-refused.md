@@ -10,11 +10,15 @@
 | `enum_history_stops_readers` | `readers()` kept every past definition whole, and was charged for the shared cache of catalogs | It keeps only the names and links of tables and views. The cache is charged to nobody, and its bound follows `query_memory_mib` |
 | `last_page_outgrows_memory` | The backward walk copied 4,096 rows at once, however wide | It aims for 1 MiB, and gives way to the plain scan when memory is short |
 
-**Cost.** A `COMMIT` that runs a report again may wait in the queue. A query that gives way in `Job::in_queue` is recorded in the read log once for each run.
+**Cost.** A `COMMIT` that runs a report again may wait in the queue.
 
-**What is left.** A receipt cannot run again. While 192 of a role's wait, its other long queries, without locks, get `YD003`.
+**What is left.** A receipt cannot run again. While 192 of a role's wait, its other long queries, without locks, get `YD003`: `receipts_block_long_query`. No fix was tried, since it needs receipts that can give way.
 
 **Tests.** Those scripts, and one of the disk in `crates/queue/tests/crowds.rs`.
 
 **Undone for reruns.** The `memfix3` tester, a model, found that a queued rerun held its `COMMIT` past the wait limit, and under the wrong timeout, and could lack a thread or memory. That is worse, so `rerun_skips_report_queue` is open again, and the four `limits/commit_*` scripts guard it.
-Two more of its finds are open: `report_under_id_recorded_many_times`, which this fix caused in place of a `54000`, and `holders_cursor_waits_for_threads`, since a resumed cursor takes a query's thread.
+
+| Two more of its finds | Cause | Fix |
+|---|---|---|
+| `report_under_id_recorded_many_times`, which this fix caused | Each run in `Job::in_queue` made a record | A report's ticket says whether it has one. By reading, that also mends a report that gave way inside an argument, before its record, and then made none |
+| `holders_cursor_waits_for_threads` | A resumed cursor took a query's thread | It takes a holder's, also if its transaction locks while it waits |

@@ -51,4 +51,14 @@ Seed 1188446965021256 found one whose `COMMIT` was skipped too. It now goes on f
 
 **Tests.** The scenario `reader-loses-savepoint`, and `a_reader_goes_on_after_an_error_has_skipped_its_savepoint_commands`.
 
-**Open.** The `sqlfix3` tester, a model, found that a copy into a parent and its child is never mended. By reading, the child's lookup meets its row's own insert. No fix has been tried: `transactions/parent_and_child_stop_mending`.
+## A copy into a parent and its child
+
+**How it showed.** The `sqlfix3` tester, a model, found that it was never mended, and so got `YD003` beside one small writer.
+
+**Cause.** The child's lookup met the parent that the same row had inserted. Nothing said which rows had made that lookup, so any might have.
+
+**Fix.** A lookup of a parent that the transaction inserted is noted with its number of children. Mending takes back those of the changed rows. If any is left, the transaction runs again whole.
+
+**Not taken.** Ignoring the lookup where both runs insert the parent. A later statement might do so in the second.
+
+**Tests.** `transactions/parent_and_child_stop_mending`, `a_parent_is_mended_with_its_children_unless_another_row_needs_it`, and a race that is compared with a serial run.

@@ -8,8 +8,12 @@
 
 **Fix.** Only the columns that it reads, sets or gives values for are compared, now with their types.
 
-**What is left.** With `ON CONFLICT`, every column of the target still counts, since the plan does not list those that the clause names.
+| Three more forms | Cause | Fix |
+|---|---|---|
+| `ON CONFLICT`, after any column was replaced | The plan did not list the columns that `DO UPDATE` sets | It does. Those that the clause reads count beside a query of the past too |
+| `COPY TO`, after a rename (seed 3212277410330688) | Results were compared with their columns' names | A copy's result has only the names that its header or `FORCE_QUOTE` uses |
+| `DROP INDEX`, after a large `TRUNCATE` (seed 2064492688540351) | An index was known by its space, which moves | It is known by its table, name and definition |
 
 **The simulator** excused any write's `40001` after any change of schema. Deleting that line failed 50 of 400 seeds, since its model does not know what a write's names stood for. Most writes now need their own table to have been redefined.
 
-**Tests.** The scenario `unrelated-change-conflicts`, and `a_replaced_or_widened_column_stops_only_a_write_that_uses_it`.
+**Tests.** The scenarios `unrelated-change-conflicts`, `copy-outlasts-rename` and `drop-index-outlasts-truncate`, and `session/tests/session/reruns.rs`.

@@ -10,6 +10,7 @@
 
 **Cost.** That reader is `possible` for every record.
 
-**Left.** `54000` is not counted, since every report that runs out of memory would be. `chr()` can quote a number with it.
+**Other codes.** `54000` is not counted, since every report that runs out of memory would be. `chr()` quoted a number with it, and no longer does.
+Looking for others found `YD001`, from a receipt whose position is a row's number, in a query or a write. Where a statement on a table calls the session's functions or system tables, any error about an argument now counts.
 
-**Test.** `read_log/quoting_error_still_hides_reader`.
+**Tests.** `read_log/quoting_error_still_hides_reader` and `quoted_number_hides_reader`.

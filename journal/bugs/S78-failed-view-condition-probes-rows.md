@@ -14,6 +14,20 @@
 
 **Cost.** A view that reads a setting, and has a condition that can fail for some row, is read whole. A view's scalar subquery runs while planning.
 
-**Left.** If a row's own values make the view's condition fail, a reader can still tell which of her conditions reject that row. She cannot choose the row.
-
 **Tests.** `access/failed_view_condition_probes_rows`, and `steered_views_tell_nothing`, of whose 35 cases 30 showed before.
+
+## Turning the test round
+
+The `clients4` tester, a model, got past that twice more. A generator or a `LIMIT` can fail on a value that its expression gave without error. And one bad row of a lookup table puts every row of the other side in doubt.
+
+**Fix.** If its reader may not read one of a view's tables whole, her conditions enter it only where nothing there can fail. Each kind of step must be shown not to.
+A generator or a `LIMIT` that reads no row is tried while planning, and so is an uncorrelated `IN`, so that those keep their lookups while their values are good.
+
+**Cost.** For such a reader, a view with a cast or arithmetic in a condition is read whole by each query, and one bad row fails them all. Roles that may read the tables keep the old plans, but their lookups through such a view are planned each time.
+A view's uncorrelated `IN` that can fail is run whole.
+
+**Not taken.** Hiding the doubtful row, as a policy does, would give a short answer with no error.
+
+**Left, by reading.** A view that groups passes conditions on its keys down, so an error can tell that a doubtful row has a guessed key. A constant of the view that fails for everyone is not tried.
+
+**Tests.** `access/bad_row_opens_itself`, `bad_lookup_row_opens_view` and `failing_function_probes_view`.

@@ -18,3 +18,16 @@ Work that began before version 7 goes on by hidden keys, since its progress says
 Both go by hidden keys again, as does any update under a generated key. For those, a row that is deleted and inserted again meanwhile can still be taken twice.
 Tests: `transactions/parts_update_added_key_twice` and `parts_keep_other_duplicate`.
 A larger scale of the key stopped the work for good: `parts_stuck_after_wider_key`. On a busy machine, that tester timed 150,000 rows beside their writers at 6.6 s, against 0.9 s before.
+
+## Work that goes by hidden keys
+
+**Fix.** A part leaves out a row that was inserted since the work began, if an earlier row gave up its primary key after the work had passed it. The histories of the key's entry and of the progress tell that, so nothing new is stored, and it serves work that 0.5.0 began.
+A key that was given up before the work reached it is still taken. A key that returns during a part makes that part run again.
+
+**Not taken.** Leaving out every new row would miss those that were saved again before their turn.
+
+**Cost.** One more scan of each part's rows. A part that leaves a row out is not mended.
+
+**Left.** That history is gone once the horizon has passed it, or a large `TRUNCATE` has moved the index.
+
+**Test.** `work_by_hidden_keys_takes_no_added_key_twice`. Before, two of its statements counted 3,597 rows of 3,000.

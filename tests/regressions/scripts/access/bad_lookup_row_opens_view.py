@@ -36,10 +36,21 @@ def check() -> list[str]:
         for view in ("listed", "joined"):
             for patient in (2, 3):
                 word = ""
-                while len(fit := [it for it in "abcdefghijklmnopqrstuvwxyz" if fails(view, patient, word + it)]) == 1:
+                while (
+                    len(
+                        fit := [
+                            it
+                            for it in "abcdefghijklmnopqrstuvwxyz"
+                            if fails(view, patient, word + it)
+                        ]
+                    )
+                    == 1
+                ):
                     word += fit[0]
                 if word:
-                    wrong.append(f"{view}: expected to learn nothing of hidden patient {patient}, got {word!r}")
+                    wrong.append(
+                        f"{view}: expected to learn nothing of hidden patient {patient}, got {word!r}"
+                    )
     return wrong
 
 

@@ -16,7 +16,11 @@ CONTROL = os.environ.get("CONTROL") == "1"
 S = "current_setting('app.wards')"
 #: In `limited`, no value of the setting shows ward b, since `allowed` lacks it.
 VIEWS = {
-    "listed": (f"SELECT ward FROM allowed WHERE ward IN (SELECT jsonb_array_elements_text({S}::jsonb))", '["a"]', "{}"),
+    "listed": (
+        f"SELECT ward FROM allowed WHERE ward IN (SELECT jsonb_array_elements_text({S}::jsonb))",
+        '["a"]',
+        "{}",
+    ),
     "plain": (f"SELECT jsonb_array_elements_text({S}::jsonb)", '["a"]', "{}"),
     "limited": (f"SELECT ward FROM allowed LIMIT {S}::int", "1", "-1"),
 }
@@ -29,17 +33,23 @@ def check() -> list[str]:
             CREATE TABLE patient (id int PRIMARY KEY, ward text, dx text); INSERT INTO patient VALUES (1, 'a', 'flu'), (2, 'b', 'hiv')""")
         nurse = c.connect(user="nurse", password="pw")
         for name, (wards, good, bad) in VIEWS.items():
-            db.execute(f"CREATE VIEW {name} AS SELECT * FROM patient WHERE ward IN ({wards}); GRANT SELECT ON {name} TO nurse")
+            db.execute(
+                f"CREATE VIEW {name} AS SELECT * FROM patient WHERE ward IN ({wards}); GRANT SELECT ON {name} TO nurse"
+            )
             nurse.execute("SELECT set_config('app.wards', %s, false)", [good if CONTROL else bad])
 
             def ask(dx: str) -> object:
                 try:
-                    return nurse.execute(f"SELECT id FROM {name} WHERE id = 2 AND dx = %s", [dx]).fetchall()
+                    return nurse.execute(
+                        f"SELECT id FROM {name} WHERE id = 2 AND dx = %s", [dx]
+                    ).fetchall()
                 except psycopg.Error as error:
                     return error.sqlstate
 
             if ask("hiv") != ask("gout"):
-                wrong.append(f"{name}: expected one answer, got {ask('hiv')} for the hidden row's value and {ask('gout')} for another")
+                wrong.append(
+                    f"{name}: expected one answer, got {ask('hiv')} for the hidden row's value and {ask('gout')} for another"
+                )
     return wrong
 
 

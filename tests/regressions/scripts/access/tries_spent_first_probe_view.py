@@ -30,9 +30,13 @@ def check() -> list[str]:
         nurse = c.connect(user="nurse", password="pw")
 
         def ask(view: str, guess: str) -> object:
-            probe = f"(SELECT (SELECT count(*) FROM {view} WHERE dx = '{guess}' AND age > x) {FAILED})"
+            probe = (
+                f"(SELECT (SELECT count(*) FROM {view} WHERE dx = '{guess}' AND age > x) {FAILED})"
+            )
             try:
-                return nurse.execute(f"SELECT CASE WHEN {MOST} <> 0 THEN -1 WHEN {REST} <> 0 THEN -2 ELSE {probe} END").fetchall()
+                return nurse.execute(
+                    f"SELECT CASE WHEN {MOST} <> 0 THEN -1 WHEN {REST} <> 0 THEN -2 ELSE {probe} END"
+                ).fetchall()
             except psycopg.DataError as error:
                 return error.sqlstate
 

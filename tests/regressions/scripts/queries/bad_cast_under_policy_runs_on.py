@@ -30,7 +30,9 @@ def check() -> list[str]:
             INSERT INTO rx SELECT g, 'd' || g % 10 FROM generate_series(1, 50000) g; INSERT INTO fill SELECT g, 1, 'RX-' || g FROM generate_series(1, 50000) g;
             GRANT SELECT ON rx, fill TO ana""")
         if not CONTROL:
-            db.execute("ALTER TABLE fill ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON fill USING (shop = 1)")
+            db.execute(
+                "ALTER TABLE fill ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON fill USING (shop = 1)"
+            )
         ana = c.connect(user="ana", password="pw")
         ana.execute("SET statement_timeout = '20s'")
         for query in [f"SELECT drug, count(*) {JOIN} GROUP BY 1", f"SELECT * {JOIN} ORDER BY drug"]:
@@ -39,7 +41,9 @@ def check() -> list[str]:
                 ana.execute(query)
             except psycopg.Error as error:
                 if error.sqlstate != "22P02":
-                    wrong.append(f"{query}: expected 22P02, got {error.sqlstate} after {time.monotonic() - began:.0f} s: {error.diag.message_primary}")
+                    wrong.append(
+                        f"{query}: expected 22P02, got {error.sqlstate} after {time.monotonic() - began:.0f} s: {error.diag.message_primary}"
+                    )
     return wrong
 
 

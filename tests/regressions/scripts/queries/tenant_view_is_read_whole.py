@@ -12,7 +12,12 @@ import os
 from rig import Cluster, run
 
 S = "'1'::text" if os.environ.get("CONTROL") == "1" else "current_setting('app.shop')"
-CONDITIONS = [f"shop::text = {S}", f"code = {S}", f"shop = {S}::int AND doc ->> 'deleted' IS NULL", f"tags && ARRAY[{S}]"]
+CONDITIONS = [
+    f"shop::text = {S}",
+    f"code = {S}",
+    f"shop = {S}::int AND doc ->> 'deleted' IS NULL",
+    f"tags && ARRAY[{S}]",
+]
 
 
 def check() -> list[str]:
@@ -22,7 +27,10 @@ def check() -> list[str]:
             INSERT INTO rx SELECT g, 1, '1', '{}', '{1}' FROM generate_series(1, 200000) g""")
         for n, condition in enumerate(CONDITIONS):
             db.execute(f"CREATE VIEW v{n} AS SELECT * FROM rx WHERE {condition}")
-            plan = " ".join(line.strip() for (line,) in db.execute(f"EXPLAIN ANALYZE SELECT id FROM v{n} WHERE id = 777"))
+            plan = " ".join(
+                line.strip()
+                for (line,) in db.execute(f"EXPLAIN ANALYZE SELECT id FROM v{n} WHERE id = 777")
+            )
             if "Key: id = 777" not in plan:
                 wrong.append(f"{condition}: expected a lookup by key, got {plan}")
     return wrong

@@ -14,7 +14,7 @@ SECRET = 98765432
 QUERY = "SELECT rx.id FROM strength s FULL JOIN rx ON rx.drug = s.drug AND {} > s.name WHERE rx.patient = 8"
 RECEIPT = "daybook.receipt('SELECT 1', '{}', rx.code)::text"
 CASES = {
-    "by_character": QUERY.format("chr(rx.code)"),
+    "by_character": QUERY.format("(SELECT chr(rx.code))"),
     "by_position": QUERY.format(f"CASE WHEN rx.code = 65 THEN 'z' ELSE {RECEIPT} END"),
     "by_update": f"UPDATE rx SET drug = length({RECEIPT}) WHERE id = 2",
 }
