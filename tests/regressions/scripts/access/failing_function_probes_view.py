@@ -38,7 +38,7 @@ def check() -> list[str]:
             )
             nurse.execute("SELECT set_config('app.wards', %s, false)", [good if CONTROL else bad])
 
-            def ask(dx: str) -> object:
+            def ask(dx: str, name: str = name) -> object:
                 try:
                     return nurse.execute(
                         f"SELECT id FROM {name} WHERE id = 2 AND dx = %s", [dx]
