@@ -83,7 +83,7 @@ pub(crate) enum Message {
 pub(crate) struct Holding {
     pub ask: u64,
     pub term: Term,
-    /// Its disk holds the log of that term's leader up to here. The origin, unless it is confirmed.
+    /// Its disk holds the log of that term's leader up to here. The origin, unless it counts.
     pub durable: Position,
     /// It knows the log to be committed up to here, and has that on its disk or below its floor.
     pub settled: Position,

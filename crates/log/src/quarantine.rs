@@ -8,11 +8,12 @@
 use std::sync::Arc;
 
 use daybook_disk::{Disk, is_damage};
-use daybook_format::Time;
+use daybook_format::{ClusterId, Time};
 
 use crate::driver::Outbox;
 use crate::hard_state::Marker;
 use crate::others::{Others, PATIENCE};
+use crate::storage::segment::Segment;
 use crate::storage::vote::{self, Vote};
 use crate::storage::{ceiling, set_aside};
 use crate::{Config, Input, LogError};
@@ -60,15 +61,25 @@ impl Quarantine {
     }
 
     fn replace_vote(&self, config: &Config) -> Result<bool, LogError> {
-        let Some(term) = ceiling::load(&*self.data, config.cluster) else { return Ok(false) };
+        let ceiling = ceiling::load(&*self.data, config.cluster);
+        // Another cluster's folder must not get this one's vote.
+        if ceiling.is_none() && !self.is_marked(config.cluster)? {
+            return Ok(false);
+        }
         let last = Marker::open(&*self.marker, config)?.vote();
-        match vote::replace(
-            &*self.data,
-            config.cluster,
-            last.unwrap_or(Vote { term, choice: None }),
-        ) {
+        let Some(vote) = last.or(ceiling.map(|term| Vote { term, choice: None })) else {
+            return Ok(false);
+        };
+        match vote::replace(&*self.data, config.cluster, vote) {
             Err(error) if error.is_disk_full() => Ok(false),
             replaced => replaced.map(|()| true),
         }
+    }
+
+    /// Whether it has open segments, and all are this cluster's.
+    fn is_marked(&self, cluster: ClusterId) -> Result<bool, LogError> {
+        let mut open = Segment::list(&*self.data)?;
+        open.retain(|segment| !segment.is_sealed());
+        Ok(!open.is_empty() && open.iter().all(|segment| segment.is_marked(cluster)))
     }
 }

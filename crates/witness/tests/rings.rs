@@ -10,6 +10,7 @@ const FILE_BYTES: usize = 2 << 10;
 const CHUNK_BYTES: usize = 100;
 
 struct Machine {
+    id: LogId,
     disk: SimDisk,
     memory: SimDisk,
     boot: u128,
@@ -19,8 +20,8 @@ struct Machine {
     named: Life,
 }
 
-fn open(disk: &SimDisk, memory: &SimDisk, boot: u128, draw: u64) -> Witness {
-    let config = Config::new(ClusterId([7; 16]), LogId(0), boot, [draw; 2]);
+fn open(id: LogId, disk: &SimDisk, memory: &SimDisk, boot: u128, draw: u64) -> Witness {
+    let config = Config::new(ClusterId([7; 16]), id, boot, [draw; 2]);
     Witness::open(&Config { file_bytes: FILE_BYTES, ..config }, disk, memory).unwrap()
 }
 
@@ -35,13 +36,13 @@ fn synced(end: u64) -> Option<FromWitness> {
 impl Machine {
     fn new() -> Self {
         let (disk, memory) = (SimDisk::new(1), SimDisk::new(2));
-        let witness = open(&disk, &memory, 0, 0);
-        Self { disk, memory, boot: 0, starts: 0, named: witness.keeper().life(), witness }
+        let (id, witness) = (LogId(0), open(LogId(0), &disk, &memory, 0, 0));
+        Self { id, disk, memory, boot: 0, starts: 0, named: witness.keeper().life(), witness }
     }
 
     fn restart(&mut self) -> Life {
         self.starts += 1;
-        self.witness = open(&self.disk, &self.memory, self.boot, self.starts);
+        self.witness = open(self.id, &self.disk, &self.memory, self.boot, self.starts);
         self.witness.keeper().life()
     }
 
@@ -154,6 +155,28 @@ fn what_a_failed_sync_had_is_written_again_before_it_is_acknowledged() {
     assert_eq!(machine.append(0, 1), synced(2));
     machine.lose_power();
     assert_eq!(machine.copy(false), [chunk(0), chunk(1)]);
+}
+
+#[test]
+fn another_replica_keeps_the_records_on_this_disk_and_vouches_for_none() {
+    // Each count leaves the ring at another place in its two files.
+    for count in 3..40u64 {
+        let mut machine = Machine::new();
+        for number in 0..count {
+            assert_eq!(machine.append(number.saturating_sub(2), number), synced(number + 1));
+        }
+        let first = machine.named;
+        machine.id = LogId(4);
+        machine.named = machine.lose_power();
+        assert_ne!(machine.named.ring, first.ring);
+        assert_eq!(machine.copy(false), Vec::from_iter((count - 3..count).map(chunk)));
+        assert_eq!(machine.append(count - 3, count), synced(count + 1));
+        for id in [4, 0, 0, 2] {
+            machine.id = LogId(id);
+            machine.lose_power();
+            assert_eq!(machine.copy(false), Vec::from_iter((count - 3..=count).map(chunk)));
+        }
+    }
 }
 
 #[test]

@@ -107,11 +107,14 @@ impl Raft {
     pub(crate) fn holding(&self, core: &Core, ask: u64) -> Holding {
         let leader_last = self.leader.as_ref().map(|_| core.storage.last().position);
         let durable = match self.leader {
-            _ if !core.me.confirmed => Position::ORIGIN,
+            _ if !core.counts(core.member()) => Position::ORIGIN,
             Some(_) => core.held(),
             None => self.follower.durable(core),
         };
-        Holding { ask, term: core.term(), durable, settled: core.storage.settled(), leader_last }
+        // A replaced process may be stopped at any time, and its successor may lag.
+        let is_replaced = core.has_retired(core.config.id, core.me.incarnation);
+        let settled = if is_replaced { Position::ORIGIN } else { core.storage.settled() };
+        Holding { ask, term: core.term(), durable, settled, leader_last }
     }
 
     pub fn trouble(&self, core: &Core) -> Option<Trouble> {

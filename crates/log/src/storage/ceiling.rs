@@ -20,13 +20,17 @@ pub fn load(disk: &dyn Disk, cluster: ClusterId) -> Option<Term> {
     (owner == cluster).then_some(term)
 }
 
-/// Must come before `term` is saved. A disk that cannot raise its ceiling goes without one.
-pub fn keep_above(disk: &dyn Disk, cluster: ClusterId, term: Term) -> Result<(), LogError> {
-    let raised = record::encode(&(cluster, Term(term.0 + 2 * MARGIN_TERMS)));
-    let is_ahead = load(disk, cluster) >= Some(Term(term.0 + MARGIN_TERMS));
-    if is_ahead || disk.replace(FILE, &raised).is_ok() {
-        return Ok(());
+/// The ceiling to write before `term` is saved, unless the one that is `synced` will do.
+pub fn wanted(synced: Option<Term>, term: Term) -> Option<Term> {
+    (synced < Some(Term(term.0 + MARGIN_TERMS))).then_some(Term(term.0 + 2 * MARGIN_TERMS))
+}
+
+/// Writes in place, which a full disk allows. One that cannot even so goes without, and gets `None`.
+pub fn raise(disk: &dyn Disk, cluster: ClusterId, to: Term) -> Result<Option<Term>, LogError> {
+    let file = disk.overwrite(FILE, 0, &record::encode(&(cluster, to)));
+    let is_raised = file.and_then(|file| file.sync()).is_ok();
+    if !is_raised {
+        remove_if_present(disk, FILE)?;
     }
-    remove_if_present(disk, FILE)?;
-    sync_folder(disk)
+    sync_folder(disk).map(|()| is_raised.then_some(to))
 }

@@ -7,16 +7,18 @@ use daybook_format::protocol::Stretch;
 use daybook_format::{Header, Time, Tip};
 use rand::Rng;
 
-use super::Storage;
 use super::segment::Segment;
 use super::upkeep::Spare;
 use super::vote::Vote;
 use super::writer::{Target, WriteDone, WriteJob};
+use super::{Storage, ceiling};
 use crate::LogError;
 use crate::storage::{Requests, Work};
 
 /// After this long without a write, an empty frame records the commit point.
 const IDLE: Duration = Duration::from_millis(500);
+/// How often a disk that has had to go without its ceiling tries again.
+const CEILING_RETRY: Duration = Duration::from_secs(2);
 /// The most that a sync may add to each of the shortest slices.
 const SYNC_ALLOWANCE: Duration = Duration::from_millis(25);
 
@@ -62,7 +64,11 @@ impl Storage {
             entries.clear();
         }
         let unsaved = (!self.has_saved(vote)).then(|| self.ballot(vote));
-        if entries.is_empty() && unsaved.is_none() {
+        let (synced, tried_at) = self.ceiling;
+        let is_due = unsaved.is_some() || now.since(tried_at) >= CEILING_RETRY;
+        let ceiling =
+            ceiling::wanted(synced, vote.term).filter(|_| is_due && self.config.replicas > 1);
+        if entries.is_empty() && unsaved.is_none() && ceiling.is_none() {
             self.is_full = false;
             return;
         }
@@ -73,6 +79,7 @@ impl Storage {
         self.writing_since = Some(now);
         out.run(Work::Write(WriteJob {
             disk,
+            ceiling: ceiling.map(|term| (self.config.cluster, term)),
             ballot: unsaved,
             frames,
             slice_bytes: self.slice_bytes(),
@@ -124,6 +131,7 @@ impl Storage {
         (self.writing_since, self.written_at) = (None, now);
         self.placement.record(&mut self.catalog, &mut done, &self.config.sizes);
         self.ballot_on_disk = done.ballot.or(self.ballot_on_disk);
+        self.ceiling = done.ceiling.map_or(self.ceiling, |synced| (synced, now));
         self.free_bytes = done.free_bytes.or(self.free_bytes);
         if done.had_spare {
             self.upkeep.spare = Spare::Absent;

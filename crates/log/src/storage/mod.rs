@@ -83,6 +83,8 @@ pub struct Storage {
     commit_on_disk: Position,
     /// What this process has synced. A vote that it merely read may be only in a cache.
     ballot_on_disk: Option<Ballot>,
+    /// The ceiling that this process has synced, and when it last tried to.
+    ceiling: (Option<Term>, Time),
     /// As [`Ballot::is_founder`]. It is saved with the vote.
     pub is_founder: bool,
     /// As [`Ballot::is_all_marked`].
@@ -134,6 +136,7 @@ impl Storage {
             durable: scan.last,
             commit_on_disk: scan.commit,
             ballot_on_disk: None,
+            ceiling: (None, now),
             is_founder: scan.is_founder,
             is_all_marked,
             writing_since: None,

@@ -11,6 +11,8 @@ use super::segment::{open_if_present, read_span, sync_folder};
 use crate::{LogError, record};
 
 pub const FILE: &str = "vote";
+/// Becomes the next `vote`, so that a full disk can replace one that does not open.
+const ROOM: &str = "vote.room";
 const SLOT_BYTES: usize = 4096;
 
 /// Ordered so that a later state of one replica is greater.
@@ -63,7 +65,17 @@ fn encode(ballot: Ballot) -> Vec<u8> {
 /// Takes the place of a file that does not open, and claims nothing else that it may have said.
 pub fn replace(disk: &dyn Disk, cluster: ClusterId, vote: Vote) -> Result<(), LogError> {
     let ballot = Ballot { cluster, vote, is_founder: false, is_all_marked: false };
-    disk.replace(FILE, &encode(ballot)).map_err(LogError::io("write", FILE))
+    let file = disk.overwrite(ROOM, 0, &encode(ballot)).map_err(LogError::io("write", ROOM))?;
+    file.sync().map_err(LogError::sync(ROOM))?;
+    disk.rename(ROOM, FILE).map_err(LogError::io("rename", ROOM))?;
+    sync_folder(disk)
+}
+
+/// Takes the room that [`replace`] needs, and returns whether it has that.
+pub fn reserve(disk: &dyn Disk) -> bool {
+    let size = disk.open(ROOM).and_then(|file| file.size());
+    size.is_ok_and(|size| size >= 2 * SLOT_BYTES as u64)
+        || disk.overwrite(ROOM, 0, &[0; 2 * SLOT_BYTES]).and_then(|file| file.sync()).is_ok()
 }
 
 pub fn save(disk: &dyn Disk, ballot: Ballot) -> Result<(), LogError> {

@@ -119,6 +119,8 @@ pub enum Target {
 #[derive(Debug)]
 pub struct WriteJob {
     pub disk: Arc<dyn Disk>,
+    /// The ceiling to raise first. The room for another `vote` is taken with it.
+    pub ceiling: Option<(ClusterId, Term)>,
     /// Saved before any frame, so that no entry on disk is ahead of the term.
     pub ballot: Option<Ballot>,
     /// One frame for each stretch.
@@ -136,6 +138,8 @@ pub struct WriteJob {
 
 #[derive(Debug, Default)]
 pub struct WriteDone {
+    /// If the job was to raise the ceiling: that, provided that the disk has it and the vote's room.
+    pub ceiling: Option<Option<Term>>,
     pub ballot: Option<Ballot>,
     started: Option<(Segment, Active)>,
     /// Whether the job was given the spare file, used or not.
@@ -156,10 +160,12 @@ impl WriteJob {
     }
 
     fn try_run(self, done: &mut WriteDone) -> Result<(), LogError> {
+        if let Some((cluster, to)) = self.ceiling {
+            done.ceiling = Some(None);
+            let raised = ceiling::raise(&*self.disk, cluster, to)?;
+            done.ceiling = Some(raised.filter(|_| vote::reserve(&*self.disk)));
+        }
         if let Some(ballot) = self.ballot {
-            if self.lone.is_none() {
-                ceiling::keep_above(&*self.disk, ballot.cluster, ballot.vote.term)?;
-            }
             vote::save(&*self.disk, ballot)?;
             done.ballot = Some(ballot);
         }

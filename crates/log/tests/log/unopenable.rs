@@ -1,7 +1,8 @@
 //! A vote or an open segment whose inode is damaged.
 
 use daybook_disk::{Disk, SimDisk};
-use daybook_log::Trouble;
+use daybook_format::ClusterId;
+use daybook_log::{Sizes, Trouble};
 
 use crate::cluster::Cluster;
 use crate::sick_disks::fill;
@@ -114,4 +115,77 @@ fn after_a_power_cut_nobody_can_know_that_a_segment_is_spare() {
     assert!([b, c, d, e].iter().all(|&machine| cluster.status(machine).durable <= had));
     cluster.swap_disk(a, cluster.machines[a].disk.copy(0));
     cluster.heal_and_check();
+}
+
+#[test]
+fn a_replaced_process_vouches_for_nothing() {
+    let mut cluster = Cluster::running(3, 1);
+    cluster.write(100);
+    let [leader, victim, doubled, ..] = cluster.cast();
+    cluster.double(doubled, SimDisk::new(0));
+    cluster.split(&[3]);
+    cluster.until("the replacement is confirmed", 5000, Cluster::all_confirmed);
+    cluster.run(100);
+    // The old process takes the log in place of its successor, whose disk is then full.
+    cluster.split(&[]);
+    fill(&mut cluster, doubled);
+    cluster.write(20);
+    let last = cluster.status(leader).last;
+    cluster.until("the old process has them", 2000, |it| it.status(3).durable >= last);
+    assert!(cluster.status(doubled).durable < last);
+    spoil(&mut cluster, victim, ".open", false);
+    cluster.run(10_000);
+    assert!(matches!(cluster.status(victim).troubles[..], [Trouble::Unopenable { .. }]));
+}
+
+#[test]
+fn a_full_disk_replaces_its_vote_and_keeps_its_ceiling() {
+    let mut cluster = Cluster::running(3, 2);
+    // The first jump in the term makes the full disk raise its ceiling, which the second needs.
+    for victim in [0, 2] {
+        cluster.machines[2].disk.set_capacity(Some(0));
+        let before = cluster.status(victim).term;
+        (0..3).for_each(|it| cluster.cut_power(it));
+        (0..3).filter(|&it| it != victim).for_each(|it| cluster.start(it));
+        spoil(&mut cluster, victim, "vote", true);
+        cluster.until("there is a leader", 8000, |it| it.leader().is_some());
+        cluster.run(500);
+        assert!((0..3).all(|it| cluster.status(it).term.0 > before.0 + 2048));
+    }
+    cluster.heal_and_check();
+}
+
+#[test]
+fn a_ceiling_that_found_no_room_is_made_once_there_is_some() {
+    let mut cluster = Cluster::running(3, 3);
+    let has_both = |cluster: &Cluster| {
+        let size = |name| cluster.machines[2].disk.open(name).and_then(|it| it.size()).unwrap_or(0);
+        size("ceiling") > 0 && size("vote.room") > 0
+    };
+    cluster.kill(2);
+    for name in ["ceiling", "vote.room"] {
+        cluster.machines[2].disk.remove(name).unwrap();
+    }
+    cluster.machines[2].disk.set_capacity(Some(0));
+    cluster.start(2);
+    cluster.run(5000);
+    assert!(!has_both(&cluster));
+    cluster.machines[2].disk.set_capacity(None);
+    cluster.until("it has both", 3000, has_both);
+}
+
+#[test]
+fn with_no_ceiling_the_markers_vote_is_taken_only_in_this_clusters_folder() {
+    let mut cluster = Cluster::running(3, 4);
+    let before = cluster.status(0);
+    (0..3).for_each(|it| cluster.kill(it));
+    let foreign = Cluster::installed(ClusterId([9; 16]), 3, 4, Sizes::default()).started();
+    cluster.machines[1].disk = foreign.machines[1].disk.copy(0);
+    for machine in [0, 1] {
+        _ = cluster.machines[machine].disk.remove("ceiling");
+        spoil(&mut cluster, machine, "vote", false);
+    }
+    cluster.run(8000);
+    assert_eq!(cluster.status(0).incarnation, before.incarnation);
+    assert_eq!(cluster.status(1).troubles, [Trouble::Unopenable { file: "vote".into() }]);
 }

@@ -20,6 +20,8 @@ pub use keeper::{Keeper, Promises};
 use ring::{Found, Frame, Ring, Write};
 
 const MARKER: &str = "witness";
+/// No cluster has more.
+const MOST_REPLICAS: u8 = 16;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -96,16 +98,21 @@ impl Witness {
     }
 
     fn open_as_it_is(config: &Config, data: &dyn Disk, memory: &dyn Disk) -> io::Result<Self> {
-        let owner = xxh3_64_with_seed(&config.cluster.0, config.id.0.into());
+        let owner_of = |id: u8| xxh3_64_with_seed(&config.cluster.0, id.into());
+        let owner = owner_of(config.id.0);
+        let others =
+            Vec::from_iter((0..MOST_REPLICAS).filter(|&id| id != config.id.0).map(owner_of));
         let marked = memory.read(MARKER)?;
         let marker_file =
             if marked.is_some() { memory.open(MARKER) } else { memory.create(MARKER) }?;
         let marked = frame::decode::<Marker>(&mut &marked.unwrap_or_default()[..], owner)?;
         let marked = marked.map(|(it, _)| it).filter(|it| it.boot == config.boot);
-        let (mut ring, Found { frames, is_whole }) = Ring::open(data, owner, config.file_bytes)?;
+        let (mut ring, Found { frames, is_whole, strays }) =
+            Ring::open(data, owner, &others, config.file_bytes)?;
         let last = frames.last().map(|it| (it.life, it.number));
         let (life, promises) = resume(marked, last, is_whole, config.fresh);
-        let runs = frames.into_iter().flat_map(|it| it.runs).collect();
+        // A stream has one writer, so any copy of it is good. Only its own vouch for a life.
+        let runs = frames.into_iter().flat_map(|it| it.runs).chain(strays).collect();
         let keeper = Keeper::new(life, promises, runs, config.file_bytes / 2);
         let frame = last.map_or(1, |(_, number)| number + 1);
         ring.begin(&Frame { number: frame, life, runs: keeper.everything() })?;

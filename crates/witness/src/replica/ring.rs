@@ -35,7 +35,7 @@ pub struct Ring {
     /// As they were found.
     sizes: [usize; 2],
     file_bytes: usize,
-    /// Seeds each file's first checksum, so that another replica's file is taken for empty.
+    /// Seeds each file's first checksum, so that another replica's file is not taken for its own.
     owner: u64,
     /// The file that has all that was synced. It is never the one that is started again.
     current: usize,
@@ -58,15 +58,29 @@ pub struct Found {
     pub frames: Vec<Frame>,
     /// False if a later frame may have been synced, and then lost.
     pub is_whole: bool,
+    /// What other replicas of the cluster wrote there, as when disks have been mixed up.
+    pub strays: Vec<Run>,
 }
 
 impl Ring {
-    /// Follow it with [`Ring::begin`].
-    pub fn open(disk: &dyn Disk, owner: u64, file_bytes: usize) -> io::Result<(Self, Found)> {
+    /// Follow it with [`Ring::begin`]. `others` are the owners of the cluster's other rings.
+    pub fn open(
+        disk: &dyn Disk,
+        owner: u64,
+        others: &[u64],
+        file_bytes: usize,
+    ) -> io::Result<(Self, Found)> {
         let [first, second] = NAMES.map(|name| open_file(disk, name, owner));
         let mut both = [first?, second?];
-        let start = |file: &Opened| file.frames.first().map(|it| it.number);
-        let current = usize::from(start(&both[1]) > start(&both[0]));
+        let mut strays = [Vec::new(), Vec::new()];
+        for (file, strays) in both.iter().zip(&mut strays) {
+            for &other in others {
+                strays.extend(read_frames(&mut &file.bytes[..], other)?);
+            }
+        }
+        let start = |at: usize| [&both[at].frames, &strays[at]].map(|it| Some(it.first()?.number));
+        let current = usize::from(start(1) > start(0));
+        let strays = strays.into_iter().flatten().flat_map(|frame| frame.runs).collect();
         let frames = std::mem::take(&mut both[current].frames);
         let is_whole = frames.last().is_some_and(|last| {
             // Only the next frame can have been torn. Any later one shows that it was synced.
@@ -87,7 +101,7 @@ impl Ring {
         disk.sync()?;
         Ok((
             Self { files, sizes, file_bytes, owner, current, end: None },
-            Found { frames, is_whole },
+            Found { frames, is_whole, strays },
         ))
     }
 
@@ -158,16 +172,23 @@ impl Opened {
     }
 }
 
-fn open_file(disk: &dyn Disk, name: &str, mut seed: u64) -> io::Result<Opened> {
-    let found =
-        disk.read(name).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })?;
-    let file = if found.is_some() { disk.open(name)? } else { disk.create(name)? };
-    let (bytes, mut frames) = (found.unwrap_or_default(), Vec::new());
-    let mut rest = &bytes[..];
-    while let Some((frame, checksum)) = frame::decode(&mut rest, seed)? {
+/// Takes the frames that chain on from `seed`.
+fn read_frames(input: &mut &[u8], mut seed: u64) -> io::Result<Vec<Frame>> {
+    let mut frames = Vec::new();
+    while let Some((frame, checksum)) = frame::decode(input, seed)? {
         frames.push(frame);
         seed = checksum;
     }
+    Ok(frames)
+}
+
+fn open_file(disk: &dyn Disk, name: &str, owner: u64) -> io::Result<Opened> {
+    let found =
+        disk.read(name).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })?;
+    let file = if found.is_some() { disk.open(name)? } else { disk.create(name)? };
+    let bytes = found.unwrap_or_default();
+    let mut rest = &bytes[..];
+    let frames = read_frames(&mut rest, owner)?;
     // After a failed sync, the cache may show bytes that no later sync would write.
     for (page, offset) in
         bytes[..bytes.len() - rest.len()].chunks(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES))
