@@ -45,10 +45,15 @@ It showed again, but also with no outage worth the name. Only sealed segments ar
 
 ## Gaps in the fix of `vote`
 
-The `logfix3` tester, a model, found three, which are open. Each needs a second fault on the same disk, and no fix was tried.
+The `logfix3` tester, a model, found three. Each needs a second fault on the same disk.
 
-| Script in `recovery/` | Cause |
-|---|---|
-| `marker_vote_needs_ceiling` | Without a `ceiling`, nothing shows that the folder is this cluster's, so the marker's vote is not used |
-| `full_disk_loses_its_ceiling` | One that a full disk had to drop is made again only with the next vote. The script does not show it every time |
-| `full_disk_keeps_bad_vote` | The new `vote` needs 8 KiB |
+| Script in `recovery/` | Cause | Fix |
+|---|---|---|
+| `marker_vote_needs_ceiling` | Without a `ceiling`, nothing showed that the folder is this cluster's, so the marker's vote was not used | The open segments' marks show it too |
+| `full_disk_loses_its_ceiling` | Raising it took a new file. One that had to be dropped was made again only with the next vote | It is written in place. A disk that has none tries again every two seconds |
+| `full_disk_keeps_bad_vote` | The new `vote` needs 8 KiB | `vote.room` holds them beforehand |
+
+Removing the bad `vote` would also free the room, but a crash just then would leave a disk that has forgotten its term.
+
+Bytes that were written in place may be only in the cache, so each start writes and syncs the ceiling again. That costs two syncs, and the room 8 KiB.
+No rule of elections changed. The last three tests in `crates/log/tests/log/unopenable.rs` show these cases on a simulated disk.

@@ -14,6 +14,12 @@
 
 **What the fix broke.** 0.5.0 cannot answer, so during an upgrade a damaged replica was never mended. The `opsfix3` and `logfix3` testers, models, showed it: `upgrades/damaged_replica_waits_beside_old_one`, `hole_waits_beside_old_replica` and `upgraded_replica_is_never_mended`. Such a peer now counts once it has given the hash of a late enough committed entry, and has then called its disk ready for five seconds. That is no proof: a slow disk with a long queue may still lack the entry.
 
+**A replaced process.** The third check of 0.6.0 read that one which still ran would answer for its successor, which may lag. It now claims nothing once its log has retired it. If its log has not, its successor must hold more than it does before counting.
+One that is cut off with a deposed leader knows nothing of its successor, and still answers. With three replicas that leader has the entry that retired it. With five, the damaged disk then counts as one of the minority.
+
+**A `ceiling` after a rollback.** The same check read that 0.5.0 does not raise it. Every start of this release does, before it votes. So it is stale only if the term rose by over 2,048 under 0.5.0, and `vote` does not open at the very first start after that and a reboot.
+No file that 0.5.0 writes could show this, but the `vote` itself. That disk is then an old one, within the minority.
+
 **What is left.** A read error at the very end of a segment cannot be told from a torn write. That, and a hole whose last entry never committed, still make the disk an old one at once. It then counts as one of the damaged minority, even if the error would have passed.
 
-**Tests.** `recovery/lagging_peer_vouches_for_lost_file`. In `crates/log/tests/log`: `nothing_is_set_aside_while_a_peer_that_completes_the_quorum_lags` and `what_follows_a_hole_below_the_floor_is_kept_until_a_majority_of_others_has_it`.
+**Tests.** `recovery/lagging_peer_vouches_for_lost_file`. In `crates/log/tests/log`: `nothing_is_set_aside_while_a_peer_that_completes_the_quorum_lags`, `a_replaced_process_vouches_for_nothing` and `what_follows_a_hole_below_the_floor_is_kept_until_a_majority_of_others_has_it`.

@@ -130,6 +130,8 @@ fn a_replaced_process_vouches_for_nothing() {
     cluster.split(&[]);
     fill(&mut cluster, doubled);
     cluster.write(20);
+    cluster.is_writing = false;
+    cluster.run(1000);
     let last = cluster.status(leader).last;
     cluster.until("the old process has them", 2000, |it| it.status(3).durable >= last);
     assert!(cluster.status(doubled).durable < last);
