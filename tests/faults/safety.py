@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from findings import Findings, Rule
 from history import DATA_ERRORS, UNKNOWN, History, Peak
-from record import OK, ROLLED_BACK, Operation, Sample, is_shed_after_outcome, summarize
+from record import OK, ROLLED_BACK, Operation, Sample, summarize
 from statements import AUDITOR, FIRST_PASSWORD, SETUP, takes_locks
 
 
@@ -112,10 +112,7 @@ def _refusal_is_justified(history: History, operation: Operation) -> bool:
         # Clocks may run 2% apart.
         timed_out = operation.ended - operation.began >= 0.98 * operation.wait_limit
         return sent and (
-            timed_out
-            or is_shed_after_outcome(operation)
-            or history.saw_recovery(operation)
-            or history.may_be_damaged(operation)
+            timed_out or history.saw_recovery(operation) or history.may_be_damaged(operation)
         )
     if outcome == "40001":
         return bool(operation.tag) and bool(operation.results)

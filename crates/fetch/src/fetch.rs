@@ -110,7 +110,7 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         self.least_rate = demand.least_rate;
         let paused = now.since(std::mem::replace(&mut self.advanced_at, now));
         if paused >= EXPIRY / 2 {
-            // The source may have forgotten the stream, and would not say so.
+            // The source may have forgotten the stream, and one that runs 0.5.0 would not say so.
             self.stop();
         } else if paused >= OWN_PAUSE {
             self.stream.iter_mut().for_each(|stream| stream.allow_silence(now));
@@ -201,6 +201,15 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         let is_first = self.pings.heard(now, from);
         if is_first {
             self.failed.remove(&from);
+        }
+        let is_current = |it: &Stream<W>| self.source == Some(from) && it.number == piece.stream;
+        // As after its restart. Waiting would take three round trips, as long as they last were.
+        if piece.bytes.is_empty()
+            && piece.ends_parcel
+            && self.stream.as_ref().is_some_and(is_current)
+        {
+            reached("fetch-stream-forgotten");
+            self.stop();
         }
         let stream = self.stream.as_mut().filter(|_| self.source == Some(from));
         if let Some(stream) =

@@ -54,6 +54,8 @@ struct Path {
     /// Since when bytes have been missing before this offset, which has arrived.
     gap: Option<(Time, usize)>,
     round_trip: Option<Duration>,
+    /// Something that went after the last part has been answered, so no round trip need be allowed for.
+    is_overtaken: bool,
     arrivals: VecDeque<(Time, usize)>,
     /// Invariant: the sum of those.
     arrived_bytes: usize,
@@ -145,7 +147,13 @@ impl Flight {
             path.sent_at.insert(part.start, now);
         }
         path.sent.insert(part.clone());
+        path.is_overtaken = false;
         Some(part)
+    }
+
+    /// Notes the answer to a question that took the present path after the last part.
+    pub fn note_overtaken(&mut self) {
+        self.path.is_overtaken = true;
     }
 
     fn give_up_overtaken(&mut self, now: Time) {
@@ -214,7 +222,8 @@ impl Flight {
     /// calls is not counted.
     pub fn has_stopped(&mut self, now: Time) -> bool {
         self.skip_own_pause(now);
-        self.silence(now) >= self.longest_silence()
+        let longest = if self.path.is_overtaken { self.patience } else { self.longest_silence() };
+        self.silence(now) >= longest
     }
 
     /// Time in which this process did not run is neither a silence nor part of a round trip.

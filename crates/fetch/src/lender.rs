@@ -22,8 +22,9 @@ pub type Loan<R> = (R, u64);
 #[derive(Debug)]
 pub struct Lender<R, W> {
     streams: BTreeMap<Loan<R>, Stream<W>>,
-    /// Each is owed an empty piece, which shows that this source is there.
-    closed: Vec<Loan<R>>,
+    /// Each is owed an empty piece, which shows that this source is there. It also says whether the
+    /// receiver is waiting for a stream that has been forgotten.
+    closed: Vec<(Loan<R>, bool)>,
 }
 
 #[derive(Debug)]
@@ -49,11 +50,13 @@ impl<R: Copy + Ord, W> Lender<R, W> {
     pub fn hear(&mut self, now: Time, from: R, pull: Pull<W>) {
         let loan = (from, pull.stream);
         if pull.until == 0 {
-            self.closed.push(loan);
+            self.closed.push((loan, false));
             return drop(self.streams.remove(&loan));
         }
-        if pull.want.is_some() && !self.streams.contains_key(&loan) {
-            self.open(now, loan, pull.want);
+        match pull.want {
+            _ if self.streams.contains_key(&loan) => {}
+            Some(_) => self.open(now, loan, pull.want),
+            None => self.closed.push((loan, true)),
         }
         if let Some(stream) = self.streams.get_mut(&loan) {
             stream.owes_reply |= pull.until == stream.until;
@@ -91,7 +94,9 @@ impl<R: Copy + Ord, W> Lender<R, W> {
     /// Sends what is allowed and at hand. Pieces go on the bulk lane.
     pub fn send(&mut self, now: Time, mut send: impl FnMut(R, Piece)) {
         self.streams.retain(|_, stream| now.since(stream.heard_at) < EXPIRY);
-        self.closed.drain(..).for_each(|(to, stream)| send(to, empty_piece(stream, 0)));
+        for ((to, stream), is_forgotten) in self.closed.drain(..) {
+            send(to, Piece { ends_parcel: is_forgotten, ..empty_piece(stream, 0) });
+        }
         for (&(to, number), stream) in &mut self.streams {
             while let Some(piece) = stream.next_piece(number) {
                 send(to, piece);

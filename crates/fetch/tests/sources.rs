@@ -72,3 +72,32 @@ fn trying_others_wastes_little_when_every_path_is_as_slow() {
         assert!(bytes as f64 > rate * 300.0 * 0.75, "{rate}: {bytes}");
     }
 }
+
+#[test]
+fn a_stream_that_its_source_has_forgotten_is_opened_again_at_once() {
+    let (mut fetch, mut lender) = (EntryFetch::new(1), Lender::<(), WantedEntries>::default());
+    let wanted = WantedEntries { after: Position::ORIGIN, last: Position::new(1), hash: None };
+    let mut openings = Vec::new();
+    for ms in 0..150 {
+        let now = Time(ms * 1000);
+        if ms == 3 {
+            lender = Lender::default();
+        }
+        fetch.advance(
+            now,
+            wanted,
+            Demand { sources: &[LogId(0)], least_rate: 0.0, has_room: true },
+        );
+        fetch.pulls().for_each(|(_, pull)| lender.hear(now, (), pull));
+        while let Some((loan, wanted)) = lender.next_read() {
+            openings.push(ms);
+            lender.supply(loan, next_entry(wanted.after).parcel(wanted).0, None);
+        }
+        let mut found = Vec::new();
+        lender.send(now, |(), piece| found.extend(fetch.take(now, LogId(0), piece)));
+        if !found.is_empty() {
+            break;
+        }
+    }
+    assert_eq!(openings, [0, 4]);
+}

@@ -15,7 +15,7 @@ pub struct Offer {
     pub bytes: usize,
 }
 
-/// An empty one only asks whether the replica has committed the entry.
+/// An empty one only asks whether the replica has committed the entry. From 0.6.0 on, the answer has its offset.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WantedPart {
     pub entry: Position,

@@ -16,7 +16,8 @@ pub struct Pull<W> {
     pub piece_bytes: u32,
 }
 
-/// From the source. An empty one says that it has sent up to `offset`, and is reading more.
+/// From the source. An empty one says that it has sent up to `offset`, and is reading more. If it
+/// also ends a parcel, the source has no such stream. Builds before 0.6.0 neither say nor heed that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     pub stream: u64,

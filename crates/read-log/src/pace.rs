@@ -86,6 +86,15 @@ mod tests {
         assert!(pace.turn_of("many", Usual).unwrap() > Instant::now() + Duration::from_secs(2000));
     }
 
+    /// Expected to fail: S56 in the known issues.
+    #[test]
+    #[should_panic = "1.2 GB of lookups were not slowed"]
+    fn open_a_role_cannot_fill_the_log_with_short_records() {
+        let mut pace = Pace::default();
+        (0..10_000_000).for_each(|_| pace.charge("clerk", Usual, 120));
+        assert!(pace.turn_of("clerk", Usual).is_some(), "1.2 GB of lookups were not slowed");
+    }
+
     #[test]
     fn what_has_no_room_costs_nothing() {
         let mut pace = Pace::default();

@@ -125,6 +125,14 @@ impl daybook_projection::Client for Caller {
         self.waits.take(waited);
     }
 
+    fn note_commit(&self) {
+        self.owe_outcome();
+    }
+
+    fn is_owed_outcome(&self) -> bool {
+        self.is_owed_outcome.load(Relaxed)
+    }
+
     fn is_canceled(&self) -> bool {
         self.is_canceled.load(Relaxed)
     }

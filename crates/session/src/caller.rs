@@ -13,7 +13,7 @@ use daybook_catalog::RoleId;
 use daybook_format::Timestamp;
 use daybook_lock::Mutex;
 use daybook_projection::{ReadAt, ReadError};
-use daybook_runtime::{Random, first, random, sleep, timeout};
+use daybook_runtime::{Instant, Random, first, random, sleep, timeout};
 use daybook_store::{Snapshot, View};
 use daybook_value::interrupt::Interrupt;
 use daybook_value::patience;
@@ -67,6 +67,9 @@ pub(crate) struct Caller {
     pub key: CancelKey,
     /// What the current statement may still wait.
     pub waits: WaitBudget,
+    /// Its request has an outcome, which `40003` would have to stand for. So a projection that sheds
+    /// its clients lets this one wait. Cleared once that has been told.
+    pub is_owed_outcome: AtomicBool,
     pub timeouts: Timeouts,
     pub holdings: SessionHoldings,
     pub pins: Pins,
@@ -163,11 +166,26 @@ impl Caller {
     pub fn ask<T, F: Future<Output = Result<T, ReadError>>>(
         &self,
         cancel: Cancel,
-        ask: impl FnOnce(Duration) -> F,
+        mut ask: impl FnMut(Duration) -> F,
     ) -> impl Future<Output = Result<T>> {
-        self.wait((Cause::SelfTimed, cancel), move |left| async move {
-            ask(left).await.map_err(|error| self.waits.refusal(error))
+        self.wait((Cause::SelfTimed, cancel), move |mut left| async move {
+            let whole = self.is_owed_outcome.load(Relaxed).then(|| (Instant::now(), left));
+            loop {
+                let error = match ask(left).await {
+                    Ok(answer) => return Ok(answer),
+                    Err(error) => error,
+                };
+                left = whole
+                    .map_or(Duration::ZERO, |(began, all)| all.saturating_sub(began.elapsed()));
+                if left.is_zero() || !matches!(error, ReadError::WaitLimit { .. }) {
+                    return Err(self.waits.refusal(error));
+                }
+            }
         })
+    }
+
+    pub fn owe_outcome(&self) {
+        self.is_owed_outcome.store(true, Relaxed);
     }
 
     pub async fn snapshot(&self, at: ReadAt) -> Result<Snapshot> {
@@ -297,6 +315,7 @@ impl Engine {
                     address: peer.map(|peer| peer.ip().to_string()).unwrap_or_default(),
                     key: CancelKey { session, secret: random() },
                     waits: WaitBudget::default(),
+                    is_owed_outcome: AtomicBool::new(false),
                     timeouts: Timeouts::default(),
                     holdings: SessionHoldings::default(),
                     pins: Pins::default(),

@@ -173,9 +173,10 @@ impl Caller {
         self.unsent.forget_unreleased();
         let room = self.read_log().wait_for(Room::Reserve);
         if let Err(instead) = self.wait_for((Cause::Record, Cancel::EndsLate), room).await {
-            // Without a record, nothing may be told but that a write may have committed.
+            // Without its own record, nothing may be told but that a write may have committed.
             let is_in_doubt = error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN;
             let error = if is_in_doubt { Fate::InDoubt.qualify(instead) } else { instead };
+            self.witness_ending(&error, person);
             self.unsent.unrecorded.get_or_init(|| error.clone());
             return error;
         }
@@ -191,7 +192,9 @@ impl Caller {
             ..self.record(Kind::Refusal)
         };
         let read_log = self.read_log();
-        let (ticket, error) = if is_transient(&error) {
+        // The error for a damaged file names only that, and its client must go elsewhere at once.
+        let may_quote = may_quote_value(&error) && error.code != SqlState::DATA_CORRUPTED;
+        let (ticket, error) = if is_transient(&error) && !may_quote {
             (self.add(&record, Outlive::Process), error)
         } else {
             // Any other error may quote a row, so it is an answer too.
@@ -213,8 +216,10 @@ impl Caller {
 
     /// Records an error that ends the session, or keeps it from starting. Nothing waits for that,
     /// since a wait may be what has failed.
+    ///
+    /// It needs no room: a session has one such record, and a full queue admits no new sessions.
     pub fn witness_ending(&self, error: &SqlError, person: &str) {
-        if self.read_log().has(Room::Reserve) {
+        if self.unsent.unrecorded.get().is_none() {
             let (actor, sqlstate) = (&self.actor(person), error.code.as_str());
             let record = Record { actor, sqlstate, ..self.record(Kind::Refusal) };
             self.read_log().add_unawaited(&record);

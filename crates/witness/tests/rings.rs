@@ -2,8 +2,8 @@
 
 use daybook_disk::{Disk, SimDisk};
 use daybook_format::witness::{Chunk, Epoch, FromWitness, Life, Run, ToWitness};
-use daybook_format::{ClusterId, LogId, Position, ProjectionId, Time, probe};
-use daybook_witness::{Config, Witness};
+use daybook_format::{ClusterId, LogId, Position, ProjectionId, Time, Timestamp, probe};
+use daybook_witness::{Collection, Config, Opening, Stream, Witness};
 
 const EPOCH: Epoch = Position::new(5);
 const FILE_BYTES: usize = 2 << 10;
@@ -177,6 +177,27 @@ fn another_replica_keeps_the_records_on_this_disk_and_vouches_for_none() {
             assert_eq!(machine.copy(false), Vec::from_iter((count - 3..=count).map(chunk)));
         }
     }
+}
+
+/// Expected to fail: S50 in the known issues. Two disks are replaced, one after the other, while the
+/// stream's opening waits to commit. So no majority ever acknowledges it. Then its writer ends.
+#[test]
+#[should_panic = "a gap, though no record relied on the stream"]
+fn open_a_stream_that_was_born_lost_leaves_no_gap() {
+    let mut machines = [(); 3].map(|()| Machine::new());
+    let lives = machines.iter().map(|machine| Some(machine.named)).collect();
+    let opening =
+        Opening { process: 1, count: 1, projection: "proj1".into(), since: Timestamp(0), lives };
+    for machine in &mut machines[..2] {
+        machine.disk = SimDisk::new(3);
+        machine.lose_power();
+        assert_eq!(machine.append(0, 0), None);
+    }
+    let mut recovery = Collection::new(Stream { epoch: EPOCH, opening }, 0, true);
+    for (log, request) in Vec::from_iter(recovery.requests()) {
+        recovery.hear(log, &machines[log.index()].hear(request).unwrap());
+    }
+    assert!(!recovery.findings().unwrap().has_gap, "a gap, though no record relied on the stream");
 }
 
 #[test]

@@ -21,15 +21,19 @@ const BYTES_PER_HELD_SECOND: f64 = (4 << 20) as f64;
 #[derive(Debug, Default)]
 pub struct Drain {
     began: Option<Time>,
+    /// The last entry that was large, or that made a run of smaller ones so before the drain began.
     last_large: Position,
+    bytes_since: usize,
     /// What each projection has applied, and when it said so.
     applied: BTreeMap<ClientId, (Position, Time)>,
 }
 
 impl Drain {
     pub fn note_entry(&mut self, core: &Core, bytes: usize) {
-        if is_large(core, bytes) {
-            self.last_large = core.storage.last().position;
+        self.bytes_since += bytes;
+        // Small writes go on during a drain, and must not keep moving its end.
+        if is_large(core, if self.began.is_some() { bytes } else { self.bytes_since }) {
+            (self.last_large, self.bytes_since) = (core.storage.last().position, 0);
         }
     }
 

@@ -68,7 +68,7 @@ impl Parts {
         {
             Part::Archived
         } else if bytes.is_empty() {
-            Part::Bytes { offset: 0, bytes: Batch::default() }
+            Part::Bytes { offset: bytes.start, bytes: Batch::default() }
         } else {
             match self.hold(core, entry) {
                 Some((lent_at, Held::Whole(whole)))

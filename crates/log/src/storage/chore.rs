@@ -52,6 +52,7 @@ pub enum ChoreDone {
     },
     Scrubbed(ReadDone),
     Raised(Option<Arc<Floor>>),
+    NotRaised(LogError),
     Failed(LogError),
 }
 
@@ -64,7 +65,7 @@ impl Chore {
             }
             Self::Allocate(it) => discarding(it.disk.clone(), SPARE, it.step()),
             Self::Raise { disk, raising, sizes } => {
-                raising.run(&*disk, &sizes).map_or_else(ChoreDone::Failed, ChoreDone::Raised)
+                raising.run(&*disk, &sizes).map_or_else(ChoreDone::NotRaised, ChoreDone::Raised)
             }
             Self::Scrub(job) => ChoreDone::Scrubbed(job.run()),
             Self::SyncEnd(disk) => super::end::sync(&*disk)

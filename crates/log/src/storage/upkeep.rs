@@ -279,16 +279,25 @@ impl Storage {
             ChoreDone::Tidied { has_spare: false } => {}
             ChoreDone::Raised(floor) => self.finish_raising(floor),
             ChoreDone::Scrubbed(done) => self.finish_scrub(done)?,
-            ChoreDone::Failed(error) if error.is_disk_full() => {
-                reached("log-chore-disk-full");
-                self.upkeep.lacks_room = true;
+            ChoreDone::NotRaised(error) => {
+                self.rest_if_full(now, error)?;
                 if !self.is_installing() {
                     self.raising = None;
                 }
-                self.set_back(now);
             }
-            ChoreDone::Failed(error) => return Err(error),
+            // An order to trim that waited behind this work stays, since it will make room.
+            ChoreDone::Failed(error) => self.rest_if_full(now, error)?,
         }
+        Ok(())
+    }
+
+    fn rest_if_full(&mut self, now: Time, error: LogError) -> Result<(), LogError> {
+        if !error.is_disk_full() {
+            return Err(error);
+        }
+        reached("log-chore-disk-full");
+        self.upkeep.lacks_room = true;
+        self.set_back(now);
         Ok(())
     }
 

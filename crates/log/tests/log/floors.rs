@@ -84,6 +84,28 @@ fn a_full_disk_takes_its_first_floor_and_starts_with_one_copy() {
 }
 
 #[test]
+fn an_order_to_trim_outlasts_a_sealing_that_finds_no_room() {
+    for ms in (0..300).step_by(50) {
+        let mut cluster = filled(CLUSTER, 1);
+        let disk = cluster.machines[0].disk.clone();
+        Floor::reserve(&disk).unwrap();
+        cluster.machines[0].is_upkeep_held = true;
+        while cluster.status(0).open_segments < 3 {
+            cluster.write(10);
+        }
+        cluster.is_writing = false;
+        disk.set_capacity(Some(0));
+        cluster.machines[0].is_upkeep_held = false;
+        cluster.run(500 + ms);
+        // The order comes while the next try is under way, unless that is the scrub's turn.
+        cluster.machines[0].is_upkeep_held = true;
+        cluster.run(300);
+        cluster.machines[0].is_upkeep_held = false;
+        trim(&mut cluster, 0);
+    }
+}
+
+#[test]
 fn what_follows_a_hole_below_the_floor_is_kept_until_a_majority_of_others_has_it() {
     let mut cluster = Cluster::running(3, 1);
     let [leader, holder, laggard, ..] = cluster.cast();

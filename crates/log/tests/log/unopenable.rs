@@ -119,25 +119,30 @@ fn after_a_power_cut_nobody_can_know_that_a_segment_is_spare() {
 
 #[test]
 fn a_replaced_process_vouches_for_nothing() {
-    let mut cluster = Cluster::running(3, 1);
-    cluster.write(100);
-    let [leader, victim, doubled, ..] = cluster.cast();
-    cluster.double(doubled, SimDisk::new(0));
-    cluster.split(&[3]);
-    cluster.until("the replacement is confirmed", 5000, Cluster::all_confirmed);
-    cluster.run(100);
-    // The old process takes the log in place of its successor, whose disk is then full.
-    cluster.split(&[]);
-    fill(&mut cluster, doubled);
-    cluster.write(20);
-    cluster.is_writing = false;
-    cluster.run(1000);
-    let last = cluster.status(leader).last;
-    cluster.until("the old process has them", 2000, |it| it.status(3).durable >= last);
-    assert!(cluster.status(doubled).durable < last);
-    spoil(&mut cluster, victim, ".open", false);
-    cluster.run(10_000);
-    assert!(matches!(cluster.status(victim).troubles[..], [Trouble::Unopenable { .. }]));
+    let mut cases = 0;
+    for seed in 0..12 {
+        let mut cluster = Cluster::running(3, seed);
+        let [leader, victim, doubled, ..] = cluster.cast();
+        let (id, old) =
+            (cluster.machines[doubled].id, cluster.status(doubled).incarnation.unwrap());
+        cluster.double(doubled, SimDisk::new(0));
+        cluster.split(&[3]);
+        cluster.until("it is retired", 5000, |it| it.replica(leader).has_retired(id, old));
+        // The old process takes all that is sent to its successor, whose disk then fills.
+        cluster.split(&[]);
+        cluster.until("the successor is confirmed", 5000, Cluster::all_confirmed);
+        fill(&mut cluster, doubled);
+        cluster.is_writing = false;
+        cluster.run(1000);
+        let last = cluster.status(leader).last;
+        if cluster.status(3).durable == last && cluster.status(doubled).durable < last {
+            cases += 1;
+            spoil(&mut cluster, victim, ".open", false);
+            cluster.run(10_000);
+            assert!(matches!(cluster.status(victim).troubles[..], [Trouble::Unopenable { .. }]));
+        }
+    }
+    assert!(cases > 0, "the old process never held more than its successor");
 }
 
 #[test]

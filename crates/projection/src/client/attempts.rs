@@ -224,6 +224,7 @@ impl Attempts {
                         reached("speculative-run-committed");
                     }
                     self.commit_time = Some(time);
+                    self.waits.client.iter().for_each(|client| client.note_commit());
                     return Ok(Finish::Committed(position));
                 }
                 Verdict::Unknown => return Err(CommitError::Unknown),

@@ -16,6 +16,13 @@ pub trait Client: Send + Sync {
 
     fn note_wait(&self, waited: Duration);
 
+    /// One of its transactions has committed.
+    fn note_commit(&self);
+
+    /// Whether an error would now hide what has become of its request. If so, its waits last their
+    /// whole limit, in spite of [`crate::Projection::end_waits_to_catch_up`].
+    fn is_owed_outcome(&self) -> bool;
+
     fn is_canceled(&self) -> bool;
 
     /// Completes once it is.

@@ -195,11 +195,22 @@ impl Waits {
     /// A commit point that holds every write acknowledged, anywhere, before this call.
     pub async fn commit_point(
         &mut self,
-        footprint: Option<Footprint>,
+        mut footprint: Option<Footprint>,
     ) -> Result<CommitPoint, ReadError> {
-        let point =
-            self.reply(self.left(), |desk, by| desk.await_commit_point(footprint, by)).await;
-        point.ok_or_else(|| self.refusal(Awaited::CommitPoint))
+        loop {
+            let ask = |desk: &mut Desk, by| desk.await_commit_point(footprint.take(), by);
+            match self.reply(self.left(), ask).await {
+                Some(point) => return Ok(point),
+                None => self.wait_again(Awaited::CommitPoint)?,
+            }
+        }
+    }
+
+    /// Refuses, unless a wait was ended early and its client is owed an outcome.
+    fn wait_again(&self, awaited: Awaited) -> Result<(), ReadError> {
+        let is_owed = self.client.as_ref().is_some_and(|client| client.is_owed_outcome());
+        let may = is_owed && !self.left().is_zero() && self.projection.failure().is_none();
+        may.then_some(()).ok_or_else(|| self.refusal(awaited))
     }
 
     /// A view that has `position`, if one comes within `longest`.
@@ -212,8 +223,12 @@ impl Waits {
     }
 
     pub async fn applied(&mut self, position: Position) -> Result<View, ReadError> {
-        let view = self.try_applied(position, self.left()).await;
-        view.ok_or_else(|| self.refusal(Awaited::Position(position)))
+        loop {
+            match self.try_applied(position, self.left()).await {
+                Some(view) => return Ok(view),
+                None => self.wait_again(Awaited::Position(position))?,
+            }
+        }
     }
 
     /// A view at a fresh commit point or later. Refuses at once if `floor` has not committed.

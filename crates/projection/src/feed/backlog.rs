@@ -18,6 +18,9 @@ use crate::{Config, Effect};
 
 /// How long a lender may say that it is reading.
 const LONGEST_READ: Duration = Duration::from_secs(2);
+/// A silent lender is asked this often whether it is there, if its round trip is longer. That may
+/// have been timed during a fault that has passed.
+const PROBE_EVERY: Duration = Duration::from_millis(80);
 /// A lender that is left keeps what it owes, unless that would take it over a second and is more than this.
 const LITTLE_BYTES: usize = 64 << 10;
 /// While less than this waits, the feed is told that it has arrived, so that no new source sends it again.
@@ -33,6 +36,9 @@ pub(crate) struct Backlog {
     flight: Flight,
     lenders: Lenders,
     is_lender_reading: bool,
+    /// How many parts have been asked for. A probe's answer gives that as its offset.
+    asks: usize,
+    probed_at: Time,
     /// An entry must be fetched instead.
     is_archived: bool,
 }
@@ -58,6 +64,8 @@ impl Backlog {
             flight: Flight::new(config.least_part_bytes),
             lenders: Lenders::new(config.logs, from),
             is_lender_reading: false,
+            asks: 0,
+            probed_at: Time::default(),
             is_archived: false,
         }
     }
@@ -127,7 +135,11 @@ impl Backlog {
         let Some(Item::Long { place, bytes: all, .. }) = item else { return false };
         self.lenders.heard(now, from);
         match part {
-            Part::Bytes { bytes, .. } if bytes.is_empty() => {}
+            Part::Bytes { offset, bytes } if bytes.is_empty() => {
+                if is_current && offset == self.asks && !self.is_lender_reading {
+                    self.flight.note_overtaken();
+                }
+            }
             Part::Bytes { offset, bytes } => {
                 let length = bytes.len_bytes();
                 let Some(()) = all.put(offset, bytes.bytes()) else { return false };
@@ -169,8 +181,14 @@ impl Backlog {
         let is_long = |item: &&Item| matches!(item, Item::Long { .. });
         let Some(entry) = self.items.iter().find(is_long).map(Item::last) else { return };
         self.review_lender(now);
-        let call = |log| Effect::ToLog(log, ToLog::AskPart(WantedPart { entry, bytes: 0..0 }));
-        effects.extend(self.lenders.call(now, self.flight.silence(now)).into_iter().map(call));
+        let call =
+            |log, at| Effect::ToLog(log, ToLog::AskPart(WantedPart { entry, bytes: at..at }));
+        let silence = self.flight.silence(now);
+        effects.extend(self.lenders.call(now, silence).into_iter().map(|log| call(log, 0)));
+        if silence.min(self.flight.round_trip()).min(now.since(self.probed_at)) >= PROBE_EVERY {
+            self.probed_at = now;
+            effects.push(call(self.lenders.current(), self.asks));
+        }
         while let Some(part) = self.flight.next(now) {
             let wanted = self.items.iter().find_map(|item| match item {
                 Item::Long { place, .. } if place.contains(&part.start) => Some(WantedPart {
@@ -182,6 +200,7 @@ impl Backlog {
             let ask = ToLog::AskPart(wanted.expect("only these are missing"));
             effects.push(Effect::ToLog(self.lenders.current(), ask));
             self.lenders.asked(now);
+            self.asks += 1;
         }
     }
 
@@ -233,6 +252,36 @@ mod tests {
         }
         assert!(*backlog.pop().unwrap().entries.bytes() == vec![7; bytes]);
         lent
+    }
+
+    #[test]
+    fn a_round_trip_that_a_fault_has_stretched_does_not_put_off_asking_again() {
+        // The first parts take 100 ms. Then asks are lost for a moment, and the rest are answered at once.
+        for echoes in [true, false] {
+            let mut backlog =
+                Backlog::new(&Config::new(ProjectionId(0), 1, Vec::new(), 1), LogId(0));
+            let offer =
+                Offer { before: Tip::ORIGIN, after: Tip::ORIGIN.extend(b""), bytes: 99_000 };
+            backlog.add_offer(offer, LogId(0));
+            let mut effects = Vec::new();
+            let whole_at = (0..3000).step_by(10).find(|&ms| {
+                let now = Time(ms * 1000);
+                backlog.advance(now, &mut effects);
+                match ms {
+                    ..100 => return false,
+                    110..200 => effects.clear(),
+                    _ => {}
+                }
+                for effect in effects.drain(..) {
+                    let Effect::ToLog(log, ToLog::AskPart(wanted)) = effect else { continue };
+                    let bytes = Batch::new(vec![7; wanted.bytes.len()].into());
+                    let offset = if echoes || !bytes.is_empty() { wanted.bytes.start } else { 0 };
+                    backlog.take(now, log, wanted.entry, Part::Bytes { offset, bytes });
+                }
+                backlog.is_ready()
+            });
+            assert_eq!(whole_at.unwrap() < 500, echoes, "it was whole at {whole_at:?} ms");
+        }
     }
 
     #[test]

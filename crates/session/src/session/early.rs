@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
-use daybook_projection::{EarlyRead, Freshness};
+use daybook_projection::{EarlyRead, Freshness, ReadAt};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::Result;
 
@@ -37,7 +37,19 @@ pub(super) async fn read(job: &Job, early: EarlyRead) -> Result<Early> {
     let was_still = is_log_still.load(Relaxed);
     let guess = answer.as_ref().filter(|_| was_still);
     let guess = guess.and_then(|(_, today)| job.guess_read(asked, seen, today));
-    let freshness = caller.ask(Cancel::Ends, |left| projection.confirm(early, left)).await?;
+    let mut early = Some(early);
+    let confirm = |left| {
+        let early = early.take();
+        async move {
+            match early {
+                Some(early) => projection.confirm(early, left).await,
+                None => {
+                    Box::pin(projection.read(ReadAt::Fresh, left)).await.map(Freshness::Outdated)
+                }
+            }
+        }
+    };
+    let freshness = caller.ask(Cancel::Ends, confirm).await?;
     let is_still = matches!(freshness, Freshness::Confirmed(position) if position == seen);
     if answer.is_some() && is_still != was_still {
         is_log_still.store(is_still, Relaxed);

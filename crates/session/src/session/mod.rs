@@ -27,6 +27,7 @@ mod simple;
 mod waiting;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_format::Position;
@@ -225,6 +226,10 @@ impl Session {
     /// [`Session::wait_for_records`] each do so for their part.
     pub fn note_told(&self, part: Replaces) {
         self.untold.tell(part);
+        let is_owed = &self.caller().is_owed_outcome;
+        if part == Replaces::Statement && self.work.is_none() && is_owed.load(Relaxed) {
+            is_owed.store(self.fate_of(Replaces::Output) != Fate::Unwritten, Relaxed);
+        }
     }
 
     /// The error that a client may be given: `40003` if it replaces the answer to a write that may

@@ -526,7 +526,10 @@ impl Attempt {
         let is_own = |marks: &Marks| self.reservation.is_some_and(|own| marks.count <= own + 1);
         Ok(match request::look_up((reader, snapshot), &key, lifetime)? {
             Found::Ended(ended) if ended.record.is_closed() => Earlier::Barred(request::closed(id)),
-            Found::Ended(repeat) => Earlier::Repeat(repeat),
+            Found::Ended(repeat) => {
+                job.caller.owe_outcome();
+                Earlier::Repeat(repeat)
+            }
             Found::Open(marks) if marks.is_reserved && !is_own(&marks) => {
                 Earlier::Barred(request::contested())
             }

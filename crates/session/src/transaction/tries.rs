@@ -113,7 +113,8 @@ impl Work {
     /// Fails the request with its first `steps`, as [`Work::put_unless_overtaken`] does.
     async fn record_at_snapshot(&mut self, next: u32, steps: usize) -> Result<(bool, Position)> {
         let record = Record { read_at: Some(self.run.get().position()), ..self.record(steps) };
-        self.put_unless_overtaken(next, Put::Outcome(record.encode())).await
+        let put = self.put_unless_overtaken(next, Put::Outcome(record.encode())).await;
+        put.inspect(|_| self.caller.owe_outcome())
     }
 
     /// Whether a step has failed in a way that its request may end with.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_disk::SimDisk;
-use daybook_runtime::{Simulated, sleep, spawn};
+use daybook_format::ProjectionId;
+use daybook_runtime::{Instant, Simulated, sleep, spawn};
 use daybook_session::Options;
 
 use crate::{Cluster, say};
@@ -259,6 +260,47 @@ fn a_repeat_whose_record_is_late_is_not_told_that_its_id_is_free() {
             let mut late = cluster.session(0, "admin").await;
             let repeat = format!("SET daybook.wait_limit = '1s'; {BEGIN}; {write}");
             assert_eq!(say(&mut late, &repeat).await, ["error 40003"], "{write}");
+        });
+    }
+}
+
+#[test]
+fn shedding_ends_no_wait_of_a_request_that_has_an_outcome() {
+    let write = format!("{BEGIN}; INSERT INTO t VALUES (2)");
+    let (first_try, other) = (format!("{write}; COMMIT"), "BEGIN; DELETE FROM t; COMMIT");
+    let (then_read, future) =
+        (format!("{other}; SELECT id FROM t"), "SELECT id FROM t AS OF POSITION 99999");
+    let then_write = format!("{other}; DELETE FROM t RETURNING id");
+    for (elsewhere, before, script, is_shed) in [
+        ("", &*write, future, true),
+        (&*first_try, &*write, future, false),
+        ("", "", &*then_read, false),
+        ("", "", &*then_write, false),
+        ("", other, future, true),
+    ] {
+        Simulated::run(0, async {
+            let cluster = Cluster::start();
+            say(&mut cluster.session(1, "admin").await, &format!("{SCHEMA}; COMMIT; {elsewhere}"))
+                .await;
+            let mut late = cluster.session(0, "admin").await;
+            say(&mut late, &format!("SET daybook.wait_limit = '2s'; SELECT 1; {before}")).await;
+            // As the protocol does, once it has sent the answer.
+            late.wait_for_records().await.unwrap();
+            late.rest();
+            cluster.running.starve(Some(ProjectionId(0)));
+            cluster.running.deafen(script == future);
+            let (projection, began) = (cluster.running.projection(0), Instant::now());
+            spawn(async move {
+                loop {
+                    sleep(Duration::from_millis(500)).await;
+                    projection.end_waits_to_catch_up();
+                }
+            });
+            let (told, took) = (say(&mut late, script).await, began.elapsed());
+            let limit = Duration::from_secs(2);
+            assert!(told == ["error YD003"] || !is_shed && told == ["error 40003"], "{told:?}");
+            assert_eq!(took < limit, is_shed, "{script} took {took:?}");
+            assert!(took < limit + limit / 10, "{script} took {took:?}");
         });
     }
 }

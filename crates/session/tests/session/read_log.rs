@@ -259,11 +259,19 @@ async fn an_error_that_finds_no_room_ends_its_session_at_the_limit_or_a_cancel()
         let cancel = async { interrupter.cancel() };
         let (said, ()) = tokio::join!(biased; say(&mut ann, "SELEC 1"), cancel);
         assert_eq!(said, [if limit == "1h" { "error 57014" } else { "error YD003" }]);
-        assert_eq!(cluster.engines[1].stats().read_log_bytes, waiting);
+        let with_ending = cluster.engines[1].stats().read_log_bytes;
+        assert!(with_ending < waiting + 128, "{with_ending} bytes wait, after {waiting}");
+        if limit == "10ms" {
+            assert_eq!(say(&mut ann, "SELEC 1").await, said);
+            assert_eq!(cluster.engines[1].stats().read_log_bytes, with_ending);
+        }
 
         cluster.deliver();
-        assert!(ann.wait_for_records().await.is_err(), "an unrecorded error must not leave");
-        admin.query("SELECT 1").await.unwrap();
+        let ending = ann.wait_for_records().await.expect_err("an unrecorded error must not leave");
+        ann.witness_ending(&ending);
+        cluster.flush().await;
+        let endings = of_ann(&mut admin, "sqlstate", "sqlstate NOT IN ('', '42601')").await;
+        assert_eq!(endings, [said[0].replace("error", "|")]);
     }
 }
 
@@ -291,6 +299,7 @@ async fn a_strict_role_gets_no_answer_until_its_record_has_committed() {
         "SELECT drug FROM rx WHERE id = 'a'",
         "SELECT * FROM history('rx')",
         "UPDATE rx SET drug = drug::int WHERE id = 'a'",
+        "SELECT chr(length(drug) * 1000000) FROM rx WHERE id = 'a'",
         "BEGIN; SELECT drug FROM rx WHERE id = 'a'",
     ] {
         assert_eq!(say(&mut ann, script).await, ["error YD003"], "{script}");
