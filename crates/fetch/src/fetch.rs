@@ -14,7 +14,7 @@ use crate::pings::Pings;
 use crate::stream::{Stream, closing};
 
 const MAX_PATIENCE: Duration = Duration::from_secs(10);
-/// A piece that others have overtaken by this long, beyond three round trips, is lost.
+/// A piece that others have overtaken by this long, beyond three of the least round trips, is lost.
 const REORDERING: Duration = Duration::from_millis(50);
 /// A gap this long between calls is the receiver's own, and says nothing of the source.
 const OWN_PAUSE: Duration = Duration::from_millis(100);
@@ -146,6 +146,8 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
     fn review(&mut self, now: Time, sources: &[S]) {
         let (Some(source), Some(stream)) = (self.source, &self.stream) else { return };
         let waited = |since| now.since(since).saturating_sub(self.budget.round_trip() * 3);
+        // A piece is overtaken on the path, and not in a queue, which may since have gone.
+        let reordering = self.budget.base() * 3 + REORDERING;
         let fed_at = if planted("fetch-gives-up-by-time") { stream.began } else { stream.fed_at };
         let is_last_resort = sources.len() > 1 && sources.last() == Some(&source);
         let is_alive = |source: &S| self.pings.is_alive(now, *source);
@@ -174,7 +176,7 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
                 self.patience = MAX_PATIENCE.min(self.patience * 2);
             }
             self.pass_over(source);
-        } else if stream.gap_since.is_some_and(|since| waited(since) >= REORDERING) {
+        } else if stream.gap_since.is_some_and(|since| now.since(since) >= reordering) {
             reached("fetch-piece-lost");
             self.stop();
         } else if !sources.contains(&source) {

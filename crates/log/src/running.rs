@@ -34,9 +34,13 @@ impl Running {
     pub fn new(mended: Mending, marker: Marker, now: Now) -> Result<Self, LogError> {
         let Mending { config, scan, mut rng, loans, .. } = mended;
         let vote = scan.vote;
-        let storage = Storage::open(config.clone(), scan, rng.random(), now.time)?;
+        let mut storage = Storage::open(config.clone(), scan, rng.random(), now.time)?;
         let mut me = marker.resume(&storage, vote, Incarnation(rng.random()))?;
         me.confirmed |= planted("plain-raft");
+        // No other log can replace these, and a full disk may take no entry to commit them by.
+        if config.replicas == 1 {
+            storage.commit_to(storage.durable().position);
+        }
         let latencies = Latencies::new(&config);
         let (clock, reach, out) = Default::default();
         let mut core = Core { config, rng, now, storage, me, latencies, clock, reach, out };

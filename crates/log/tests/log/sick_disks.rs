@@ -63,6 +63,22 @@ fn reads_outlast_the_leader_while_most_disks_are_full() {
 }
 
 #[test]
+fn reads_outlast_the_restarts_of_a_lone_replica_whose_disk_is_full() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::running(1, seed);
+        fill(&mut cluster, 0);
+        cluster.is_writing = false;
+        for _ in 0..5 {
+            cluster.kill(0);
+            cluster.machines[0].disk.set_capacity(Some(0));
+            cluster.start(0);
+            assert_fresh_reads_are_served(&mut cluster);
+        }
+        cluster.heal_and_check();
+    }
+}
+
+#[test]
 fn a_full_or_hung_disk_keeps_no_rebooted_replica_from_counting() {
     for (replicas, first_rebooted, seed) in [(3, 0, 1), (3, 1, 2), (5, 0, 3), (5, 1, 4)] {
         for sicken in [fill, hang] {
