@@ -3,7 +3,8 @@
 //! It goes only by `head` and by its own speed. It sets the archive a goal: what it could now add in
 //! one step. If that is slow in coming, it times a rehearsal of the step, and the archive then has
 //! [`MARGIN`] times as long. So one that is well steps in however the others fail. Where all share one
-//! slow link, each finds that it would do no better.
+//! slow link, each finds that it would do no better. It also allows for one transfer by each that is
+//! before it in line. So they step in together only where that costs the link nothing.
 
 use std::time::Duration;
 
@@ -20,7 +21,9 @@ const MARGIN: u32 = 3;
 /// Before a rehearsal, and at least from its start.
 const GRACE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(2)];
 /// Rehearsals take a share of the link, so they come no oftener unless the last was too gloomy.
-const REST: Duration = Duration::from_secs(10);
+const REST: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(60)];
+/// Within those bounds, the rest is this many times what the trial writes took.
+const REST_FACTOR: u32 = 20;
 /// Trial writes grow until their size adds this much to their time.
 const TELLING: Duration = Duration::from_millis(300);
 const TRIAL_SIZES: [usize; 3] = [128 << 10, 512 << 10, 2 << 20];
@@ -36,8 +39,17 @@ struct Goal {
 #[derive(Default)]
 pub(crate) struct Deadline {
     goal: Option<Goal>,
-    /// When the last rehearsal ended, and the time that it allowed.
+    /// When the rest after the last rehearsal ends, and the time that it allowed.
     rehearsed: Option<(Duration, Duration)>,
+}
+
+struct Estimate {
+    /// To read the last part, and then make, write and check the next.
+    step: Duration,
+    /// The share of that in which the link is busy.
+    transfer: Duration,
+    /// What the trial writes themselves took.
+    trials: Duration,
 }
 
 impl Deadline {
@@ -53,11 +65,11 @@ impl Deadline {
         self.goal.as_ref().and_then(|it| it.due_at).is_some_and(|it| now >= it)
     }
 
-    /// `ready` is the last entry that this projection could add.
+    /// `ready` is the last entry that this projection could add, and `rank` its place in the line.
     pub async fn keep(
         &mut self,
         writer: &Writer<'_, impl Objects, impl Log>,
-        (head, ready): (&Head, Position),
+        (head, ready, rank): (&Head, Position, u32),
         clock: impl Fn() -> Duration,
     ) -> Result<(), ArchiveError> {
         if ready <= head.reached.position {
@@ -66,12 +78,15 @@ impl Deadline {
         let now = clock();
         let new = Goal { position: ready, joined: head.joined, set_at: now, due_at: None };
         let mut goal = self.goal.take().unwrap_or(new);
-        let is_outdated = |(ended, allowed)| {
-            now >= ended + REST || goal.due_at.is_none() && now >= goal.set_at + allowed
+        let is_outdated = |(rested_at, allowed)| {
+            now >= rested_at || goal.due_at.is_none() && now >= goal.set_at + allowed
         };
         if now >= goal.set_at + GRACE[0] && self.rehearsed.is_none_or(is_outdated) {
-            let allowed = GRACE[1].max(MARGIN * rehearse(writer, (head, ready), &clock).await?);
-            self.rehearsed = Some((clock(), allowed));
+            let Estimate { step, transfer, trials } =
+                rehearse(writer, (head, ready), &clock).await?;
+            let allowed = GRACE[1].max(MARGIN * step + rank * transfer);
+            let rest = (REST_FACTOR * trials).clamp(REST[0], REST[1]);
+            self.rehearsed = Some((clock() + rest, allowed));
             goal.due_at = Some(goal.due_at.unwrap_or(Duration::MAX).min(now + allowed));
         }
         self.goal = Some(goal);
@@ -79,14 +94,14 @@ impl Deadline {
     }
 }
 
-/// About how long it would take to read the last part, and then make, write and check the next.
+/// It reads no part, since all that wait would do so at once.
 async fn rehearse(
     writer: &Writer<'_, impl Objects, impl Log>,
     (head, ready): (&Head, Position),
     clock: &impl Fn() -> Duration,
-) -> Result<Duration, ArchiveError> {
+) -> Result<Estimate, ArchiveError> {
     let began = clock();
-    writer.check_to_the_end().await?;
+    writer.check_archive().await?;
     let new_bytes = writer.weigh(head.joined, ready).await?;
     let making = clock() - began;
     let last = match head.last_part {
@@ -101,6 +116,7 @@ async fn rehearse(
         writer.objects.get(&name).await.map(|_| clock() - began)
     };
     let trials = async {
+        let began = clock();
         let (latency, mut tried) = (try_size(TRIAL_BYTES).await?, (TRIAL_BYTES, Duration::ZERO));
         // The last part crosses the link only once.
         let bytes = new_bytes + last.map_or(0, |it| it.1.bytes as usize / 2);
@@ -109,8 +125,10 @@ async fn rehearse(
                 tried = (size, try_size(size).await?.saturating_sub(latency));
             }
         }
+        let transfer = tried.1.mul_f64(bytes as f64 / tried.0 as f64);
         // A part is checked much as it is made, and `head` is a second write.
-        Ok(2 * (making + latency) + tried.1.mul_f64(bytes as f64 / tried.0 as f64))
+        let step = 2 * (making + latency) + transfer;
+        Ok(Estimate { step, transfer, trials: clock() - began })
     };
     let outcome = trials.await;
     // If it stays, the next takes its place.

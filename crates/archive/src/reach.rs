@@ -31,7 +31,7 @@ pub async fn reached(objects: &impl Objects, cluster: ClusterId) -> Result<Posit
             }
         }
     }
-    match small_parts_end(objects, &head, &mut Sound::new()).await? {
+    match small_parts_end(objects, &head, Some(&mut Sound::new())).await? {
         end if end < head.reached.position => Err(Small::missing(end.next())),
         _ => Ok(head.reached.position),
     }
@@ -40,17 +40,22 @@ pub async fn reached(objects: &impl Objects, cluster: ClusterId) -> Result<Posit
 /// The names and stamps of small parts that have been read.
 pub(crate) type Sound = BTreeSet<(String, u64)>;
 
-/// How far sound small parts go on from the last part, with no gap. It reads those that are not `known`.
+/// How far sound small parts go on from the last part, with no gap. It reads those that are not
+/// `known`. With `None` it goes by the listing alone.
 pub(crate) async fn small_parts_end(
     objects: &impl Objects,
     head: &Head,
-    known: &mut Sound,
+    known: Option<&mut Sound>,
 ) -> Result<Position, ArchiveError> {
     if !head.has_small_parts() {
         return Ok(head.joined);
     }
     let mut listed = Small::list_stamped(objects, head.joined, usize::MAX).await?;
     listed.sort_by_key(|it| it.0.after);
+    let go_on = |end: Position, (it, _): &(Small, u64)| {
+        if it.after <= end { end.max(it.last) } else { end }
+    };
+    let Some(known) = known else { return Ok(listed.iter().fold(head.joined, go_on)) };
     let key = |(small, stamp): &(Small, u64)| (small.name.clone(), *stamp);
     *known = listed.iter().map(key).filter(|it| known.contains(it)).collect();
     let (unread, cluster) =
@@ -67,5 +72,5 @@ pub(crate) async fn small_parts_end(
         }
     }
     let sound = listed.iter().filter(|it| known.contains(&key(it)));
-    Ok(sound.fold(head.joined, |end, (it, _)| if it.after <= end { end.max(it.last) } else { end }))
+    Ok(sound.fold(head.joined, go_on))
 }

@@ -12,10 +12,11 @@ use daybook_format::{Position, Tip};
 use crate::deadline::Deadline;
 use crate::file::{HEAD, Kind};
 use crate::head::Head;
+use crate::join::{Join, Joined};
 use crate::reach::{Sound, small_parts_end};
 use crate::scrub::try_a_write;
 use crate::small::Small;
-use crate::turn::{TURN_LENGTH, Turn};
+use crate::turn::Turn;
 use crate::{ArchiveError, Damage, End, Log, Objects, Part, Writer, objects};
 
 /// Between small parts, and so about what the loss of the whole site loses.
@@ -29,6 +30,12 @@ const JOIN_AGE: Duration = Duration::from_secs(300);
 /// Until then, a few of them are read again this often.
 const REREAD_GAP: Duration = Duration::from_secs(4);
 const REREAD_PARTS: usize = 4;
+/// And no more than this in each gap, on average, since the newest entries wait meanwhile.
+const REREAD_BYTES: usize = 128 << 10;
+/// Once joins are this many parts behind, the link has no room for small parts too.
+const UNJOINED_PARTS: usize = 4;
+/// How many of the first in line read small parts that another uploader is watching.
+const SECOND_READERS: u32 = 2;
 /// An archive that is ahead of the log for this long is not merely better informed.
 const AHEAD_LIMIT: Duration = Duration::from_secs(20);
 
@@ -43,9 +50,16 @@ struct Own {
     small_bytes: usize,
     /// As [`Writer::part_bytes`].
     part_bytes: usize,
-    reread_at: Duration,
-    /// Whether to write parts until they reach the commit point.
+    reread_due_at: Duration,
+    /// Whether to write parts, and no small ones, until they reach the commit point.
     is_catching_up: bool,
+}
+
+/// There is one at a time, even if the turn is lost and won again.
+enum Joining {
+    Due(Join),
+    Running,
+    Done(Joined),
 }
 
 /// Times are from any fixed start.
@@ -71,11 +85,13 @@ pub struct Uploader {
     /// Whether it [yields to](Turn::yields_to) another. Keep it fresh while this one
     /// [is waiting](Self::is_waiting).
     pub yields: bool,
+    /// Whether another [is uploading](Self::is_uploading). Keep it fresh while this one
+    /// [may read](Self::may_read_small_parts) that one's small parts.
+    pub is_watched: bool,
     is_asking: bool,
-    /// `Some` if the last step had the turn: whether it was to add a part.
-    adding: Option<bool>,
-    /// What its last join took, unless another has since overtaken it.
-    join_took: Duration,
+    /// Whether the last step had the turn.
+    was_adding: bool,
+    joining: Option<Joining>,
     /// Since when it has said that there are small parts after the same part.
     unjoined_since: Duration,
     /// `Some` while the head is as this uploader left it.
@@ -106,6 +122,29 @@ impl Uploader {
         self.own.is_none() && !self.was_level && (is_new || now >= self.still_since + PATIENCE[0])
     }
 
+    /// Whether the next step may check the small parts of another, for lack of other work.
+    pub fn may_read_small_parts(&self, now: Duration) -> bool {
+        let has_small_parts = self.head.is_none_or(|it| it.has_small_parts());
+        self.own.is_none() && has_small_parts && (self.was_idle(now) || self.vouched.is_none())
+    }
+
+    fn was_idle(&self, now: Duration) -> bool {
+        self.looked_at.is_none_or(|then| now >= then + IDLE_GAP)
+    }
+
+    /// Call it after each step. Run the join beside the next steps, and [note](Self::note_joined)
+    /// its outcome.
+    pub fn take_join(&mut self) -> Option<Join> {
+        let due = self.joining.take_if(|it| matches!(it, Joining::Due(_)));
+        let Some(Joining::Due(join)) = due else { return None };
+        self.joining = Some(Joining::Running);
+        Some(join)
+    }
+
+    pub fn note_joined(&mut self, joined: Joined) {
+        self.joining = Some(Joining::Done(joined));
+    }
+
     fn is_out_of_patience(&self, head: &Head, now: Duration, rank: u32) -> bool {
         let patience = PATIENCE[usize::from(rank > 0)];
         let is_new = head.reached.position == Position::ORIGIN;
@@ -116,26 +155,20 @@ impl Uploader {
         now >= self.unjoined_since + JOIN_AGE
     }
 
-    /// What to tell the others from the start of the next step, and for how long.
-    pub fn turn(&self, now: Duration, commit: Position) -> (Turn, Duration) {
-        let is_join = self.own.as_ref().is_some_and(|own| own.must_join() || self.is_join_due(now));
-        let turn = match &self.own {
-            Some(own) if is_join || own.reached.tip.position < commit => Turn::Held,
+    /// What to tell the others from the start of the next step.
+    pub fn turn(&self, now: Duration, commit: Position) -> Turn {
+        let is_join_due = self.joining.is_some() || self.is_join_due(now);
+        match &self.own {
+            Some(own) if is_join_due || own.is_catching_up => Turn::Held,
+            Some(own) if own.reached.tip.position < commit => Turn::Held,
             None if self.deadline.has_passed(now) => Turn::Held,
             None if self.is_asking => Turn::Asked,
             _ => Turn::None,
-        };
-        let [least, most] = TURN_LENGTH;
-        (turn, if is_join { (2 * self.join_took).clamp(least, most) } else { least })
+        }
     }
 
     /// How long the last step took.
     pub fn note_took(&mut self, took: Duration) {
-        match (&self.own, self.adding) {
-            (Some(_), Some(true)) => self.join_took = took,
-            (Some(_), _) => {}
-            (None, _) => self.join_took = Duration::ZERO,
-        }
         // An upload takes two writes. One that would not have finished by now has no reason to ask.
         let waited = self.looked_at.unwrap_or_default().saturating_sub(self.still_since);
         self.is_asking &= took < UPLOAD_GAP || waited >= 2 * took;
@@ -145,11 +178,11 @@ impl Uploader {
     pub async fn keep_deadline(
         &mut self,
         writer: &Writer<'_, impl Objects, impl Log>,
-        ready: Position,
+        (ready, rank): (Position, u32),
         clock: impl Fn() -> Duration,
     ) -> Result<(), ArchiveError> {
-        match self.head.filter(|_| self.own.is_none() && self.adding.is_none() && !self.is_asking) {
-            Some(head) => self.deadline.keep(writer, (&head, ready), clock).await,
+        match self.head.filter(|_| self.own.is_none() && !self.was_adding && !self.is_asking) {
+            Some(head) => self.deadline.keep(writer, (&head, ready, rank), clock).await,
             None => Ok(()),
         }
     }
@@ -158,6 +191,8 @@ impl Uploader {
     pub fn is_due(&self, now: Duration, commit: Position) -> bool {
         let gap = match &self.own {
             Some(own) if own.is_catching_up => Duration::ZERO,
+            Some(_) if matches!(self.joining, Some(Joining::Done(_))) => Duration::ZERO,
+            Some(_) if self.joining.is_some() => UPLOAD_GAP,
             None if self.is_asking => Duration::ZERO,
             _ if self.reached() == Some(commit) => IDLE_GAP,
             _ => UPLOAD_GAP,
@@ -174,12 +209,14 @@ impl Uploader {
         (commit, rank): (Position, u32),
     ) -> Result<(), ArchiveError> {
         let (own, has_asked) = (self.own.take(), std::mem::take(&mut self.is_asking));
+        let joined = self.joining.take_if(|it| matches!(it, Joining::Done(_)));
         // One that has failed in its turn gives the others time to take it.
-        if self.adding.take().is_some() && own.is_none() {
+        if std::mem::take(&mut self.was_adding) && own.is_none() {
             self.still_since = now;
             self.deadline.lift();
         }
-        let was_idle = self.looked_at.replace(now).is_none_or(|then| now >= then + IDLE_GAP);
+        let was_idle = self.was_idle(now);
+        self.looked_at = Some(now);
         let opened = Head::open(writer.objects, writer.log.cluster()).await;
         if opened.as_ref().is_err_and(|it| !matches!(it, ArchiveError::Storage { .. })) {
             self.vouched = None;
@@ -208,9 +245,11 @@ impl Uploader {
         }
         // Whoever wrote the small parts may be gone, and then nobody reads them again.
         let is_unwatched = own.is_none() && is_level && (was_idle || self.vouched.is_none());
+        // If all read them, they would take the link from the one that uploads.
+        let is_trusting = self.is_watched && rank >= SECOND_READERS;
+        let known = (!is_trusting).then_some(&mut self.sound);
         if is_unwatched
-            && small_parts_end(writer.objects, &head, &mut self.sound).await?
-                < head.reached.position
+            && small_parts_end(writer.objects, &head, known).await? < head.reached.position
         {
             self.vouched = None;
             own = self.take_over(writer, now, commit).await?;
@@ -221,7 +260,7 @@ impl Uploader {
         if own.is_none() && has_work && (is_late || is_free) {
             // The others hear of each stage before the next, which may take long.
             if has_asked || is_late {
-                self.adding = Some(false);
+                self.was_adding = true;
                 self.own = self.take_over(writer, now, commit).await?;
             } else {
                 try_a_write(writer.objects).await?;
@@ -230,13 +269,22 @@ impl Uploader {
         }
         let Some(mut own) = own else { return Ok(()) };
 
-        if own.must_join() || is_join_due {
-            self.adding = Some(true);
-            own.join(writer, commit).await?;
+        if let Some(Joining::Done(joined)) = joined
+            && joined.from == own.joined.tip
+        {
+            self.was_adding = true;
+            match joined.end_in(writer.objects).await? {
+                Some(end) => own.pass_part(end),
+                None => own.is_catching_up = true,
+            }
+        }
+        if own.is_catching_up {
+            self.was_adding = true;
+            own.catch_up(writer, commit).await?;
             // The newest entries have waited for that.
             self.looked_at.take_if(|_| own.reached.tip.position < commit);
         } else if own.reached.tip.position < commit {
-            self.adding = Some(false);
+            self.was_adding = true;
             own.add_small(writer, commit).await?;
         }
         let wanted = writer.head_at(&own.joined, own.reached.tip);
@@ -251,9 +299,14 @@ impl Uploader {
                 return Ok(());
             }
         }
-        if now >= own.reread_at + REREAD_GAP {
-            own.reread_at = now;
-            self.reread(writer, &mut own).await?;
+        if now >= own.reread_due_at {
+            let gaps = self.reread(writer, &mut own).await? / REREAD_BYTES;
+            own.reread_due_at = now + REREAD_GAP * gaps.max(1) as u32;
+        }
+        let is_ripe = own.small_bytes >= own.part_bytes || self.is_join_due(now);
+        if is_ripe && !own.small.is_empty() && !own.is_catching_up && self.joining.is_none() {
+            let join = Join { from: own.joined.clone(), goal: own.reached.tip.position };
+            self.joining = Some(Joining::Due(join));
         }
         self.own = Some(own);
         Ok(())
@@ -305,23 +358,27 @@ impl Uploader {
             small,
             small_bytes: 0,
             part_bytes: writer.part_bytes,
-            reread_at: Duration::ZERO,
+            reread_due_at: Duration::ZERO,
             is_catching_up: true,
         }))
     }
 
-    /// A small part is not mended. It is joined at once, from the log.
+    /// A small part is not mended. It is joined at once, from the log. Returns the bytes read.
     async fn reread(
         &mut self,
         writer: &Writer<'_, impl Objects, impl Log>,
         own: &mut Own,
-    ) -> Result<(), ArchiveError> {
+    ) -> Result<usize, ArchiveError> {
+        let mut bytes = 0;
         for _ in 0..own.small.len().min(REREAD_PARTS) {
-            if own.is_catching_up {
+            if own.is_catching_up || bytes >= REREAD_BYTES {
                 break;
             }
             let damage = match own.small[0].read(writer.objects, writer.log.cluster()).await {
-                Ok(stored) => stored.file.is_decayed.then_some(Damage::Decayed),
+                Ok(stored) => {
+                    bytes += stored.file.bytes.len();
+                    stored.file.is_decayed.then_some(Damage::Decayed)
+                }
                 // Another uploader may have joined it, while this one was paused.
                 Err(ArchiveError::Damaged { damage, .. }) => {
                     let joined = Head::read(writer.objects).await?.0.joined;
@@ -333,7 +390,7 @@ impl Uploader {
             own.is_catching_up = damage.is_some();
             own.small.rotate_left(1);
         }
-        Ok(())
+        Ok(bytes)
     }
 }
 
@@ -346,10 +403,6 @@ fn bear_with_lead(
 }
 
 impl Own {
-    fn must_join(&self) -> bool {
-        self.is_catching_up || self.small_bytes >= self.part_bytes
-    }
-
     async fn add_small(
         &mut self,
         writer: &Writer<'_, impl Objects, impl Log>,
@@ -361,27 +414,34 @@ impl Own {
         let part = objects::store(writer.objects, &small.name, &bytes, open).await?;
         self.reached.pass(&part)?;
         self.small_bytes += part.entries_bytes();
-        self.is_catching_up = small.last < commit;
+        self.is_catching_up =
+            small.last < commit || self.small_bytes >= UNJOINED_PARTS * self.part_bytes;
         self.small.push_back(small);
         Ok(())
     }
 
     /// The part is made from the log, like any other.
-    async fn join(
+    async fn catch_up(
         &mut self,
         writer: &Writer<'_, impl Objects, impl Log>,
         commit: Position,
     ) -> Result<(), ArchiveError> {
-        if self.joined.tip.position < commit {
-            writer.add(&mut self.joined, commit).await?;
+        let mut end = self.joined.clone();
+        if end.tip.position < commit {
+            writer.add(&mut end, commit).await?;
         }
-        let joined = self.joined.tip.position;
+        self.is_catching_up = end.tip.position < commit;
+        self.pass_part(end);
+        Ok(())
+    }
+
+    fn pass_part(&mut self, end: End) {
+        let joined = end.tip.position;
+        self.joined = end;
         self.small.retain(|small| small.last > joined);
-        self.small_bytes = self.small_bytes.saturating_sub(writer.part_bytes);
+        self.small_bytes = self.small_bytes.saturating_sub(self.part_bytes);
         if self.small.is_empty() {
             (self.reached, self.small_bytes) = (self.joined.clone(), 0);
         }
-        self.is_catching_up &= joined < commit;
-        Ok(())
     }
 }

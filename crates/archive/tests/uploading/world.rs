@@ -6,10 +6,12 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use daybook_archive::{
-    Archive, ArchiveError, Damage, Keyring, Log, Upkeep, Uploader, Writer, blocking, claim,
+    Archive, ArchiveError, Damage, Join, Joined, Keyring, Log, Objects, Upkeep, Uploader, Writer,
+    blocking, claim,
 };
 use daybook_format::{Position, Tip};
 use daybook_proof::Walk;
+use futures_util::future::join;
 use rand::Rng;
 
 use crate::bucket::{Bucket, give_way};
@@ -22,6 +24,29 @@ pub type Process<'a> = Pin<Box<dyn Future<Output = ()> + 'a>>;
 
 pub fn poll(process: &mut Process<'_>) {
     assert!(process.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+}
+
+/// Runs an uploader's joins beside its steps.
+#[derive(Default)]
+pub struct Joins {
+    due: Cell<Option<Join>>,
+    done: Cell<Option<Joined>>,
+}
+
+impl Joins {
+    pub fn exchange(&self, uploader: &mut Uploader) {
+        uploader.take_join().into_iter().for_each(|it| self.due.set(Some(it)));
+        self.done.take().into_iter().for_each(|it| uploader.note_joined(it));
+    }
+
+    pub async fn run(&self, writer: &Writer<'_, impl Objects, impl Log>) {
+        loop {
+            give_way().await;
+            if let Some(join) = self.due.take() {
+                self.done.set(Some(join.run(writer).await));
+            }
+        }
+    }
 }
 
 pub struct World {
@@ -75,18 +100,22 @@ impl World {
     pub fn uploader(&self, rank: u32) -> Process<'_> {
         Box::pin(async move {
             let (link, mut uploader) = (self.bucket.link(true, true), Uploader::default());
-            loop {
-                let commit = Position::new(self.log.commit.get());
-                give_way().await;
-                if uploader.is_due(self.now.get(), commit) {
-                    let writer = self.writer(&link, &self.log);
-                    let outcome = uploader.step(&writer, self.now.get(), (commit, rank)).await;
-                    let reached = uploader.reached().unwrap_or_default().get();
-                    self.promised.set(self.promised.get().max(reached));
-                    self.mended.borrow_mut().append(&mut uploader.mended);
-                    self.errors.borrow_mut().extend(outcome.err());
+            let (writer, joins) = (self.writer(&link, &self.log), Joins::default());
+            let steps = async {
+                loop {
+                    let commit = Position::new(self.log.commit.get());
+                    give_way().await;
+                    joins.exchange(&mut uploader);
+                    if uploader.is_due(self.now.get(), commit) {
+                        let outcome = uploader.step(&writer, self.now.get(), (commit, rank)).await;
+                        let reached = uploader.reached().unwrap_or_default().get();
+                        self.promised.set(self.promised.get().max(reached));
+                        self.mended.borrow_mut().append(&mut uploader.mended);
+                        self.errors.borrow_mut().extend(outcome.err());
+                    }
                 }
-            }
+            };
+            join(steps, joins.run(&writer)).await;
         })
     }
 

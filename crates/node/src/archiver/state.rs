@@ -56,6 +56,8 @@ pub(super) struct State {
     pub report: ArchiveReport,
     /// With when it runs out.
     pub turn: Option<(Turn, Instant)>,
+    /// When the uploader began the step that it is in, if it has the turn.
+    pub step_began: Option<Instant>,
     /// The last failure of each of its threads, unless it has since succeeded.
     pub failures: [Option<Failure>; 3],
     /// Commit points that are not yet archived, each with when it was first heard of.

@@ -1,13 +1,14 @@
 //! The threads of one archive. They block on its storage, and on the log's answers.
 
 use std::path::Path;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
 use daybook_archive::snapshot::{PIECE_BYTES, Registry, Seat, Snapshotter, TERM};
 use daybook_archive::{
-    Archive, ArchiveError, Copies, IDLE_GAP, Keyring, Log, PART_BYTES, Place, Turn, Upkeep,
-    Uploader, Writer, blocking, reached,
+    Archive, ArchiveError, Copies, IDLE_GAP, Join, Joined, Keyring, Log, PART_BYTES, Place,
+    RENEWAL_GAP, TURN_LENGTH, Turn, Upkeep, Uploader, Writer, blocking, reached, renew_turn,
 };
 use daybook_cluster::{Member, Membership, Network, Peer};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
@@ -21,7 +22,7 @@ use futures_util::future::join_all;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
-use super::state::{Failure, Gauges};
+use super::state::{ArchiveReport, Failure, Gauges};
 use crate::Survey;
 use crate::process::{Priority, spawn_worker};
 
@@ -69,19 +70,20 @@ impl Surroundings {
         commit_in_touch(&self.projection)
     }
 
-    /// Whether another projection answers at once with a turn there that comes before `own`.
-    fn yields(&self, url: &str, own: Turn) -> bool {
+    /// What the other projections that answer at once say of an archive. Each comes with whether it
+    /// has a lower number than this one.
+    fn rivals(&self, url: &str) -> Vec<(ArchiveReport, bool)> {
         let (roster, me) = (self.membership.roster(), self.membership.me());
-        let comes_first = async |member: &Member| {
+        let ask = async |member: &Member| {
             let mut alone = (*roster).clone();
             alone.node.retain(|it| it.name == member.name);
             let survey =
                 timeout(RIVAL_LIMIT, Survey::take(self.membership.cluster(), &alone)).await;
             let mut reports = survey.iter().flat_map(Survey::archives).map(|it| it.whole);
-            reports.any(|it| it.url == url && own.yields_to(it.turn, member.name < me))
+            Some((reports.find(|it| it.url == url)?, member.name < me))
         };
         let others = roster.node.iter().filter(|it| !it.name.is_log() && it.name != me);
-        self.runtime.block_on(join_all(others.map(comes_first))).contains(&true)
+        self.runtime.block_on(join_all(others.map(ask))).into_iter().flatten().collect()
     }
 
     fn seat(&self) -> Seat {
@@ -157,8 +159,12 @@ pub fn start(
         gauges: Arc::downgrade(&gauges),
     };
     let (uploading, keeping, publishing) = (worker(), worker(), worker());
+    let (joining, renewing) = (worker(), worker());
+    let ((joins, due), (done, joined)) = (channel(), channel());
     // What the loss of the site loses must not grow with the clients' load.
-    spawn_worker("upload", Priority::Normal, move || uploading.upload());
+    spawn_worker("upload", Priority::Normal, move || uploading.upload(&joins, &joined));
+    spawn_worker("join", Priority::Normal, move || joining.join(due, &done));
+    spawn_worker("turn", Priority::Normal, move || renewing.keep_turn());
     spawn_worker("upkeep", Priority::Background, move || keeping.keep_up());
     spawn_worker("snapshot", Priority::Background, move || publishing.take_snapshots());
     gauges
@@ -224,7 +230,7 @@ impl Worker {
         Writer { objects, log, keys: &self.keys, part_bytes: PART_BYTES, is_plain: false }
     }
 
-    fn upload(&self) {
+    fn upload(&self, joins: &Sender<Join>, joined: &Receiver<Joined>) {
         let (mut uploader, started) = (Uploader::default(), Instant::now());
         let mut looked_at = started;
         self.run(UPLOADER, |place, gauges| {
@@ -234,29 +240,75 @@ impl Worker {
                 looked_at = Instant::now();
                 return Some(self.look_without_log(place, gauges));
             };
+            joined.try_iter().for_each(|it| uploader.note_joined(it));
             let now = Some(started.elapsed()).filter(|&now| uploader.is_due(now, commit))?;
             looked_at = Instant::now();
             let ready = self.keyed_upto()?.min(commit);
             let commit = if uploader.is_uploading() { ready } else { commit };
-            let (turn, length) = uploader.turn(now, commit);
-            let tell = |turn| gauges.change(|it| it.turn = Some((turn, Instant::now() + length)));
+            let turn = uploader.turn(now, commit);
+            let tell =
+                |turn| gauges.change(|it| it.turn = Some((turn, Instant::now() + TURN_LENGTH)));
             // It tells before it asks, so of two that ask at once, at least one hears the other.
             tell(turn);
-            uploader.yields = uploader.is_waiting(now) && self.around.yields(&self.url, turn);
-            tell(turn.after_asking(uploader.yields));
-            let writer = self.writer(place, self);
-            let outcome = blocking(uploader.step(&writer, now, (commit, self.around.seat().rank)));
+            let is_waiting = uploader.is_waiting(now);
+            let asks = is_waiting || uploader.may_read_small_parts(now);
+            let rivals = if asks { self.around.rivals(&self.url) } else { Vec::new() };
+            uploader.is_watched = rivals.iter().any(|(it, _)| it.is_uploading);
+            uploader.yields = is_waiting
+                && rivals.iter().any(|(it, is_earlier)| turn.yields_to(it.turn, *is_earlier));
+            let turn = turn.after_asking(uploader.yields);
+            tell(turn);
+            gauges.change(|it| it.step_began = (turn == Turn::Held).then(Instant::now));
+            let (writer, rank) = (self.writer(place, self), self.around.seat().rank);
+            let outcome = blocking(uploader.step(&writer, now, (commit, rank)));
             uploader.note_took(looked_at.elapsed());
+            uploader.take_join().into_iter().for_each(|join| _ = joins.send(join));
             gauges.change(|state| {
+                state.step_began = None;
                 state.note_archived(uploader.reached().unwrap_or_default());
                 state.report.is_uploading = uploader.is_uploading();
                 state.note_mended(uploader.mended.drain(..));
             });
             let clock = || started.elapsed();
-            let outcome =
-                outcome.and_then(|()| blocking(uploader.keep_deadline(&writer, ready, clock)));
+            let outcome = outcome
+                .and_then(|()| blocking(uploader.keep_deadline(&writer, (ready, rank), clock)));
             Some(outcome).filter(|it| it.is_err() || !uploader.is_held_up())
         });
+    }
+
+    /// It ends with the uploader.
+    fn join(&self, due: Receiver<Join>, done: &Sender<Joined>) {
+        for join in due {
+            _ = done.send(match Place::open(Path::new(&self.url)) {
+                Ok(place) => blocking(join.run(&self.writer(&place, self))),
+                Err(error) => join.fail(error),
+            });
+        }
+    }
+
+    /// Renews the turn during a long step. A failure is the uploader's to report.
+    fn keep_turn(&self) {
+        let (mut place, started) = (None::<Place>, Instant::now());
+        let mut tried_at = started;
+        while let Some(began) = self.gauges.upgrade().map(|it| it.change(|it| it.step_began)) {
+            let is_due = began.is_some_and(|it| it.max(tried_at).elapsed() >= RENEWAL_GAP);
+            if is_due && self.around.commit().is_some() {
+                place = place.or_else(|| Place::open(Path::new(&self.url)).ok());
+                let length = place.as_ref().and_then(|place| {
+                    place.begin_afresh();
+                    blocking(renew_turn(place, || started.elapsed())).ok()
+                });
+                tried_at = Instant::now();
+                if let Some((length, gauges)) = length.zip(self.gauges.upgrade()) {
+                    gauges.change(|it| {
+                        if it.step_began.is_some() {
+                            it.turn = Some((Turn::Held, tried_at + length));
+                        }
+                    });
+                }
+            }
+            std::thread::sleep(RENEWAL_GAP / 8);
+        }
     }
 
     /// Its report is believed even while it is out of touch, so it takes back what no longer holds.

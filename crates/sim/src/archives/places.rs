@@ -99,6 +99,9 @@ impl World {
                 if site.uploader.is_due(now, commit) {
                     _ = blocking(site.uploader.step(&writer, now, (commit, 0)));
                 }
+                if let Some(join) = site.uploader.take_join() {
+                    site.uploader.note_joined(blocking(join.run(&writer)));
+                }
             }
             if self.rng.random_ratio(1, 10) {
                 _ = blocking(site.upkeep.step(&writer, now));
