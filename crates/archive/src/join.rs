@@ -5,9 +5,10 @@
 
 use daybook_format::{Position, Tip};
 
-use crate::file::part_name;
+use crate::file::{Kind, part_name};
 use crate::overlap::HEADER_BYTES;
-use crate::{ArchiveError, End, Header, Log, Objects, Writer};
+use crate::stored::Span;
+use crate::{ArchiveError, End, Log, Objects, Writer};
 
 /// From [`crate::Uploader::take_join`].
 pub struct Join {
@@ -39,7 +40,7 @@ impl Joined {
     pub(crate) async fn end_in(self, objects: &impl Objects) -> Result<Option<End>, ArchiveError> {
         let end = self.outcome?;
         let start = objects.get_range(&part_name(self.from.position), 0..HEADER_BYTES).await;
-        let header = start.ok().flatten().and_then(|it| Header::peek(&it));
+        let header = start.ok().flatten().and_then(|it| Span::peek(&it, Kind::Part));
         Ok(header.is_some_and(|it| (it.before, it.after) == (self.from, end.tip)).then_some(end))
     }
 }

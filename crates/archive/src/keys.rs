@@ -61,8 +61,8 @@ impl Keyring {
         Self(vec![Key(rand::random())])
     }
 
-    /// The key of a cluster's backups. It comes from one that a restore has always needed, so no
-    /// copy of the operator's keys is too old for a backup. It does not lead back to that one.
+    /// The first key of a cluster's backups. It comes from one that a restore has always needed, so
+    /// no copy of the operator's keys is too old for it. It does not lead back to that one.
     pub fn of_backups(checkpoint_key: [u8; 32]) -> Self {
         Self(vec![Key(Key(checkpoint_key).derive("backups", &[]))])
     }
@@ -80,6 +80,11 @@ impl Keyring {
             }
         }
         self
+    }
+
+    /// The same keys with this one in front, if it is among them.
+    pub fn led_by(&self, id: KeyId) -> Option<Self> {
+        Some(Self(vec![*self.0.iter().find(|key| key.id() == id)?]).and(self.clone()))
     }
 
     pub fn ids(&self) -> impl Iterator<Item = KeyId> {

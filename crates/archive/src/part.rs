@@ -17,7 +17,7 @@ pub struct Part {
     pub header: Header,
     pub(crate) file: File,
     pub(crate) leaves: Vec<Hash>,
-    /// Invariant: not empty, and chained from `header.before` to `header.after`.
+    /// Invariant: chained from `header.before` to `header.after`, unless it is [unopened](Part::unopened).
     stretches: Vec<Stretch>,
 }
 
@@ -25,8 +25,7 @@ impl Part {
     /// Decodes every entry, and recomputes the chain.
     pub(crate) fn open(stored: Stored, keys: &Keyring) -> Result<Self, ArchiveError> {
         let blocks = stored.blocks(keys)?;
-        let Stored { header, file, .. } = stored;
-        let mut part = Self { header, file, leaves: Vec::new(), stretches: Vec::new() };
+        let mut part = Self::unopened(stored);
         if part.fill(&blocks) == Some(part.header.after) {
             return Ok(part);
         }
@@ -37,6 +36,15 @@ impl Part {
             }
             _ => Damage::Unchained.of(part.file.name),
         })
+    }
+
+    /// It has no entries to read, so it never leaves a writer.
+    pub(crate) fn unopened(Stored { header, file, .. }: Stored) -> Self {
+        Self { header, file, leaves: Vec::new(), stretches: Vec::new() }
+    }
+
+    pub(crate) fn is_opened(&self) -> bool {
+        !self.stretches.is_empty()
     }
 
     fn fill(&mut self, blocks: &[(Batch, Tip)]) -> Option<Tip> {

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use daybook_format::{ClusterId, Position};
 
-use crate::file::part_name;
+use crate::file::{Kind, part_name};
 use crate::head::Head;
 use crate::overlap::{HEADER_BYTES, HEADERS_AT_ONCE};
 use crate::small::Small;
-use crate::stored::Stored;
-use crate::{ArchiveError, Header, Objects};
+use crate::stored::{Span, Stored};
+use crate::{ArchiveError, Objects};
 
 /// How far its head says that it goes, if its first part, its last and the small parts after that
 /// are there too. The parts between are left to the rounds of checks.
@@ -23,7 +23,7 @@ pub async fn reached(objects: &impl Objects, cluster: ClusterId) -> Result<Posit
     head.check_cluster(objects, cluster)?;
     for after in head.last_part.into_iter().flat_map(|last| [Position::ORIGIN, last]) {
         let start = objects.get_range(&part_name(after), 0..HEADER_BYTES).await;
-        let header = start.ok().flatten().and_then(|it| Header::peek(&it));
+        let header = start.ok().flatten().and_then(|it| Span::peek(&it, Kind::Part));
         if header.is_none_or(|it| (it.cluster, it.before.position) != (cluster, after)) {
             match Stored::read(objects, Some(cluster), after).await {
                 Ok(_) | Err(ArchiveError::Cold(_)) => {}

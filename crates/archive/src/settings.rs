@@ -21,6 +21,7 @@ pub struct Settings {
     pub places: Vec<String>,
     /// How much log replicas keep of what is archived, once they trim. That is never undone.
     pub keep_bytes: Option<u64>,
+    /// The newest first. Those of the archives come before the first key of backups.
     pub key_ids: Vec<KeyId>,
     /// Of the roster whose members the keys are wrapped for.
     pub generation: u64,
@@ -87,6 +88,12 @@ impl Settings {
         wrapped?.open(&own, self.cluster)
     }
 
+    /// The newest key, if `rotate-key` made it. Only that command makes sure that the off-site copy
+    /// has a key. Before it there are two: the first of the archives, and that of the backups.
+    pub fn rotated_key(&self) -> Option<KeyId> {
+        self.key_ids.first().copied().filter(|_| self.key_ids.len() > 2)
+    }
+
     /// How much log replicas keep, if they are to trim.
     pub fn trims_to(&self) -> Option<u64> {
         self.keep_bytes.filter(|_| self.places.len() >= Self::COPIES)
@@ -110,7 +117,7 @@ impl Settings {
     /// What an ancestor's settings mean to a restored cluster: it has no archive, and none may get
     /// an older key than the ancestor's last did.
     pub fn inherit(value: &[u8], cluster: ClusterId) -> Option<Self> {
-        let key_ids = vec![*Self::decode_any(value)?.key_ids.first()?];
+        let key_ids = Some(Self::decode_any(value)?.key_ids).filter(|it| !it.is_empty())?;
         Some(Self { key_ids, ..Self::new(cluster, Vec::new(), &Keyring::default(), (0, [])) })
     }
 

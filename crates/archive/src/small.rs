@@ -6,9 +6,9 @@
 use daybook_format::{ClusterId, Position};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::file::{File, Kind, peek};
+use crate::file::{File, Kind};
 use crate::overlap::HEADER_BYTES;
-use crate::stored::{Header, Stored};
+use crate::stored::{Header, Span, Stored};
 use crate::{ArchiveError, Damage, Objects, objects};
 
 pub(crate) const PREFIX: &str = "recent/";
@@ -66,8 +66,8 @@ impl Small {
             start => start?,
         };
         Ok(start
-            .and_then(|it| peek::<Header>(&it, Kind::Small))
-            .is_some_and(|it| it.0.cluster != cluster))
+            .and_then(|it| Span::peek(&it, Kind::Small))
+            .is_some_and(|it| it.cluster != cluster))
     }
 
     /// The first `limit` that go past `position`, by where they end.

@@ -9,7 +9,7 @@ use zstd::bulk::Decompressor;
 
 use crate::file::{self, File, Kind, part_name};
 use crate::keys::{Lock, TAG_BYTES};
-use crate::{ArchiveError, Damage, Keyring, Objects, PART_BYTES, objects};
+use crate::{ArchiveError, Damage, KeyId, Keyring, Objects, PART_BYTES, objects};
 
 pub(crate) const COMPRESSION_LEVEL: i32 = 3;
 /// A part closes at the first entry that fills it, or in older releases, the first stretch.
@@ -32,6 +32,21 @@ pub struct Header {
     /// The size of this part and all before it, if they are plain. The next plain one states it.
     #[serde(skip)]
     pub(crate) plain_bytes: u64,
+}
+
+/// The first fields of every header. The rest may take 40 KiB, since an edge has whole tiles.
+#[derive(Deserialize)]
+pub(crate) struct Span {
+    pub cluster: ClusterId,
+    pub before: Tip,
+    pub after: Tip,
+}
+
+impl Span {
+    /// From the first bytes of a file, which have not been checked.
+    pub fn peek(start: &[u8], kind: Kind) -> Option<Self> {
+        file::peek(start, kind).map(|it| it.0).or_else(|| file::peek_plain(start))
+    }
 }
 
 /// The header of versions 1 and 2. One zstd frame of entries follows it.
@@ -188,6 +203,11 @@ impl Stored {
             return Ok(Self { file, header, index, body });
         };
         Err(damage.of(file.name))
+    }
+
+    /// `None` for a plain part.
+    pub fn key(&self) -> Option<KeyId> {
+        self.index.as_ref().map(|(_, lock)| lock.key)
     }
 
     pub fn opens_with(&self, keys: &Keyring) -> bool {

@@ -13,7 +13,7 @@ use crate::objects::{self, list_parts};
 use crate::part::{BLOCK_BYTES, Part};
 use crate::small::Small;
 use crate::stored::{COMPRESSION_LEVEL, Header, Stored};
-use crate::{ArchiveError, Damage, Keyring, Objects};
+use crate::{ArchiveError, Damage, KeyId, Keyring, Objects};
 
 /// A part is closed once its entries take this much, before compression.
 pub const PART_BYTES: usize = 32 << 20;
@@ -26,6 +26,12 @@ pub trait Log {
 
     /// The keys that its checkpoints must be signed by.
     fn keys(&self) -> &PublicKeys;
+
+    /// Whether the cluster has this key, which a writer may yet lack. That one then checks a part
+    /// under it as far as it can with no key, and goes on from its header.
+    fn has_key(&self, _: KeyId) -> bool {
+        false
+    }
 
     /// As [`Entries::read`].
     async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError>;
@@ -72,7 +78,7 @@ impl End {
         }
         let mut edge = self.edge.clone();
         part.leaves.iter().for_each(|&leaf| edge.push(leaf, |_, _| {}));
-        if edge != part.header.edge {
+        if part.is_opened() && edge != part.header.edge {
             return Err(Damage::Unvouched.of(&part.file.name));
         }
         *self = Self::trusting(&part.header);
@@ -321,6 +327,9 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
     pub(crate) fn open(&self, file: File, after: Position) -> Result<Part, ArchiveError> {
         let stored = Stored::decode(file, Kind::Part, Some(self.log.cluster()), after)?;
         stored.header.check_signature(self.log.keys())?;
+        if !stored.opens_with(self.keys) && stored.key().is_some_and(|it| self.log.has_key(it)) {
+            return Ok(Part::unopened(stored));
+        }
         Part::open(stored, self.keys)
     }
 

@@ -15,7 +15,7 @@ use crate::keys::{archive_keys, backup_keys, writing_keys};
 use crate::restorable::restorable;
 use crate::{BackupError, Chosen, LiveLog, Restorable, Source, live, operators_keys};
 
-/// Each has three threads on every projection.
+/// Each has five threads on every projection.
 const MAX_ARCHIVES: usize = 8;
 /// It outlasts an election, or the rise of the cluster's version after the last restart.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
@@ -65,9 +65,10 @@ impl Archiving {
         let keep_bytes = old.as_ref().and_then(|old| old.keep_bytes);
         let keys = own.clone().and(backups);
         // A file that lacks a key in use would pass for the right one in a copy of this folder.
-        let mut in_use = old.iter().flat_map(|old| &old.key_ids);
-        let lacks_key = in_use.any(|&key| keys.ids().all(|it| it != key));
         let is_stopped = old.as_ref().is_some_and(|old| old.places.is_empty());
+        let named = old.iter().flat_map(|old| &old.key_ids);
+        let mut in_use = named.take(if is_stopped { 1 } else { usize::MAX });
+        let lacks_key = in_use.any(|&key| keys.ids().all(|it| it != key));
         if !is_stopped && !is_saved && lacks_key {
             return Err(BackupError::KeyElsewhere(home.key_path(Peer::Operator, KeyFile::Archive)));
         }
@@ -99,10 +100,10 @@ impl Archiving {
         Ok(LiveLog::open(self.operator.home())?.founder()? != Some(self.operator.cluster()))
     }
 
-    /// Settings with no archive. They name the newest key, so that no later archive gets an older one.
-    pub(crate) fn stopped(&self, newest: Option<KeyId>) -> Settings {
+    /// Settings with no archive. They name the keys, so that no later archive or backup gets a retired one.
+    pub(crate) fn stopped(&self, key_ids: Vec<KeyId>) -> Settings {
         let mut settings = wrapped_for(&self.operator, Vec::new(), None, &Keyring::default());
-        settings.key_ids.extend(newest);
+        settings.key_ids = key_ids;
         settings
     }
 
@@ -123,7 +124,7 @@ impl Archiving {
             let has_all = |it: &&ArchiveState| it.whole.archived_position >= commit.get();
             places.iter().all(|url| archives.iter().filter(has_all).any(|it| it.whole.url == *url))
         });
-        let new = self.stopped(old.as_ref().and_then(|it| it.key_ids.first().copied()));
+        let new = self.stopped(old.as_ref().map(|it| it.key_ids.clone()).unwrap_or_default());
         self.commit(Change { old, new, read_back: ReadBack::default() })?;
 
         // A key that cannot be read shows as a part that cannot.

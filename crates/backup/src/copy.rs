@@ -22,11 +22,10 @@ pub fn spread(groups: &[&[PathBuf]]) -> Result<(), ArchiveError> {
 }
 
 fn to_one(source: &Path, target: &Path) -> io::Result<()> {
-    for file in fs::read_dir(source)? {
-        let name = file?.file_name();
-        let copy = target.join(&name);
+    for file in daybook_node::contents::list(source)? {
+        let copy = target.join(file.file_name().expect("it was listed"));
         if !copy.exists() {
-            fs::copy(source.join(name), &copy)?;
+            fs::copy(file, &copy)?;
             fs::File::open(copy)?.sync_all()?;
         }
     }

@@ -1,10 +1,11 @@
 //! A running cluster's log, read from whichever replica answers.
 
 use std::collections::VecDeque;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use daybook_archive::{ArchiveError, Keyring, Log, blocking};
+use daybook_archive::{ArchiveError, KeyId, Keyring, Log, Settings, blocking};
 use daybook_cluster::{Config, Home, KeyFile, Membership, Peer};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
 use daybook_format::{ClusterId, ClusterVersion, Hash, Header, Kind, Position};
@@ -15,7 +16,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
-use crate::keys::backup_keys;
+use crate::keys::{archive_keys, backup_keys};
 use crate::{BackupError, Source, operators_keys};
 
 /// How long one question goes round the replicas. It outlasts a restart or an election.
@@ -33,6 +34,8 @@ pub struct LiveLog {
     replicas: Mutex<VecDeque<Replica>>,
     is_current: Mutex<bool>,
     has_reads: Mutex<bool>,
+    /// As the cluster last named them.
+    key_ids: Mutex<Vec<KeyId>>,
     runtime: Runtime,
 }
 
@@ -108,6 +111,7 @@ impl LiveLog {
             replicas: Mutex::new(operator.roster().logs().map(replica).collect()),
             is_current: Mutex::new(false),
             has_reads: Mutex::new(false),
+            key_ids: Mutex::default(),
             runtime: runtime()?,
             operator,
         })
@@ -131,11 +135,15 @@ impl LiveLog {
 
     /// Whether 0.4.0 can still run the cluster, and so must be able to restore its backup.
     pub fn may_go_back(&self) -> Result<bool, BackupError> {
+        Ok(self.version()?.is_some_and(|version| version < ClusterVersion::SIXTH))
+    }
+
+    fn version(&self) -> Result<Option<ClusterVersion>, BackupError> {
         let version = || known_version(&self.replicas.lock());
         if version().is_none() {
             self.commit_point()?;
         }
-        Ok(version().is_some_and(|version| version < ClusterVersion::SIXTH))
+        Ok(version())
     }
 
     /// The cluster that the first entry names.
@@ -146,9 +154,55 @@ impl LiveLog {
         }))
     }
 
-    /// The keys to write a backup with. A machine that has only the operator's TLS key gets the
-    /// first from a replica, which would give it every entry anyway.
+    /// The keys to write a backup with. A rotated one leads only if the cluster names it, and this
+    /// folder has it. It is never taken from the cluster: if the operator has lost it, a new backup is
+    /// the way out.
     pub fn backup_keys(&self) -> Result<Keyring, BackupError> {
+        let keys = self.first_backup_keys()?;
+        let rotated = self.settings()?.0.and_then(|it| it.rotated_key());
+        Ok(rotated.and_then(|it| keys.led_by(it)).unwrap_or(keys))
+    }
+
+    /// Whether what these keys have written may be open to one that `rotate-key` has retired.
+    pub fn is_retired(&self, keys: &Keyring) -> Result<bool, BackupError> {
+        let (settings, is_sure) = self.settings()?;
+        let (used, own) = (keys.ids().next(), archive_keys(self.operator.home())?);
+        let has_rotated = own.is_some_and(|it| it.ids().count() > 1 && it.ids().next() != used);
+        Ok(match settings.and_then(|it| it.rotated_key()) {
+            None => has_rotated && !is_sure,
+            newest => newest != used,
+        })
+    }
+
+    /// The archives' settings, and whether a projection gave them. A log replica's may be a moment
+    /// old, and lack a parent's. Before cluster version 7 there are none, since the release before
+    /// may have to add to the backup.
+    fn settings(&self) -> Result<(Option<Settings>, bool), BackupError> {
+        if self.version()? < Some(ClusterVersion::SEVENTH) {
+            return Ok((None, true));
+        }
+        let ask = async |name| Control::connect(&self.operator, name).await?.archives().await;
+        let roster = self.operator.roster();
+        let answers = |of_logs| {
+            let names = roster.node.iter().map(|it| it.name).filter(|it| it.is_log() == of_logs);
+            let asks = FuturesUnordered::from_iter(names.map(ask));
+            let end = tokio::time::sleep(RECORDS_PATIENCE);
+            asks.filter_map(|it| ready(it.ok())).take_until(end).boxed_local()
+        };
+        let (settings, is_sure) = self.runtime.block_on(async {
+            if let Some((settings, _)) = answers(false).next().await {
+                return (settings, true);
+            }
+            let all: Vec<_> = answers(true).collect().await;
+            (all.into_iter().max_by_key(|it| it.1).and_then(|it| it.0), false)
+        });
+        *self.key_ids.lock() = settings.iter().flat_map(|it| it.key_ids.clone()).collect();
+        Ok((settings, is_sure))
+    }
+
+    /// A machine that has only the operator's TLS key gets the derived key from a replica, which
+    /// would give it every entry anyway.
+    fn first_backup_keys(&self) -> Result<Keyring, BackupError> {
         let home = self.operator.home();
         let (own, path) =
             (operators_keys(home)?, home.key_path(Peer::Operator, KeyFile::Checkpoint));
@@ -261,6 +315,10 @@ impl Log for LiveLog {
 
     fn keys(&self) -> &PublicKeys {
         &self.keys
+    }
+
+    fn has_key(&self, id: KeyId) -> bool {
+        self.key_ids.lock().contains(&id)
     }
 
     async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {

@@ -41,11 +41,10 @@ impl Archiving {
         for folder in [copy, home] {
             folder.save_key(Peer::Operator, KeyFile::Archive, &own.expose())?;
         }
+        let keys = own.and(backups);
         let new = match old.places.is_empty() {
-            true => self.stopped(own.ids().next()),
-            false => {
-                wrapped_for(&self.operator, old.places.clone(), old.keep_bytes, &own.and(backups))
-            }
+            true => self.stopped(keys.ids().collect()),
+            false => wrapped_for(&self.operator, old.places.clone(), old.keep_bytes, &keys),
         };
         self.commit(Change { old: Some(old), new, read_back: ReadBack::default() })
     }

@@ -76,6 +76,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if checked.cold_parts > 0 {
         remark!("warning: {} parts are in cold storage, and were not read", checked.cold_parts);
     }
+    if log.is_retired(&keys)? {
+        remark!(
+            "warning: a retired key opens what was added. Copy the keys/operator/archive.key of the \
+             last `archive rotate-key` here: parts that have that key are not opened without it, and \
+             cannot be restored. If it is lost, back up to a new place"
+        );
+    }
     if is_plain {
         say!("It is not encrypted, so that 0.4.0 can restore it, until every node is upgraded.");
     } else if plain_upto > Position::ORIGIN {

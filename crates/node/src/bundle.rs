@@ -8,6 +8,8 @@ use daybook_cluster::{ClusterError, Config, Home, Peer};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
+use crate::contents;
+
 pub(crate) const FOLDER: &str = "bundles";
 
 /// Writes `bundles/NAME.tar.gz`: the configuration, the authority's certificate, this node's
@@ -45,7 +47,13 @@ fn pack(home: &Home, config: &str, node: Peer, with_data: bool, file: &mut File)
     for folder in
         [home.keys_folder(node)].into_iter().chain(with_data.then(|| home.data_folder(node)))
     {
-        archive.append_dir_all(inside(&folder), &folder)?;
+        archive.append_dir(inside(&folder), &folder)?;
+        for path in contents::list(&folder)? {
+            match path.is_dir() {
+                true => archive.append_dir_all(inside(&path), &path)?,
+                false => archive.append_path_with_name(&path, inside(&path))?,
+            }
+        }
     }
     archive.into_inner()?.finish()?.flush()
 }

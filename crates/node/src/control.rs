@@ -136,6 +136,7 @@ impl Control {
     }
 
     /// Asks a projection for the archives' settings at a fresh commit point, and for that point.
+    /// A log replica gives those that it has found so far.
     pub async fn archives(&mut self) -> Result<(Option<Settings>, Position), ControlError> {
         match self.ask(Request::AskArchives).await? {
             Outcome::Archives(settings, position) => Ok((settings, position)),
@@ -249,7 +250,10 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                     let found = archiver::read_fresh(&handle.projection, &node.membership).await;
                     found.map(|it| Outcome::Archives(it.0, it.1)).map_err(|it| it.to_string())
                 }
-                Role::Log(_) => Err("it is not a projection".into()),
+                Role::Log(log) => {
+                    let watch = log.archives();
+                    Ok(Outcome::Archives(watch.settings, watch.searched))
+                }
             },
             Request::ProveArchives(places, least) => match &node.role {
                 Role::Log(log) => {

@@ -13,7 +13,7 @@ use daybook_disk::{Disk, RealDisk};
 use daybook_format::{Body, ClusterId, ClusterVersion};
 use daybook_log::{Genesis, Sizes};
 
-use crate::{NodeError, bundle, folder};
+use crate::{NodeError, bundle, contents, folder};
 
 /// Present from the first write until the cluster is whole. It names the command that left it, and
 /// lists what may be cleared away.
@@ -26,6 +26,10 @@ const MADE_BY: &str = "# Made by ";
 /// Comes before the id of the cluster that the flag's node folders are labelled with, once it has one.
 /// Releases before 0.6.0 leave it out.
 const OWNER: &str = "cluster:";
+
+/// The folders that have no label. The flag has a digest of what each was left with.
+const UNLABELLED: [&str; 2] = ["keys", bundle::FOLDER];
+const DIGEST: &str = "digest:";
 
 /// The commands that make a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,9 +103,10 @@ impl HeldHome {
             .and_then(|it| it.split_once(": "))
             .unwrap_or((first, &text));
         let is_ours = |name: &&str| {
-            ["keys", bundle::FOLDER].contains(name)
+            UNLABELLED.contains(name)
                 || name.parse::<Peer>().is_ok()
                 || name.starts_with(OWNER)
+                || name.starts_with(DIGEST)
         };
         Ok(Some((
             command.into(),
@@ -118,6 +123,23 @@ impl HeldHome {
         let mut names = self.remains()?;
         names.retain(|it| it != OWNER);
         self.set_flag(&[names, vec![format!("{OWNER}{cluster}")]].concat())
+    }
+
+    /// Runs work that writes in a folder that has no label. Even if it fails, the flag then shows that
+    /// the files are this run's. Only a link or a mount point needs that.
+    fn fill<T>(
+        &self,
+        name: &str,
+        work: impl FnOnce() -> Result<T, ClusterError>,
+    ) -> Result<T, ClusterError> {
+        let (outcome, path) = (work(), self.home.folder().join(name));
+        let Some(digest) =
+            is_elsewhere(&path).is_ok_and(|it| it).then(|| digest_of(&path)).flatten()
+        else {
+            return outcome;
+        };
+        let noted = self.remains().and_then(|it| self.set_flag(&[it, vec![digest]].concat()));
+        outcome.and_then(|done| noted.map(|()| done))
     }
 
     /// In one step, so that a folder is always either whole or one that may be cleared.
@@ -142,13 +164,14 @@ impl HeldHome {
             return Err(NodeError::Unfinished { path, command });
         }
         let owner = names.iter().find_map(|it| it.strip_prefix(OWNER));
-        for name in names.iter().filter(|it| !it.starts_with(OWNER)) {
+        for name in names.iter().filter(|it| !it.starts_with(OWNER) && !it.starts_with(DIGEST)) {
             let path = self.home.folder().join(name);
             let removal = match owner.zip(name.parse().ok()) {
                 Some((cluster, node)) => folder::empty_if_of(&path, cluster, node),
-                // A link gives way, and what it leads to stays.
-                None if path.is_symlink() && name.parse::<Peer>().is_err() => {
-                    fs::remove_file(&path)
+                None if UNLABELLED.contains(&&**name)
+                    && digest_of(&path).is_some_and(|it| names.contains(&it)) =>
+                {
+                    contents::remove(&path)
                 }
                 None => remove_unless_elsewhere(&path),
             };
@@ -171,7 +194,7 @@ impl HeldHome {
         let bundles = self.has_bundles.then(|| bundle::FOLDER.into());
         let names: Vec<_> = nodes.chain(["keys".into()]).chain(bundles).collect();
         for path in names.iter().map(|name| self.home.folder().join(name)) {
-            if fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_some()) {
+            if contents::list(&path).is_ok_and(|it| !it.is_empty()) {
                 return Err(NodeError::Occupied(path));
             }
         }
@@ -181,9 +204,16 @@ impl HeldHome {
 
 /// Nothing shows whose the files behind a link or a mount point are, so those stay.
 fn remove_unless_elsewhere(path: &Path) -> io::Result<()> {
+    if is_elsewhere(path)? { Ok(()) } else { fs::remove_dir_all(path) }
+}
+
+fn is_elsewhere(path: &Path) -> io::Result<bool> {
     let found = fs::symlink_metadata(path)?;
-    let is_here = !found.is_symlink() && found.dev() == fs::metadata(path.join(".."))?.dev();
-    if is_here { fs::remove_dir_all(path) } else { Ok(()) }
+    Ok(found.is_symlink() || found.dev() != fs::metadata(path.join(".."))?.dev())
+}
+
+fn digest_of(path: &Path) -> Option<String> {
+    contents::digest(path).ok().map(|it| format!("{DIGEST}{it}"))
 }
 
 /// Writes a new cluster's keys, first data folders, `admin.url` and `cluster.toml`.
@@ -214,7 +244,8 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
     layout.check()?;
     held.claim(layout)?;
     let home = &held.home;
-    let config = Config { settings, ..Authority::found(home, layout, heir_of)? };
+    let config =
+        Config { settings, ..held.fill("keys", || Authority::found(home, layout, heir_of))? };
     held.name_owner(config.cluster)?;
 
     let mut disks: Vec<Arc<dyn Disk>> = Vec::new();
@@ -232,7 +263,7 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
     write_logs(disks, Genesis { cluster, replicas, body: Body::EMPTY })?;
 
     for member in config.roster.node.iter().filter(|_| held.has_bundles) {
-        bundle::write_of(home, &config, member.name, true)?;
+        held.fill(bundle::FOLDER, || bundle::write_of(home, &config, member.name, true))?;
     }
     home.save_first_admin_url(&config)?;
     held.finish(&config)?;

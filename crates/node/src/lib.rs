@@ -10,6 +10,7 @@ mod caching;
 mod client_threads;
 pub mod clock;
 mod console;
+pub mod contents;
 mod control;
 mod cosign;
 mod create;

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use daybook_archive::tail::{Access, Shelves, Trimmer};
+use daybook_archive::tail::{Access, Shelves, Trimmer, Watch};
 use daybook_archive::{ArchiveError, Keyring, Place, Settings};
 use daybook_cluster::{KeyFile, Membership};
 use daybook_disk::Disk;
@@ -108,6 +108,11 @@ impl Trimming {
         // A disk that fills stops commits, so these must keep up under any load.
         spawn_worker("watch", Priority::Normal, move || watching.watch(&searched));
         spawn_worker("trim", Priority::Normal, move || trimming.trim(&read, order));
+    }
+
+    /// The archives' settings, as far as the log has been searched.
+    pub fn found(&self) -> Watch {
+        self.trimmer.watch()
     }
 
     fn watch(&self, log: &RemoteLog) {

@@ -2,6 +2,7 @@
 
 use daybook_format::{KeyRange, Position, Timestamp};
 
+use crate::caching::Needs;
 use crate::cursors::{Diff, History, Inserts, Latest};
 use crate::live::Live;
 use crate::source::Window;
@@ -38,7 +39,7 @@ impl Snapshot {
     }
 
     fn live(&self, range: &KeyRange, window: Window) -> Result<Box<dyn Cursor>> {
-        self.view.cursor_on_any_base(range, move |view, range| {
+        self.view.cursor_on_any_base(range, self.position, move |view, range| {
             Ok(Box::new(Live::new(view, range, window)?))
         })
     }
@@ -60,7 +61,7 @@ impl Snapshot {
             return Err(StoreError::Backward { from, to });
         }
         let window = Window { after: from, through: to };
-        self.view.cursor_on_any_base(range, move |view, range| {
+        self.view.cursor_on_any_base(range, from, move |view, range| {
             let changes = Latest::new(view.sources(range, window)?, end_of(range), window);
             Ok(Box::new(Diff::new(changes, view.clone(), inserts)))
         })
@@ -116,7 +117,7 @@ impl Reader for Snapshot {
         let window = Window { after: after.max(horizon), through };
         let open = if after < horizon { History::with_start } else { History::within };
         self.view
-            .cursor_on_any_base(range, move |view, range| Ok(Box::new(open(view, range, window)?)))
+            .cursor_on_any_base(range, window.after, move |view, range| Ok(Box::new(open(view, range, window)?)))
     }
 
     fn position_at(&self, time: Timestamp) -> Result<Option<Position>> {
@@ -177,7 +178,7 @@ impl Reader for Snapshot {
         let mut samples: Vec<_> =
             self.tail_sample(range).map(|(key, versions)| (key.to_vec(), versions)).collect();
         let of_tail = samples.len();
-        self.view.on_any_base(|view| {
+        self.view.on_any_base(Needs::NO_VERSION, |view| {
             samples.truncate(of_tail);
             let mut runs = view.runs(self.window());
             runs.try_for_each(|run| run.sample(range, SAMPLES_PER_PART * parts, &mut samples))
@@ -206,14 +207,14 @@ impl Reader for Snapshot {
         for segment in self.view.segments(self.window()) {
             segment.keep_last(&mut rest, versions, self.position);
         }
-        self.view.on_any_base(|view| {
+        self.view.on_any_base(Needs::NO_VERSION, |view| {
             view.runs(self.window()).try_for_each(|run| run.keep_last(&mut rest, versions))
         })?;
         Ok(rest.start)
     }
 
     fn estimate(&self, range: &KeyRange) -> Result<u64> {
-        self.view.on_any_base(|view| {
+        self.view.on_any_base(Needs::NO_VERSION, |view| {
             let tail = self.tail_sample(range).map(|(_, versions)| Ok(versions));
             view.runs(self.window()).map(|run| run.estimate(range)).chain(tail).sum()
         })

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use daybook_format::{KeyRange, Op, Position, Timestamp, Tip, key, probe, reads};
 
+use crate::caching::Needs;
 use crate::cursors::{Deletes, Latest};
 use crate::directory::Sought;
 use crate::layout::{Head, Layout};
@@ -181,7 +182,7 @@ impl View {
             return Ok(Some(self.reads_floor()));
         }
         let window = Window { after, through: self.head.tip.position };
-        let found = if is_ordinary(key) { self.find(key, window, None)? } else { None };
+        let found = if is_ordinary(key) { self.find(key, (window, after), None)? } else { None };
         Ok(found.map(|version| version.position))
     }
 
@@ -217,7 +218,7 @@ impl View {
                 }
             }
         }
-        self.on_any_base(|view| {
+        self.on_any_base(Needs::range(range, after), |view| {
             let mut changes = Latest::new(view.run_sources(range, window)?, end_of(range), window);
             while let Some(source) = changes.next(Deletes::Keep)? {
                 if matters(source.key())? {
@@ -268,15 +269,15 @@ impl View {
         trail: Option<&mut Trail>,
     ) -> Result<Option<Version>> {
         let found =
-            if is_ordinary(key) { self.find(key, Window::through(at), trail)? } else { None };
+            if is_ordinary(key) { self.find(key, (Window::through(at), at), trail)? } else { None };
         Ok(found.filter(|version| version.op != Op::Delete))
     }
 
-    /// The key's last version in a window.
+    /// The key's last version in a window. `state` is the earliest that the caller depends on.
     fn find(
         &self,
         key: &[u8],
-        window: Window,
+        (window, state): (Window, Position),
         mut trail: Option<&mut Trail>,
     ) -> Result<Option<Version>> {
         let (sought @ Sought { leads: [lead, _], hash, .. }, at) =
@@ -289,7 +290,7 @@ impl View {
                 return Ok(in_window(segment.version(id).to_version()));
             }
         }
-        let found = self.on_any_base(|view| {
+        let found = self.on_any_base(Needs::key(key, state), |view| {
             // Its handles are those of the first base.
             let mut trail = trail.take();
             let Layout { runs, directory, .. } = &*view.parts.layout;
@@ -350,7 +351,7 @@ impl View {
         position: Position,
         mut read: impl FnMut(&[StampRef<'_>]) -> T,
     ) -> Result<T> {
-        let found = self.on_any_base(|view| view.find_stamps(position, &mut read))?;
+        let found = self.on_any_base(Needs::NO_VERSION, |view| view.find_stamps(position, &mut read))?;
         Ok(found
             .unwrap_or_else(|| panic!("no run holds the stamp of entry {position}, in {self:?}")))
     }

@@ -336,6 +336,8 @@ fn write_scan(world: &World) {
 /// Twelve, for whom a part takes 11 s each way.
 fn sharing<'a>(world: &'a World, link: &'a [Shared; 2]) -> Vec<Projection<'a>> {
     let mut all = Projection::all(world, 12);
+    // So that the tree's edge makes headers long.
+    (0..130).for_each(|_| _ = world.log.append(None));
     all.iter_mut().for_each(|it| (it.shared, it.part_bytes) = (Some(link), 8 << 20));
     all
 }
@@ -345,6 +347,7 @@ fn on_a_shared_link_no_join_holds_up_the_newest_entries() {
     let (world, link) = (&World::new(0), &Default::default());
     let all = sharing(world, link);
     let mut processes = start(&all);
+    run_with(world, &mut processes, 5, || {});
     for second in 0..200 {
         assert!(run_with(world, &mut processes, 1, || write_scan(world)) <= 4, "at {second} s");
     }

@@ -124,6 +124,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let _lock = lock_keys(&home)?;
             Archiving::open(&home)?.rotate_key(&Home::of_config(&copy.keys)?)?;
             say!("The new key is here and in {}. Other copies lack it.", copy.keys.display());
+            say!(
+                "Backups use it too: copy keys/operator/archive.key to each machine that makes them."
+            );
         }
         Command::Stop => stop(&home)?,
         Command::Key => {

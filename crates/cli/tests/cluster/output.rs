@@ -134,7 +134,9 @@ async fn a_founding_that_stops_at_the_bundles_can_run_again() {
         fs::create_dir(bundles.parent().unwrap()).unwrap();
         symlink("absent", &bundles).unwrap();
         cluster.expect_refusal(&words, "bundles").await;
+        fs::create_dir(bundles.with_file_name("absent")).unwrap();
         cluster.run(&words).await;
+        assert!(bundles.is_symlink());
         assert!(bundles.join("log1.tar.gz").exists() && bundles.join("proj1.tar.gz").exists());
     }
 }

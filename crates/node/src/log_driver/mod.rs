@@ -15,6 +15,7 @@ mod witness;
 use std::sync::Arc;
 use std::time::Duration;
 
+use daybook_archive::tail::Watch;
 use daybook_cluster::{Event, KeyFile, Membership, Network, Peer};
 use daybook_disk::Disk;
 use daybook_format::protocol::{Answer, LONGEST_DRAIN, OWN_WAIT_LIMIT, Query};
@@ -174,6 +175,10 @@ impl LogHandle {
     /// Shows that it reads these archives, and finds this position in them.
     pub async fn prove_archives(&self, places: Vec<String>, least: Position) -> Result<(), String> {
         self.trimming.clone().prove_shared(own_log(&self.inbox), places, least).await
+    }
+
+    pub fn archives(&self) -> Watch {
+        self.trimming.found()
     }
 
     pub fn hand_over_to(&self, heir: LogId) {

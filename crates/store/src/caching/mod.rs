@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use adoption::Adopter;
 pub(crate) use borrowed::Borrowed;
+pub(crate) use resumed::Needs;
 
 use crate::layout::Layout;
 use crate::store::Shared;

@@ -5,53 +5,79 @@
 
 use std::sync::Arc;
 
-use daybook_format::{KeyRange, Position};
+use daybook_format::{KeyRange, Position, reads};
 use daybook_lock::Mutex;
 
 use crate::reader::SameRow;
-use crate::{Cursor, Result, Store, StoreError, VersionRef, View};
+use crate::{Cursor, Result, Snapshot, Store, StoreError, VersionRef, View};
 
 type Open = dyn Fn(&View, &KeyRange) -> Result<Box<dyn Cursor>> + Send + Sync;
 
+/// What a read depends on, of all that other files may have dropped.
+#[derive(Clone, Copy)]
+pub(crate) struct Needs {
+    /// The earliest state that it looks at, or compares with.
+    state: Position,
+    /// Whether it may meet records of reads.
+    has_batches: bool,
+}
+
+impl Needs {
+    /// For stamps, which are never dropped, and for estimates.
+    pub const NO_VERSION: Self = Self { state: Position::UNCOMMITTED, has_batches: false };
+
+    #[inline]
+    pub fn key(key: &[u8], state: Position) -> Self {
+        Self { state, has_batches: reads::may_leave(key) }
+    }
+
+    pub fn range(range: &KeyRange, state: Position) -> Self {
+        Self { state, has_batches: reads::meets_batches(&range.start, &range.end) }
+    }
+}
+
 impl View {
-    /// The same view on another base, if that could mend `error`.
+    /// A view on another base that has all that a read `needs`, if that could mend `error`.
     #[cold]
-    fn successor(&self, error: StoreError) -> Result<Self> {
+    fn successor(&self, error: StoreError, needs: Needs) -> Result<Self> {
         let find = || {
             let base = self.parts.layout.base.as_ref()?;
             let newest = Store(base.left_by.get()?.upgrade()?).view();
             let has_moved = !Arc::ptr_eq(base, newest.parts.layout.base.as_ref()?);
-            let view = self.latest().renewed(&newest)?.view().clone();
-            // Under a later horizon or floor of reads, the files may lack versions that this view shows.
-            (has_moved && view.head == self.head).then_some(view)
+            let state = needs.state.clamp(self.horizon(), self.tip().position);
+            let view = Snapshot::new(self.clone(), state).renewed(&newest)?.view().clone();
+            let has_batches = !needs.has_batches || view.reads_floor() == self.reads_floor();
+            (has_moved && has_batches).then_some(view)
         };
         matches!(error, StoreError::Unfetched { .. }).then(find).flatten().ok_or(error)
     }
 
     /// Runs a read that has no effect if it fails.
     #[inline]
-    pub(crate) fn on_any_base<T>(&self, mut read: impl FnMut(&Self) -> Result<T>) -> Result<T> {
+    pub(crate) fn on_any_base<T>(&self, needs: Needs, mut read: impl FnMut(&Self) -> Result<T>) -> Result<T> {
         let mut later = None;
         loop {
             let view = later.as_ref().unwrap_or(self);
             match read(view) {
-                Err(error) => later = Some(view.successor(error)?),
+                Err(error) => later = Some(view.successor(error, needs)?),
                 found => return found,
             }
         }
     }
 
     /// For any later start of `range`, `open` must give the same versions from that key on.
+    /// `state` is the earliest that it depends on.
     pub(crate) fn cursor_on_any_base(
         &self,
         range: &KeyRange,
+        state: Position,
         open: impl Fn(&Self, &KeyRange) -> Result<Box<dyn Cursor>> + Send + Sync + 'static,
     ) -> Result<Box<dyn Cursor>> {
         if self.parts.layout.base.is_none() {
             return open(self, range);
         }
-        let (open, rest) = (Arc::new(open), range.clone());
-        let mark = Bookmark { open, rest, given: None, is_same: None, passes_idle_writes: false };
+        let (open, rest, needs) = (Arc::new(open), range.clone(), Needs::range(range, state));
+        let mark = Bookmark { open, rest, needs, given: None, is_same: None, passes_idle_writes: false };
         Ok(Box::new(Resumable::open(self, mark)?))
     }
 }
@@ -61,6 +87,7 @@ impl View {
 struct Bookmark {
     open: Arc<Open>,
     rest: KeyRange,
+    needs: Needs,
     /// The last version given of the key at which `rest` starts.
     given: Option<Position>,
     is_same: Option<Arc<Mutex<Box<SameRow>>>>,
@@ -105,12 +132,12 @@ struct Resumable {
 
 impl Resumable {
     fn open(view: &View, mark: Bookmark) -> Result<Self> {
-        let (cursor, view) = view.on_any_base(|view| Ok((mark.open(view)?, view.clone())))?;
+        let (cursor, view) = view.on_any_base(mark.needs, |view| Ok((mark.open(view)?, view.clone())))?;
         Ok(Self { view, cursor, mark, heir: None })
     }
 
     fn after(error: StoreError, view: &View, mark: &Bookmark) -> Result<Box<Self>> {
-        Self::open(&view.successor(error)?, mark.clone()).map(Box::new)
+        Self::open(&view.successor(error, mark.needs)?, mark.clone()).map(Box::new)
     }
 
     fn current(&mut self) -> &mut Self {

@@ -6,10 +6,11 @@ mod site;
 
 use std::sync::Arc;
 
-use daybook_store::{Chunk, Options, Progress, Result, Store, StoreError, View};
+use daybook_format::{KeyRange, Position};
+use daybook_store::{Chunk, Options, Progress, Reader, Result, Store, StoreError, View};
 use rand::Rng;
 
-use crate::harness::{check_all, check_some};
+use crate::harness::{check_all, check_some, drain};
 use site::Site;
 
 #[derive(Debug, Default)]
@@ -196,6 +197,40 @@ fn a_read_whose_base_is_lost_is_refused_if_the_next_may_lack_its_versions() {
     assert!(site.cache.store.view().horizon() > view.horizon());
     site.shelf.0.lock().dying = Some((label, 0));
     assert!(matches!(check_all(&view, &site.model), Err(StoreError::Unfetched { .. })));
+}
+
+#[test]
+fn a_read_at_or_after_the_next_base_s_horizon_goes_on() {
+    let mut site = resting(512);
+    site.model.horizon_moves = 0.0;
+    let (view, label) = (site.cache.store.view(), site.cache.store.label().unwrap());
+    let (tip, all) = (view.tip().position, KeyRange::all());
+    let horizon = Position::new(view.horizon().get().midpoint(tip.get()));
+    site.model.move_horizon(horizon);
+    change_lender(&mut site);
+    assert!(horizon > view.horizon() && site.cache.store.view().horizon() == horizon);
+    let mut cut_short = 0;
+    for fetches in 0..300 {
+        let (model, lose_base) =
+            (&mut site.model, || site.shelf.0.lock().dying = Some((label.clone(), fetches % 30)));
+        let (at, key) = (model.any_position(horizon, tip), model.any_key());
+        let (from, snapshot) = (model.any_position(horizon, at), view.at(at).unwrap());
+        lose_base();
+        assert_eq!(drain(snapshot.scan(&all)).unwrap(), model.scan(&all, at));
+        cut_short += u32::from(matches!(site.shelf.0.lock().dying, Some((_, 0))));
+        let wanted = model.scan(&KeyRange::single(&key), at).pop();
+        assert_eq!(snapshot.get(&key).unwrap().map(|it| it.position), wanted.map(|it| it.1));
+        assert_eq!(snapshot.stamp(Position::new(1)).unwrap(), model.entry(Position::new(1)).stamp);
+        lose_base();
+        assert_eq!(drain(snapshot.diff(&all, from, at)).unwrap(), model.diff(&all, from, at));
+    }
+    assert!(cut_short > 100, "{cut_short}");
+
+    site.shelf.0.lock().dying = Some((label, 0));
+    let (below, latest) = (horizon.previous(), view.latest());
+    for read in [view.at(below).unwrap().scan(&all), latest.diff(&all, below, tip)] {
+        assert!(matches!(drain(read), Err(StoreError::Unfetched { .. })));
+    }
 }
 
 #[test]
