@@ -106,6 +106,11 @@ impl Uploader {
         self.vouched.map(|tip| tip.position)
     }
 
+    /// Unless the head had reached it, when that was last seen.
+    pub fn may_lack(&self, position: Position) -> bool {
+        self.head.is_none_or(|it| it.reached.position < position)
+    }
+
     pub fn is_uploading(&self) -> bool {
         self.own.is_some()
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use daybook_archive::ArchiveError;
 use daybook_archive::snapshot::{Register, Registry, Seen};
 use daybook_format::protocol::OWN_WAIT_LIMIT;
-use daybook_format::{ClusterId, Label, Position};
+use daybook_format::{ClusterId, KeyRange, Label, Position};
 use daybook_projection::{Finish, Projection};
 use daybook_store::Reader;
 
@@ -51,6 +51,22 @@ impl Registry for InLog {
     fn seen(&self) -> Result<Seen, ArchiveError> {
         let seen = read_register(&self.projection.view().latest(), self.cluster, &self.place);
         seen.map_err(ArchiveError::failed("read", "the list of snapshots"))
+    }
+
+    fn since(&self, position: Position) -> Result<Option<Vec<Register>>, ArchiveError> {
+        let rows = self.projection.view().latest();
+        let read = || {
+            let mut history = rows.history(&KeyRange::single(&Register::key(&self.place)))?;
+            let (mut versions, mut is_whole) = (Vec::new(), rows.horizon() <= position);
+            while let Some(version) = history.next()? {
+                if version.position <= position {
+                    (versions, is_whole) = (Vec::new(), true);
+                }
+                versions.extend(Register::decode(version.value, self.cluster));
+            }
+            Ok::<_, Cause>(is_whole.then_some(versions))
+        };
+        read().map_err(ArchiveError::failed("read", "the list of snapshots"))
     }
 
     async fn change<T>(

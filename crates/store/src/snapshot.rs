@@ -116,8 +116,9 @@ impl Reader for Snapshot {
         let (horizon, through) = (self.horizon(), through.clamp(self.horizon(), self.position));
         let window = Window { after: after.max(horizon), through };
         let open = if after < horizon { History::with_start } else { History::within };
-        self.view
-            .cursor_on_any_base(range, window.after, move |view, range| Ok(Box::new(open(view, range, window)?)))
+        self.view.cursor_on_any_base(range, window.after, move |view, range| {
+            Ok(Box::new(open(view, range, window)?))
+        })
     }
 
     fn position_at(&self, time: Timestamp) -> Result<Option<Position>> {

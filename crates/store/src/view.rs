@@ -351,7 +351,8 @@ impl View {
         position: Position,
         mut read: impl FnMut(&[StampRef<'_>]) -> T,
     ) -> Result<T> {
-        let found = self.on_any_base(Needs::NO_VERSION, |view| view.find_stamps(position, &mut read))?;
+        let found =
+            self.on_any_base(Needs::NO_VERSION, |view| view.find_stamps(position, &mut read))?;
         Ok(found
             .unwrap_or_else(|| panic!("no run holds the stamp of entry {position}, in {self:?}")))
     }

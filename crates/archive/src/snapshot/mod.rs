@@ -48,6 +48,10 @@ pub trait Registry {
     /// As this projection has applied it, which may be stale.
     fn seen(&self) -> Result<Seen, ArchiveError>;
 
+    /// The version in force at `position`, and every later one that this projection has applied.
+    /// `None` if the horizon may have taken some.
+    fn since(&self, position: Position) -> Result<Option<Vec<Register>>, ArchiveError>;
+
     /// One transaction. `change` gets the register and the position read, and is committed unless it
     /// returns `None`. After an error it may yet commit, but only if nothing else changes first.
     async fn change<T>(

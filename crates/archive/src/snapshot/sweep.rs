@@ -24,6 +24,8 @@ pub struct Sweeper {
     glanced_at: Duration,
     /// The version to sweep by, once the archive has its entry, and when it last did not.
     waiting: Option<(Seen, Duration)>,
+    /// After how many endings it last swept ahead of the archive.
+    hastened: Option<u64>,
     /// Why files were last left in place. That costs only room.
     pub undeleted: Option<String>,
 }
@@ -47,6 +49,7 @@ impl Sweeper {
         }
         let is_swept =
             |(at, endings)| now.abs_diff(at) < SWEEP_GAP && endings >= seen.register.endings;
+        let (newest, has_waited) = (&seen.register, self.waiting.is_some());
         let seen = match self.waiting.take_if(|it| now.abs_diff(it.1) >= LOOK_GAP) {
             Some((earlier, _)) => earlier,
             None if self.waiting.is_some() || self.swept.is_some_and(is_swept) => return Ok(()),
@@ -56,25 +59,39 @@ impl Sweeper {
         let archived = writer.check_archive().await?.reached.position;
         if archived < seen.written && !planted("decision-not-archived") {
             self.waiting = Some((seen, now));
+            // That entry may need the very room. What no restore would start from need not wait.
+            if has_waited
+                && self.hastened < Some(newest.endings)
+                && let Some(versions) = registry.since(archived)?
+            {
+                let named = Vec::from_iter(versions.iter().flat_map(Register::kept));
+                self.sweep(writer, registry, newest, &named).await?;
+                self.hastened = Some(newest.endings);
+            }
             return Ok(());
         }
-        self.sweep(writer, registry, &seen.register).await?;
+        self.sweep(writer, registry, &seen.register, &[]).await?;
         self.swept = Some((now, seen.register.endings));
         Ok(())
     }
 
     /// Any version of the register will do, however old. A listing only suggests what to look at.
+    /// The files of `spared` stay too.
     async fn sweep(
         &mut self,
         Writer { objects, keys, .. }: &Writer<'_, impl Objects, impl Log>,
         registry: &impl Registry,
         register: &Register,
+        spared: &[Named],
     ) -> Result<(), ArchiveError> {
         let (objects, series, prefix) = (*objects, register.series, register.series.piece_prefix());
         let pieces = objects.list(&prefix, &prefix, usize::MAX).await?;
         let pieces: BTreeSet<_> = pieces.into_iter().map(|it| it.name).collect();
         let (mut needed, mut is_known) = (BTreeSet::new(), true);
-        for named in register.held() {
+        let mut held = Vec::from_iter(register.held().chain(spared.iter().copied()));
+        held.sort_by_key(|it| it.generation);
+        held.dedup();
+        for named in held {
             let is_kept = register.kept().any(|it| it == named);
             let read = Manifest::read(objects, keys, &named).await;
             let Some(manifest) = unless_damaged(read, registry, named).await? else {

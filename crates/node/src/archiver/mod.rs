@@ -7,10 +7,11 @@ pub mod state;
 mod workers;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use daybook_archive::Settings;
 use daybook_cluster::KeyFile;
+use daybook_format::Position;
 use daybook_lock::Mutex;
 use daybook_snapshots::{agreed_time, read_register};
 
@@ -50,10 +51,11 @@ impl Archiver {
     async fn follow(self, around: Arc<Surroundings>, seed: [u8; 32]) {
         let (projection, membership) = (&around.projection, &around.membership);
         let (mut seen, mut running) = (None::<Settings>, None);
+        let mut still = (Position::ORIGIN, Instant::now());
         loop {
             tokio::time::sleep(LOOK_GAP).await;
             // While it replays, it would meet settings that have since been replaced.
-            let Some(commit) = around.commit() else { continue };
+            let Some(commit) = around.look_at_log(&mut still).await else { continue };
             self.0.lock().iter().flatten().for_each(|gauges| gauges.note_commit(commit));
             let rows = projection.view().latest();
             let Ok(found) = settings::read(&rows, membership) else { continue };
@@ -80,6 +82,7 @@ impl Archiver {
             // A member that has been added, or given a new key, gets the archive's from the others.
             if let Some((places, Some(keys))) = &running
                 && found.generation < membership.roster().generation
+                && around.commit().is_some()
             {
                 let new = wrapped_for(membership, places.clone(), found.keep_bytes, keys);
                 let change = Change { old: Some(found), new, read_back: Default::default() };

@@ -13,7 +13,8 @@ use daybook_archive::{
 use daybook_cluster::{Member, Membership, Network, Peer};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
 use daybook_format::{ClusterId, Hash, Position};
-use daybook_projection::Projection;
+use daybook_lock::Mutex;
+use daybook_projection::{Projection, State};
 use daybook_proof::{EntriesError, Evidence, Name, PublicKeys};
 use daybook_runtime::block_on;
 use daybook_snapshots::{InLog, OwnRows, Stock, commit_in_touch};
@@ -33,6 +34,10 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(60);
 const OPEN_GAP: Duration = Duration::from_secs(1);
 /// One that is slower to answer may have stopped.
 const RIVAL_LIMIT: Duration = Duration::from_millis(500);
+/// Longer than an election.
+const STANDSTILL: Duration = Duration::from_secs(5);
+/// For a log replica to show that it can be reached.
+const PROBE_LIMIT: Duration = Duration::from_secs(1);
 const UPLOADER: usize = 0;
 const UPKEEP: usize = 1;
 const SNAPSHOTS: usize = 2;
@@ -43,6 +48,8 @@ pub struct Surroundings {
     network: Network,
     signers: PublicKeys,
     runtime: Handle,
+    /// See [`Surroundings::look_at_log`].
+    stranded_at: Mutex<Option<Position>>,
 }
 
 /// The key that signs this cluster's checkpoints.
@@ -63,11 +70,31 @@ impl Surroundings {
             network: network.clone(),
             signers,
             runtime: Handle::current(),
+            stranded_at: Mutex::default(),
         }
     }
 
     pub fn commit(&self) -> Option<Position> {
         commit_in_touch(&self.projection)
+    }
+
+    /// How far the log may be archived. Call it often. `still` is what it had applied, and since when.
+    ///
+    /// A log that commits nothing gives no fresh commit point, and may be waiting for the archives to
+    /// free its disks. So a projection that has all that it can get goes on without one. It may have
+    /// missed new settings, but these entries are older than those.
+    pub async fn look_at_log(&self, still: &mut (Position, Instant)) -> Option<Position> {
+        let (commit, status) = (self.commit(), self.projection.status());
+        if commit.is_some() || still.0 != status.replayed {
+            *still = (status.replayed, Instant::now());
+        }
+        let (after, last) = (still.0, still.0);
+        let is_stranded = still.1.elapsed() >= STANDSTILL
+            && last >= status.commit.max(Position::ORIGIN.next())
+            && !matches!(status.state, State::Failed(_))
+            && self.projection.ask_log(Query::Entries { after, last }, PROBE_LIMIT).await.is_ok();
+        *self.stranded_at.lock() = is_stranded.then_some(last);
+        commit.or(is_stranded.then_some(last))
     }
 
     /// What the other projections that answer at once say of an archive. Each comes with whether it
@@ -234,7 +261,9 @@ impl Worker {
         let (mut uploader, started) = (Uploader::default(), Instant::now());
         let mut looked_at = started;
         self.run(UPLOADER, |place, gauges| {
-            let Some(commit) = self.around.commit() else {
+            let fresh = self.around.commit();
+            let stranded_at = self.around.stranded_at.lock().filter(|&it| uploader.may_lack(it));
+            let Some(commit) = fresh.or(stranded_at) else {
                 gauges.change(|state| (state.report.is_uploading, state.turn) = (false, None));
                 (looked_at.elapsed() >= IDLE_GAP).then_some(())?;
                 looked_at = Instant::now();
@@ -261,6 +290,11 @@ impl Worker {
             gauges.change(|it| it.step_began = (turn == Turn::Held).then(Instant::now));
             let (writer, rank) = (self.writer(place, self), self.around.seat().rank);
             let outcome = blocking(uploader.step(&writer, now, (commit, rank)));
+            // Only a fresh commit point shows that the archive has what the log lacks.
+            let outcome = match outcome {
+                Err(ArchiveError::Ahead { .. }) if fresh.is_none() => Ok(()),
+                outcome => outcome,
+            };
             uploader.note_took(looked_at.elapsed());
             uploader.take_join().into_iter().for_each(|join| _ = joins.send(join));
             gauges.change(|state| {
@@ -292,7 +326,8 @@ impl Worker {
         let mut tried_at = started;
         while let Some(began) = self.gauges.upgrade().map(|it| it.change(|it| it.step_began)) {
             let is_due = began.is_some_and(|it| it.max(tried_at).elapsed() >= RENEWAL_GAP);
-            if is_due && self.around.commit().is_some() {
+            let stranded_at = *self.around.stranded_at.lock();
+            if is_due && self.around.commit().or(stranded_at).is_some() {
                 place = place.or_else(|| Place::open(Path::new(&self.url)).ok());
                 let length = place.as_ref().and_then(|place| {
                     place.begin_afresh();

@@ -98,6 +98,10 @@ impl Registry for Hastened {
         self.0.seen()
     }
 
+    fn since(&self, position: Position) -> Result<Option<Vec<Register>>, ArchiveError> {
+        self.0.since(position)
+    }
+
     async fn change<T>(
         &self,
         change: impl Fn(&mut Register, Position) -> Option<T>,

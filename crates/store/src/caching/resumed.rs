@@ -54,7 +54,11 @@ impl View {
 
     /// Runs a read that has no effect if it fails.
     #[inline]
-    pub(crate) fn on_any_base<T>(&self, needs: Needs, mut read: impl FnMut(&Self) -> Result<T>) -> Result<T> {
+    pub(crate) fn on_any_base<T>(
+        &self,
+        needs: Needs,
+        mut read: impl FnMut(&Self) -> Result<T>,
+    ) -> Result<T> {
         let mut later = None;
         loop {
             let view = later.as_ref().unwrap_or(self);
@@ -77,7 +81,8 @@ impl View {
             return open(self, range);
         }
         let (open, rest, needs) = (Arc::new(open), range.clone(), Needs::range(range, state));
-        let mark = Bookmark { open, rest, needs, given: None, is_same: None, passes_idle_writes: false };
+        let mark =
+            Bookmark { open, rest, needs, given: None, is_same: None, passes_idle_writes: false };
         Ok(Box::new(Resumable::open(self, mark)?))
     }
 }
@@ -132,7 +137,8 @@ struct Resumable {
 
 impl Resumable {
     fn open(view: &View, mark: Bookmark) -> Result<Self> {
-        let (cursor, view) = view.on_any_base(mark.needs, |view| Ok((mark.open(view)?, view.clone())))?;
+        let (cursor, view) =
+            view.on_any_base(mark.needs, |view| Ok((mark.open(view)?, view.clone())))?;
         Ok(Self { view, cursor, mark, heir: None })
     }
 

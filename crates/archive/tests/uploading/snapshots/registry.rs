@@ -93,6 +93,12 @@ impl Registry for InLog<'_> {
         Ok(self.version(if is_stale { self.world.below(versions + 1) } else { versions }))
     }
 
+    fn since(&self, position: Position) -> Result<Option<Vec<Register>>, ArchiveError> {
+        let history = self.history.borrow();
+        let numbers = history.partition_point(|it| it.0 <= position)..=history.len();
+        Ok(Some(numbers.map(|it| self.version(it).register).collect()))
+    }
+
     async fn change<T>(
         &self,
         change: impl Fn(&mut Register, Position) -> Option<T>,
