@@ -26,4 +26,15 @@ Running the statement again was not chosen, since rows may have left, and an ope
 
 **Cost.** A cache's cursors copy each key that they give. A lender counts as lost as soon as its connection closes, and not 2 s later, so a brief cut can leave the cache cold.
 
-**What remains.** The read still fails if the horizon or the floor of reads has moved meanwhile, since the new files may lack its versions. K39, where emptied caches were seen to fail others' requests, was not reproduced or traced.
+## The same, once the horizon has moved
+
+**Found by** the `cachefix3` tester, a model. After any move of the horizon, the statements got `YD003` again. With a retention period that is always.
+
+**Cause.** The store refused every base with a later horizon or floor of reads, whatever the read needed.
+
+**Fix.** Each read names the earliest state that it depends on, and whether it can meet records of reads. Only those are compared with the new base.
+
+**Tests.** `caches/horizon_stops_resumed_reads`, and `a_read_at_or_after_the_next_base_s_horizon_goes_on` in `crates/store`.
+
+**What remains.** A read of a state that the horizon has passed meanwhile still fails, as does a whole `history` that began before the move. The other lender may have dropped those versions, so nothing can give them.
+K39, where emptied caches were seen to fail others' requests, was not reproduced or traced.

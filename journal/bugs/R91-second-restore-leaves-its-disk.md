@@ -11,8 +11,12 @@ Anything else stays, and the run is refused. A node's link or mount point is nev
 
 **Cost.** What 0.5.0 left behind a link or a mount point has no such proof. The error names the folder, and the operator empties it.
 
-**Left.** A linked `keys` or `bundles` has no label, so its link is deleted as before, and the second run writes them under `--dir`. Refusing those stopped ordinary work, as the `opsfix3` tester, a model, showed: `operations/restore_stuck_on_linked_keys`, which is still expected to fail. A mount point with `lost+found` is refused even at the first run.
+**Keys and bundles** have no label. Their link was at first deleted, and the second run wrote them under `--dir`. Refusing them stopped ordinary work, as the `opsfix3` tester, a model, showed.
+Now `unfinished` gets a digest of what a run has left behind such a link or mount point, and the next empties it only if that still matches. A mark in the folder was not chosen, since it would outlive keys that were copied over it.
+A run that is killed while it writes or deletes those files leaves no match, so the next names the folder and stops.
 
-**Tests.** `operations/second_restore_leaves_its_disk` and `second_restore_erases_linked_log`.
+**`lost+found`** no longer counts as content, and is neither copied to other nodes nor bundled.
+
+**Tests.** `operations/second_restore_leaves_its_disk`, `second_restore_erases_linked_log`, `restore_stuck_on_linked_keys` and `second_restore_keeps_others_keys`.
 
 **What failed.** Emptying the folder through its link passed the script. The `diskfix2` tester, a model, showed that it erases another cluster's log which has since been put there: `operations/second_restore_erases_linked_log`.

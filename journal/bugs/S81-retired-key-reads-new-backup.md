@@ -1,8 +1,8 @@
 # S81: after `rotate-key`, an auditor's old keys still read new backups
 
-**Found by** a tester's lead, which the `archive` fixer, a model, showed. **It is open,** and one fix was undone.
+**Found by** a tester's lead, which the `archive` fixer, a model, showed. One fix was undone.
 
-**Cause.** A backup's key is always derived from `checkpoint.key`, and `archive key` prints that one too.
+**Cause.** A backup's key was always derived from `checkpoint.key`, and `archive key` prints that one too.
 
 **What failed.** `backup` wrote with the newest key of its folder's `archive.key`, and warned if the cluster had a newer one. The `opsfix3` tester, a model, showed that this was worse than the bug:
 
@@ -11,6 +11,15 @@
 - After `archive stop` there was no warning.
 
 Taking the key from the cluster was weighed too. If the operator has lost the file, every backup would then be useless, and a backup is the way out.
-A fix must prove that the key is this cluster's, and add to a backup without opening its last part.
 
-**Test.** `archives/retired_key_reads_new_backup`, which is expected to fail.
+**Fix.** The cluster says which key is its newest, and the folder supplies it.
+
+- `backup` asks a projection for the ids of the keys, or else the log replicas. It writes with the newest if `rotate-key` made it and the folder has it. So another cluster's key is never used, nor one that the operator has lost.
+- `archive stop` and a restore keep all the ids, and not just the first, since their number tells a rotated key.
+- A part under a key that the cluster names, and the folder lacks, is checked without being opened. The run goes on from its signed header.
+
+**Cost.** A backup's parts from after a rotation need `archive.key`. Each run asks the cluster twice more. It all waits for cluster version 7, since 0.5.0 could not add to such a backup.
+
+**What is left.** A machine without the file still writes under the retired key, and warns. It could be given the key, but nothing would then show that the operator has it.
+
+**Tests.** In `archives`: `retired_key_reads_new_backup`, `backup_takes_retired_key_silently` and `rotated_backups_are_restorable`, and the two above.

@@ -37,5 +37,25 @@ All three have one cause: the one that waited went by the other's word. Now each
 
 **Tests.** `archives/slow_joiner_keeps_turn` is level after 9 s (one run, debug build, load of 100). `turns.rs` has all three cases on a virtual clock.
 
-**Still open.** The `opsfix3` tester, a model, put twelve projections on one link of 3 MB/s each way. From the first full join on they step in one by one, and a lost site loses 58 s, as it did before the deadline: `archives/shared_link_still_stampedes`.
+## No long step frees the turn
+
+The `opsfix3` tester, a model, put twelve projections on one link of 3 MB/s each way. From the first full join on they stepped in one by one, and a lost site lost 58 s.
 Giving every join and take-over a turn of 120 s was tried, and lost 58 s too.
+
+| Cause | Fix |
+|---|---|
+| A turn ran out by the clock, so any long step let the next one in | It lasts while small writes of its holder succeed. A second thread makes them during a step |
+| `head` stood still for a whole join, 23 s there, even with one projection | A join runs on its own thread, beside the small parts. Only the uploader raises `head` |
+| Each rehearsal read any part that lay past `head` | It reads none, and rests for twenty times what its trial writes took, from 10 to 60 s |
+| Those whose deadline had passed all stepped in at once | Each allows one transfer for each that is before it in line. On fast storage that is nothing |
+| The uploader read four small parts again every 4 s. A slow step made larger ones, and so a slower step | It reads about 32 KiB a second again, and at least one part |
+| Once writes paused, every projection read every small part | While another is uploading, only the first two in line do. The rest go by the listing |
+
+**What failed.** With all that, the script still lost 29 s. The uploader looks at a joined part's header before it publishes it, and read only 4 KiB for that. A header holds whole tiles of the tree, and is longer from about 110 entries on.
+So it joined again, in the step. The tests' log was too short to show that. The same read made `archive status` fetch whole parts, and kept the sweep from telling another cluster's small part. All three now decode only the first fields.
+
+**Result.** `archives/shared_link_still_stampedes` loses under 1 s (one run, debug build, load of over 400). On the virtual clock, `turns.rs` has twelve on a shared link: the lag stays within 4 s through three joins, and one works off a backlog alone.
+
+**Cost.** Two more threads for each archive. A write of 32 KiB every 2 s during a long step, which the storage refuses or discards. Decay in a large small part may be found later.
+
+**What is left.** One that takes over reads the last part and writes the next before any small part. On that link this can take 35 s, with one projection as with twelve.

@@ -83,6 +83,12 @@ def check() -> list[str]:
 
 
 if "OWN_MOUNTS" not in os.environ:
-    command = ["unshare", "--mount", *["--map-root-user"] * (os.geteuid() != 0), sys.executable, *sys.argv]
+    command = [
+        "unshare",
+        "--mount",
+        *["--map-root-user"] * (os.geteuid() != 0),
+        sys.executable,
+        *sys.argv,
+    ]
     os.execvpe("unshare", command, {**os.environ, "OWN_MOUNTS": "1"})
 run(check)

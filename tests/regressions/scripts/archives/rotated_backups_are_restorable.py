@@ -27,7 +27,9 @@ def check() -> list[str]:
         def judge(backup: Path) -> list[str]:
             daybook("verify", "--data", backup, "--keys", safe).check_returncode()
             opens = daybook("verify", "--data", backup, "--keys", former).returncode == 0
-            return [f"a retired key opens `{backup.name}`"] * (opens and os.environ.get("CONTROL") != "1")
+            return [f"a retired key opens `{backup.name}`"] * (
+                opens and os.environ.get("CONTROL") != "1"
+            )
 
         for n, folder in enumerate([c.dir, other, c.dir, other]):
             c.connect().execute(f"CREATE TABLE t{n} (id INT)")

@@ -1,0 +1,13 @@
+# H67: a retired snapshot kept a full archive full
+
+**Found by** the `operator4` tester, a model. 0.5.0 has it too.
+
+**How it showed.** A third snapshot only just fitted, and the log took the last free room while the first waited out its grace. Nothing was archived again.
+
+**Cause.** A sweep waited until the entry that decides the deletion was archived, and that entry needed the room. The pieces of a publisher that was killed stuck in the same way.
+
+**Fix.** The wait is there because a restore goes by the archived log. So after 2 s of it, the sweep deletes all that the newest register does not need, and that no version from the archive's end on keeps. Those versions come from the store's history.
+
+**What is left.** If the horizon has passed both the archive's end and the register's version there, the sweep still waits. So does a snapshot that the archived log names as one of its last two.
+
+**Test.** `archives/retired_snapshot_keeps_archive_full`. The seeded tests of snapshots run the early sweep too.
