@@ -36,5 +36,7 @@ Running the statement again was not chosen, since rows may have left, and an ope
 
 **Tests.** `caches/horizon_stops_resumed_reads`, and `a_read_at_or_after_the_next_base_s_horizon_goes_on` in `crates/store`.
 
+The simulator's seed 3000000000000032 then showed an older gap. A second read of bytes that had come garbled never asked a lender that had missed a renewal and was back. It is now asked once.
+
 **What remains.** A read of a state that the horizon has passed meanwhile still fails, as does a whole `history` that began before the move. The other lender may have dropped those versions, so nothing can give them.
 K39, where emptied caches were seen to fail others' requests, was not reproduced or traced.

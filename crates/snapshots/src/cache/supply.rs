@@ -145,13 +145,18 @@ impl<R: Reach> Supply<R> {
         // Nobody else need have this file, so a lender that is only busy is waited for. If it has
         // gone, its successor is: the store then goes on with the read from that one's files.
         let Some(lender) = lender else { return Err(problem) };
-        while !(shelf.is_left.load(Relaxed) && shelf.has_lost_lender.load(Relaxed)) {
+        loop {
+            let has_gone = shelf.is_left.load(Relaxed) && shelf.has_lost_lender.load(Relaxed);
             let is_connected = self.is_connected(lender);
-            if is_connected && let Some(bytes) = ask(lender) {
+            // One that missed a renewal may be back, so it is asked at least once.
+            if is_connected
+                && (!has_gone || owner.is_none())
+                && let Some(bytes) = ask(lender)
+            {
                 return Ok(bytes);
             }
             let may_wait = is_connected || self.reach.is_for_client(patience);
-            if !(may_wait && self.reach.pause(patience)) {
+            if has_gone || !(may_wait && self.reach.pause(patience)) {
                 break;
             }
         }
