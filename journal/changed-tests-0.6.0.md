@@ -120,7 +120,7 @@ Other new scripts had no original at hand. Those up to 1bf1571c were compared wi
 
 | Change | What now passes | Narrowest fix |
 |---|---|---|
-| `is_shed_after_outcome` in `tests/faults` | An early `40003` in place of `57P01`, beside any fault, though P8 forbids it. It was widened from storms to all runs after one failed | Require that its own projection was sick, and keep an open script for P8 |
+| `is_shed_after_outcome` in `tests/faults` | An early `40003` in place of `57P01`, beside any fault, though P8 forbids it. It was widened from storms to all runs after one failed | Done: [H47](bugs/H47-waits-pass-their-limit.md) is fixed, and the excuse is gone |
 | `met_stalled_disk`, 3144fe34 | In storms, a `synced` role's `YD003` at once, from a stall of its disk until healing, even with the log in reach | Require that the wait limit ran out and the log was away |
 | The simulator's `40001` after a cancelled long result, 6e4c21a9 | Any write to its table excuses it, even if no row had left | Record whether rows left, and require that |
 | The simulator's `40001` after a `diff()`, 6e4c21a9 | Any change of the table's columns excuses it. The seed showed only a swap of names | Count only another table, or a column that the diff reads |

@@ -32,7 +32,7 @@ The first random runs failed through a fault of the model, which gave two proces
 
 ## The simulator
 
-A campaign of 20,000 fresh seeds was stopped for lack of time after 17,705. It ran before the fixes of H61 and those for peers of 0.5.0. No check of safety failed. Four seeds [missed the bound on catching up](bugs/R81-disk-barely-fits-copy.md). In three, the simulator emptied a third replica of five beside one that it had paused for good, which it no longer does. Seed 13672426628715 failed with the same message as those, and was not traced.
+A campaign of 20,000 fresh seeds was stopped for lack of time after 17,705. It ran before the fixes of H61 and those for peers of 0.5.0. No check of safety failed. Four seeds [missed the bound on catching up](bugs/R81-disk-barely-fits-copy.md). In three, the simulator emptied a third replica of five beside one that it had paused for good, which it no longer does. Seed 13672426628715 failed with the same message as those, and passes since that change.
 
 ## Cost
 

@@ -37,4 +37,8 @@ Writes are slower beside reports (K63): [an earlier comparison](../report-queue.
 
 After an unplanned election, writers still wait for the entry. Its bytes must cross before anything later is applied.
 
-**Open.** The `opsfix3` tester, a model, found that a handover waits only for single entries of over 2 MiB, and not for a backlog of smaller ones: `availability/handover_beside_entries_of_2mb`.
+**A backlog of smaller entries.** The `opsfix3` tester, a model, found that a handover waited only for single entries of over 2 MiB. Smaller ones now add up to that: the scenario `handover-drains-backlog`.
+Only those from before the drain count, or a steady load would keep moving its end. `daybook lead` now also waits for a projection that is merely far behind.
+
+**Open.** A drain lasts 6 s at most, and `availability/handover_beside_entries_of_2mb` has a backlog of 8 s. Its write no longer gets `YD003`, but the projection then sheds its client.
+A longer drain would only move that edge, and would delay every stop beside a slow projection.

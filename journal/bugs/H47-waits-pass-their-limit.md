@@ -22,6 +22,13 @@
 
 **What failed.** A cancel was also let end an error's wait for its record. A request's stored error then became `40003`, as `transactions/canceled_request_keeps_error` showed. That wait again ends only at the limit. The cancel of `advance_horizon` first polled by a timer, on a thread that may have none. `an_entry_that_was_dated_in_the_future_expires_nothing` panicked on that, so it now blocks in short steps.
 
-**What is left.** After its limit, an error's record may take 0.1 s more to be written.
+**An early `40003`.** The storms of `tests/faults` showed it, and were excused for it. A projection that sheds ends its clients' waits to catch up, and each gets `57P01`. That would hide a request's outcome, so a repeat got `40003`, long before its limit.
+A session now notes that it has committed, or has found or recorded its id's outcome, and its waits then begin again until the limit. The excuse is gone. Such a client stays up to one wait limit longer on a sick projection.
+Not shedding any request with an id would be simpler, but would keep every careful client there.
 
-**Tests.** `an_error_that_finds_no_room_ends_its_session_at_the_limit_or_a_cancel`, and `limits/error_waits_without_limit`.
+**An ending with no record.** The error that finds no room now gets a record without its statement, beyond the reserve. So does any other error that ends a session. Each session has one, and logins are refused by then, so the queue stays bounded.
+
+**What is left.** After its limit, an error's record may take 0.1 s more to be written. Without that wait, a kill could lose it.
+A wait of a system table for the log is still ended early, if an earlier statement of the same message has committed. A login that is refused for lack of room has no record.
+
+**Tests.** `an_error_that_finds_no_room_ends_its_session_at_the_limit_or_a_cancel`, `shedding_ends_no_wait_of_a_request_that_has_an_outcome` and `limits/error_waits_without_limit`.

@@ -12,8 +12,21 @@
 
 **Tests.** The script, and `unfinished_files_count_as_room_for_a_copy`.
 
-## Other misses of the bound, which are open
+## Four seeds, and a round trip from before the healing
 
-Fresh seed 13672426612275 missed it on the tree that brought pledges. A clogged path had left a projection's fetch with a round trip of 1.47 s. After healing its stream brought nothing more, and a fetch allows three round trips of silence (`Fetch::review`). Its pings were answered at once, but they are not timed.
+In each, a loss was noticed only after three round trips, as last timed during the fault.
 
-Seeds 13672426614923, 13672426614949 and 13672426627699 missed it with one log replica. They were not traced.
+| Seed | What was lost | Fix |
+|---|---|---|
+| 13672426627699 | The source restarted, and ignored pulls for a stream that it did not know | It says that it has no such stream: `a_stream_that_its_source_has_forgotten_is_opened_again_at_once` |
+| 13672426612275 | One piece, on a path that a clog had timed at 1.47 s | A gap is allowed three of the least round trips, and not of the last |
+| 13672426614923, 13672426614949 | The asks for a long entry's parts | A silent lender is asked a question, and once that is answered no round trip is allowed for: `a_round_trip_that_a_fault_has_stretched_does_not_put_off_asking_again` |
+
+Neither answer needs a new message, and 0.5.0 ignores both. The first is an empty piece that ends a parcel, and the second gives back the question's offset.
+
+**Not taken.** Asking again at once when the question is answered. A lender that cannot read the entry answers only the question, and would never be left.
+Timing the question would make a slow link's own parts look lost.
+
+**Wrong guesses.** The last two seeds also trim the log, so I first suspected the archives, and then an overflow in the count of owed bytes.
+
+**Open.** The bound counts entries, so one large entry on a narrow link misses it: `availability/catch_up_bound_large_entry`.

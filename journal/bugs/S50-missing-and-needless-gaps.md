@@ -22,5 +22,6 @@ That tester also showed that a zeroed page at the end of a ring's frames passed 
 - After a reboot, damage to only the end of a ring looks like a torn write, and an old copy of its files like the ring itself: `old_ring_leaves_no_gap`.
   In eight runs of eight, that script's read changed no file of the replica's but `witness-1`. With the old copy back, every byte that is left is as after a power cut just before the read.
   A gap for one is so a gap for both, and the manual promises none for a power cut and a lost projection. A second sync in the log's own files would be undone by a copy of the folder.
-- A [stream that was born lost](../stream-born-lost.md) still leaves a gap if its writer ends first.
+- A [stream that was born lost](../stream-born-lost.md) still leaves a gap if its writer ends first: `open_a_stream_that_was_born_lost_leaves_no_gap` is expected to fail.
+  A new ring could note the first census that it hears, but that message may be an old one, and a wrong guess hides a true gap.
 - A projection whose disk has failed, and which cannot commit, has nowhere to keep its refusals. A gap covers them.

@@ -19,5 +19,6 @@ Charging the compressed size was weighed. A batch mixes roles, so one's noise wo
 
 **The limit that stays.** Every read must be recorded, and the benchmark's own lookups add megabytes a second. Any rate that lets them through fills a disk in the end, as a role's inserts do.
 A quota would refuse a pharmacy's ordinary reads. Trimming bounds the log's disks.
+`open_a_role_cannot_fill_the_log_with_short_records`, in `crates/read-log`, is expected to fail.
 
 **Tests.** In `read_log/`: `cancel_outruns_the_pace`, `short_reads_fill_log`, `one_grant_still_fills_log` and `paced_session_cannot_be_ended`.
