@@ -9,5 +9,6 @@
 **Fix.** Both are narrowed: a misspelt object is no role, and a receipt is `daybook.receipt`.
 
 **Left.** A receipt whose answer those rules do change fails, with the hint at corrections. Nothing replays it by 0.5.0's rules.
+That was weighed and not built. It would keep a second sieve, with each omission of [S49](S49-readers-omits-reader.md), only to confirm an answer that left a reader out. `read_log/receipt_of_omission_refuted` shows it.
 
 **Test.** `read_log/old_readers_receipt_refuted`.

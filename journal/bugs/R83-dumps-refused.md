@@ -25,4 +25,4 @@ The `clients4` tester, a model, found three more:
 
 **Cost.** A dump binds each definition twice more.
 
-**Left.** Such a formula that 0.5.0 stored still stops a restore. So may `USING` of a domain over an enum.
+**Left.** Such a formula that 0.5.0 stored still stops a restore (`upgrades/old_formula_stops_restore`). PostgreSQL has no immutable spelling of a cast between arrays of enums and text. So may `USING` of a domain over an enum.

@@ -9,6 +9,6 @@
 **Fix.** An invitation's error is recorded as an error at Parse is, and a repeat is given it before it looks at any table.
 A repeated `COPY TO` writes its query from the columns of the first try's position. The record's format is unchanged.
 
-**What is left.** If the horizon has passed that position too, such a `COPY TO` still goes by today's columns.
+If that position has expired, it tries the columns of each stored result, and `*`, and takes the query whose fingerprint the record has.
 
-**Test.** `transactions/repeat_with_copy_refused`.
+**Tests.** In `transactions`: `repeat_with_copy_refused` and `expired_copy_repeat_refused`.

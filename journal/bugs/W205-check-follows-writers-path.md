@@ -15,6 +15,7 @@ A new view must give `table_id` its table's schema, since a bare name followed t
 
 **Cost.** A definition of 0.5.0 that spelt an OID got a number, and now gets `0A000` until it is replaced.
 
-**What is left.** One that 0.5.0 stored with `to_regclass` or `table_id` still looks on each session's path. Failing it would stop writes that work today.
+**What is left.** One that 0.5.0 stored with `to_regclass` or `table_id` still looks on each session's path. Failing it would stop writes that work today. `upgrades/old_lookup_follows_path` shows it.
+A check or a default has no path stored with it, so one catalog can come from an author who meant `public`'s table, and from one who meant each tenant's own, as PostgreSQL allows. A fixed path gives the second wrong answers, and refusing a name that has a namesake stops it.
 
 **Tests.** `schema/check_and_default_follow_writer`, `schema/definitions_convert_no_names`, `schema/accepted_definition_never_works`, `schema/check_still_follows_path` and `upgrades/old_check_spells_no_name`.

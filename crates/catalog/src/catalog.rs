@@ -282,6 +282,11 @@ impl Catalog {
         Space(spaces::FIRST_USER.0 + self.issued.spaces - 1)
     }
 
+    /// Whether a type's id has been issued, and no type has it any more.
+    pub fn has_dropped_type(&self, id: Space) -> bool {
+        id.0 < spaces::FIRST_USER.0 + self.issued.spaces && self.type_by_id(id).is_none()
+    }
+
     /// Counts a space that `role` has taken since they became scarce, and returns its total.
     pub fn count_late_space(&mut self, role: RoleId) -> usize {
         let count = self.issued.late_spaces.entry(role).or_default();

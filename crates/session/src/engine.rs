@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use daybook_catalog::{Catalog, CatalogCache, ClusterKey};
 use daybook_disk::Disk;
+use daybook_format::Space;
 use daybook_projection::Projection;
 use daybook_proof::NoteKey;
 use daybook_query::{Limits, Scratch, ScratchLimits};
 use daybook_queue::{Capacity, Queue};
 use daybook_read_log::{Folder, ReadLog, Witnesses};
-use daybook_value::Result;
+use daybook_value::{Result, Type};
 use daybook_write::Writer;
 use ring::hmac;
 
@@ -185,6 +186,22 @@ impl Engine {
     /// Asks a session to stop its statement. A commit that is under way is never interrupted.
     pub fn cancel(&self, key: CancelKey) {
         self.0.callers.cancel(key);
+    }
+
+    /// The type to tell a client. Drivers look an enum up in today's catalog, so one that has been
+    /// dropped is told as text, which has the same bytes.
+    pub fn type_to_tell(&self, ty: Type) -> Type {
+        let is_dropped = |id| self.0.local_catalog().is_ok_and(|it| it.has_dropped_type(Space(id)));
+        match ty.enum_id() {
+            Some(id) if is_dropped(id) => {
+                if ty.is_array() {
+                    Type::TEXT_ARRAY
+                } else {
+                    Type::Text
+                }
+            }
+            _ => ty,
+        }
     }
 
     pub fn stats(&self) -> Stats {

@@ -187,6 +187,10 @@ impl Session {
         Interrupter(Arc::clone(self.caller()))
     }
 
+    pub fn engine(&self) -> &crate::Engine {
+        &self.caller().engine
+    }
+
     pub fn cancel_key(&self) -> CancelKey {
         self.caller().key
     }

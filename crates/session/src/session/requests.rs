@@ -56,22 +56,32 @@ impl Session {
         source: &CopySource,
         outer: &Call,
     ) -> Result<Option<String>> {
-        let Some(name) = source.whole_table().filter(|_| self.settings().as_of.is_none()) else {
+        let Some(whole_name) = source.whole_table().filter(|_| self.settings().as_of.is_none())
+        else {
             return Ok(None);
         };
         let Some((record, first)) = self.repeated_request()? else { return Ok(None) };
-        let (job, (schema, name)) = (self.job(outer.clone()), split_name(name)?);
+        let (job, (schema, name)) = (self.job(outer.clone()), split_name(whole_name)?);
         let (shared, view) = (self.shared(), self.shared().projection.view());
+        let was_sent = |sql: &str| {
+            let shape = Some(Fingerprint::shape(shared, &Outline::of(sql)));
+            record.steps.iter().any(|step| step.shape == shape)
+        };
         for snapshot in [first.previous(), first].into_iter().flat_map(|at| view.at(at)) {
             let catalog = shared.catalogs.of(&snapshot)?;
             let table = catalog.resolve(&job.path(&catalog, &catalog), schema, name);
             let sql = source.sql(table.and_then(|it| it.as_table()).map(|it| &**it));
-            let shape = Some(Fingerprint::shape(shared, &Outline::of(&sql)));
-            if record.steps.iter().any(|step| step.shape == shape) {
+            if was_sent(&sql) {
                 return Ok(Some(sql));
             }
         }
-        Ok(None)
+        // That definition may have expired, but the stored rows have its columns.
+        let results = record.steps.iter().flat_map(|step| &step.result);
+        let by_results = results.filter(|stored| stored.has_rows()).map(|stored| {
+            let columns = stored.columns().iter().map(|it| it.name.clone()).collect();
+            CopySource::Table { name: whole_name.to_vec(), columns }.sql(None)
+        });
+        Ok(by_results.chain([source.sql(None)]).find(|sql| was_sent(sql)))
     }
 
     /// A query of the past is no part of its transaction, but a repeat must be able to get past it.

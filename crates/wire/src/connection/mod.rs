@@ -102,8 +102,8 @@ impl Connection {
         Self {
             stream,
             interrupter: session.interrupter(),
+            out: Output::describing_by(session.engine().clone()),
             session,
-            out: Output::default(),
             cut_short: Output::default(),
             unsent_fate: Fate::default(),
             last_fate: Fate::default(),

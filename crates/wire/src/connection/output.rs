@@ -5,11 +5,12 @@ use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
-use daybook_session::{Permit, UNCHECKED_BYTES};
-use daybook_value::SqlError;
+use daybook_session::{Column, Engine, Layout, Permit, UNCHECKED_BYTES};
+use daybook_value::{SqlError, Type, Value};
 use tokio::io::AsyncWrite;
 
 use crate::backend::Messages;
+use crate::frontend::{Format, Formats};
 use crate::login::Stream;
 use crate::socket::{Stall, unless_stalled};
 
@@ -21,6 +22,8 @@ pub struct Output {
     messages: Messages,
     /// Each is for the rows that start at its offset. Invariant: in rising order.
     permits: VecDeque<(usize, Permit)>,
+    /// It knows which enums have been dropped. `None` if messages are only copied here.
+    engine: Option<Engine>,
 }
 
 impl Deref for Output {
@@ -38,6 +41,46 @@ impl DerefMut for Output {
 }
 
 impl Output {
+    pub fn describing_by(engine: Engine) -> Self {
+        Self { engine: Some(engine), ..Self::default() }
+    }
+
+    fn type_to_tell(&self, ty: Type) -> Type {
+        self.engine.as_ref().map_or(ty, |engine| engine.type_to_tell(ty))
+    }
+
+    /// `None` if each is told with its own type.
+    fn columns_to_tell(&self, columns: &[Column]) -> Option<Vec<Column>> {
+        let told = |it: &Column| Column { name: it.name.clone(), ty: self.type_to_tell(it.ty) };
+        let differs = columns.iter().any(|it| self.type_to_tell(it.ty) != it.ty);
+        differs.then(|| columns.iter().map(told).collect())
+    }
+
+    pub fn parameter_description(&mut self, types: &[Type]) {
+        // A binary array has its element's OID, which must be the plan's.
+        let told = |&ty: &Type| if ty.is_array() { ty } else { self.type_to_tell(ty) };
+        let types = Vec::from_iter(types.iter().map(told));
+        self.messages.parameter_description(&types);
+    }
+
+    pub fn description(&mut self, columns: Option<&[Column]>, formats: &Formats) {
+        let told = columns.and_then(|columns| self.columns_to_tell(columns));
+        self.messages.description(told.as_deref().or(columns), formats);
+    }
+
+    pub fn data_row(&mut self, layout: &Layout, formats: &Formats, row: &[Value]) {
+        let has_oid = |(place, Column { ty, .. }): (usize, &Column)| {
+            ty.enum_id().is_some() && ty.is_array() && matches!(formats.of(place), Format::Binary)
+        };
+        if layout.columns.iter().enumerate().any(has_oid)
+            && let Some(told) = self.columns_to_tell(&layout.columns)
+        {
+            let layout = Layout { columns: told.into(), context: layout.context.clone() };
+            return self.messages.data_row(&layout, formats, row);
+        }
+        self.messages.data_row(layout, formats, row);
+    }
+
     /// Call before each row of a result. `last` starts as `None`.
     pub fn guard_row(&mut self, permit: &Permit, last: &mut Option<usize>) {
         let at = self.len_bytes();

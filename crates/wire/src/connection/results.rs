@@ -8,7 +8,7 @@ use daybook_value::SqlError;
 use super::output::Output;
 use super::{Connection, Flow, SEND_BYTES, hangup};
 use crate::Fault;
-use crate::backend::{Messages, Signal};
+use crate::backend::Signal;
 use crate::frontend::Formats;
 use crate::input::Input;
 
@@ -27,7 +27,7 @@ impl Presentation {
     pub const SIMPLE: Self =
         Self { flow: Flow::Simple, formats: Formats::TEXT, is_described: true, statement: None };
 
-    pub fn describe(&self, columns: Option<&[Column]>, out: &mut Messages) {
+    pub fn describe(&self, columns: Option<&[Column]>, out: &mut Output) {
         if self.is_described && (columns.is_some() || self.flow == Flow::Extended) {
             out.description(columns, &self.formats);
             self.statement.iter().for_each(|statement| statement.note_description(columns));
