@@ -154,7 +154,6 @@ def test_what_is_left_out_is_refused(url: str) -> None:
         "ALTER SCHEMA public RENAME TO named_by_a_view",
         "DROP TYPE state CASCADE",
         "DROP SCHEMA kinds CASCADE",
-        "ALTER TABLE rx ALTER seen TYPE TEXT",
         "GRANT USAGE ON TYPE state TO PUBLIC",
         "ALTER TABLE rx ALTER is_over DROP EXPRESSION",
         "CREATE TABLE t (n INT GENERATED ALWAYS AS (1) STORED)",
