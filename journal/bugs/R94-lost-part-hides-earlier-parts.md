@@ -1,6 +1,6 @@
 # R94: one lost part hides sound earlier ones
 
-**Found by** the `storefix` tester, a model. **It is open.** The fix of W180 caused it, and stays, since the old bug served a fork's entries.
+**Found by** the `storefix` tester, a model. **It is a limit.** The fix of W180 caused it, and stays, since the old bug served a fork's entries.
 
 **How it shows.** After `restore --leave-log`, with one part gone from the only archive, entries of earlier parts get `YD003`. 0.5.0 served them.
 

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 
-use percent_encoding::percent_decode_str;
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use rand::seq::SliceRandom;
 use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 pub use tokio_postgres::{self as postgres, Client};
@@ -131,20 +131,49 @@ impl FromStr for Target {
 }
 
 impl Target {
-    /// One target for each host in the URL's list, in order.
+    /// One target for each host, in order, whether the URL lists them or its parameters do.
     pub fn each_host(&self) -> Result<Vec<Self>, ClientError> {
         let start = self.url.find('@').or_else(|| Some(self.url.find("://")? + 2));
         let (login, rest) = self.url.split_at(start.map_or(0, |at| at + 1));
-        let (hosts, rest) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));
-        hosts.split(',').map(|host| format!("{login}{host}{rest}").parse()).collect()
+        let (listed, rest) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));
+        let (path, query) = rest.split_once('?').unwrap_or((rest, ""));
+        let is_place =
+            |it: &&str| ["host=", "hostaddr=", "port="].iter().any(|&n| it.starts_with(n));
+        let (places, others): (Vec<_>, Vec<_>) = query.split('&').partition(is_place);
+        if places.is_empty() {
+            return listed.split(',').map(|host| format!("{login}{host}{rest}").parse()).collect();
+        }
+        let Some(places) = self.places() else { return Ok(vec![self.clone()]) };
+        places.map(|place| format!("{login}{path}?{place}&{}", others.join("&")).parse()).collect()
+    }
+
+    /// The parameters that name each host. `None` if their numbers do not fit, which a login reports.
+    fn places(&self) -> Option<impl Iterator<Item = String>> {
+        let config = &self.config;
+        let (hosts, given, ports) =
+            (config.get_hosts(), config.get_hostaddrs(), config.get_ports());
+        let count = hosts.len().max(given.len());
+        let fits = [hosts.len(), given.len()].iter().all(|&it| it == 0 || it == count)
+            && (ports.len() <= 1 || ports.len() == count);
+        let place = move |at: usize| {
+            let name = hosts.get(at).map(|host| match host {
+                Host::Tcp(name) => ("host", name.clone()),
+                Host::Unix(path) => ("host", path.display().to_string()),
+            });
+            let address = given.get(at).map(|it| ("hostaddr", it.to_string()));
+            let port = ports.get(at).or(ports.first()).map(|it| ("port", it.to_string()));
+            let say = |(key, value): (_, String)| {
+                format!("{key}={}", utf8_percent_encode(&value, NON_ALPHANUMERIC))
+            };
+            Vec::from_iter([name, address, port].into_iter().flatten().map(say)).join("&")
+        };
+        (fits && count > 0).then(|| (0..count).map(place))
     }
 
     /// Connects to the first of its hosts that is serving.
     pub async fn connect(&self) -> Result<Client, ClientError> {
-        // Hosts that parameters name, or give addresses to, cannot be parted.
-        let count = self.config.get_hosts().len();
-        let is_list = count > 1 && self.config.get_hostaddrs().is_empty();
-        let parted = is_list.then(|| self.each_host().ok()).flatten();
+        let count = self.config.get_hosts().len().max(self.config.get_hostaddrs().len());
+        let parted = (count > 1).then(|| self.each_host().ok()).flatten();
         let Some(mut hosts) = parted.filter(|hosts| hosts.len() == count) else {
             return self.log_in().await;
         };
@@ -260,5 +289,32 @@ mod tests {
         }
         let target: Target = "postgresql://a:b@db1:1,db2:2/daybook\n".parse().unwrap();
         assert_eq!(target.config.get_ports(), [1, 2]);
+    }
+
+    #[test]
+    fn hosts_that_parameters_name_are_parted_so_that_each_is_watched_alone() {
+        for (url, wanted) in [
+            ("@/d?host=a&host=b&port=1&port=2", ["a  1", "b  2"]),
+            ("@/d?host=a&port=7&host=b", ["a  7", "b  7"]),
+            ("@a:1/d?host=b&port=2", ["a  1", "b  2"]),
+            ("@a:1,b:2/d?hostaddr=127.0.0.1&hostaddr=::1", ["a 127.0.0.1 1", "b ::1 2"]),
+        ] {
+            let url = format!("postgresql://u:p{url}&application_name=x");
+            let describe = |Target { config, .. }: Target| {
+                assert_eq!(config.get_password(), Some(&b"p"[..]));
+                assert_eq!(
+                    (config.get_dbname(), config.get_application_name()),
+                    (Some("d"), Some("x"))
+                );
+                let ([Host::Tcp(name)], [port]) = (config.get_hosts(), config.get_ports()) else {
+                    panic!("{url} was not parted")
+                };
+                let address =
+                    String::from_iter(config.get_hostaddrs().iter().map(|it| it.to_string()));
+                format!("{name} {address} {port}")
+            };
+            let parted = url.parse::<Target>().unwrap().each_host().unwrap();
+            assert_eq!(Vec::from_iter(parted.into_iter().map(describe)), wanted);
+        }
     }
 }

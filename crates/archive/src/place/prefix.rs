@@ -1,5 +1,6 @@
 //! A prefix in a bucket as an archive's storage.
 
+use std::error::Error;
 use std::future;
 use std::pin::pin;
 use std::time::Duration;
@@ -19,6 +20,15 @@ use crate::{ArchiveError, Damage, Listed};
 
 /// How often a large file is looked for while its upload has no answer.
 const LOOK_GAP: Duration = Duration::from_secs(2);
+
+/// The cause of a write's failure, if the bucket is full or over its quota.
+#[derive(Debug, thiserror::Error)]
+#[error("the bucket has no room")]
+pub struct NoRoom;
+
+fn is_for_lack_of_room(error: &(dyn Error + 'static)) -> bool {
+    error.is::<NoRoom>() || error.source().is_some_and(is_for_lack_of_room)
+}
 
 pub struct Prefix {
     name: String,
@@ -137,6 +147,7 @@ impl Prefix {
         };
         match outcome {
             Err(AlreadyExists { .. } | Precondition { .. }) => Ok(false),
+            Err(error) if is_for_lack_of_room(&error) => Err(ArchiveError::Full(self.path(file))),
             outcome => outcome.map(|_| true).map_err(self.failed("write", file)),
         }
     }

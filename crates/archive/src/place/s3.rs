@@ -9,6 +9,7 @@ use object_store::client::{
 use object_store::path::Path as Key;
 use object_store::{BackoffConfig, ClientOptions, RetryConfig};
 
+use super::prefix::NoRoom;
 use super::{Prefix, SLOWEST_BYTES_A_SECOND};
 use crate::ArchiveError;
 
@@ -18,6 +19,8 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 /// Resets, throttling and silence are ridden out for this long.
 const PATIENCE: Duration = Duration::from_secs(45);
 const LONGEST_GAP: Duration = Duration::from_secs(3);
+/// How servers end the code of a quota's refusal, such as Ceph's and MinIO's. A full one says 507.
+const OVER_QUOTA: &str = "QuotaExceeded</Code>";
 
 /// `object_store`'s own client follows redirects, and would carry the session token and the
 /// records to whatever host one names. Nor does it send a conditional write again. Here every
@@ -51,6 +54,12 @@ impl Transport {
         // S3's word for a connection that stalled, under a status that is otherwise final.
         if parts.status == 400 && String::from_utf8_lossy(&body).contains(">RequestTimeout<") {
             return Err(passing(std::io::Error::other("400 RequestTimeout")));
+        }
+        let is_over_quota =
+            parts.status.is_client_error() && String::from_utf8_lossy(&body).contains(OVER_QUOTA);
+        if parts.status == 507 || is_over_quota {
+            // That kind is not retried.
+            return Err(HttpError::new(HttpErrorKind::Decode, NoRoom));
         }
         Ok(HttpResponse::from_parts(parts, body.into()))
     }
