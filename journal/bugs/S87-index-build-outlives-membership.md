@@ -8,4 +8,6 @@
 
 **Fix.** A build carries both, and checks both in each batch. It costs nothing that was measured.
 
-**Test.** The second round of `access/index_build_outlives_revoke`.
+The same tester saw a build write a few entries after `NOLOGIN` had returned, until the projection's sweep ended the session. The same check now covers that.
+
+**Tests.** The second round of `access/index_build_outlives_revoke`, and `access/index_build_outlives_nologin`.

@@ -258,8 +258,9 @@ impl Editor<'_, '_> {
 /// Every view is a security barrier.
 fn are_met(options: &ast::CreateTableOptions) -> bool {
     let written = options.to_string().replace('\'', "").to_ascii_lowercase();
-    let is_spelling = |value| written == format!("with (security_barrier = {value})");
-    written.is_empty() || ["true", "on", "false", "off"].into_iter().any(is_spelling)
+    let is_spelling = |value| written == format!("with (security_barrier{value})");
+    written.is_empty()
+        || ["", " = true", " = on", " = false", " = off"].into_iter().any(is_spelling)
 }
 
 fn rename_columns(columns: &mut [ViewColumn], renames: &[ast::ViewColumnDef]) -> Result<()> {

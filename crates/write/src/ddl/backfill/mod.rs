@@ -243,7 +243,8 @@ impl Build {
         let (table, index) = self.find(catalog)?;
         if let Some(Builder { login, role }) = terms.builder {
             let keeps_role = login == role || catalog.may_act_as(login, role);
-            if !keeps_role || !catalog.owns(role, table.id) {
+            let may_log_in = catalog.role(login).is_some_and(|it| it.login);
+            if !may_log_in || !keeps_role || !catalog.owns(role, table.id) {
                 return Err(denied(format!("must be owner of relation {}", table.name)));
             }
             let mut schema = catalog.schema(&table.schema).into_iter();
