@@ -1,5 +1,8 @@
 //! A lock is taken, holds off every writer, and lasts. A merged update passes every test.
 
+use std::time::Duration;
+
+use daybook_runtime::{Simulated, sleep};
 use daybook_session::{Session, Then};
 
 use crate::{Cluster, say};
@@ -155,8 +158,13 @@ async fn a_bulk_write_spares_more_locks_than_a_denial_names_and_waits_for_one_be
 }
 
 /// Each locker comes back at once for more rows than a denial names, so the last is never named.
-#[tokio::test]
-async fn a_bulk_write_gets_its_turn_among_batches_and_ends_an_idle_lock_beyond_them() {
+/// On a virtual clock, since a busy machine would make the batches outlast their leases.
+#[test]
+fn a_bulk_write_gets_its_turn_among_batches_and_ends_an_idle_lock_beyond_them() {
+    (0..4).for_each(|seed| Simulated::run(seed, write_among_batches()));
+}
+
+async fn write_among_batches() {
     let (cluster, [mut idle, first, mut bulk]) = start().await;
     bulk.query("INSERT INTO t SELECT generate_series(2001, 6400)").await.unwrap();
     idle.query("BEGIN; SELECT k FROM t WHERE k = 6400 FOR UPDATE").await.unwrap();
@@ -166,17 +174,18 @@ async fn a_bulk_write_gets_its_turn_among_batches_and_ends_an_idle_lock_beyond_t
         let rows = format!("k BETWEEN {from} AND {from} + 2099");
         say(&mut own, &format!("BEGIN; SELECT k FROM t WHERE {rows} FOR UPDATE")).await;
         batches.set(batches.get() + 1);
-        tokio::time::sleep(std::time::Duration::from_millis(1000 + u64::from(from) / 10)).await;
+        sleep(Duration::from_millis(1000 + u64::from(from) / 10)).await;
         say(&mut own, "ROLLBACK").await;
     };
     let write = async {
         while batches.get() < 3 {
-            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            sleep(Duration::from_millis(10)).await;
         }
         bulk.query("SET daybook.wait_limit = '30s'").await.unwrap();
         say(&mut bulk, "UPDATE t SET a = 'x'").await
     };
     tokio::select! {
+        biased;
         answer = write => assert_eq!(answer, ["UPDATE 6400"]),
         _ = async { tokio::join!(work(first, 1), work(second, 2101), work(third, 4201)) } => {}
     }

@@ -7,6 +7,7 @@ then leaves 6 MiB free. The uploaders must now join the small parts, which do no
 Expected: it fails after a minute, and names the full disk, as on 0.5.0.
 Got: it still waits after 130 s.
 CONTROL=1 deletes that file.
+Takes minutes.
 """
 
 import json

@@ -1,4 +1,4 @@
-"""A cache's lender hangs, or its disk does. `hanging.py` has what is expected. Needs cc and $WEED."""
+"""A cache's lender hangs, or its disk does. `hanging.py` has what is expected. Needs cc and $WEED. Takes minutes."""
 
 from hanging import hang_in_turn
 from rig import run

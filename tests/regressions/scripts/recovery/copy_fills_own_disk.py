@@ -8,6 +8,7 @@ Expected: it catches up (docs/guarantees.md, promise 5). With CONTROL=1 proj1 is
 proj2 replays the log onto the same disk in under three seconds.
 Got: it copies proj1's files beside its own until the disk is full, and keeps them. The copy cannot end, and its own
 store cannot flush. It stays `recovering`, after a restart too. The operator has nothing to free.
+Takes minutes.
 """
 
 import contextlib
