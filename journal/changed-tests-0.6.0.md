@@ -172,3 +172,21 @@ Other new scripts had no original at hand. Those up to 1bf1571c were compared wi
 
 Since then, `met_stalled_disk` needs the wait limit to have run out, the enum's script is back, and `archive.md` names W206. The other looser rows stand.
 After a failed run, and with no review, the pattern of `slow_lockers_fail_near_writers` came to allow `40003`, which a writer also gets at its wait limit.
+
+## The looser rows, afterwards
+
+The model that made these changes wrote this table, so it is no review.
+
+| Row | Now |
+|---|---|
+| `met_stalled_disk` | It excuses nothing if a later write went through that projection in time |
+| A `40001` after a cancelled long result | Rows must have left |
+| A `40001` after a `diff()` | The name must have meant another table, or the columns have changed both since and within its span |
+| `full_log_trims_after_outage` | Three replicas on 320 MiB. It passes |
+| The three tests of making way | Their old forms run without pledges, in `older_peers.rs`. They pass |
+| `connect_query`, 1.5 for a past integer, and corrections during an upgrade | Open scripts: `pool_connect_query_is_refused`, `past_integer_refuses_fraction` and `correction_precedes_version` |
+| A false receipt of 0.4.0 | It stands. To name only the corrections that apply, the verifier would need the old answer, which is what it lacks |
+| `sharing.py` | It stands. Neither Debian 12 nor conda-forge has PgBouncer 1.21, and a path that never runs would prove nothing |
+
+Two of the simulator's checks were wrong, and now allow more. A `YD002` for a named position may take a savepoint with it, as one for the snapshot could (seed 2064492688540693).
+An answer that is replayed at a later position is judged by the privileges up to there, since its names may mean other tables (seed 2064492688540397).

@@ -14,7 +14,24 @@ Its first runs broke no rule on writes or answers. They showed three faults of t
 | A `synced` role's `AS OF` got `YD003` | Its disk was slow or full, and the log was away too. The manual allows that | Excused at the wait limit while its own disk is so, in these runs alone |
 | `40003` came before the wait limit | A sick projection sent away a repeat that had found its outcome | It is judged as the `57P01` that it stands for. A run without storms met it too |
 
-**Not moved:** failing syncs, lost unsynced names, clocks, and faults of archives, caches and members. `tests/outside` and the simulator have those, though `tests/outside` does not overlap them.
+## Tempests
+
+`--exposed` adds wrong clocks, failing syncs, and faults of archives and members, on a trimmed log. It is a class of its own, so that the storms of a seed stay what they were.
+`scripts/test` runs each new fault alone. Overlapping them is left to the long form, since a seed does not fix the timing, and open bugs could then fail the run.
+
+The checks learnt three things, each only while such a fault is marked:
+
+- A projection whose sync fails reports `failed`, and may give `57P03` or an early `40003`.
+- An entry's time may be 150 ms off beside a wrong clock, and 450 ms if most of the log's are wrong.
+- A gap's ends move with its projection's clock.
+
+| Run, on 5 + 3 processes and 0.6.0 before its last fixes | Result |
+|---|---|
+| Seed 11, 10 tempests, load average 270, on a shared disk | No rule on data broke. Four `synced` reads waited over 1 s for their records with no stalled disk; the disk was not measured. One batch of two statements took 2.03 s with a limit of 1 s. The manual gives each statement its limit, and the check only the batch |
+| Seed 12 | The harness hung: `renew` needed a node that had ended, and nothing started it. Healing now goes on while commands run |
+| Seeds 13 and 14, 22 tempests, in memory | They showed the first of the three. With that known, both records pass |
+
+**Not moved:** lost unsynced names, caches, backups, and clients of a projection that joins.
 
 ## SQL beside trimming
 

@@ -22,6 +22,7 @@ from record import (
 )
 from statements import is_phased
 
+IO_ERROR = "Input/output error"
 #: After these a write may or may not have committed.
 UNKNOWN = {LOST, GAVE_UP, "40003", "57P01"}
 #: These depend on the rows, so the model must give them too.
@@ -148,14 +149,20 @@ class History:
         since = ends[-1] if ends else 0
         return {mark.kind for mark in self.marks if name in mark.nodes and since < mark.time < end}
 
-    def met_stalled_disk(self, operation: Operation) -> bool:
+    def _faults_met(self, operation: Operation) -> set[str]:
         names = {sample.name for sample in self.samples[operation.address] if sample.name}
         faults = (self.faults_on(name, operation.began, operation.ended) for name in names)
-        return any({STALL, FAILING_DISK} & kinds for kinds in faults)
+        return {kind for kinds in faults for kind in kinds}
 
-    def met_failing_disk(self, sample: Sample) -> bool:
+    def met_stalled_disk(self, operation: Operation) -> bool:
+        return bool({STALL, FAILING_DISK} & self._faults_met(operation))
+
+    def met_failing_disk(self, operation: Operation) -> bool:
+        return FAILING_DISK in self._faults_met(operation)
+
+    def failed_with_its_disk(self, sample: Sample) -> bool:
         is_failing = FAILING_DISK in self.faults_on(sample.name, sample.began, sample.ended)
-        return is_failing and "Input/output error" in (sample.problem or "")
+        return is_failing and IO_ERROR in (sample.problem or "")
 
     def saw_quick_commit(self, operation: Operation, slack: float) -> bool:
         """Whether a later write went through its projection, and returned `slack` before it did."""

@@ -6,7 +6,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 from findings import Findings, Rule
-from history import DATA_ERRORS, UNKNOWN, History, Peak
+from history import DATA_ERRORS, IO_ERROR, UNKNOWN, History, Peak
 from record import OK, ROLLED_BACK, Operation, Sample, summarize
 from statements import AUDITOR, FIRST_PASSWORD, SETUP, takes_locks
 
@@ -112,8 +112,13 @@ def _refusal_is_justified(history: History, operation: Operation) -> bool:
         # Clocks may run 2% apart.
         timed_out = operation.ended - operation.began >= 0.98 * operation.wait_limit
         return sent and (
-            timed_out or history.saw_recovery(operation) or history.may_be_damaged(operation)
+            timed_out
+            or history.saw_recovery(operation)
+            or history.may_be_damaged(operation)
+            or history.met_failing_disk(operation)
         )
+    if outcome == "57P03":
+        return history.met_failing_disk(operation) and IO_ERROR in operation.message
     if outcome == "40001":
         return bool(operation.tag) and bool(operation.results)
     if outcome == "XX001":
@@ -169,7 +174,8 @@ def hashes(history: History, findings: Findings) -> None:
     chain = history.chain
     for samples in history.samples.values():
         for sample in samples:
-            findings.expect(Rule.HASH, sample.state != "failed", "a node failed:", sample)
+            is_sound = sample.state != "failed" or history.failed_with_its_disk(sample)
+            findings.expect(Rule.HASH, is_sound, "a node failed:", sample)
             shown = (sample.position, sample.hash), (sample.durable, sample.durable_hash)
             for position, digest in shown:
                 if position is not None and digest is not None:

@@ -13,9 +13,10 @@ import pytest
 from chain import HORIZON_KEY, decode, extend
 from checker import check, stages
 from findings import Findings, Rule
-from history import History
+from history import IO_ERROR, History
 from record import (
     DAMAGE,
+    FAILING_DISK,
     HEALED,
     OK,
     POWER_LOSS,
@@ -663,6 +664,19 @@ def readers_miss_an_answered_read(record: Record) -> None:
 def gap_for_a_minority_of_witnesses(record: Record) -> None:
     cause = "records of reads may be missing: most of the log replicas lost their disks"
     record.reads.append(ReadRow(GAP, "", last_read(record).projection, 0, cause=cause))
+
+
+@caught_by(Rule.HASH)
+def failure_that_a_failing_disk_does_not_explain(record: Record) -> None:
+    sample = next(sample for sample in record.samples if sample.hash)
+    record.marks.append(Mark(sample.began, FAILING_DISK, [sample.name]))
+    sample.state, sample.problem = "failed", "it disagrees with the log"
+
+
+@caught_by(Rule.REFUSAL)
+def failed_sync_on_a_sound_disk(record: Record) -> None:
+    read = find(record, "balance")
+    read.outcome, read.message = "57P03", IO_ERROR
 
 
 @caught_by(Rule.READ_LOG)

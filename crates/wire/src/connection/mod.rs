@@ -14,6 +14,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use daybook_memory::Footprint;
 use daybook_session::{
@@ -60,6 +61,9 @@ enum Mode {
 
 /// A client that mixes reads and writes seldom reads this many times in a row.
 const HABITUAL_READS: u8 = 32;
+/// How long a terminated session's socket has to take the error. One that has just joined a runtime
+/// takes nothing before that one's next turn.
+const LAST_WORD: Duration = Duration::from_millis(100);
 
 /// What a client has lately done. A new one counts as writing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -184,7 +188,10 @@ impl Connection {
                         }
                         tokio::time::timeout(limit, self.stream.shutdown()).await?
                     };
-                    unless_terminated(&self.interrupter, said).await;
+                    let mut said = Box::pin(said);
+                    if unless_terminated(&self.interrupter, &mut said).await.is_none() {
+                        _ = tokio::time::timeout(LAST_WORD, said).await;
+                    }
                     return false;
                 }
                 Fault::Disconnected(_) => return false,

@@ -164,7 +164,8 @@ async fn an_ending_that_replaces_an_error_is_recorded_in_its_place() {
         format!("FROM pg_stat_activity WHERE state = 'active' AND pid = {}", key(&a).session);
     while count(&mut operator, &format!("SELECT {running}")).await == 0 {}
     operator.query(&format!("SELECT pg_terminate_backend({})", key(&a).session)).await.unwrap();
-    assert!(a.answer().await.contains("error 57P01"));
+    let answer = a.answer().await;
+    assert!(answer.contains("error 57P01"), "{answer}");
     tokio::spawn(cluster.engine.clone().housekeep());
     cluster.engine.flush_read_log().await;
     let refusals = "SELECT FROM daybook.reads WHERE kind = 'refusal'";
