@@ -6,8 +6,10 @@
 
 **Cause.** The pooler sets a client's stamp on its next connection, and 0.5.0 refuses any but the blank one. Marks waited for cluster version 7, and stamps did not.
 
-**Fix.** Before that version every session reports the blank stamp, and a client that comes with it leaves the labels alone.
+**Fix.** Before that version, a session with any label reports one vague stamp, which 0.5.0 takes for the plain value. So a client with no label never meets another's.
 
-**Cost.** Until the version has risen, a plain `SET` behind a pooler can still label another client's work, as in 0.5.0.
+**What failed.** The first fix reported the blank stamp for all. The `sqlfix4` tester, a model, showed that one client's `25P01` then blocked every other's writes on that connection.
 
-**Test.** `upgrades/old_projection_refuses_pooled_stamp`.
+**Cost.** Until the version has risen, two pooled clients that both use a plain `SET` can still get each other's label, as in 0.5.0.
+
+**Tests.** `upgrades/old_projection_refuses_pooled_stamp` and `upgrades/refused_label_blocks_pool_in_upgrade`.

@@ -11,7 +11,8 @@ use daybook_value::{Result, SqlError, SqlState, Text, Value};
 use super::{Session, TransactionStatus};
 use crate::errors::needs_block;
 use crate::settings::{
-    BLANK, POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, STAMP, Settings, Taken, announces_client,
+    BLANK, POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, STAMP, Settings, Taken, VAGUE,
+    announces_client,
 };
 use crate::syntax::{Command, SettingCall, SettingUse};
 use crate::transaction::Work;
@@ -65,14 +66,11 @@ impl Session {
             && !matches!(self.baseline.get("application_name"), Ok((_, "psql")));
     }
 
-    /// A pooler takes a stamp to its other connections, and a projection of 0.5.0 refuses it.
-    fn may_stamp_labels(&self) -> bool {
-        self.shared().has_version(ClusterVersion::SEVENTH)
-    }
-
+    /// A pooler takes it to its other connections, which may be to projections of 0.5.0.
     pub(super) fn stamp_to_report(&self) -> Text {
         let stamp = self.settings().stamp(&self.baseline);
-        if stamp == BLANK || self.may_stamp_labels() { stamp } else { Text::new_static(BLANK) }
+        let is_understood = stamp == BLANK || self.shared().has_version(ClusterVersion::SEVENTH);
+        if is_understood { stamp } else { Text::new_static(VAGUE) }
     }
 
     /// A pooler has given the connection to a client with this `DateStyle`.
@@ -89,9 +87,8 @@ impl Session {
         self.guest.reported = None;
         let baseline = Arc::clone(&self.baseline);
         let (own, given) = (self.settings().stamp(&baseline), self.pooling.stamp_of(date_style));
-        // While labels are not stamped, a client that comes without a stamp of any may be theirs.
-        let is_known = self.may_stamp_labels() || given.is_some_and(|it| it != BLANK);
-        if is_known && given != Some(&own) {
+        if given.is_none_or(|it| it != own && it != self.stamp_to_report()) {
+            let given = given.filter(|&it| it != VAGUE);
             // If the labels may be this client's, it may neither use them nor go on without them.
             self.change(false, |settings| {
                 settings.change_hands(given.unwrap_or(&own), &baseline);

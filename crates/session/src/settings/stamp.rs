@@ -18,6 +18,8 @@ use super::label::Spent;
 pub const STAMP: &str = "datestyle";
 /// Of no labels. Nobody else spells it so, and earlier releases take it for the plain value.
 pub const BLANK: &str = "ISO,  MDY";
+/// Of any labels, before cluster version 7. Earlier releases take it for the plain value too.
+pub const VAGUE: &str = "ISO,   MDY";
 const PREFIX: &str = "ISO, MDY, daybook-";
 
 /// Whether a client that is announced with no stamp surely has no labels.
@@ -82,7 +84,7 @@ impl Settings {
     }
 
     pub fn is_stamp(date_style: &str) -> bool {
-        date_style == BLANK || date_style.starts_with(PREFIX)
+        [BLANK, VAGUE].contains(&date_style) || date_style.starts_with(PREFIX)
     }
 
     /// Drops the labels, for a client that had this stamp.
