@@ -55,5 +55,6 @@ The `logfix3` tester, a model, found three. Each needs a second fault on the sam
 
 Removing the bad `vote` would also free the room, but a crash just then would leave a disk that has forgotten its term.
 
-Bytes that were written in place may be only in the cache, so each start writes and syncs the ceiling again. That costs two syncs, and the room 8 KiB.
+Bytes that were written in place may be only in the cache, so each start syncs the ceiling. That costs two syncs, and the room 8 KiB.
+At first each start also wrote it. The `logfix4` tester, a model, showed that a full btrfs then lost a sound one: `restart_on_full_btrfs_deletes_ceiling`.
 No rule of elections changed. The last three tests in `crates/log/tests/log/unopenable.rs` show these cases on a simulated disk.

@@ -25,12 +25,34 @@ pub fn wanted(synced: Option<Term>, term: Term) -> Option<Term> {
     (synced < Some(Term(term.0 + MARGIN_TERMS))).then_some(Term(term.0 + 2 * MARGIN_TERMS))
 }
 
-/// Writes in place, which a full disk allows. One that cannot even so goes without, and gets `None`.
+/// Returns the ceiling that is now synced. A disk that cannot raise it goes without, and gets `None`.
+///
+/// It is written in place, which most full disks allow. One that copies on write does not, so a
+/// ceiling within a margin of `to` is only synced.
 pub fn raise(disk: &dyn Disk, cluster: ClusterId, to: Term) -> Result<Option<Term>, LogError> {
-    let file = disk.overwrite(FILE, 0, &record::encode(&(cluster, to)));
-    let is_raised = file.and_then(|file| file.sync()).is_ok();
-    if !is_raised {
+    let (term, file) = match load(disk, cluster).filter(|it| it.0 + MARGIN_TERMS >= to.0) {
+        Some(found) => (found, disk.open(FILE)),
+        None => (to, disk.overwrite(FILE, 0, &record::encode(&(cluster, to)))),
+    };
+    let is_synced = file.and_then(|file| file.sync()).is_ok();
+    if !is_synced {
         remove_if_present(disk, FILE)?;
     }
-    sync_folder(disk).map(|()| is_raised.then_some(to))
+    sync_folder(disk).map(|()| is_synced.then_some(term))
+}
+
+#[cfg(test)]
+mod tests {
+    use daybook_disk::SimDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_start_writes_only_a_ceiling_that_is_too_low() {
+        let (disk, cluster) = (SimDisk::new(0), ClusterId([7; 16]));
+        let start = |term| raise(&disk, cluster, wanted(None, Term(term)).unwrap()).unwrap();
+        assert_eq!([0, 2048, 2049].map(start), [4096, 4096, 6145].map(|it| Some(Term(it))));
+        disk.lose_power();
+        assert_eq!(load(&disk, cluster), Some(Term(6145)));
+    }
 }
