@@ -10,6 +10,7 @@
 
 **Not taken.** An empty answer would be true of the snapshot. But a follower goes on from `daybook.position`, which would take it back over changes that it has had.
 
-**Cost.** A reader that cannot move gets `55000` for a position that has not committed, too.
+**What failed.** The `sqlfix4` tester, a model, found that it also moved for a position that had not committed, and that a reader's cursor then got `40001` for its later rows.
+Now the error carries its position (`unborn_position_ends_transaction`), and a reader that has had a streamed result stays where it is (`feed_moves_reader_into_40001`).
 
 **Tests.** In `history`: `feed_denies_committed_position` and `block_moves_to_named_position`.

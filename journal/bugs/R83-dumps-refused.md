@@ -20,7 +20,7 @@ The `clients4` tester, a model, found three more:
 | How it showed | Cause | Fix | Script |
 |---|---|---|---|
 | Two views that 0.5.0 dumped were refused | A key was cast, but not its column under another cast. An array's cast had a modifier | An enum's column is cast there too, and no cast has a modifier | `dump_casts_break_more_views` |
-| "Cannot change data type of view column" | A view that relies on a key is restored as a stub with Daybook's types, and then replaced | Its dump has an outer query that casts to those | `dump_of_view_grouped_by_key` |
+| "Cannot change data type of view column" | A view that relies on a key is restored as a stub with Daybook's types, and then replaced | Its dump has an outer query that casts to those. At first it gave a `name` the wrong collation | `dump_of_view_grouped_by_key`, `dump_of_grouped_view_with_name` |
 | A foreign key on a domain over an enum "cannot be implemented" | PostgreSQL has no such key | Open. Refusing it would take away what works here, and a dump with the base type would lose the domain's rules | `dump_of_enum_domain_reference` |
 
 **Cost.** A dump binds each definition twice more.

@@ -53,11 +53,9 @@ impl Work {
                     result => result,
                 },
             };
-            let is_early = done.as_ref().is_err_and(|it| it.code == SqlState::BEYOND_COMMIT);
-            if !(is_early
-                && std::mem::take(&mut may_move)
-                && Box::pin(self.leave_passed_snapshot()).await?)
-            {
+            let awaited = done.as_ref().err().and_then(|it| it.awaited).map(Position::new);
+            let Some(awaited) = awaited.filter(|_| std::mem::take(&mut may_move)) else { break done };
+            if !Box::pin(self.leave_passed_snapshot(awaited)).await? {
                 break done;
             }
             result = self.run.get_mut().perform(&order, Pace::Brief).transpose();

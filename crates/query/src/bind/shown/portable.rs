@@ -64,8 +64,11 @@ impl Portable<'_> {
         let names = Vec::from_iter(view.columns.iter().map(|it| quote_identifier(&it.name)));
         let mut items = Vec::new();
         for (name, ViewColumn { ty, .. }) in names.iter().zip(&view.columns) {
-            let element = ty.element().unwrap_or(*ty);
-            let collation = if element.is_string() { " COLLATE \"default\"" } else { "" };
+            let collation = match ty.element().unwrap_or(*ty) {
+                Type::Name => " COLLATE \"C\"",
+                element if element.is_string() => " COLLATE \"default\"",
+                _ => "",
+            };
             let ty = type_name(*ty, self.catalog)?;
             items.push(format!("CAST({name} AS {ty}){collation} AS {name}"));
         }
