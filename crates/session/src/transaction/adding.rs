@@ -54,7 +54,9 @@ impl Work {
                 },
             };
             let awaited = done.as_ref().err().and_then(|it| it.awaited).map(Position::new);
-            let Some(awaited) = awaited.filter(|_| std::mem::take(&mut may_move)) else { break done };
+            let Some(awaited) = awaited.filter(|_| std::mem::take(&mut may_move)) else {
+                break done;
+            };
             if !Box::pin(self.leave_passed_snapshot(awaited)).await? {
                 break done;
             }

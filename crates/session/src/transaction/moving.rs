@@ -79,21 +79,25 @@ impl Work {
 
     /// For a statement that names a position after the snapshot, which may have committed since.
     /// Returns whether the transaction has moved to a later one.
-    pub(super) async fn leave_passed_snapshot(&mut self) -> Result<bool> {
+    pub(super) async fn leave_passed_snapshot(&mut self, awaited: Position) -> Result<bool> {
         let commit = self.caller.snapshot(ReadAt::Fresh).await?.view().tip().position;
-        let Some(passed) = self.run.take_if(|run| run.position() < commit) else {
+        let Some(passed) = self.run.take_if(|run| run.position() < awaited && awaited <= commit)
+        else {
             return Ok(false);
         };
         let message = format!(
             "this transaction reads position {}, and the statement needs a later one",
             passed.position()
         );
-        match self.move_from(passed).await? {
-            true => Ok(true),
-            false => Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-                .with_detail("What it has read has changed since.")
-                .with_hint("Ask in a new transaction.")),
+        // A cursor's later rows are compared only as they are taken, too late for one that only reads.
+        if !self.streams.is_empty() && !self.intent.writes() && !passed.txn.has_locks() {
+            self.run = Current::Own(passed);
+        } else if self.move_from(passed).await? {
+            return Ok(true);
         }
+        Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_detail("What it has read may have changed since.")
+            .with_hint("Ask in a new transaction."))
     }
 
     /// One that only reads keeps its old run unless it has moved. Returns false if its results differ.
