@@ -84,7 +84,13 @@ impl Archiving {
             Some(old) => self.read_back((old, commit), &new, &keys)?,
             None => ReadBack::default(),
         };
+        let leaves_one = old.iter().flat_map(|it| &it.places).any(|it| !new.places.contains(it));
         self.commit(Change { old, new, read_back })?;
+        // A cache that is stopped may rest on that one, and cannot ask without it. The places are
+        // set whatever becomes of this, and `archive snapshot` asks again.
+        if leaves_one && self.operator.roster().has_caches() {
+            _ = self.request_snapshot();
+        }
         Ok(chosen)
     }
 
