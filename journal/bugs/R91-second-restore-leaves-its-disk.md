@@ -12,8 +12,11 @@ Anything else stays, and the run is refused. A node's link or mount point is nev
 **Cost.** What 0.5.0 left behind a link or a mount point has no such proof. The error names the folder, and the operator empties it.
 
 **Keys and bundles** have no label. Their link was at first deleted, and the second run wrote them under `--dir`. Refusing them stopped ordinary work, as the `opsfix3` tester, a model, showed.
-Now `unfinished` gets a digest of what a run has left behind such a link or mount point, and the next empties it only if that still matches. A mark in the folder was not chosen, since it would outlive keys that were copied over it.
-A run that is killed while it writes or deletes those files leaves no match, so the next names the folder and stops.
+Now `unfinished` gets a digest of the keys as soon as they are written behind such a link or mount point, and the next run empties it only if that still matches. A mark in the folder was not chosen, since it would outlive keys that were copied over it.
+A run that is killed in the moment that it writes or deletes the keys leaves no match, so the next names the folder and stops.
+
+Bundles had a digest too at first, and the `archfix4` tester, a model, broke that twice. They are written hours after the folder was found empty, so the digest covered an operator's own files, which were then deleted. And a run that was killed while it packed had none.
+Each bundle is now told by its name and by the cluster's id at its start: `second_restore_deletes_others_files` and `killed_restore_stuck_on_linked_bundles`.
 
 **`lost+found`** no longer counts as content, and is neither copied to other nodes nor bundled.
 

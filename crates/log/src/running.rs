@@ -54,6 +54,9 @@ impl Running {
         match input {
             Input::Peer { from, message: PeerMessage(message) } => match message {
                 Message::Raft { term, incarnation, says } => {
+                    if let Says::Floor(floor) = &says {
+                        core.storage.catch_up.hear_offer(from, floor);
+                    }
                     self.raft.receive(core, from, term, incarnation, says)?
                 }
                 Message::AskHolding(ask) if core.storage.founded_at().is_some() => {
@@ -63,6 +66,12 @@ impl Running {
                 Message::AskTip(position) => self.vouch(from, position),
                 Message::Tip(at, hash) => core.storage.catch_up.hear_tip(from, at, hash),
                 Message::Pull(pull) => {
+                    // A leader offers its own unasked.
+                    let is_archived =
+                        pull.want.is_some_and(|it| core.storage.is_archived(it.after));
+                    if is_archived && core.me.confirmed && self.raft.leader.is_none() {
+                        core.offer_floor(from);
+                    }
                     self.loans.hear(core.now.time, Borrower::Peer(from), pull, false)
                 }
                 Message::Piece(piece) => {

@@ -1,7 +1,7 @@
 //! The archive that sets one node up on its own machine.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
 use daybook_cluster::{ClusterError, Config, Home, Peer};
@@ -28,6 +28,24 @@ pub(crate) fn write_of(
     let path = path(home, node);
     Home::write_with(&path, |file| pack(home, &config.to_text(), node, with_data, file))?;
     Ok(path)
+}
+
+/// Deletes this cluster's bundles, and their drafts. It goes by their names, and by the configuration
+/// with which each starts.
+pub(crate) fn remove_those_of(folder: &Path, cluster: &str) -> io::Result<()> {
+    for path in contents::list(folder)?.into_iter().filter(|it| it.is_file()) {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let is_draft = name.strip_prefix(".tmp").is_some_and(|it| it.len() == 6);
+        if is_draft || name.strip_suffix(".tar.gz").is_some_and(|it| it.parse::<Peer>().is_ok()) {
+            let mut start = Vec::new();
+            File::open(&path)?.take(4 << 10).read_to_end(&mut start)?;
+            let is_own = String::from_utf8_lossy(&start).contains(&format!("\"{cluster}\""));
+            if is_own || is_draft && start.is_empty() {
+                fs::remove_file(&path)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 pub fn path(home: &Home, node: Peer) -> PathBuf {

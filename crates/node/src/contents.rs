@@ -24,7 +24,7 @@ pub(crate) fn digest(folder: &Path) -> io::Result<Hash> {
         let content = match fs::symlink_metadata(&path)? {
             it if it.is_dir() => digest(&path)?,
             it if it.is_file() && it.len() <= 1 << 20 => Hash::leaf(&fs::read(&path)?),
-            // A bundle may be terabytes.
+            // No key is so.
             it => Hash::leaf(format!("{} {:?}", it.len(), it.modified()?).as_bytes()),
         };
         let name = path.file_name().unwrap_or_default();

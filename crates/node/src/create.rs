@@ -27,8 +27,8 @@ const MADE_BY: &str = "# Made by ";
 /// Releases before 0.6.0 leave it out.
 const OWNER: &str = "cluster:";
 
-/// The folders that have no label. The flag has a digest of what each was left with.
-const UNLABELLED: [&str; 2] = ["keys", bundle::FOLDER];
+const KEYS: &str = "keys";
+/// Comes before a digest of the keys as they were written, since their folder has no label.
 const DIGEST: &str = "digest:";
 
 /// The commands that make a cluster.
@@ -103,7 +103,7 @@ impl HeldHome {
             .and_then(|it| it.split_once(": "))
             .unwrap_or((first, &text));
         let is_ours = |name: &&str| {
-            UNLABELLED.contains(name)
+            [KEYS, bundle::FOLDER].contains(name)
                 || name.parse::<Peer>().is_ok()
                 || name.starts_with(OWNER)
                 || name.starts_with(DIGEST)
@@ -125,21 +125,19 @@ impl HeldHome {
         self.set_flag(&[names, vec![format!("{OWNER}{cluster}")]].concat())
     }
 
-    /// Runs work that writes in a folder that has no label. Even if it fails, the flag then shows that
-    /// the files are this run's. Only a link or a mount point needs that.
-    fn fill<T>(
+    /// Even if `write` fails, the flag then shows that the keys are this run's. Only a link or a
+    /// mount point needs that.
+    fn write_keys(
         &self,
-        name: &str,
-        work: impl FnOnce() -> Result<T, ClusterError>,
-    ) -> Result<T, ClusterError> {
-        let (outcome, path) = (work(), self.home.folder().join(name));
-        let Some(digest) =
-            is_elsewhere(&path).is_ok_and(|it| it).then(|| digest_of(&path)).flatten()
+        write: impl FnOnce() -> Result<Config, ClusterError>,
+    ) -> Result<Config, ClusterError> {
+        let (outcome, path) = (write(), self.home.folder().join(KEYS));
+        let Some(digest) = digest_of(&path).filter(|_| is_elsewhere(&path).is_ok_and(|it| it))
         else {
             return outcome;
         };
         let noted = self.remains().and_then(|it| self.set_flag(&[it, vec![digest]].concat()));
-        outcome.and_then(|done| noted.map(|()| done))
+        outcome.and_then(|config| noted.map(|()| config))
     }
 
     /// In one step, so that a folder is always either whole or one that may be cleared.
@@ -168,10 +166,11 @@ impl HeldHome {
             let path = self.home.folder().join(name);
             let removal = match owner.zip(name.parse().ok()) {
                 Some((cluster, node)) => folder::empty_if_of(&path, cluster, node),
-                None if UNLABELLED.contains(&&**name)
-                    && digest_of(&path).is_some_and(|it| names.contains(&it)) =>
-                {
+                None if name == KEYS && digest_of(&path).is_some_and(|it| names.contains(&it)) => {
                     contents::remove(&path)
+                }
+                None if name == bundle::FOLDER && is_elsewhere(&path).is_ok_and(|it| it) => {
+                    owner.map_or(Ok(()), |cluster| bundle::remove_those_of(&path, cluster))
                 }
                 None => remove_unless_elsewhere(&path),
             };
@@ -192,7 +191,7 @@ impl HeldHome {
         self.clear()?;
         let nodes = layout.nodes().map(|(name, _)| name.to_string());
         let bundles = self.has_bundles.then(|| bundle::FOLDER.into());
-        let names: Vec<_> = nodes.chain(["keys".into()]).chain(bundles).collect();
+        let names: Vec<_> = nodes.chain([KEYS.into()]).chain(bundles).collect();
         for path in names.iter().map(|name| self.home.folder().join(name)) {
             if contents::list(&path).is_ok_and(|it| !it.is_empty()) {
                 return Err(NodeError::Occupied(path));
@@ -245,7 +244,7 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
     held.claim(layout)?;
     let home = &held.home;
     let config =
-        Config { settings, ..held.fill("keys", || Authority::found(home, layout, heir_of))? };
+        Config { settings, ..held.write_keys(|| Authority::found(home, layout, heir_of))? };
     held.name_owner(config.cluster)?;
 
     let mut disks: Vec<Arc<dyn Disk>> = Vec::new();
@@ -263,7 +262,7 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
     write_logs(disks, Genesis { cluster, replicas, body: Body::EMPTY })?;
 
     for member in config.roster.node.iter().filter(|_| held.has_bundles) {
-        held.fill(bundle::FOLDER, || bundle::write_of(home, &config, member.name, true))?;
+        bundle::write_of(home, &config, member.name, true)?;
     }
     home.save_first_admin_url(&config)?;
     held.finish(&config)?;

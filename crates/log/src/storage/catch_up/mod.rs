@@ -5,6 +5,7 @@
 //! tail, as appends do. The leader's appends take over once this replica is near.
 
 mod checking;
+mod offers;
 mod refill;
 mod vouching;
 
@@ -24,8 +25,9 @@ use super::sealed::Summary;
 use super::tail::Tail;
 use crate::message::Far;
 use crate::storage::{Requests, Work};
-use crate::{LogError, Sizes};
+use crate::{Floor, LogError, Sizes};
 use checking::CheckedBlock;
+use offers::Offers;
 use refill::Writer;
 use vouching::Vouching;
 
@@ -39,6 +41,7 @@ pub struct CatchUp {
     /// fetched, so what comes is what that leader would have sent.
     goal: Option<(Tip, Far)>,
     vouching: Vouching,
+    offers: Offers,
     /// Invariant: each begins where the one before it ends.
     queue: VecDeque<Parcel>,
     last_number: u64,
@@ -72,17 +75,27 @@ struct Refill {
 
 impl CatchUp {
     pub fn new(random: u64, sizes: &Sizes) -> Self {
-        let (goal, vouching, queue, last_number, refill, full_until) = Default::default();
+        let (goal, vouching, offers, queue, last_number, refill, full_until) = Default::default();
         let fetch = EntryFetch::new(random);
         let unpacked_bytes = sizes.unwritten_bytes / 4;
-        Self { fetch, goal, vouching, queue, last_number, unpacked_bytes, refill, full_until }
+        Self {
+            fetch,
+            goal,
+            vouching,
+            offers,
+            queue,
+            last_number,
+            unpacked_bytes,
+            refill,
+            full_until,
+        }
     }
 
     /// Takes what each append says: whether this replica is far behind, and if so, the commit tip.
     pub fn aim(&mut self, goal: Option<(Tip, Far)>) {
         if self.goal.is_some() && goal.is_none() {
             self.fetch.finish();
-            (self.queue, self.vouching, self.full_until) = Default::default();
+            (self.queue, self.vouching, self.offers, self.full_until) = Default::default();
         }
         self.goal = goal;
     }
@@ -111,6 +124,14 @@ impl CatchUp {
     pub fn hear_tip(&mut self, from: LogId, position: Position, hash: Option<Hash>) {
         if self.is_leader(from) {
             self.vouching.hear(position, hash);
+            hash.into_iter().for_each(|hash| self.offers.hear_tip(position, hash));
+        }
+    }
+
+    /// Notes the floor of a peer that does not lead.
+    pub fn hear_offer(&mut self, from: LogId, floor: &Floor) {
+        if self.is_far() && !self.is_leader(from) {
+            self.offers.hear(from, floor);
         }
     }
 
@@ -212,6 +233,9 @@ impl Storage {
 
     /// Adds what has been checked to the log, and asks for more.
     pub fn advance_catch_up(&mut self, now: Time, out: &mut impl Requests) -> Result<(), LogError> {
+        if let Some(floor) = self.catch_up.offers.take_vouched() {
+            self.hear_floor(floor);
+        }
         if self.is_installing() {
             return Ok(());
         }
@@ -230,19 +254,20 @@ impl Storage {
         if self.unwritten_bytes() < self.config.sizes.unwritten_bytes / 2 {
             self.catch_up.start_checks(out);
         }
-        self.ask_for_more(now);
+        self.ask_for_more(now, out);
         self.catch_up.send(now, out);
         Ok(())
     }
 
-    fn ask_for_more(&mut self, now: Time) {
+    fn ask_for_more(&mut self, now: Time, out: &mut impl Requests) {
         let Some((Tip { position: last, .. }, far)) = self.catch_up.goal else { return };
         let is_disk_behind = self.is_full
             || self.unwritten_bytes() >= self.config.sizes.unwritten_bytes / 4
             || self.waits_for_sealing();
-        let CatchUp { fetch, queue, refill, .. } = &mut self.catch_up;
+        let CatchUp { fetch, offers, queue, refill, .. } = &mut self.catch_up;
         let taken = queue.back().map(|it| it.after).or(refill.as_ref().map(|it| it.tip));
         let after = taken.map_or(self.commit, |tip| tip.position);
+        offers.take_due(now, after).into_iter().for_each(|it| out.ask_tip(far.leader, it));
         let mut sources = self.config.sources();
         // While commits wait for this replica, the leader is idle, and the one peer known to be up.
         sources.sort_by_key(|&peer| (peer == far.leader) != far.is_needed);
