@@ -13,4 +13,8 @@
 **What failed.** The `sqlfix4` tester, a model, found that it also moved for a position that had not committed, and that a reader's cursor then got `40001` for its later rows.
 Now the error carries its position (`unborn_position_ends_transaction`), and a reader that has had a streamed result stays where it is (`feed_moves_reader_into_40001`).
 
+A repeat also got `22023` after that `55000`, which left no step. So a request with an id that cannot move keeps `YD001` (`repeat_after_refused_move_gets_22023`).
+
+**Left.** So does a query whose rows have begun to leave before it reaches the feed, since it cannot run again (`long_result_with_feed_not_moved`).
+
 **Tests.** In `history`: `feed_denies_committed_position` and `block_moves_to_named_position`.

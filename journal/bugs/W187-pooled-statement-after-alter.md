@@ -59,11 +59,16 @@ Three more scripts showed state that was still kept with a connection. Now all o
 
 `second_prepare_revives_stale` saved 60 as 0: its client had a text described again, and then ran its older statement. No refusal mends that, since the client can keep that statement through any number of them. Only the end of its connection takes it away.
 
-A projection now remembers the types that a renewal took the place of. If a binary argument is another value by one of those, nothing runs and the connection ends. Its next one has a new mark, and is served.
+A projection now remembers the types that it has told the clients of one age for a text. If a binary argument is another value by one of those, nothing runs and the connection ends. Its next one has a new mark, and is served.
 Few values are in doubt, since an `ALTER` only widens, and mostly changes the length too: a zero with decimals after `bigint` became `numeric`, and a text that has the old type's form.
 A client with no cache is not asked about the run that follows its own description.
 
 **Cost.** A pooled client that was connected across the `ALTER`, and has dropped its old statement, loses its connection once if it sends such a value. A pooled Bind of a renewed client has one more cached lookup.
+
+**What failed.** At first those types came from the catalog's history. The `sqlfix4` tester, a model, showed that this cut off clients that nobody had told the old type (`untold_client_loses_connection`),
+and missed a later path and expired history (`old_statement_still_saves_wrong_value`).
+
+**Left.** A client with no cache that prepares a text, and then runs its older statement first, sends what every ordinary one does (`unrun_prepare_revives_stale`). A projection that did not give the older description knows nothing of it.
 
 **Test.** `older_statement_saves_other_value`.
 

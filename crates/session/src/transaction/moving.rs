@@ -95,6 +95,10 @@ impl Work {
         } else if self.move_from(passed).await? {
             return Ok(true);
         }
+        // A request's record keeps a statement that left no step only with a transient error.
+        if !self.request.id.is_empty() {
+            return Ok(false);
+        }
         Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
             .with_detail("What it has read may have changed since.")
             .with_hint("Ask in a new transaction."))

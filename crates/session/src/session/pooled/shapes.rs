@@ -74,8 +74,8 @@ pub struct Descriptions {
     paths: Cache<u64, SearchPath>,
     /// The one shape that a client was last told, where its mark does not show that.
     renewals: Cache<(u64, TextId, Described), Shapes, ByMemory>,
-    /// The shapes that those took the place of, under one path. The client may have kept any.
-    superseded: Cache<(u64, TextId), Shapes, ByMemory>,
+    /// The parameters that clients of one age were told for a text. Each may have kept any of them.
+    types_told: Cache<(TextId, Age), Shapes, ByMemory>,
     commands: Cache<(u64, TextId), u64>,
     histories: Cache<HistoryKey, Shapes, ByMemory>,
     /// A text's first shape from an age on. A client with no renewal was told no other.
@@ -87,7 +87,7 @@ impl Default for Descriptions {
         Self {
             paths: Cache::new(MAX_PATHS),
             renewals: Cache::with_weighter(4096, RENEWAL_BYTES, ByMemory),
-            superseded: Cache::with_weighter(4096, RENEWAL_BYTES, ByMemory),
+            types_told: Cache::with_weighter(4096, RENEWAL_BYTES, ByMemory),
             commands: Cache::new(MAX_COMMANDS),
             histories: Cache::with_weighter(4096, HISTORY_BYTES, ByMemory),
             firsts: Cache::with_weighter(4096, HISTORY_BYTES, ByMemory),
@@ -110,13 +110,16 @@ impl Session {
         }
         let now = self.age_of(statement)?;
         let version = self.shared().local_catalog()?.version();
-        let was_told_types = self.guest.was_told_types();
         let mut mark = self.guest.mark.unwrap_or(Mark::new(now));
         if has_parameters && mark.typed_at == Position::ORIGIN {
             mark.typed_at = version;
         }
         mark.leaves_types_open |= has_parameters && !source.has_given_types;
         self.guest.mark = Some(mark);
+        if has_parameters && !statement.parameters().is_empty() {
+            let age = Age { path: now.path, ..mark.age };
+            self.note_types_told((id_of(source), age), statement.parameters());
+        }
         let columns = statement.0.description.clone().ok().flatten().unwrap_or_default();
         for part in
             [Described::Columns].into_iter().chain(has_parameters.then_some(Described::Parameters))
@@ -129,9 +132,6 @@ impl Session {
             mark.identify();
             if has_parameters {
                 mark.typed_at = version;
-            }
-            if part == Described::Parameters && was_told_types && mark.age.path == now.path {
-                self.supersede((mark.client, id_of(source)), known.as_deref().unwrap_or_default());
             }
             // Should the renewal be forgotten, nothing else would show that the paths differ.
             if mark.age.path != now.path && known.is_none_or(|all| !all.is_empty()) {
@@ -148,22 +148,21 @@ impl Session {
         Ok(())
     }
 
-    fn supersede(&self, key: (u64, TextId), shapes: &[Shape]) {
-        let superseded = &self.shared().descriptions.superseded;
-        let mut all = superseded.get(&key).flatten().unwrap_or_default().to_vec();
-        for shape in shapes {
-            if all.iter().all(|it| it.parameters != shape.parameters) {
-                all.push(shape.clone());
-            }
+    fn note_types_told(&self, key: (TextId, Age), parameters: &[Type]) {
+        let told = &self.shared().descriptions.types_told;
+        let all = told.get(&key).flatten().unwrap_or_default();
+        if all.iter().all(|it| it.parameters != parameters) {
+            let new = Shape { parameters: parameters.into(), columns: Arc::default() };
+            told.insert(key, Some(all.iter().cloned().chain([new]).collect()));
         }
-        superseded.insert(key, Some(all.into()));
     }
 
-    /// Those that the client may have been told before it had this text described again.
+    /// Those that a client with a renewal may have been told here, under the present path.
     pub(in crate::session) fn shapes_superseded(&self, statement: &Statement) -> Shapes {
         let Action::Planned(source) = &statement.0.action else { return None };
-        let client = self.guest.mark.map(|it| it.client).filter(|&it| it != 0)?;
-        self.shared().descriptions.superseded.get(&(client, id_of(source)))?
+        let since = self.guest.mark.filter(|it| it.client != 0)?.age.since;
+        let path = self.path_id(&*self.shared().local_catalog().ok()?);
+        self.shared().descriptions.types_told.get(&(id_of(source), Age { since, path }))?
     }
 
     /// The columns of a `FETCH` or an `EXECUTE` have no history, so a hash of them is kept.
