@@ -39,7 +39,8 @@ class ExposedCluster(FrailCluster):
         self._failing_flag(name).touch()
 
     def has_cause_to_end(self, name: str) -> bool:
-        return name in self.replaced or self._failing_flag(name).exists()
+        is_failing = self._failing_flag(name).exists()
+        return is_failing or name in self.replaced or super().has_cause_to_end(name)
 
     def start(self, name: str) -> None:
         self._failing_flag(name).unlink(missing_ok=True)

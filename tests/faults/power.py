@@ -73,6 +73,11 @@ class FrailCluster(Cluster):
     def make_room(self, name: str) -> None:
         self._notes(name).with_suffix(".full").unlink(missing_ok=True)
 
+    def has_cause_to_end(self, name: str) -> bool:
+        """Its marker fills with its disk, which may be before a slow start has written that."""
+        last_line = (self.folder / "output" / f"{name}.log").read_bytes().splitlines()[-1:]
+        return any(b"cannot write marker: No space left" in line for line in last_line)
+
     def start(self, name: str) -> None:
         """A node may refuse to start on a full disk."""
         self.make_room(name)
