@@ -29,6 +29,6 @@ Not shedding any request with an id would be simpler, but would keep every caref
 **An ending with no record.** The error that finds no room now gets a record without its statement, beyond the reserve. So does any other error that ends a session. Each session has one, and logins are refused by then, so the queue stays bounded.
 
 **What is left.** After its limit, an error's record may take 0.1 s more to be written. Without that wait, a kill could lose it.
-A wait of a system table for the log is still ended early, if an earlier statement of the same message has committed. A login that is refused for lack of room has no record.
+A receipt's wait for the log is still ended early, if an earlier statement of the same message has committed. So was the barrier of `daybook.reads`, until the `logfix4` tester, a model, showed it. A login that is refused for lack of room has no record.
 
 **Tests.** `an_error_that_finds_no_room_ends_its_session_at_the_limit_or_a_cancel`, `shedding_ends_no_wait_of_a_request_that_has_an_outcome` and `limits/error_waits_without_limit`.

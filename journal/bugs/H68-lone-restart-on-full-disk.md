@@ -10,5 +10,6 @@
 The model has no lone replica, so the simulator's seeds with one replica are the check.
 
 **What is left.** After a reboot the replica is unconfirmed, and feeds no projection until its disk takes one entry.
+On a full btrfs it cannot save a vote, even in place, and so never leads. The `logfix4` tester, a model, showed that: `recovery/lone_restart_on_full_btrfs_stops_reads` is expected to fail. It needs an election with no saved vote, which was not tried.
 
 **Tests.** `reads_outlast_the_restarts_of_a_lone_replica_whose_disk_is_full`. In `recovery/`: `lone_restart_on_full_disk_stops_reads` and `restart_on_full_disk_stops_trimming`.

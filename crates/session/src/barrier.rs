@@ -7,13 +7,13 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use daybook_format::Position;
-use daybook_projection::ReadAt;
-use daybook_runtime::timeout;
+use daybook_projection::{Client, ReadAt};
+use daybook_runtime::{Instant, timeout};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState};
 use daybook_write::read_error;
 
-use crate::engine::Shared;
+use crate::caller::Caller;
 
 /// One transaction's. It is passed once, so that all of its statements see the same records.
 #[derive(Default)]
@@ -26,17 +26,31 @@ impl Barrier {
     }
 
     /// A position with the record of every strict read that was answered before the first call.
-    pub async fn pass(&self, shared: &Shared, limit: Duration) -> Result<Position> {
+    pub async fn pass(&self, caller: &Caller, limit: Duration) -> Result<Position> {
         if let Some(&passed) = self.0.get() {
             return Ok(passed);
         }
+        let (shared, began) = (&caller.engine.0, Instant::now());
         let projection = &shared.projection;
         let fresh = || async { projection.read(ReadAt::Fresh, limit).await.map_err(read_error) };
-        let passing = async {
+        let once = || async {
             let before = fresh().await?;
             match shared.read_log.commit_witnessed(projection, &before).await? {
                 true => fresh().await,
                 false => Ok(before),
+            }
+        };
+        let must_go_on = |error: &SqlError| {
+            error.code == SqlState::WAIT_LIMIT
+                && caller.is_owed_outcome()
+                && began.elapsed() < limit
+        };
+        let passing = async {
+            loop {
+                match once().await {
+                    Err(error) if must_go_on(&error) => {}
+                    passed => break passed,
+                }
             }
         };
         let whole = timeout(limit, passing).await.map_err(|_| {

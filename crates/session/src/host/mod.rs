@@ -262,7 +262,8 @@ impl SessionHost<'_> {
             (self.view.snapshot(), self.job.shared(), &self.budget.log_waits);
         let Some(barrier) = self.view.barrier else { return Ok(own.clone()) };
         self.budget.may_block()?;
-        let whole = waits.ask(|left| async move { Ok(barrier.pass(shared, left).await) })??;
+        let whole =
+            waits.ask(|left| async move { Ok(barrier.pass(&self.job.caller, left).await) })??;
         match whole > own.position() {
             true => waits.ask(|left| shared.projection.read(ReadAt::AsOf(whole), left)),
             false => Ok(own.clone()),

@@ -16,7 +16,7 @@ use crate::statement::Action;
 
 impl Session {
     pub(super) async fn pass(&self, barrier: &Barrier) -> Result<Position> {
-        let pass = |left| barrier.pass(self.shared(), left);
+        let pass = |left| barrier.pass(self.caller(), left);
         self.caller().wait((Cause::SelfTimed, Cancel::Ends), pass).await
     }
 

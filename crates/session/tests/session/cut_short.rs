@@ -276,6 +276,7 @@ fn shedding_ends_no_wait_of_a_request_that_has_an_outcome() {
         (&*first_try, &*write, future, false),
         ("", "", &*then_read, false),
         ("", "", &*then_write, false),
+        ("", "", &*format!("{other}; SELECT count(*) FROM daybook.reads"), false),
         ("", other, future, true),
     ] {
         Simulated::run(0, async {
