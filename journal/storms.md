@@ -30,6 +30,8 @@ The checks learnt three things, each only while such a fault is marked:
 | Seed 11, 10 tempests, load average 270, on a shared disk | No rule on data broke. Four `synced` reads waited over 1 s for their records with no stalled disk; the disk was not measured. One batch of two statements took 2.03 s with a limit of 1 s. The manual gives each statement its limit, and the check only the batch |
 | Seed 12 | The harness hung: `renew` needed a node that had ended, and nothing started it. Healing now goes on while commands run |
 | Seeds 13 and 14, 22 tempests, in memory | They showed the first of the three. With that known, both records pass |
+| Seeds 15 and 16, 16 tempests, a later debug build, load average 240 | No rule on data broke. Eleven answers came over a second after their limit; those that were read came from a projection that answered `/health`. That is not traced. A replica's disk was filled as it started, and it refused to go on without its marker. Any storm could do that, so that one ending is now allowed |
+| Each fault alone, ten runs of seed 1 on debug builds | All passed |
 
 **Not moved:** lost unsynced names, caches, backups, and clients of a projection that joins.
 
