@@ -11,8 +11,8 @@ use daybook_value::{Result, SqlError, SqlState, Text, Value};
 use super::{Session, TransactionStatus};
 use crate::errors::needs_block;
 use crate::settings::{
-    BLANK, POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, STAMP, Settings, Taken, VAGUE,
-    announces_client,
+    BLANK, POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, STAMP, Settings, Taken, announces_client,
+    in_spaces,
 };
 use crate::syntax::{Command, SettingCall, SettingUse};
 use crate::transaction::Work;
@@ -70,7 +70,7 @@ impl Session {
     pub(super) fn stamp_to_report(&self) -> Text {
         let stamp = self.settings().stamp(&self.baseline);
         let is_understood = stamp == BLANK || self.shared().has_version(ClusterVersion::SEVENTH);
-        if is_understood { stamp } else { Text::new_static(VAGUE) }
+        if is_understood { stamp } else { in_spaces(&stamp) }
     }
 
     /// A pooler has given the connection to a client with this `DateStyle`.
@@ -88,7 +88,6 @@ impl Session {
         let baseline = Arc::clone(&self.baseline);
         let (own, given) = (self.settings().stamp(&baseline), self.pooling.stamp_of(date_style));
         if given.is_none_or(|it| it != own && it != self.stamp_to_report()) {
-            let given = given.filter(|&it| it != VAGUE);
             // If the labels may be this client's, it may neither use them nor go on without them.
             self.change(false, |settings| {
                 settings.change_hands(given.unwrap_or(&own), &baseline);

@@ -18,9 +18,8 @@ use super::label::Spent;
 pub const STAMP: &str = "datestyle";
 /// Of no labels. Nobody else spells it so, and earlier releases take it for the plain value.
 pub const BLANK: &str = "ISO,  MDY";
-/// Of any labels, before cluster version 7. Earlier releases take it for the plain value too.
-pub const VAGUE: &str = "ISO,   MDY";
 const PREFIX: &str = "ISO, MDY, daybook-";
+const LETTERS: [char; 6] = ['n', 'h', 'u', 'o', 'e', 'l'];
 
 /// Whether a client that is announced with no stamp surely has no labels.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -84,12 +83,12 @@ impl Settings {
     }
 
     pub fn is_stamp(date_style: &str) -> bool {
-        [BLANK, VAGUE].contains(&date_style) || date_style.starts_with(PREFIX)
+        letters_of(date_style).is_some()
     }
 
     /// Drops the labels, for a client that had this stamp.
     pub fn change_hands(&mut self, stamp: &str, baseline: &Self) {
-        let mut letters = stamp.strip_prefix(PREFIX).unwrap_or_default().chars();
+        let mut letters = letters_of(stamp).unwrap_or_default().into_iter();
         (self.request_id, self.reason) = Default::default();
         self.person = baseline.person.clone();
         self.fix(PERSON, &baseline.person);
@@ -103,6 +102,27 @@ impl Settings {
             };
         }
     }
+}
+
+/// A stamp's letters alone, as counts of spaces, which earlier releases pass over.
+pub fn in_spaces(stamp: &str) -> Text {
+    let place = |letter| LETTERS.iter().position(|&it| it == letter).unwrap_or_default();
+    let places = Vec::from_iter(letters_of(stamp).unwrap_or_default().into_iter().map(place));
+    let [id, reason, person] = places[..] else { return Text::new_static(BLANK) };
+    let (before, after) = (" ".repeat(id), " ".repeat(reason * LETTERS.len() + person));
+    format!("ISO{before},  {after}MDY").into()
+}
+
+/// `None` if it is no stamp.
+fn letters_of(date_style: &str) -> Option<Vec<char>> {
+    if let Some(rest) = date_style.strip_prefix(PREFIX) {
+        return Some(rest.chars().take(3).collect());
+    }
+    let (before, after) = date_style.strip_prefix("ISO")?.strip_suffix("MDY")?.split_once(",  ")?;
+    let count = |gap: &str| gap.bytes().all(|it| it == b' ').then_some(gap.len());
+    let (id, rest) = (count(before)?, count(after)?);
+    let places = [id, rest / LETTERS.len(), rest % LETTERS.len()];
+    places.into_iter().map(|place| LETTERS.get(place).copied()).collect()
 }
 
 /// Whether a script is spelt exactly as the one with which PgBouncer restores a `DateStyle`.
