@@ -6,8 +6,11 @@
 
 **Cause.** A sweep waited until the entry that decides the deletion was archived, and that entry needed the room. The pieces of a publisher that was killed stuck in the same way.
 
-**Fix.** The wait is there because a restore goes by the archived log. So after 2 s of it, the sweep deletes all that the newest register does not need, and that no version from the archive's end on keeps. Those versions come from the store's history.
+**Fix.** The wait is there because a restore goes by the archived log. So after 2 s of it, the sweep deletes all that the newest register does not need, and that no version from the archive's end on keeps. While uploads fail for lack of room, it spares only the newest of each version. Those versions come from the store's history.
 
-**What is left.** If the horizon has passed both the archive's end and the register's version there, the sweep still waits. So does a snapshot that the archived log names as one of its last two.
+**What is left.** If the horizon has passed both the archive's end and the register's version there, the sweep still waits. Snapshots that are taken while the archive stands still all stay until it moves.
+
+**What failed.** It first spared both kept snapshots of each version. The `archfix4` tester, a model, filled the archive before the third was named there, so the first stayed: `archives/archive_fills_before_snapshot_is_named`.
+Always sparing only the newest failed the seeded tests, which hold that every snapshot named by the archived log is whole. That is now given up only in a full archive.
 
 **Test.** `archives/retired_snapshot_keeps_archive_full`. The seeded tests of snapshots run the early sweep too.

@@ -20,6 +20,9 @@ Taking the key from the cluster was weighed too. If the operator has lost the fi
 
 **Cost.** A backup's parts from after a rotation need `archive.key`. Each run asks the cluster twice more. It all waits for cluster version 7, since 0.5.0 could not add to such a backup.
 
+The `archfix4` tester, a model, restored a backup from before a rotation. That cluster names no rotated key, so it used the retired one in silence. It now warns, as it does whenever the folder has a newer key or nobody can say: `archives/restored_cluster_backs_up_under_retired_key`.
+The folder's key is not simply taken, since a drill's would look the same.
+
 **What is left.** A machine without the file still writes under the retired key, and warns. It could be given the key, but nothing would then show that the operator has it.
 
 **Tests.** In `archives`: `retired_key_reads_new_backup`, `backup_takes_retired_key_silently` and `rotated_backups_are_restorable`, and the two above.

@@ -48,11 +48,13 @@ Giving every join and take-over a turn of 120 s was tried, and lost 58 s too.
 | `head` stood still for a whole join, 23 s there, even with one projection | A join runs on its own thread, beside the small parts. Only the uploader raises `head` |
 | Each rehearsal read any part that lay past `head` | It reads none, and rests for twenty times what its trial writes took, from 10 to 60 s |
 | Those whose deadline had passed all stepped in at once | Each allows one transfer for each that is before it in line. On fast storage that is nothing |
-| The uploader read four small parts again every 4 s. A slow step made larger ones, and so a slower step | It reads about 32 KiB a second again, and at least one part |
+| The uploader read four small parts again every 4 s. A slow step made larger ones, and so a slower step | Where that makes a step slow, it reads about 32 KiB a second of the large ones, and only the last byte of the rest |
 | Once writes paused, every projection read every small part | While another is uploading, only the first two in line do. The rest go by the listing |
 
 **What failed.** With all that, the script still lost 29 s. The uploader looks at a joined part's header before it publishes it, and read only 4 KiB for that. A header holds whole tiles of the tree, and is longer from about 110 entries on.
 So it joined again, in the step. The tests' log was too short to show that. The same read made `archive status` fetch whole parts, and kept the sweep from telling another cluster's small part. All three now decode only the first fields.
+
+At first the uploader read no small part again until its budget allowed. The `archfix4` tester, a model, showed that one row of 10 MB then hid a lost one for five minutes: `archives/lost_small_part_unmended_for_minutes`.
 
 **Result.** `archives/shared_link_still_stampedes` loses under 1 s (one run, debug build, load of over 400). On the virtual clock, `turns.rs` has twelve on a shared link: the lag stays within 4 s through three joins, and one works off a backlog alone.
 

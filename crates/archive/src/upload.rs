@@ -30,7 +30,8 @@ const JOIN_AGE: Duration = Duration::from_secs(300);
 /// Until then, a few of them are read again this often.
 const REREAD_GAP: Duration = Duration::from_secs(4);
 const REREAD_PARTS: usize = 4;
-/// And no more than this in each gap, on average, since the newest entries wait meanwhile.
+/// The newest entries wait meanwhile. So where larger ones make a step slow, no more than this of
+/// them is read in each gap, on average. Of the rest, only the last byte is.
 const REREAD_BYTES: usize = 128 << 10;
 /// Once joins are this many parts behind, the link has no room for small parts too.
 const UNJOINED_PARTS: usize = 4;
@@ -44,13 +45,15 @@ struct Own {
     joined: End,
     /// Invariant: at or after `joined`, and `small` covers the entries between.
     reached: End,
-    /// In the order in which they are to be read again.
-    small: VecDeque<Small>,
+    /// In the order in which they are to be read again, each with the size of its file.
+    small: VecDeque<(Small, usize)>,
     /// The size of their entries.
     small_bytes: usize,
     /// As [`Writer::part_bytes`].
     part_bytes: usize,
-    reread_due_at: Duration,
+    reread_at: Duration,
+    /// When a large one was last read whole, and how long the next must wait.
+    reread_rest: (Duration, Duration),
     /// Whether to write parts, and no small ones, until they reach the commit point.
     is_catching_up: bool,
 }
@@ -174,6 +177,12 @@ impl Uploader {
 
     /// How long the last step took.
     pub fn note_took(&mut self, took: Duration) {
+        if let Some(own) = &mut self.own
+            && took < UPLOAD_GAP
+            && self.looked_at == Some(own.reread_rest.0)
+        {
+            own.reread_rest.1 = Duration::ZERO;
+        }
         // An upload takes two writes. One that would not have finished by now has no reason to ask.
         let waited = self.looked_at.unwrap_or_default().saturating_sub(self.still_since);
         self.is_asking &= took < UPLOAD_GAP || waited >= 2 * took;
@@ -304,9 +313,9 @@ impl Uploader {
                 return Ok(());
             }
         }
-        if now >= own.reread_due_at {
-            let gaps = self.reread(writer, &mut own).await? / REREAD_BYTES;
-            own.reread_due_at = now + REREAD_GAP * gaps.max(1) as u32;
+        if now >= own.reread_at + REREAD_GAP {
+            own.reread_at = now;
+            self.reread(writer, &mut own, now).await?;
         }
         let is_ripe = own.small_bytes >= own.part_bytes || self.is_join_due(now);
         if is_ripe && !own.small.is_empty() && !own.is_catching_up && self.joining.is_none() {
@@ -363,39 +372,48 @@ impl Uploader {
             small,
             small_bytes: 0,
             part_bytes: writer.part_bytes,
-            reread_due_at: Duration::ZERO,
+            reread_at: Duration::ZERO,
+            reread_rest: Default::default(),
             is_catching_up: true,
         }))
     }
 
-    /// A small part is not mended. It is joined at once, from the log. Returns the bytes read.
+    /// A small part is not mended. It is joined at once, from the log.
     async fn reread(
         &mut self,
         writer: &Writer<'_, impl Objects, impl Log>,
         own: &mut Own,
-    ) -> Result<usize, ArchiveError> {
-        let mut bytes = 0;
+        now: Duration,
+    ) -> Result<(), ArchiveError> {
         for _ in 0..own.small.len().min(REREAD_PARTS) {
-            if own.is_catching_up || bytes >= REREAD_BYTES {
+            if own.is_catching_up {
                 break;
             }
-            let damage = match own.small[0].read(writer.objects, writer.log.cluster()).await {
-                Ok(stored) => {
-                    bytes += stored.file.bytes.len();
-                    stored.file.is_decayed.then_some(Damage::Decayed)
+            let (small, bytes) = own.small[0].clone();
+            own.small.rotate_left(1);
+            if bytes > REREAD_BYTES / REREAD_PARTS {
+                if now >= own.reread_rest.0 + own.reread_rest.1 {
+                    own.reread_rest = (now, REREAD_GAP * bytes.div_ceil(REREAD_BYTES) as u32);
+                } else {
+                    let end = writer.objects.get_range(&small.name, bytes as u64 - 1..bytes as u64);
+                    if end.await.is_ok_and(|it| it.is_some_and(|it| it.len() == 1)) {
+                        continue;
+                    }
                 }
+            }
+            let damage = match small.read(writer.objects, writer.log.cluster()).await {
+                Ok(stored) => stored.file.is_decayed.then_some(Damage::Decayed),
                 // Another uploader may have joined it, while this one was paused.
                 Err(ArchiveError::Damaged { damage, .. }) => {
                     let joined = Head::read(writer.objects).await?.0.joined;
-                    (joined < own.small[0].last).then_some(damage)
+                    (joined < small.last).then_some(damage)
                 }
                 Err(error) => return Err(error),
             };
-            self.mended.extend(damage.map(|damage| (own.small[0].name.clone(), damage)));
+            self.mended.extend(damage.map(|damage| (small.name, damage)));
             own.is_catching_up = damage.is_some();
-            own.small.rotate_left(1);
         }
-        Ok(bytes)
+        Ok(())
     }
 }
 
@@ -421,7 +439,7 @@ impl Own {
         self.small_bytes += part.entries_bytes();
         self.is_catching_up =
             small.last < commit || self.small_bytes >= UNJOINED_PARTS * self.part_bytes;
-        self.small.push_back(small);
+        self.small.push_back((small, bytes.len()));
         Ok(())
     }
 
@@ -443,7 +461,7 @@ impl Own {
     fn pass_part(&mut self, end: End) {
         let joined = end.tip.position;
         self.joined = end;
-        self.small.retain(|small| small.last > joined);
+        self.small.retain(|(small, _)| small.last > joined);
         self.small_bytes = self.small_bytes.saturating_sub(self.part_bytes);
         if self.small.is_empty() {
             (self.reached, self.small_bytes) = (self.joined.clone(), 0);

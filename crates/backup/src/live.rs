@@ -34,8 +34,8 @@ pub struct LiveLog {
     replicas: Mutex<VecDeque<Replica>>,
     is_current: Mutex<bool>,
     has_reads: Mutex<bool>,
-    /// As the cluster last named them.
-    key_ids: Mutex<Vec<KeyId>>,
+    /// As the cluster last named them. `None` if it could not say.
+    key_ids: Mutex<Option<Vec<KeyId>>>,
     runtime: Runtime,
 }
 
@@ -111,7 +111,7 @@ impl LiveLog {
             replicas: Mutex::new(operator.roster().logs().map(replica).collect()),
             is_current: Mutex::new(false),
             has_reads: Mutex::new(false),
-            key_ids: Mutex::default(),
+            key_ids: Mutex::new(Some(Vec::new())),
             runtime: runtime()?,
             operator,
         })
@@ -159,27 +159,28 @@ impl LiveLog {
     /// the way out.
     pub fn backup_keys(&self) -> Result<Keyring, BackupError> {
         let keys = self.first_backup_keys()?;
-        let rotated = self.settings()?.0.and_then(|it| it.rotated_key());
+        let rotated = self.settings()?.and_then(|it| it.rotated_key());
         Ok(rotated.and_then(|it| keys.led_by(it)).unwrap_or(keys))
     }
 
     /// Whether what these keys have written may be open to one that `rotate-key` has retired.
     pub fn is_retired(&self, keys: &Keyring) -> Result<bool, BackupError> {
-        let (settings, is_sure) = self.settings()?;
-        let (used, own) = (keys.ids().next(), archive_keys(self.operator.home())?);
-        let has_rotated = own.is_some_and(|it| it.ids().count() > 1 && it.ids().next() != used);
-        Ok(match settings.and_then(|it| it.rotated_key()) {
-            None => has_rotated && !is_sure,
-            newest => newest != used,
-        })
+        if self.version()? < Some(ClusterVersion::SEVENTH) {
+            return Ok(false);
+        }
+        let (named, used) = (self.settings()?.and_then(|it| it.rotated_key()), keys.ids().next());
+        // A cluster that was restored from before a rotation does not know of it.
+        let own = archive_keys(self.operator.home())?;
+        let has_newer = own.is_some_and(|it| it.ids().count() > 1 && it.ids().next() != used);
+        Ok(has_newer || named.is_some_and(|it| Some(it) != used) || self.key_ids.lock().is_none())
     }
 
-    /// The archives' settings, and whether a projection gave them. A log replica's may be a moment
-    /// old, and lack a parent's. Before cluster version 7 there are none, since the release before
-    /// may have to add to the backup.
-    fn settings(&self) -> Result<(Option<Settings>, bool), BackupError> {
+    /// The archives' settings, from a projection or else a log replica. That one's may be a moment old,
+    /// and lack a parent's. Before cluster version 7 there are none, since the release before may
+    /// have to add to the backup.
+    fn settings(&self) -> Result<Option<Settings>, BackupError> {
         if self.version()? < Some(ClusterVersion::SEVENTH) {
-            return Ok((None, true));
+            return Ok(None);
         }
         let ask = async |name| Control::connect(&self.operator, name).await?.archives().await;
         let roster = self.operator.roster();
@@ -196,8 +197,11 @@ impl LiveLog {
             let all: Vec<_> = answers(true).collect().await;
             (all.into_iter().max_by_key(|it| it.1).and_then(|it| it.0), false)
         });
-        *self.key_ids.lock() = settings.iter().flat_map(|it| it.key_ids.clone()).collect();
-        Ok((settings, is_sure))
+        // Only a cluster with retired members can have been restored.
+        let is_known = is_sure || settings.is_some() || roster.retired.is_empty();
+        let key_ids = settings.iter().flat_map(|it| it.key_ids.clone());
+        *self.key_ids.lock() = is_known.then(|| key_ids.collect());
+        Ok(settings)
     }
 
     /// A machine that has only the operator's TLS key gets the derived key from a replica, which
@@ -318,7 +322,7 @@ impl Log for LiveLog {
     }
 
     fn has_key(&self, id: KeyId) -> bool {
-        self.key_ids.lock().contains(&id)
+        self.key_ids.lock().as_ref().is_none_or(|it| it.contains(&id))
     }
 
     async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {

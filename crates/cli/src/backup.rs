@@ -78,9 +78,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if log.is_retired(&keys)? {
         remark!(
-            "warning: a retired key opens what was added. Copy the keys/operator/archive.key of the \
-             last `archive rotate-key` here: parts that have that key are not opened without it, and \
-             cannot be restored. If it is lost, back up to a new place"
+            "warning: a retired key may open what was added. The newest is used only if this folder's \
+             keys/operator/archive.key has it, and a projection names it, as one does after `archive \
+             set`. If that file is lost, parts under its key cannot be restored: back up to a new place"
         );
     }
     if is_plain {

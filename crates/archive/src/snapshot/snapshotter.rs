@@ -70,6 +70,11 @@ impl<R: Rows> Snapshotter<R> {
         self.sweeper.undeleted.as_deref()
     }
 
+    /// Whether the log's entries were last refused there for lack of room.
+    pub fn note_full(&mut self, is_full: bool) {
+        self.sweeper.lacks_room = is_full;
+    }
+
     /// Lets go of its store's files. The turn lapses by itself.
     pub fn give_up_turn(&mut self) {
         self.turn = None;

@@ -24,8 +24,10 @@ pub struct Sweeper {
     glanced_at: Duration,
     /// The version to sweep by, once the archive has its entry, and when it last did not.
     waiting: Option<(Seen, Duration)>,
-    /// After how many endings it last swept ahead of the archive.
-    hastened: Option<u64>,
+    /// After how many endings it last swept ahead of the archive, and whether that lacked room.
+    hastened: Option<(u64, bool)>,
+    /// If so, a restore does without a second snapshot to go to.
+    pub lacks_room: bool,
     /// Why files were last left in place. That costs only room.
     pub undeleted: Option<String>,
 }
@@ -61,12 +63,14 @@ impl Sweeper {
             self.waiting = Some((seen, now));
             // That entry may need the very room. What no restore would start from need not wait.
             if has_waited
-                && self.hastened < Some(newest.endings)
+                && self.hastened < Some((newest.endings, self.lacks_room))
                 && let Some(versions) = registry.since(archived)?
             {
-                let named = Vec::from_iter(versions.iter().flat_map(Register::kept));
+                let count = if self.lacks_room { 1 } else { usize::MAX };
+                let named =
+                    Vec::from_iter(versions.iter().flat_map(|it| it.kept().rev().take(count)));
                 self.sweep(writer, registry, newest, &named).await?;
-                self.hastened = Some(newest.endings);
+                self.hastened = Some((newest.endings, self.lacks_room));
             }
             return Ok(());
         }

@@ -68,6 +68,7 @@ pub(super) struct State {
 pub(super) struct Failure {
     pub text: String,
     pub is_damage: bool,
+    pub is_full: bool,
 }
 
 impl From<ArchiveError> for Failure {
@@ -75,7 +76,7 @@ impl From<ArchiveError> for Failure {
         use ArchiveError::{Damaged, OtherHistory, OtherKeys, Unmended};
         let is_damage =
             matches!(error, Damaged { .. } | Unmended { .. } | OtherKeys { .. } | OtherHistory(_));
-        Self { text: error.to_string(), is_damage }
+        Self { text: error.to_string(), is_damage, is_full: matches!(error, ArchiveError::Full(_)) }
     }
 }
 

@@ -174,7 +174,7 @@ pub fn start(
     let Some(keys) = keys else {
         let text = "the archive's key has not been wrapped for this member; run `daybook archive \
                     set` again if this lasts";
-        let failure = Failure { text: text.into(), is_damage: false };
+        let failure = Failure { text: text.into(), is_damage: false, is_full: false };
         gauges.change(|state| state.failures[UPLOADER] = Some(failure));
         return gauges;
     };
@@ -366,7 +366,7 @@ impl Worker {
         let mut snapshotter =
             Snapshotter::new(OwnRows { store, open, keys, stock: stock.clone() }, PIECE_BYTES);
         let mut in_touch_at = Instant::now();
-        self.run(SNAPSHOTS, |objects, _| {
+        self.run(SNAPSHOTS, |objects, gauges| {
             let registry = InLog::new(&around.projection, self.cluster(), place);
             if registry.is_some() {
                 in_touch_at = Instant::now();
@@ -378,6 +378,8 @@ impl Worker {
             let registry = registry.filter(|it| snapshotter.is_due(it.now()))?;
             self.keyed_upto()?;
             let writer = self.writer(objects, self);
+            let failure = gauges.change(|it| it.failures[UPLOADER].clone());
+            snapshotter.note_full(failure.is_some_and(|it| it.is_full));
             let had_deleted = snapshotter.undeleted().is_none();
             let outcome = block_on(snapshotter.step(&writer, &registry, around.seat()));
             if let Some(problem) = snapshotter.undeleted().filter(|_| had_deleted) {
