@@ -28,6 +28,6 @@ A view's uncorrelated `IN` that can fail is run whole.
 
 **Not taken.** Hiding the doubtful row, as a policy does, would give a short answer with no error.
 
-**Left, by reading.** A view that groups passes conditions on its keys down, so an error can tell that a doubtful row has a guessed key. A constant of the view that fails for everyone is not tried.
+**A wrong guess.** A view that groups seemed to pass conditions on its keys down to a doubtful row. Of sixteen shapes, the only one that leaked had a constant that fails for everyone. That is tried too now.
 
 **Tests.** `access/bad_row_opens_itself`, `bad_lookup_row_opens_view` and `failing_function_probes_view`.

@@ -192,8 +192,11 @@ impl DoubtfulGroups {
         if failure.goes_before(known) {
             known.clone_from(failure);
         }
-        // If these fill the memory, their own error says more than that of the limit.
-        daybook_memory::check().map_err(|_| raised(failure))
+        // Their own error is no answer yet, since a later step may leave them all out.
+        daybook_memory::check().map_err(|exceeded| {
+            SqlError::from(exceeded)
+                .with_detail("An expression has failed for the rows of too many groups.")
+        })
     }
 
     pub fn is_empty(&self) -> bool {

@@ -15,7 +15,12 @@ use crate::{Env, Expr, Slots, with_stack};
 
 /// Whether [`Planner::is_steered`] may hold in some execution.
 pub(crate) fn may_be_steered(node: &Node) -> bool {
-    let is_open = |term: &Expr| matches!(term, Expr::Host { .. } | Expr::Subquery { .. });
+    let is_open = |term: &Expr| match term {
+        Expr::Host { .. } | Expr::Subquery { .. } => true,
+        // Only its execution shows whether such a constant fails.
+        Expr::Call { args, .. } => !args.is_empty() && term.slots().is_empty(),
+        _ => false,
+    };
     node.nodes().flat_map(Node::exprs).any(|expr| expr.any(is_open))
         || Planner::blind().may_fail(node, &[], Slots::new(), true)
 }

@@ -2,6 +2,7 @@
 
 Steps: a view shows the patients whose `ward::int` is 1. A hidden patient's ward is 'n/a'. A nurse who may read
 only the view asks for that patient's true diagnosis and for a false one, in a query, a write and a receipt.
+One more view groups those rows, and another has a constant that fails.
 Expected: one outcome for both. The owner's lookup of a sound row still succeeds. CONTROL=1 has no bad ward.
 """
 
@@ -11,7 +12,10 @@ import psycopg
 from rig import Cluster, run
 
 WARD = "2" if os.environ.get("CONTROL") == "1" else "n/a"
+DIVISOR = 1 if WARD == "2" else 0
 PROBES = [
+    "SELECT id FROM broken WHERE dx = '{}'",
+    "SELECT dx FROM counted WHERE dx = '{}'",
     "SELECT id FROM mine WHERE dx = '{}'",
     "SELECT id FROM mine WHERE id = 2 AND dx = '{}'",
     "INSERT INTO noted SELECT id FROM mine WHERE dx = '{}'",
@@ -31,7 +35,10 @@ def check() -> list[str]:
         db.execute(f"""CREATE TABLE patient (id int PRIMARY KEY, ward text, dx text);
             INSERT INTO patient VALUES (1, '1', 'flu'), (2, '{WARD}', 'gout'); CREATE TABLE noted (id int);
             CREATE VIEW mine AS SELECT * FROM patient WHERE ward::int = 1;
-            CREATE ROLE nurse LOGIN PASSWORD 'pw'; GRANT SELECT ON mine TO nurse; GRANT ALL ON noted TO nurse""")
+            CREATE VIEW counted AS SELECT dx, count(*) FROM patient WHERE ward::int = 1 GROUP BY dx;
+            CREATE VIEW broken AS SELECT * FROM patient WHERE id = 1 / {DIVISOR};
+            CREATE ROLE nurse LOGIN PASSWORD 'pw'; GRANT SELECT ON mine, counted, broken TO nurse;
+            GRANT ALL ON noted TO nurse""")
         assert db.execute("SELECT dx FROM mine WHERE id = 1").fetchall() == [("flu",)]
         nurse = c.connect(user="nurse", password="pw")
         return [
