@@ -28,6 +28,6 @@ A key that was given up before the work reached it is still taken. A key that re
 
 **Cost.** One more scan of each part's rows. A part that leaves a row out is not mended.
 
-**Left.** That history is gone once the horizon has passed it, or a large `TRUNCATE` has moved the index.
+**Left.** That history is gone once the horizon has passed it, or a large `TRUNCATE` has moved the index. `transactions/parts_take_reloaded_key_twice` shows the second. Following the index through its moves was not tried.
 
 **Test.** `work_by_hidden_keys_takes_no_added_key_twice`. Before, two of its statements counted 3,597 rows of 3,000.
