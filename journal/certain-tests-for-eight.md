@@ -14,5 +14,5 @@
 | `in_parts_survives_kills` | `in_parts_killed_at_unheard_part` | Holding the callers' links once a part has committed | None. No release is known to have such a bug |
 | `repair_sweeps_live_tables`, `busy_repair_sweeps_live_tables` | `held_repair_keeps_live_tables` | Holding the replay between two drops | None. No release has W130 |
 
-**Still open.** The last does not reach the guard in `delete_leftovers`. The sweep starts only while its projection serves, so its thread must be delayed into a rebuild, and since H36 I know no way to force that from outside.
-`Progress::follow` would then stop it first. The guard needs a test in Rust, which gives it `Leftovers` with a live table's key.
+**The guard.** The last does not reach the guard in `delete_leftovers`. The sweep starts only while its projection serves, so its thread must be delayed into a rebuild, and since H36 I know no way to force that from outside.
+`Progress::follow` would then stop it first. So `a_batch_with_one_key_of_a_live_table_deletes_nothing` hands the guard another cluster's leftovers.
