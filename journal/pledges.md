@@ -34,6 +34,10 @@ The first random runs failed through a fault of the model, which gave two proces
 
 A campaign of 20,000 fresh seeds was stopped for lack of time after 17,705. It ran before the fixes of H61 and those for peers of 0.5.0. No check of safety failed. Four seeds [missed the bound on catching up](bugs/R81-disk-barely-fits-copy.md). In three, the simulator emptied a third replica of five beside one that it had paused for good, which it no longer does. Seed 13672426628715 failed with the same message as those, and passes since that change.
 
+Seed 14200000002398 later failed the last check of the archives' seeds, that a majority of emptied disks stays blank. One of the three had been blank since before the healing, and the leader had agreed to fill it.
+It kept its marker, and so rightly its incarnation, since it had lost nothing. That leader's last messages then let it fill from the two sound disks, and there was an election. No committed entry was missing.
+The check should count only disks whose emptying is a loss. It has not been changed.
+
 ## Cost
 
 Two messages, which go only to builds of cluster version 7. A marker with a pledge has a form that 0.5.0 takes for another's, so a replica that is rolled back then starts unconfirmed.
