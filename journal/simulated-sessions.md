@@ -120,3 +120,6 @@ Of 6,321 seeds from 2064492688539507, 20 failed:
 | 40351 | [A moved index passed for another](bugs/R93-unrelated-change-conflicts.md), now fixed |
 | 40693 | The check was wrong. A writer's later run can get `YD002` for a position that it names, as well as for its snapshot, and so lose a savepoint |
 | 40397 | The check was wrong. After tables had swapped names, it judged an answer by the privileges that the name's later table had had then |
+
+With those fixed, one of 1,626 more failed, from 2217177927287854 and 3033209825055861. In 3033209825055862 the check was wrong.
+A cache's cursor read ahead and could not fetch a part, and a later `FETCH` got that `YD003`. The check wanted the fault within that statement's own wait.

@@ -188,7 +188,7 @@ impl World {
             trouble.last_unfit = Some(self.now);
         }
         if node.snapshots.take_failed_fetch() {
-            trouble.last_unfit = Some(self.now);
+            (trouble.last_unfit, trouble.last_failed_fetch) = (Some(self.now), Some(self.now));
         }
         trouble.is_damaged = node.machine.damaged;
         trouble.has_failing_disk |= node.machine.may_fail_io || node.machine.full;

@@ -63,6 +63,9 @@ impl Ledger {
         let waiting = transcript.sent.iter_mut().filter(|sent| sent.told.is_none());
         for (sent, lines) in waiting.zip(&exchange.response.answers) {
             sent.told = Some((Ok(lines.clone()), self.known.commit));
+            if matches!(sent.step, Step::Declare { .. }) {
+                transcript.cursor_began = Some(exchange.wait.began);
+            }
             *self.counts.entry("sql-answer").or_default() += 1;
             let has_left = self.reads.first_left.is_some_and(|it| it <= sent.known.commit);
             if has_left && is_alone && matches!(sent.step, Step::WhoLooked(_)) {

@@ -170,6 +170,7 @@ impl Ledger {
             is_refused: false,
             has_failed: false,
             has_settled_id: false,
+            cursor_began: None,
             unanswered: Vec::new(),
         });
         TryId { request, number: tries.len() - 1 }

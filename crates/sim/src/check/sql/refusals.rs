@@ -85,6 +85,14 @@ impl Ledger {
             "55000" => {
                 matches!(*step, Step::Select(name, Query::Diff(from, _), _) if self.is_redefined_since(name, from))
             }
+            // A cursor reads ahead, so it may have met the error before this statement.
+            "YD003"
+                if matches!(step, Step::Fetch(_))
+                    && let Some(since) = transcript.cursor_began
+                    && self.troubles.has_failed_fetch_since(wait.projection, since) =>
+            {
+                self.has_faults
+            }
             _ => self.has_faults && self.troubles.explain(code, wait),
         }
     }

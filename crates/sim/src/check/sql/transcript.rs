@@ -1,6 +1,6 @@
 //! What one try sent and was told, and whether running it alone at some position explains that.
 
-use daybook_format::Position;
+use daybook_format::{Position, Time};
 
 use super::refusals::is_modelled;
 use super::replay::Replay;
@@ -41,6 +41,8 @@ pub struct Transcript {
     pub is_first: bool,
     pub sent: Vec<Sent>,
     pub messages: usize,
+    /// When the message that opened its cursor was sent.
+    pub cursor_began: Option<Time>,
     /// A cancel has followed its last message, or the start of the `COPY` that this ends.
     pub is_canceled: bool,
     /// Its client has been told that it wrote nothing.

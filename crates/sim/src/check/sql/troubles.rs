@@ -18,6 +18,8 @@ pub struct Wait {
 pub struct Trouble {
     /// When it last was recovering, being rebuilt, or too stale to answer.
     pub last_unfit: Option<Time>,
+    /// When it last could not get a part of a file that it caches.
+    pub last_failed_fetch: Option<Time>,
     /// Its disk has been given wrong bytes at some time.
     pub is_damaged: bool,
     /// Its disk has been made to give errors at some time.
@@ -44,6 +46,10 @@ impl Troubles {
             "XX001" => trouble.is_damaged,
             _ => false,
         }
+    }
+
+    pub(super) fn has_failed_fetch_since(&self, projection: usize, since: Time) -> bool {
+        self.0.get(&projection).is_some_and(|it| it.last_failed_fetch >= Some(since))
     }
 
     /// Whether any such error may have stopped the work, whatever its client was then told.
