@@ -12,5 +12,6 @@
 
 **What failed.** It first spared both kept snapshots of each version. The `archfix4` tester, a model, filled the archive before the third was named there, so the first stayed: `archives/archive_fills_before_snapshot_is_named`.
 Always sparing only the newest failed the seeded tests, which hold that every snapshot named by the archived log is whole. That is now given up only in a full archive.
+The same tester made the one early sweep fail, and it was never tried again. It now repeats every 15 s: `archives/early_sweep_is_tried_once`.
 
 **Test.** `archives/retired_snapshot_keeps_archive_full`. The seeded tests of snapshots run the early sweep too.

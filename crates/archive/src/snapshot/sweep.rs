@@ -16,6 +16,8 @@ const SWEEP_GAP: Duration = Duration::from_secs(600);
 const GLANCE_GAP: Duration = Duration::from_secs(5);
 /// Between looks at whether the archive has caught up with a decision.
 const LOOK_GAP: Duration = Duration::from_secs(2);
+/// Between sweeps, until it has.
+const HASTEN_GAP: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Sweeper {
@@ -24,9 +26,9 @@ pub struct Sweeper {
     glanced_at: Duration,
     /// The version to sweep by, once the archive has its entry, and when it last did not.
     waiting: Option<(Seen, Duration)>,
-    /// After how many endings it last swept ahead of the archive, and whether that lacked room.
-    hastened: Option<(u64, bool)>,
-    /// If so, a restore does without a second snapshot to go to.
+    /// When it last swept ahead of the archive.
+    hastened_at: Duration,
+    /// Whether the archive is full. If so, a restore does without a second snapshot to go to.
     pub lacks_room: bool,
     /// Why files were last left in place. That costs only room.
     pub undeleted: Option<String>,
@@ -63,14 +65,14 @@ impl Sweeper {
             self.waiting = Some((seen, now));
             // That entry may need the very room. What no restore would start from need not wait.
             if has_waited
-                && self.hastened < Some((newest.endings, self.lacks_room))
+                && now.abs_diff(self.hastened_at) >= HASTEN_GAP
                 && let Some(versions) = registry.since(archived)?
             {
+                self.hastened_at = now;
                 let count = if self.lacks_room { 1 } else { usize::MAX };
                 let named =
                     Vec::from_iter(versions.iter().flat_map(|it| it.kept().rev().take(count)));
                 self.sweep(writer, registry, newest, &named).await?;
-                self.hastened = Some((newest.endings, self.lacks_room));
             }
             return Ok(());
         }
