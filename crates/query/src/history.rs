@@ -208,9 +208,5 @@ pub(crate) fn start_position(start: &Expr, env: &Env) -> Result<Position> {
     if position < reader.horizon() {
         return Err(expired(reader.horizon()));
     }
-    if position > reader.position() {
-        Err(too_late().awaiting(position.get()))
-    } else {
-        Ok(position)
-    }
+    if position > reader.position() { Err(too_late()) } else { Ok(position) }
 }

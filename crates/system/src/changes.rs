@@ -84,9 +84,7 @@ fn start(snapshot: &Snapshot, after: &Value) -> Result<Position> {
         _ if requested < horizon => {
             Err(read_error(ReadError::BeforeHorizon { requested, horizon }))
         }
-        _ if requested > commit => {
-            Err(read_error(ReadError::BeyondCommit { requested, commit }).awaiting(requested.get()))
-        }
+        _ if requested > commit => Err(read_error(ReadError::BeyondCommit { requested, commit })),
         _ => Ok(requested),
     }
 }

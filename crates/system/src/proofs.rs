@@ -43,7 +43,7 @@ fn size_from(system: &System<'_>, value: &Value) -> Result<Position> {
     let (size, read) = (position_from(value, "size")?, system.snapshot.position());
     if size > read {
         let message = format!("size {size} is beyond the position read, commit point {read}");
-        return Err(SqlError::new(SqlState::BEYOND_COMMIT, message).awaiting(size.get()));
+        return Err(SqlError::new(SqlState::BEYOND_COMMIT, message));
     }
     Ok(size)
 }

@@ -162,9 +162,6 @@ pub struct ErrorFields {
     pub constraint: Option<String>,
     /// A character of the statement, counted from 1.
     pub position: Option<u32>,
-    /// The log position that a read needed, after the one that it had. It is not sent or stored.
-    #[serde(skip)]
-    pub awaited: Option<u64>,
 }
 
 /// An error for a client. One pointer wide, so that results stay small.
@@ -184,7 +181,6 @@ impl SqlError {
             column: None,
             constraint: None,
             position: None,
-            awaited: None,
         }))
     }
 
@@ -221,12 +217,6 @@ impl SqlError {
     #[must_use]
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
         self.0.detail = Some(detail.into());
-        self
-    }
-
-    #[must_use]
-    pub fn awaiting(mut self, position: u64) -> Self {
-        self.0.awaited = Some(position);
         self
     }
 

@@ -44,23 +44,13 @@ impl Work {
             self.run.spoil();
             result = Box::pin(self.fresh_run()).await?.perform(&order, Pace::Brief).transpose();
         }
-        let (mut stream, mut may_move) = (None, self.steps.seen() > 0);
-        let result = loop {
-            let done = match result {
-                Some(result) => result,
-                None => match Box::pin(self.perform_long(&order, &mut stream)).await {
-                    Err(error) if self.steps.has_failed() => return Err(error),
-                    result => result,
-                },
-            };
-            let awaited = done.as_ref().err().and_then(|it| it.awaited).map(Position::new);
-            let Some(awaited) = awaited.filter(|_| std::mem::take(&mut may_move)) else {
-                break done;
-            };
-            if !Box::pin(self.leave_passed_snapshot(awaited)).await? {
-                break done;
-            }
-            result = self.run.get_mut().perform(&order, Pace::Brief).transpose();
+        let mut stream = None;
+        let result = match result {
+            Some(result) => result,
+            None => match Box::pin(self.perform_long(&order, &mut stream)).await {
+                Err(error) if self.steps.has_failed() => return Err(error),
+                result => result,
+            },
         };
         self.steps.count(order.job.call.arguments.read_bytes());
         match &result {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_format::Position;
 use daybook_projection::{ReadAt, ReadError, Script, Transaction};
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::Result;
 use daybook_write::read_error;
 
 use super::run::Attempt;
@@ -75,33 +75,6 @@ impl Work {
         // They are of the expired snapshot too.
         self.give_up_held_results();
         Err(read_error(ReadError::BeforeHorizon { requested, horizon }))
-    }
-
-    /// For a statement that names a position after the snapshot, which may have committed since.
-    /// Returns whether the transaction has moved to a later one.
-    pub(super) async fn leave_passed_snapshot(&mut self, awaited: Position) -> Result<bool> {
-        let commit = self.caller.snapshot(ReadAt::Fresh).await?.view().tip().position;
-        let Some(passed) = self.run.take_if(|run| run.position() < awaited && awaited <= commit)
-        else {
-            return Ok(false);
-        };
-        let message = format!(
-            "this transaction reads position {}, and the statement needs a later one",
-            passed.position()
-        );
-        // A cursor's later rows are compared only as they are taken, too late for one that only reads.
-        if !self.streams.is_empty() && !self.intent.writes() && !passed.txn.has_locks() {
-            self.run = Current::Own(passed);
-        } else if self.move_from(passed).await? {
-            return Ok(true);
-        }
-        // A request's record keeps a statement that left no step only with a transient error.
-        if !self.request.id.is_empty() {
-            return Ok(false);
-        }
-        Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-            .with_detail("What it has read may have changed since.")
-            .with_hint("Ask in a new transaction."))
     }
 
     /// One that only reads keeps its old run unless it has moved. Returns false if its results differ.
