@@ -10,5 +10,6 @@
 A repeated `COPY TO` writes its query from the columns of the first try's position. The record's format is unchanged.
 
 If that position has expired, it tries the columns of each stored result, and `*`, and takes the query whose fingerprint the record has.
+The fix of R93 blanked those names, which CI caught. A request's `COPY` of listed columns now keeps them.
 
 **Tests.** In `transactions`: `repeat_with_copy_refused` and `expired_copy_repeat_refused`.

@@ -268,7 +268,10 @@ impl Job {
     pub fn layout(&self, planned: &Planned) -> Result<Layout> {
         let context = self.context_with(planned.catalog.as_ref())?;
         let mut columns = planned.columns.clone().unwrap_or_default();
-        if let Some(copy) = &self.call.copy {
+        // A repeat writes a table's list of columns again from these. No rename leaves that list whole.
+        let is_listed = !self.settings.request_id.is_empty()
+            && matches!(self.call.action(), Action::Planned(it) if it.sql.starts_with("SELECT \""));
+        if let Some(copy) = self.call.copy.as_ref().filter(|_| !is_listed) {
             let unseen = Arc::make_mut(&mut columns).iter_mut();
             unseen.filter(|it| !copy.uses_name(&it.name)).for_each(|it| it.name.clear());
         }
