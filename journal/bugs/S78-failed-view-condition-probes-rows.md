@@ -16,18 +16,22 @@
 
 **Tests.** `access/failed_view_condition_probes_rows`, and `steered_views_tell_nothing`, of whose 35 cases 30 showed before.
 
-## Turning the test round
+## Steps that fail, and bad rows
 
 The `clients4` tester, a model, got past that twice more. A generator or a `LIMIT` can fail on a value that its expression gave without error. And one bad row of a lookup table puts every row of the other side in doubt.
 
-**Fix.** If its reader may not read one of a view's tables whole, her conditions enter it only where nothing there can fail. Each kind of step must be shown not to.
-A generator or a `LIMIT` that reads no row is tried while planning, and so is an uncorrelated `IN`, so that those keep their lookups while their values are good.
+**Fix.** In a view that reads a setting, each kind of step must be shown not to fail. A generator, a `LIMIT` or a constant that reads no row is tried while planning.
+So is an uncorrelated `IN` that can fail, if the view reads a setting or its reader may not read one of its tables. Those keep their lookups while their values are good.
 
-**Cost.** For such a reader, a view with a cast or arithmetic in a condition is read whole by each query, and one bad row fails them all. Roles that may read the tables keep the old plans, but their lookups through such a view are planned each time.
-A view's uncorrelated `IN` that can fail is run whole.
+**Cost.** That `IN` is run whole by each such query.
 
-**Not taken.** Hiding the doubtful row, as a policy does, would give a short answer with no error.
+**The attempt at the rest, undone.** A reader who may not read a view's tables had it read whole if anything there could fail. That closed every leak in the scripts.
+But the `queryfix4` tester, a model, found that a policy or a scalar subquery then read the view for each outer row. With no bad row at all, a count went from 0.02 s to its time limit, which is worse.
+It also found that the `IN` was tried for every role, so that a superuser's lookup failed and a true old receipt was refuted. That is fixed.
 
-**A wrong guess.** A view that groups seemed to pass conditions on its keys down to a doubtful row. Of sixteen shapes, the only one that leaked had a constant that fails for everyone. That is tried too now.
+**Next to try.** Run such a view whole once for each statement, and hold conditions back only if a row is in doubt. Hiding the doubtful row, as a policy does, would give a short answer with no error.
 
-**Tests.** `access/bad_row_opens_itself`, `bad_lookup_row_opens_view` and `failing_function_probes_view`.
+**Left.** A row whose own values make a condition fail can be spelt out. So can every row, if a joined lookup table has a bad key.
+
+**Tests.** `access/failing_function_probes_view`, and `queries/view_read_for_each_row`, `view_with_in_fails_for_its_owner` and `old_receipt_of_view_refuted`.
+`access/bad_row_opens_itself` and `bad_lookup_row_opens_view` are expected to fail, for those forms alone.

@@ -31,3 +31,6 @@ A key that was given up before the work reached it is still taken. A key that re
 **Left.** That history is gone once the horizon has passed it, or a large `TRUNCATE` has moved the index. `transactions/parts_take_reloaded_key_twice` shows the second. Following the index through its moves was not tried.
 
 **Test.** `work_by_hidden_keys_takes_no_added_key_twice`. Before, two of its statements counted 3,597 rows of 3,000.
+
+The `queryfix4` tester, a model, found two more that are left: an older row that is updated to a covered key, and a key that is dropped and added again. See `transactions/parts_take_moved_key_twice`.
+Leaving the first out would make a swap of two keys skip a row, so it was not tried.

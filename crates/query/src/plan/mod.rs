@@ -49,6 +49,8 @@ pub(crate) struct Planner<'a> {
     /// Otherwise nested subqueries would take exponential time to plan.
     is_second_try: bool,
     is_beneath_fence: bool,
+    /// Set while judging a view over a table that its reader may not read.
+    keeps_secrets: bool,
 }
 
 /// What a node's consumer needs of it.
@@ -96,7 +98,13 @@ impl<'a> Planner<'a> {
     }
 
     pub fn blind() -> Self {
-        Self { env: None, session: None, is_second_try: false, is_beneath_fence: false }
+        Self {
+            env: None,
+            session: None,
+            is_second_try: false,
+            is_beneath_fence: false,
+            keeps_secrets: false,
+        }
     }
 
     pub fn beneath_fence(self, is_beneath_fence: bool) -> Self {

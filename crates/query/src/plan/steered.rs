@@ -1,7 +1,6 @@
-//! Whether a view's hidden rows may be in doubt, by a bad value or by its reader's bad setting.
+//! Whether a view's hidden rows may be in doubt, by its reader's bad setting or a bad row in an `IN`.
 //!
-//! Her conditions must not reject such a row, or the queries that fail would spell it out. So unless
-//! she may read its tables anyway, they enter a view only if it is shown that nothing there can fail.
+//! Her conditions must not reject such a row, or the queries that fail would spell it out.
 
 use daybook_value::{Type, Value};
 
@@ -22,7 +21,6 @@ pub(crate) fn may_be_steered(node: &Node) -> bool {
         _ => false,
     };
     node.nodes().flat_map(Node::exprs).any(|expr| expr.any(is_open))
-        || Planner::blind().may_fail(node, &[], Slots::new(), true)
 }
 
 /// Whether it reads a table that its reader may not.
@@ -98,13 +96,17 @@ fn takes_any_value(call: &AggregateCall) -> bool {
 }
 
 impl Planner<'_> {
-    /// Whether a part that is the same for every row fails. If it asks the session or keeps
-    /// secrets, whether any can.
+    /// Whether a part that is the same for every row fails. If it asks the session, whether any can.
     pub(super) fn is_steered(self, node: &Node) -> bool {
-        let by_row = || {
-            asks_session(node, &[]) || self.session.is_none_or(|env| keeps_secrets(node, &[], env))
-        };
-        may_be_steered(node) && self.may_fail(node, &[], Slots::new(), by_row())
+        may_be_steered(node) && {
+            let keeps_secrets = self.session.is_some_and(|env| keeps_secrets(node, &[], env));
+            Self { keeps_secrets, ..self }.may_fail(
+                node,
+                &[],
+                Slots::new(),
+                asks_session(node, &[]),
+            )
+        }
     }
 
     fn may_fail(self, node: &Node, outputs: &[Expr], mut varying: Slots, by_row: bool) -> bool {
@@ -175,7 +177,9 @@ impl Planner<'_> {
                     |by_row| self.may_fail(&query.node, &query.outputs, varying.clone(), by_row);
                 in_parts()
                     || match self.session {
-                        Some(env) if !query.draws => may_fail(true) && query.fails_alone(env),
+                        Some(env) if (by_row || self.keeps_secrets) && !query.draws => {
+                            may_fail(true) && query.fails_alone(env)
+                        }
                         _ => may_fail(by_row),
                     }
             }

@@ -38,11 +38,12 @@ enum Changed {
         table: Space,
         cell: u16,
     },
-    /// Its space is no identity, since `TRUNCATE` can move it.
+    /// `TRUNCATE` can change its space, and a column's new name its definition.
     Index {
         table: Space,
         name: String,
         definition: Vec<u8>,
+        space: Space,
     },
     Grants(Space),
     Role(RoleId),
@@ -124,7 +125,9 @@ impl Binding {
             && self.sources.len() == later.sources.len()
             && sources.all(|(was, is)| is_kept(was, is))
             && self.columns == later.columns
-            && (&self.given, &self.changed) == (&later.given, &later.changed)
+            && self.given == later.given
+            && self.changed.len() == later.changed.len()
+            && self.changed.iter().zip(&later.changed).all(|(was, is)| was.is_same(is))
             && self.notices == later.notices
     }
 }
@@ -149,7 +152,17 @@ impl Changed {
         let cells = Vec::from_iter(index.columns.iter().map(|&place| table.columns[place].cell));
         let definition = (cells, index.unique, index.constraint, &index.computed);
         let definition = postcard::to_extend(&definition, Vec::new()).expect("a vector has room");
-        Self::Index { table: table.id, name: index.name.clone(), definition }
+        Self::Index { table: table.id, name: index.name.clone(), definition, space: index.space }
+    }
+
+    fn is_same(&self, later: &Self) -> bool {
+        match (self, later) {
+            (
+                Self::Index { table, name, definition, space },
+                Self::Index { table: t, name: n, definition: d, space: s },
+            ) => (table, name) == (t, n) && (definition == d || space == s),
+            _ => self == later,
+        }
     }
 }
 
