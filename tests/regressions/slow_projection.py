@@ -13,6 +13,7 @@ from links import Linked
 
 Connection = psycopg.Connection[Any]
 Write = Callable[[Connection], None]
+WAIT_LIMIT_S = 5
 
 
 @dataclass
@@ -42,6 +43,8 @@ def keep_writing(db: Connection, write: Write, seconds: float) -> list[Answer]:
             write(db)
         except psycopg.DatabaseError as error:
             code = error.sqlstate or "lost"
+            if code == "40003" and time.monotonic() - sent < WAIT_LIMIT_S:
+                code = "an early 40003"
         answers.append(Answer(sent - began, time.monotonic() - sent, code))
         time.sleep(0.02)
     return answers

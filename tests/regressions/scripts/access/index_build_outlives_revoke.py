@@ -8,6 +8,7 @@ Got: it writes more entries and puts the key in force. In the third round it get
 CONTROL=1 revokes just before the statement.
 """
 
+import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
 
@@ -47,18 +48,15 @@ def check() -> list[str]:
                 pass
             db.execute("REVOKE owners FROM ana")
             at = db.info.parameter_status("daybook.position")
-            if not (CONTROL or is_building()):
-                answer.result()
-                continue
-            if has_duplicate:
-                try:
+            must_fail = CONTROL or is_building()
+            if must_fail and has_duplicate:
+                with contextlib.suppress(psycopg.IntegrityError):
                     db.execute(f"UPDATE rx SET code = code - 1 WHERE id = {ROWS}")
-                except psycopg.IntegrityError:
-                    continue
-            if (said := answer.result()) not in ("42501", "40003"):
-                [(later,)] = db.execute(
-                    f"SELECT count(*) FROM daybook.log WHERE position > {at} AND actor = 'ana'"
-                )
+            said = answer.result()
+            [(later,)] = db.execute(
+                f"SELECT count(*) FROM daybook.log WHERE position > {at} AND actor = 'ana'"
+            )
+            if later or must_fail and said not in ("42501", "40003"):
                 wrong.append(f"after REVOKE had returned, ana wrote {later} entries and got {said}")
     return wrong
 

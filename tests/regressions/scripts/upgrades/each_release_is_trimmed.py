@@ -30,6 +30,10 @@ class Unfilled(Archives):
         """The old release has filled the segments."""
 
 
+class NotSetUp(Exception):
+    """0.5.0 did not trim. This build has not run yet."""
+
+
 def seal_three(c: Cluster) -> None:
     with c.connect() as db:
         db.execute("CREATE TABLE scans (id TEXT PRIMARY KEY, scan TEXT)")
@@ -75,7 +79,10 @@ def check(release: str) -> list[str]:
         before, archives = evidence(c), Unfilled(c)
         keep_mib = (max(file.stat().st_size for file in newest) >> 20) + 1
         archives.run("trim", "--keep-mib", keep_mib, "--keys", archives.safe).check_returncode()
-        wait_for("floors", lambda: all(archives.floors()))
+        try:
+            wait_for("floors", lambda: all(archives.floors()))
+        except TimeoutError as error:
+            raise NotSetUp(archives.run("status", "--json").stdout) from error
         assert all(file.exists() for file in newest)
 
         rig.DAYBOOK = NEW
@@ -99,4 +106,12 @@ def check(release: str) -> list[str]:
         return []
 
 
-run(lambda: [f"{release}: {line}" for release in RELEASES for line in check(release)])
+def check_once_set_up(release: str) -> list[str]:
+    try:
+        return check(release)
+    except NotSetUp as status:
+        print(f"0.5.0 did not trim, so a new cluster is begun: {status}")
+        return check(release)
+
+
+run(lambda: [f"{release}: {line}" for release in RELEASES for line in check_once_set_up(release)])
