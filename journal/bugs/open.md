@@ -5,12 +5,17 @@
 | Bug | What was tried |
 |---|---|
 | W11, a lone replica's stale folder | After a reboot no fix is possible. `status` and `up` say so |
-| W187 | A pooled client carries a mark of what it was told. Its file shows that the case which is left has the bytes of a right one |
-| W206 | An uploader now steps in by the archive's own lag. Longer turns did not help on a shared slow link |
-| S81 | Backups under the rotated key could not be restored, or stopped. That was undone |
+| W187 | A pooled client carries a mark of what it was told, and a doubtful argument ends its connection. Its file shows that the cases which are left have the bytes of right ones |
+| W188 | One fix broke ordinary queries, and was undone. The next leaves the limit on tries, for which its file rejects three designs |
+| W205 | New definitions are fixed. Failing those of 0.5.0 would stop writes that work today |
+| W209 | Three cases are fixed. Following an index through `TRUNCATE` was not tried |
+| S49, S50, S56, S81, S91, H44, H47, H48, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
+| H43, R101, R110 | Designs were weighed, and none was built |
 | H49, a slow projection's rows | [Two ways](../slow-projection.md) of making it give way failed its own writers, and were taken out |
 | R87, a rerun at `COMMIT` | Queueing it failed ordinary commits, and was undone |
 | R85, a feed that names a dropped table | A fix stopped the feed's parts from joining up, and was undone |
+| R107 | Moving the transaction to the named position gave readers `40001`, and was undone |
+| R120, R121 | They are the price of fixing a wrong answer of the past, and [labels behind a pooler](../pooled-labels.md) |
 | R1, catching up after a large entry | No program can meet it |
 | R6, four replicas after a power cut | No fix keeps the first promise |
 
@@ -20,4 +25,4 @@ With no script that fails:
 - `readers()` of a record younger than the horizon timed out [among 100 million reads](../large-runs.md). The cause is only read from the code.
 - On crowded machines, two timed scripts failed once each: `used_spaces_stall_projections`, which [did not recur](../timed-scripts.md), and `upgrade_sleeps_after_outage`, at 8.6 s against 8.
 - Promise 5's bound was missed twice in six healings of a saturated link: see the `promises5` tester in [the leads](../leads.md). [Two seeds that missed it](two-seeds-missed-catch-up.md) are traced. About one fresh seed in 1,700 still does, mostly with caches.
-- [R8](R8-old-leads.md) and the [first](../promise-check-0.6.0-first.md#leads), [second](../promise-check-0.6.0-second.md#leads) and [third](../promise-check-0.6.0-third.md#leads) checks list faults that were seen once, and each bug's own file says what its fix leaves.
+- [R8](R8-old-leads.md) and the [first](../promise-check-0.6.0-first.md#leads), [second](../promise-check-0.6.0-second.md#leads), [third](../promise-check-0.6.0-third.md#leads) and [last](../promise-check-0.6.0.md#leads) checks list faults that were seen once, and each bug's own file says what its fix leaves.
