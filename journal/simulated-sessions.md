@@ -123,3 +123,5 @@ Of 6,321 seeds from 2064492688539507, 20 failed:
 
 With those fixed, one of 1,626 more failed, from 2217177927287854 and 3033209825055861. In 3033209825055862 the check was wrong.
 A cache's cursor read ahead and could not fetch a part, and a later `FETCH` got that `YD003`. The check wanted the fault within that statement's own wait.
+
+The check was wrong in 2182305374485201 too. A writer was denied one table of a join, and after a `GRANT` was denied the other. The model took both errors for one result.

@@ -122,11 +122,19 @@ impl Transcript {
     pub fn is_changed_at(&self, timeline: &Timeline, at: Position) -> bool {
         let (mut replay, tables) = (Replay::new(timeline, at), timeline.at(at));
         let is_changed = |Sent { step, told, .. }: &Sent| {
-            let is_denied = self.role == Role::Clerk
-                && replay.reads(step).iter().any(|&id| !tables.with_id(id).clerk_may_read);
+            let reads = replay.reads(step);
+            // A denial names the first table that the role may not read.
+            let denied = |tables: &Tables| {
+                let is_denied = |&id: &TableId| !tables.with_id(id).clerk_may_read;
+                reads.iter().position(is_denied).filter(|_| self.role == Role::Clerk)
+            };
+            let is_denied = denied(tables).is_some();
+            let names_another = denied(tables) != denied(timeline.at(self.began.commit));
             match told.as_ref().map(|(answer, _)| answer) {
                 None => false,
-                Some(Err(code)) if !is_modelled(code) => code == "42501" && !is_denied,
+                Some(Err(code)) if !is_modelled(code) => {
+                    code == "42501" && (!is_denied || names_another)
+                }
                 Some(told) => is_denied || *told != replay.run(step),
             }
         };
