@@ -14,3 +14,5 @@ No message is new, and 0.5.0 ignores a floor that is not the leader's.
 **Cost.** A fetch that stalls for another reason may also skip to a peer's floor. Those entries are in two archives.
 
 **Test.** `recovery/damaged_leader_keeps_empty_replica_out`.
+
+**Left.** The `lastfix4` tester, a model, showed that the empty replica still stays out if the damage covers the entry at the peer's floor: `recovery/leader_damaged_at_peers_floor`. No fix was tried.

@@ -61,3 +61,5 @@ At first the uploader read no small part again until its budget allowed. The `ar
 **Cost.** Two more threads for each archive. A write of 32 KiB every 2 s during a long step, which the storage refuses or discards. Decay in a large small part may be found later.
 
 **What is left.** One that takes over reads the last part and writes the next before any small part. On that link this can take 35 s, with one projection as with twelve.
+
+**A later mend.** To spare a slow link, a step read only one large small part whole, even on a local folder. The `lastfix4` tester, a model, showed that three of four spoiled ones were then passed over. After a quick step all four are read again: `archives/spoiled_small_part_is_skipped`. On a slow link such a part can still wait for the five-minute join.

@@ -9,7 +9,8 @@
 | W188 | One fix broke ordinary queries, and was undone. The next leaves the limit on tries, for which its file rejects three designs |
 | W205 | New definitions are fixed. Failing those of 0.5.0 would stop writes that work today |
 | W209 | Three cases are fixed. Following an index through `TRUNCATE` was not tried |
-| S49, S50, S56, S81, S91, H44, H47, H48, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
+| S49, S50, S56, S81, S91, H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
+| S78 | Reading every view that can fail whole gave a policy a wrong answer, and was undone |
 | H43, R101, R110 | Designs were weighed, and none was built |
 | H49, a slow projection's rows | [Two ways](../slow-projection.md) of making it give way failed its own writers, and were taken out |
 | R87, a rerun at `COMMIT` | Queueing it failed ordinary commits, and was undone |

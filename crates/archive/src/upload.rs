@@ -54,6 +54,8 @@ struct Own {
     reread_at: Duration,
     /// When a large one was last read whole, and how long the next must wait.
     reread_rest: (Duration, Duration),
+    /// The step that did so was quick, so the next may read all its parts whole.
+    rereads_quickly: bool,
     /// Whether to write parts, and no small ones, until they reach the commit point.
     is_catching_up: bool,
 }
@@ -178,10 +180,9 @@ impl Uploader {
     /// How long the last step took.
     pub fn note_took(&mut self, took: Duration) {
         if let Some(own) = &mut self.own
-            && took < UPLOAD_GAP
             && self.looked_at == Some(own.reread_rest.0)
         {
-            own.reread_rest.1 = Duration::ZERO;
+            own.rereads_quickly = took < UPLOAD_GAP;
         }
         // An upload takes two writes. One that would not have finished by now has no reason to ask.
         let waited = self.looked_at.unwrap_or_default().saturating_sub(self.still_since);
@@ -374,6 +375,7 @@ impl Uploader {
             part_bytes: writer.part_bytes,
             reread_at: Duration::ZERO,
             reread_rest: Default::default(),
+            rereads_quickly: false,
             is_catching_up: true,
         }))
     }
@@ -392,7 +394,7 @@ impl Uploader {
             let (small, bytes) = own.small[0].clone();
             own.small.rotate_left(1);
             if bytes > REREAD_BYTES / REREAD_PARTS {
-                if now >= own.reread_rest.0 + own.reread_rest.1 {
+                if own.rereads_quickly || now >= own.reread_rest.0 + own.reread_rest.1 {
                     own.reread_rest = (now, REREAD_GAP * bytes.div_ceil(REREAD_BYTES) as u32);
                 } else {
                     let end = writer.objects.get_range(&small.name, bytes as u64 - 1..bytes as u64);
