@@ -36,7 +36,8 @@ A campaign of 20,000 fresh seeds was stopped for lack of time after 17,705. It r
 
 Seed 14200000002398 later failed the last check of the archives' seeds, that a majority of emptied disks stays blank. One of the three had been blank since before the healing, and the leader had agreed to fill it.
 It kept its marker, and so rightly its incarnation, since it had lost nothing. That leader's last messages then let it fill from the two sound disks, and there was an election. No committed entry was missing.
-The check should count only disks whose emptying is a loss. It has not been changed.
+The check was wrong: that replica cannot tell this from a filling that ended just before the other two were lost.
+It now reboots the machine of a disk that is blank already, which ends the leader's agreement, and still requires that all three stay blank.
 
 ## Cost
 

@@ -21,8 +21,8 @@ Its first runs broke no rule on writes or answers. They showed three faults of t
 
 The checks learnt three things, each only while such a fault is marked:
 
-- A projection whose sync fails reports `failed`, and may give `57P03` or an early `40003`.
-- An entry's time may be 150 ms off beside a wrong clock, and 450 ms if most of the log's are wrong.
+- A projection whose sync fails reports `failed`, and may then give `57P03`, or an early `40003` for a write in flight.
+- Beside a wrong clock, an entry's time may be 125 ms beyond the median of the log's clocks.
 - A gap's ends move with its projection's clock.
 
 | Run, on 5 + 3 processes and 0.6.0 before its last fixes | Result |
@@ -30,7 +30,7 @@ The checks learnt three things, each only while such a fault is marked:
 | Seed 11, 10 tempests, load average 270, on a shared disk | No rule on data broke. Four `synced` reads waited over 1 s for their records with no stalled disk; the disk was not measured. One batch of two statements took 2.03 s with a limit of 1 s. The manual gives each statement its limit, and the check only the batch |
 | Seed 12 | The harness hung: `renew` needed a node that had ended, and nothing started it. Healing now goes on while commands run |
 | Seeds 13 and 14, 22 tempests, in memory | They showed the first of the three. With that known, both records pass |
-| Seeds 15 and 16, 16 tempests, a later debug build, load average 240 | No rule on data broke. Eleven answers came over a second after their limit; those that were read came from a projection that answered `/health`. That is not traced. A replica's disk was filled as it started, and it refused to go on without its marker. Any storm could do that, so that one ending is now allowed |
+| Seeds 15 and 16, 16 tempests, a later debug build, load average 240 | No rule on data broke. Eleven answers came over a second after their limit; those that were read came from a projection that answered `/health`. That is not traced. A replica's disk was filled as it started, and it refused to go on without its marker. The rig had filled the marker, which is in memory, and now spares it |
 | Each fault alone, ten runs of seed 1 on debug builds | All passed |
 
 **Not moved:** lost unsynced names, caches, backups, and clients of a projection that joins.

@@ -54,9 +54,14 @@ class Cluster:
     def environment(self, name: str) -> dict[str, str]:
         return {"LD_PRELOAD": " ".join(self._shims), "SLOW_DISK": str(self._slow_disk_flag(name))}
 
-    def mark(self, kind: str, disks: list[str] | None = None, alone: str = "") -> None:
+    def output(self, name: str) -> Path:
+        return self.folder / "output" / f"{name}.log"
+
+    def mark(
+        self, kind: str, disks: list[str] | None = None, alone: str = "", clock_error: float = 0
+    ) -> None:
         if self.record:
-            add_mark(self.record, Mark(time.monotonic(), kind, disks or [], alone))
+            add_mark(self.record, Mark(time.monotonic(), kind, disks or [], alone, clock_error))
 
     def wait(self, seconds: float) -> None:
         time.sleep(seconds)
@@ -87,7 +92,7 @@ class Cluster:
     def launch(self, build: Path, name: str, host: str) -> subprocess.Popen[bytes]:
         command = [str(build), "node", "--config", str(self.folder), "--name", name]
         command += ["--threads", "2", "--marker-dir", f"{self._markers.name}/{name}"]
-        with (self.folder / "output" / f"{name}.log").open("ab") as output:
+        with self.output(name).open("ab") as output:
             return subprocess.Popen(
                 self.network.prefix(host) + command,
                 stdout=output,

@@ -2,10 +2,18 @@
 
 import ctypes
 import mmap
+import re
 from pathlib import Path
 
+from history import IO_ERROR
 from network import Network
 from power import FrailCluster
+
+#: A process's last words.
+SYNC_FAILED = re.compile(rf"^error: .*{IO_ERROR}", re.MULTILINE)
+DISMISSED = re.compile(
+    r"(^error: | stopping reason=)this key of \w+ has been revoked", re.MULTILINE
+)
 
 
 class ExposedCluster(FrailCluster):
@@ -14,6 +22,8 @@ class ExposedCluster(FrailCluster):
         self.preload("clock")
         #: The nodes whose keys are being revoked.
         self.replaced: list[str] = []
+        #: Where the output of each node's latest process begins.
+        self._output_starts: dict[str, int] = {}
         #: Nanoseconds. Each is stored at once, so a node never reads half of one.
         self._clock_errors: dict[str, ctypes.c_int64] = {}
         for name in network.hosts:
@@ -39,10 +49,15 @@ class ExposedCluster(FrailCluster):
         self._failing_flag(name).touch()
 
     def has_cause_to_end(self, name: str) -> bool:
-        is_failing = self._failing_flag(name).exists()
-        return is_failing or name in self.replaced or super().has_cause_to_end(name)
+        said = self.output(name).read_bytes()[self._output_starts[name] :].decode(errors="replace")
+        may_fail = name in self.logs or " INFO started " not in said
+        if may_fail and self._failing_flag(name).exists() and SYNC_FAILED.search(said):
+            return True
+        return name in self.replaced and DISMISSED.search(said) is not None
 
     def start(self, name: str) -> None:
+        self.output(name).touch()
+        self._output_starts[name] = self.output(name).stat().st_size
         self._failing_flag(name).unlink(missing_ok=True)
         super().start(name)
 

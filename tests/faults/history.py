@@ -16,6 +16,7 @@ from record import (
     OK,
     SPARING_DISKS,
     STALL,
+    Mark,
     Operation,
     Record,
     Sample,
@@ -143,11 +144,14 @@ class History:
         """The same, for one that emptied it or brought back an old one."""
         return bool(self.faults_on(name, start, end) - {*SPARING_DISKS, DAMAGE})
 
-    def faults_on(self, name: str, start: float, end: float) -> set[str]:
-        """The kinds of fault that named that node, and were under way at some moment in between."""
+    def marks_on(self, name: str, start: float, end: float) -> list[Mark]:
+        """The faults that named that node, and were under way at some moment in between."""
         ends = [mark.time for mark in self.marks if mark.kind == HEALED and mark.time < start]
         since = ends[-1] if ends else 0
-        return {mark.kind for mark in self.marks if name in mark.nodes and since < mark.time < end}
+        return [mark for mark in self.marks if name in mark.nodes and since < mark.time < end]
+
+    def faults_on(self, name: str, start: float, end: float) -> set[str]:
+        return {mark.kind for mark in self.marks_on(name, start, end)}
 
     def _faults_met(self, operation: Operation) -> set[str]:
         names = {sample.name for sample in self.samples[operation.address] if sample.name}
@@ -163,6 +167,13 @@ class History:
     def failed_with_its_disk(self, sample: Sample) -> bool:
         is_failing = FAILING_DISK in self.faults_on(sample.name, sample.began, sample.ended)
         return is_failing and IO_ERROR in (sample.problem or "")
+
+    def saw_disk_fail(self, operation: Operation) -> bool:
+        """Whether its projection reported that, or was stopped before it could be asked."""
+        return self.met_failing_disk(operation) and any(
+            sample.state == "down" or sample.state == "failed" and self.failed_with_its_disk(sample)
+            for sample in self.samples_around(operation)
+        )
 
     def saw_quick_commit(self, operation: Operation, slack: float) -> bool:
         """Whether a later write went through its projection, and returned `slack` before it did."""

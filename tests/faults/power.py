@@ -55,7 +55,8 @@ class FrailCluster(Cluster):
 
     def environment(self, name: str) -> dict[str, str]:
         self._notes(name).mkdir(exist_ok=True)
-        return super().environment(name) | {"UNSYNCED": str(self._notes(name))}
+        folders = {"UNSYNCED": self._notes(name), "MARKERS": Path(self._markers.name).resolve()}
+        return super().environment(name) | {key: str(path) for key, path in folders.items()}
 
     def cut_power(self, names: list[str], chance: random.Random) -> None:
         self.stop(names)
@@ -72,11 +73,6 @@ class FrailCluster(Cluster):
 
     def make_room(self, name: str) -> None:
         self._notes(name).with_suffix(".full").unlink(missing_ok=True)
-
-    def has_cause_to_end(self, name: str) -> bool:
-        """Its marker fills with its disk, which may be before a slow start has written that."""
-        last_line = (self.folder / "output" / f"{name}.log").read_bytes().splitlines()[-1:]
-        return any(b"cannot write marker: No space left" in line for line in last_line)
 
     def start(self, name: str) -> None:
         """A node may refuse to start on a full disk."""

@@ -10,7 +10,7 @@ import json
 import sys
 import threading
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import astuple, dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -116,6 +116,8 @@ class Mark:
     nodes: list[str]
     #: The only node that is at fault, if the others' clients must not notice.
     alone: str = ""
+    #: For WRONG_CLOCK, the seconds that their clocks are ahead.
+    clock_error: float = 0
 
 
 HEALED = "healed"
@@ -204,7 +206,7 @@ class Writer:
 
 def add_mark(folder: Path, mark: Mark) -> None:
     with (folder / "marks.jsonl").open("a") as file:
-        file.write(json.dumps([mark.time, mark.kind, mark.nodes, mark.alone]) + "\n")
+        file.write(json.dumps(astuple(mark)) + "\n")
 
 
 def _lines(folder: Path, prefix: str) -> Iterator[list[Any]]:

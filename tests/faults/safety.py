@@ -115,7 +115,7 @@ def _refusal_is_justified(history: History, operation: Operation) -> bool:
             timed_out
             or history.saw_recovery(operation)
             or history.may_be_damaged(operation)
-            or history.met_failing_disk(operation)
+            or history.saw_disk_fail(operation)
         )
     if outcome == "57P03":
         return history.met_failing_disk(operation) and IO_ERROR in operation.message

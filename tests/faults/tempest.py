@@ -63,10 +63,9 @@ class Tempest(Storm):
         self._commands.append(self._operator.submit(work))
 
     def _move_clocks(self) -> None:
-        names = self._some(self.cluster.names, 5)
-        self.cluster.mark(WRONG_CLOCK, names)
-        for name in names:
+        for name in self._some(self.cluster.names, 5):
             error = self.random.choice((-1, 1)) * self.random.uniform(0.05, LARGEST_CLOCK_ERROR)
+            self.cluster.mark(WRONG_CLOCK, [name], clock_error=error)
             self.exposed.set_clock_error(name, error)
 
     def _fail_syncs(self) -> None:

@@ -701,6 +701,18 @@ def test_the_real_record_has_writes_between_its_faults(original: bytes) -> None:
     assert len(shown) > 10
 
 
+@pytest.mark.parametrize("state", ["failed", "serving"])
+def test_a_failing_disk_cuts_off_a_write_only_if_its_projection_fails(
+    original: bytes, state: str
+) -> None:
+    record = pickle.loads(original)
+    write = unknown_outcome_at_end(record, damaged=False, state=state)
+    sample = record.samples[-1]
+    sample.problem = IO_ERROR
+    record.marks.append(Mark(write.began - 1, FAILING_DISK, [sample.name]))
+    assert (Rule.REFUSAL in check(record, SLACK, SLACK).violations) == (state == "serving")
+
+
 def test_a_late_repair_may_cut_off_a_write(original: bytes) -> None:
     record = pickle.loads(original)
     unknown_outcome_at_end(record, damaged=True, state="recovering")
@@ -732,13 +744,24 @@ def test_one_clock_leaves_an_entry_less_room(original: bytes, one_clock: bool) -
 
 @pytest.mark.parametrize(
     ("wrong_clocks", "error", "is_wrong"),
-    [(0, 0.08, True), (2, 0.08, False), (2, 0.25, True), (3, 0.25, False), (5, 0.55, True)],
+    [
+        ([], 0.08, True),
+        ([0.3] * 2, 0.08, False),
+        ([0.3] * 2, 0.14, True),
+        ([0.3] * 3, 0.25, False),
+        ([0.3] * 5, 0.44, True),
+        ([0.05] * 3, 0.25, True),
+        ([-0.3] * 3, 0.25, True),
+        ([0.3, 0.3, -0.3], 0.25, True),
+    ],
 )
 def test_only_a_majority_of_wrong_clocks_moves_an_entry_far(
-    original: bytes, wrong_clocks: int, error: float, is_wrong: bool
+    original: bytes, wrong_clocks: list[float], error: float, is_wrong: bool
 ) -> None:
     record = pickle.loads(original)
-    record.marks = [Mark(1, WRONG_CLOCK, [f"log{n + 1}" for n in range(wrong_clocks)])]
+    record.marks = [
+        Mark(1, WRONG_CLOCK, [f"log{n + 1}"], clock_error=by) for n, by in enumerate(wrong_clocks)
+    ]
     history, findings = History(record, Findings()), Findings()
     for position, write in history.writes.items():
         write.began = write.ended = history.chain.times[position] / 1e6

@@ -16,15 +16,16 @@ from record import (
     LOST,
     MAINTENANCE,
     OK,
-    WRONG_CLOCK,
     Operation,
     is_shed_after_outcome,
 )
 from statements import NOTES_AT_ONCE, SYNCED_ROLES, is_phased, takes_locks
 
 STALE_AFTER_SECONDS = 10
-#: A leader's clock is held within 100 ms of the median, and the machines' may differ by 50 ms.
-CLOCK_SECONDS = 0.15
+#: A leader's clock is held this close to the median.
+TOLERANCE_SECONDS = 0.1
+#: The machines' clocks may differ by 50 ms.
+CLOCK_SECONDS = TOLERANCE_SECONDS + 0.05
 #: Where all share one right clock, only the estimate of its origin can be off.
 ONE_CLOCK_SECONDS = 0.025
 #: The least that `FOR UPDATE` holds its rows.
@@ -139,17 +140,22 @@ def entry_times(history: History, findings: Findings, one_clock: bool) -> None:
     origin = median([time - (write.began + write.ended) / 2 for time, write in quickest] or [0])
     slack = ONE_CLOCK_SECONDS if one_clock else CLOCK_SECONDS
     for time, write in writes:
-        error = max(write.began - (time - origin), time - origin - write.ended)
-        is_true = error <= slack or error <= _room_among_wrong_clocks(history, write)
+        ahead, behind = time - origin - write.ended, write.began - (time - origin)
+        error, sign = max((ahead, 1), (behind, -1))
+        is_true = error <= slack or error <= _room_among_wrong_clocks(history, write, sign)
         findings.expect(Rule.ENTRY_TIME, is_true, f"{error:.3f} s off:", write)
 
 
-def _room_among_wrong_clocks(history: History, write: Operation) -> float:
-    """Only a majority that is wrong takes entry times with it. They never fall, so that lingers."""
-    names = history.log_names
+def _room_among_wrong_clocks(history: History, write: Operation, sign: int) -> float:
+    """Only a majority that errs that way takes entry times along. They never fall, so it lingers."""
     since = write.began - LARGEST_CLOCK_ERROR - CLOCK_SECONDS
-    wrong = sum(WRONG_CLOCK in history.faults_on(name, since, write.ended) for name in names)
-    return CLOCK_SECONDS * (wrong > 0) + LARGEST_CLOCK_ERROR * (wrong > len(names) / 2)
+    errors = [
+        [0, *(sign * mark.clock_error for mark in history.marks_on(name, since, write.ended))]
+        for name in history.log_names
+    ]
+    if not any(map(any, errors)):
+        return 0
+    return median(map(max, errors)) + TOLERANCE_SECONDS + ONE_CLOCK_SECONDS
 
 
 def bystanders(history: History, findings: Findings, slack: float) -> None:

@@ -43,7 +43,7 @@ def all_parts(cores: int) -> list[Part]:
         Part("late-origin", ["nice", "tests/late-origin/run"], 2),
         Part(
             "regressions",
-            ["tests/regressions/run", f"--jobs={jobs}"],
+            ["tests/regressions/run", "--debug", f"--jobs={jobs}"],
             jobs,
             ["setup", "build", "build-tests"],
         ),

@@ -22,7 +22,8 @@ from pathlib import Path
 import releases
 
 HERE = Path(__file__).parent.absolute()
-#: Only so that a script that hangs ends. The second is for one that says "Takes minutes".
+#: Only so that a script that hangs ends. The second is for one that says "Takes minutes", on a
+#: debug build.
 LIMIT_S, LONG_LIMIT_S = 300, 1200
 
 
@@ -81,7 +82,7 @@ def all_scripts() -> list[Script]:
     ]
 
 
-def execute(script: Script, env: dict[str, str]) -> tuple[Outcome, str]:
+def execute(script: Script, env: dict[str, str], is_debug: bool) -> tuple[Outcome, str]:
     command = [sys.executable, "-B", str(HERE / "scripts" / f"{script.name}.py")]
     with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile() as output:
         # A script may run a program as another user.
@@ -92,7 +93,7 @@ def execute(script: Script, env: dict[str, str]) -> tuple[Outcome, str]:
             command, env=env, stdout=output, stderr=output, start_new_session=True
         )
         with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(LONG_LIMIT_S if script.is_long() else LIMIT_S)
+            process.wait(LONG_LIMIT_S if is_debug and script.is_long() else LIMIT_S)
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
         code = process.wait()
@@ -107,10 +108,10 @@ def execute(script: Script, env: dict[str, str]) -> tuple[Outcome, str]:
     return (Outcome.SHOWS if is_known else Outcome.DIFFERS), text
 
 
-def is_as_expected(script: Script, env: dict[str, str], judges_timed: bool) -> bool:
+def is_as_expected(script: Script, env: dict[str, str], judges_timed: bool, is_debug: bool) -> bool:
     env = env | {name: str(releases.build(it)) for name, it in script.old_releases().items()}
     started = time.monotonic()
-    outcome, text = execute(script, env)
+    outcome, text = execute(script, env, is_debug)
     expected = Outcome.SHOWS if script.expected and "CONTROL" not in env else Outcome.PASSES
     is_judged = judges_timed or not script.is_timed or outcome != Outcome.PASSES
     mark = "ok" if outcome == expected else "FAILED" if is_judged else "note"
@@ -124,6 +125,7 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="parts of names, such as history/ or zero_tag")
     parser.add_argument("--all", action="store_true", help="run and judge the timed scripts too")
     parser.add_argument("--controls", action="store_true", help="leave each trigger out")
+    parser.add_argument("--debug", action="store_true", help="$DAYBOOK is a debug build, and slow")
     parser.add_argument("--jobs", type=int, default=min(6, len(os.sched_getaffinity(0))))
     options = parser.parse_args()
 
@@ -157,7 +159,9 @@ def main() -> int:
         ([it for it in scripts if it.runs_alone], 1),
     ]:
         with ThreadPoolExecutor(jobs) as pool:
-            results += pool.map(lambda it: is_as_expected(it, env, judges_timed), group)
+            results += pool.map(
+                lambda it: is_as_expected(it, env, judges_timed, options.debug), group
+            )
     still_open = sum(bool(script.expected) for script in scripts)
     print(f"{len(results)} scripts, {still_open} of open bugs; {results.count(False)} failed")
     return 0 if results and all(results) else 1

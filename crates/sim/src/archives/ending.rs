@@ -63,12 +63,21 @@ impl World {
         let replicas = self.replicas();
         let lost: Vec<_> =
             replicas.choose_multiple(&mut self.rng, replicas.len() / 2 + 1).collect();
-        replicas.iter().for_each(|&index| self.crash(Node::Log(index), false));
+        for &index in &replicas {
+            // A disk that is blank already would lose nothing, and a leader may have agreed to
+            // fill it. That holds for one incarnation, which a reboot ends.
+            let reboots = lost.contains(&&index) && self.last_held(index) == Position::ORIGIN;
+            self.crash(Node::Log(index), reboots);
+        }
         lost.iter().for_each(|&&index| self.come_back_with(Node::Log(index), &SimDisk::new(0)));
         self.run_for(Duration::from_secs(1));
-        for log in lost.into_iter().map(|&index| &self.logs[index]) {
-            let last = log.replica.as_ref().map_or(Position::ORIGIN, |it| it.last().position);
-            assert_eq!(last, Position::ORIGIN, "{}'s blank disk was filled with no leader", log.id);
+        for &index in lost {
+            let (id, last) = (self.logs[index].id, self.last_held(index));
+            assert_eq!(last, Position::ORIGIN, "{id}'s blank disk was filled with no leader");
         }
+    }
+
+    fn last_held(&self, index: usize) -> Position {
+        self.logs[index].replica.as_ref().map_or(Position::ORIGIN, |it| it.last().position)
     }
 }
