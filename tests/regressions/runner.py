@@ -2,7 +2,8 @@
 
 A script in `open.txt` is expected to show just its bug, and any other to pass. One in `timed.txt`
 depends on a race or a time: while its bug is open it may pass too, and afterwards it is left for
-`--all`. One that says "Needs root" is skipped for others. A release needs `--all`, which skips none.
+`--all`. One that says "Needs root" is skipped for others, and one that makes a btrfs if the kernel
+has none. A release needs `--all`, which skips none.
 """
 
 import argparse
@@ -53,8 +54,12 @@ class Script:
     def is_long(self) -> bool:
         return "Takes minutes" in self.text
 
-    def needs_root(self) -> bool:
-        return re.search(r"Needs root(?!, or user namespaces)", self.text) is not None
+    def unmet_need(self) -> str | None:
+        if re.search(r"Needs root(?!, or user namespaces)", self.text) and os.geteuid() != 0:
+            return "root"
+        if "mkfs.btrfs" in self.text and "btrfs" not in Path("/proc/filesystems").read_text():
+            return "a kernel with btrfs"
+        return None
 
 
 def listed(file: str) -> dict[str, str]:
@@ -144,8 +149,8 @@ def main() -> int:
         for script in [it for it in scripts if it.old_releases().keys() - env.keys()]:
             print(f"skipped {script.name}: {releases.NO_HISTORY}")
             scripts.remove(script)
-    for script in [it for it in scripts if it.needs_root() and os.geteuid() != 0]:
-        print(f"skipped {script.name}: it needs root")
+    for script in [it for it in scripts if it.unmet_need()]:
+        print(f"skipped {script.name}: it needs {script.unmet_need()}")
         scripts.remove(script)
     if options.all and len(scripts) < chosen:
         sys.exit("--all may skip no script")
