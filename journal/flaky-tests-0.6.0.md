@@ -11,4 +11,4 @@ Each could have refused a release. Most were brought back by pausing the process
 | `a_stored_backup_goes_on...` | A copy asks at its stored ports whether its original runs. Those lie among the tests' ports, so another test's copy of that cluster could be there | No stored cluster runs on its stored ports. PostgreSQL's port is now held until it listens |
 | `a_bulk_write_gets_its_turn...` | Its batches hold leases of 2 s for up to 1.4 s of real time. Eight paused runs passed, so the failure was not seen again | It runs on a virtual clock, on four seeds, and still fails without R16's fix |
 | `identity_leaves_the_queue` broke | Starved on two cores, a projection ended a connection with `40003` after a commit, and the script went on using it. What ended it was not caught | The script stops at the first such error. It judges a rate, and also shows its bug when starved, so it needs a quiet machine |
-| Scripts that passed 300 s | They are long: on a loaded debug build `oids_wrap` took 793 s, and `session_memory` 1,037 s | Seven say "Takes minutes". They start first, and get 1,200 s on a debug build |
+| Scripts that passed 300 s | They are long: on a loaded debug build `oids_wrap` took 793 s, and `session_memory` 1,037 s | Seven say "Takes minutes". They start first, and get 1,200 s on a debug build. On a loaded release build five took under 190 s, so only those two keep it there |

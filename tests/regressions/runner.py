@@ -23,8 +23,7 @@ from pathlib import Path
 import releases
 
 HERE = Path(__file__).parent.absolute()
-#: Only so that a script that hangs ends. The second is for one that says "Takes minutes", on a
-#: debug build.
+#: Only so that a script that hangs ends.
 LIMIT_S, LONG_LIMIT_S = 300, 1200
 
 
@@ -53,6 +52,10 @@ class Script:
 
     def is_long(self) -> bool:
         return "Takes minutes" in self.text
+
+    def limit_s(self, is_debug: bool) -> int:
+        is_slow = is_debug and self.is_long() or "Takes minutes on any build" in self.text
+        return LONG_LIMIT_S if is_slow else LIMIT_S
 
     def unmet_need(self) -> str | None:
         if re.search(r"Needs root(?!, or user namespaces)", self.text) and os.geteuid() != 0:
@@ -98,7 +101,7 @@ def execute(script: Script, env: dict[str, str], is_debug: bool) -> tuple[Outcom
             command, env=env, stdout=output, stderr=output, start_new_session=True
         )
         with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(LONG_LIMIT_S if is_debug and script.is_long() else LIMIT_S)
+            process.wait(script.limit_s(is_debug))
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
         code = process.wait()

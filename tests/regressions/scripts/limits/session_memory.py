@@ -7,7 +7,7 @@ Steps, each on a new projection, as a role that may only log in:
 Expected: that role is refused, or disconnected, before the projection grows by 3 GiB. docs/transactions.md
 bounds one session's prepared statements at 1 GiB, and CHANGELOG.md has "One client no longer stops the others".
 Got: no refusal. The script stops at 3 GiB; without that the kernel ends the projection.
-Takes minutes on a debug build.
+Takes minutes on any build.
 """
 
 import asyncio

@@ -1,6 +1,6 @@
 """After 2^24 spaces, a table's OID wraps, and the catalogs describe another table under its name.
 
-An OID is the table's space times 256. Takes minutes on a debug build, to use that many spaces.
+An OID is the table's space times 256. Takes minutes on any build, to use that many spaces.
 Steps: restart counters until the next table's space is 2^24 more than that of the table `patients`.
 Create `recalls`, and ask for its columns as psql and drivers do.
 Expected: its own columns, or a refusal to issue so many spaces. Got: those of `patients`.

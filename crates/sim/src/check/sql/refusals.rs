@@ -2,7 +2,7 @@
 
 use daybook_format::Position;
 
-use super::transcript::Transcript;
+use super::transcript::{Sent, Transcript};
 use super::{Ledger, TryId, Wait};
 use crate::sql::step::{Name, Query, Step, When, Write};
 
@@ -37,8 +37,10 @@ impl Ledger {
                 self.known.commit,
             );
         let has_expired = transcript.began.commit < self.horizon;
-        let mut named = transcript.sent.iter().filter_map(|sent| oldest_named(&sent.step));
-        let needs_expired = has_expired || named.any(|position| position < self.horizon);
+        let names_expired =
+            |sent: &Sent| oldest_named(&sent.step).is_some_and(|position| position < self.horizon);
+        let mut unrefused =
+            transcript.sent.iter().filter(|it| !matches!(it.told, Some((Err(_), _))));
         let was_cut_short =
             self.has_faults && self.troubles.may_have_stopped(wait) || transcript.is_canceled;
         let mut waiting = transcript.sent.iter().filter(|sent| sent.told.is_none());
@@ -63,7 +65,8 @@ impl Ledger {
             "40001" => {
                 may_conflict(transcript) && self.has_lost_ground(transcript)
                     || (loses_savepoint || has_id && may_reserve(transcript))
-                        && (was_cut_short || needs_expired)
+                        && (was_cut_short || has_expired)
+                    || loses_savepoint && unrefused.any(names_expired)
                     || has_lost_command(transcript, self.has_faults)
                     || has_rival && (was_cut_short || request.last_mark > start)
             }
@@ -78,7 +81,7 @@ impl Ledger {
             }
             // It has gone on from a denial that took the place of a failed request's rows.
             "22023" => may_be_withheld && self.requests[attempt.request].written.is_none(),
-            "YD002" => needs_expired,
+            "YD002" => has_expired || transcript.sent.iter().any(names_expired),
             // Beside a foreign key, or an index that is being built.
             "0A000" => matches!(step, Step::Write(_, Write::Truncate)),
             "YD004" => has_rival,
