@@ -2,7 +2,8 @@
 
 A script in `open.txt` is expected to show just its bug, and any other to pass. One in `timed.txt`
 depends on a race or a time: while its bug is open it may pass too, and afterwards it is left for
-`--all`. One that says "Needs root" is skipped for others. A release needs `--all`, which skips none.
+`--all`. One that says "Needs root" is skipped for others, and one that makes a btrfs if the kernel
+has none. A release needs `--all`, which skips none.
 """
 
 import argparse
@@ -22,7 +23,7 @@ from pathlib import Path
 import releases
 
 HERE = Path(__file__).parent.absolute()
-#: Only so that a script that hangs ends. The second is for one that says "Takes minutes".
+#: Only so that a script that hangs ends.
 LIMIT_S, LONG_LIMIT_S = 300, 1200
 
 
@@ -52,8 +53,16 @@ class Script:
     def is_long(self) -> bool:
         return "Takes minutes" in self.text
 
-    def needs_root(self) -> bool:
-        return re.search(r"Needs root(?!, or user namespaces)", self.text) is not None
+    def limit_s(self, is_debug: bool) -> int:
+        is_slow = is_debug and self.is_long() or "Takes minutes on any build" in self.text
+        return LONG_LIMIT_S if is_slow else LIMIT_S
+
+    def unmet_need(self) -> str | None:
+        if re.search(r"Needs root(?!, or user namespaces)", self.text) and os.geteuid() != 0:
+            return "root"
+        if "mkfs.btrfs" in self.text and "btrfs" not in Path("/proc/filesystems").read_text():
+            return "a kernel with btrfs"
+        return None
 
 
 def listed(file: str) -> dict[str, str]:
@@ -81,7 +90,7 @@ def all_scripts() -> list[Script]:
     ]
 
 
-def execute(script: Script, env: dict[str, str]) -> tuple[Outcome, str]:
+def execute(script: Script, env: dict[str, str], is_debug: bool) -> tuple[Outcome, str]:
     command = [sys.executable, "-B", str(HERE / "scripts" / f"{script.name}.py")]
     with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile() as output:
         # A script may run a program as another user.
@@ -92,7 +101,7 @@ def execute(script: Script, env: dict[str, str]) -> tuple[Outcome, str]:
             command, env=env, stdout=output, stderr=output, start_new_session=True
         )
         with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(LONG_LIMIT_S if script.is_long() else LIMIT_S)
+            process.wait(script.limit_s(is_debug))
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
         code = process.wait()
@@ -107,10 +116,10 @@ def execute(script: Script, env: dict[str, str]) -> tuple[Outcome, str]:
     return (Outcome.SHOWS if is_known else Outcome.DIFFERS), text
 
 
-def is_as_expected(script: Script, env: dict[str, str], judges_timed: bool) -> bool:
+def is_as_expected(script: Script, env: dict[str, str], judges_timed: bool, is_debug: bool) -> bool:
     env = env | {name: str(releases.build(it)) for name, it in script.old_releases().items()}
     started = time.monotonic()
-    outcome, text = execute(script, env)
+    outcome, text = execute(script, env, is_debug)
     expected = Outcome.SHOWS if script.expected and "CONTROL" not in env else Outcome.PASSES
     is_judged = judges_timed or not script.is_timed or outcome != Outcome.PASSES
     mark = "ok" if outcome == expected else "FAILED" if is_judged else "note"
@@ -124,6 +133,7 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="parts of names, such as history/ or zero_tag")
     parser.add_argument("--all", action="store_true", help="run and judge the timed scripts too")
     parser.add_argument("--controls", action="store_true", help="leave each trigger out")
+    parser.add_argument("--debug", action="store_true", help="$DAYBOOK is a debug build, and slow")
     parser.add_argument("--jobs", type=int, default=min(6, len(os.sched_getaffinity(0))))
     options = parser.parse_args()
 
@@ -142,8 +152,8 @@ def main() -> int:
         for script in [it for it in scripts if it.old_releases().keys() - env.keys()]:
             print(f"skipped {script.name}: {releases.NO_HISTORY}")
             scripts.remove(script)
-    for script in [it for it in scripts if it.needs_root() and os.geteuid() != 0]:
-        print(f"skipped {script.name}: it needs root")
+    for script in [it for it in scripts if it.unmet_need()]:
+        print(f"skipped {script.name}: it needs {script.unmet_need()}")
         scripts.remove(script)
     if options.all and len(scripts) < chosen:
         sys.exit("--all may skip no script")
@@ -157,7 +167,9 @@ def main() -> int:
         ([it for it in scripts if it.runs_alone], 1),
     ]:
         with ThreadPoolExecutor(jobs) as pool:
-            results += pool.map(lambda it: is_as_expected(it, env, judges_timed), group)
+            results += pool.map(
+                lambda it: is_as_expected(it, env, judges_timed, options.debug), group
+            )
     still_open = sum(bool(script.expected) for script in scripts)
     print(f"{len(results)} scripts, {still_open} of open bugs; {results.count(False)} failed")
     return 0 if results and all(results) else 1
