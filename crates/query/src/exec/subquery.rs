@@ -90,6 +90,7 @@ impl Subquery {
         let plan = || {
             Planner::new(env)
                 .beneath_fence(self.is_of_view || self.is_of_policy)
+                .of_policy(self.is_of_policy)
                 .branch(Branch { node: self.node.clone(), outputs: self.outputs.clone() })
                 .map_err(|error| self.discreet(error))
         };

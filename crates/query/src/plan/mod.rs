@@ -49,6 +49,7 @@ pub(crate) struct Planner<'a> {
     /// Otherwise nested subqueries would take exponential time to plan.
     is_second_try: bool,
     is_beneath_fence: bool,
+    is_of_policy: bool,
     /// Set while judging a view over a table that its reader may not read.
     keeps_secrets: bool,
 }
@@ -97,12 +98,17 @@ impl<'a> Planner<'a> {
         Self { session: Some(env), ..Self::blind() }
     }
 
+    pub fn of_policy(self, is_of_policy: bool) -> Self {
+        Self { is_of_policy, ..self }
+    }
+
     pub fn blind() -> Self {
         Self {
             env: None,
             session: None,
             is_second_try: false,
             is_beneath_fence: false,
+            is_of_policy: false,
             keeps_secrets: false,
         }
     }

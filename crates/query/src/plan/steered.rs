@@ -97,8 +97,9 @@ fn takes_any_value(call: &AggregateCall) -> bool {
 
 impl Planner<'_> {
     /// Whether a part that is the same for every row fails. If it asks the session, whether any can.
+    /// Never in a policy: its conditions are not hers, and its failure would hide good rows in silence.
     pub(super) fn is_steered(self, node: &Node) -> bool {
-        may_be_steered(node) && {
+        !self.is_of_policy && may_be_steered(node) && {
             let keeps_secrets = self.session.is_some_and(|env| keeps_secrets(node, &[], env));
             Self { keeps_secrets, ..self }.may_fail(
                 node,

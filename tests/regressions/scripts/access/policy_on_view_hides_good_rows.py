@@ -5,6 +5,7 @@ The view `active` keeps the rows of `care` WHERE code::int > 0. The nurse may re
 Patients 1 and 3 to 10 are hers. Patient 2 is another nurse's, and has the code 'n/a'.
 Expected: she sees and updates 9 charts, as on the build before and on 0.5.0, or at worst gets an error.
 Got: 1 chart, and UPDATE 1, with no error. Her receipt for that count, signed by this build, is refuted by this build's replay.
+The same follows with a view that also reads a setting, and with one that has an IN.
 CONTROL=1 grants her `care` too.
 """
 
@@ -13,15 +14,15 @@ import os
 from rig import Cluster, daybook, run
 
 
-def check():
+def check(more: str) -> list[str]:
     wrong = []
     with Cluster() as c:
         a = c.connect()
         a.execute("CREATE ROLE nurse LOGIN PASSWORD 'pw'")
-        a.execute("""CREATE TABLE care (patient INT PRIMARY KEY, nurse TEXT, code TEXT);
+        a.execute(f"""CREATE TABLE care (patient INT PRIMARY KEY, nurse TEXT, code TEXT);
             INSERT INTO care SELECT g, 'nurse', '1' FROM generate_series(1, 10) g;
             UPDATE care SET nurse = 'other', code = 'n/a' WHERE patient = 2;
-            CREATE VIEW active AS SELECT * FROM care WHERE code::int > 0;
+            CREATE VIEW active AS SELECT * FROM care WHERE code::int > 0{more};
             CREATE TABLE chart (id INT PRIMARY KEY, n INT); INSERT INTO chart SELECT generate_series(1, 10), 0;
             GRANT SELECT ON active TO nurse; GRANT ALL ON chart TO nurse;
             ALTER TABLE chart ENABLE ROW LEVEL SECURITY;
@@ -57,4 +58,9 @@ def check():
     return wrong
 
 
-run(check)
+MORE = [
+    "",
+    " AND nurse <> current_setting('application_name')",
+    " AND nurse IN (SELECT nurse FROM care WHERE patient = 1 AND code::int > 0)",
+]
+run(lambda: [f"{more!r}: {line}" for more in MORE for line in check(more)])

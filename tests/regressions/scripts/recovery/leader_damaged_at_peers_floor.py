@@ -27,7 +27,8 @@ def check() -> list[str]:
         wait_for("floors", lambda: min(archives.floors()) > 200)
         floors = archives.floors()
         leader, empty, peer = sorted(c.logs, key=lambda name: floors[c.logs.index(name)])
-        assert (gap := max(floors) - min(floors)) > 1, floors
+        gap = max(floors) - min(floors)
+        assert gap > 1, floors
         # So that the old entries leave their memory.
         c.stop(*c.logs)
         for folder in archives.one, archives.two:
