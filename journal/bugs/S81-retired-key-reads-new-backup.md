@@ -26,3 +26,5 @@ The folder's key is not simply taken, since a drill's would look the same.
 **What is left.** A machine without the file still writes under the retired key, and warns. It could be given the key, but nothing would then show that the operator has it.
 
 **Tests.** In `archives`: `retired_key_reads_new_backup`, `backup_takes_retired_key_silently` and `rotated_backups_are_restorable`, and the two above.
+
+The `lastfix4` tester, a model, found that the warning also comes when a log replica cannot tell the settings, though no key was ever rotated: `archives/backup_warns_of_key_never_rotated`. It errs safely, and is left.

@@ -45,12 +45,14 @@ class Machine(Cluster):
         self.elapsed += seconds
         time.sleep(max(0.0, self._begin + self.elapsed - time.monotonic()))
 
-    def mark(self, kind: str, disks: list[str] | None = None, alone: str = "") -> None:
+    def mark(
+        self, kind: str, disks: list[str] | None = None, alone: str = "", clock_error: float = 0
+    ) -> None:
         """A fault is marked before any machine causes it, and a healing after."""
         late = time.monotonic() - self._begin - self.elapsed
         print(time.strftime("%T"), kind, disks or alone or "", f"{late:.2f} s late", flush=True)
         self.wait(SKEW_SECONDS)
-        super().mark(kind, disks, alone)
+        super().mark(kind, disks, alone, clock_error)
         self.wait(SKEW_SECONDS)
 
     def leader(self) -> str:

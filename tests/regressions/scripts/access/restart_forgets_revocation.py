@@ -32,6 +32,7 @@ def check() -> list[str]:
         c.leader()
         daybook("member", "--config", spare, "remove", "proj3").check_returncode()
         c.start("log3")
+        wait_for("proj1", lambda: c.status()["proj1"]["state"] == "serving")
         db = c.connect()
         db.execute("CREATE TABLE later (id int)")
         later = int(db.info.parameter_status("daybook.position"))

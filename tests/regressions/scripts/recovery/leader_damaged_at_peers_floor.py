@@ -22,13 +22,16 @@ def check() -> list[str]:
         archives, db, keys = Archives(c), c.connect(), itertools.count()
         archives.trim()
         db.execute("CREATE TABLE scans (id INT PRIMARY KEY, image BYTEA)")
-        for _ in range(520):
-            db.execute("INSERT INTO scans VALUES (%s, %b)", [next(keys), os.urandom(1 << 18)])
-        wait_for("floors", lambda: min(archives.floors()) > 200)
-        floors = archives.floors()
+        floors = [0]
+        # Each replica ends its segments at sizes of its own, which can happen to agree.
+        while max(floors) - min(floors) < 2:
+            least = max(floors) + 200
+            for _ in range(520):
+                db.execute("INSERT INTO scans VALUES (%s, %b)", [next(keys), os.urandom(1 << 18)])
+            wait_for("floors", lambda least=least: min(archives.floors()) > least)
+            floors = archives.floors()
         leader, empty, peer = sorted(c.logs, key=lambda name: floors[c.logs.index(name)])
         gap = max(floors) - min(floors)
-        assert gap > 1, floors
         # So that the old entries leave their memory.
         c.stop(*c.logs)
         for folder in archives.one, archives.two:
