@@ -190,3 +190,84 @@ The model that made these changes wrote this table, so it is no review.
 
 Two of the simulator's checks were wrong, and now allow more. A `YD002` for a named position may take a savepoint with it, as one for the snapshot could (seed 2064492688540693).
 An answer that is replayed at a later position is judged by the privileges up to there, since its names may mean other tables (seed 2064492688540397).
+
+## From ae1ad1e2 to a7891c57
+
+A model that wrote none of these changes read them, and compared new scripts with the originals of the last eight testers. It built and ran nothing.
+
+### Looser
+
+| Change | What now passes | Narrowest fix |
+|---|---|---|
+| S78's fix was partly taken out, 28a3f864 | Nothing yet: `bad_row_opens_itself` and `bad_lookup_row_opens_view` should fail, but are not in `open.txt`. Nor is `parts_take_moved_key_twice`. The known issues lack S78, and two lines of the changelog still say that it is fixed | List all three and S78, and mend those lines |
+| The simulator's `YD003` at a `FETCH`, 171d0f05 | An early one, after any failed fetch on that cache since `DECLARE`, even another session's, and long after healing. `caches.md` does not say that the error can come later | Require that this cursor's own read failed, and say so there |
+| `oids_wrap` and `session_memory` get 1,200 s on any build, and five others on a debug build | Four times as long. No bound inside a script changed, but those two have none | Bound each step of those two |
+| `let_reads_go` in `old_reads.rs`, 58b9f031 | `make_blocks` may stop early for any reason, since it is called until the log stops growing. The cause was only read from the code | Call it again only after an entry was in doubt |
+| An early `40003` beside failing syncs, in the new faults only | It now needs a projection that is `failed` or down. But P8 and `guarantees.md` do not name that cause | Name it there |
+| `each_release_is_trimmed` begins again if 0.5.0 does not trim | One stall of 0.5.0. This build is judged as before, but the stall is not traced, so it may have it too | Trace it, or list it as a lead |
+| Scripts that make a btrfs are skipped if `/proc/filesystems` lacks it, 4670fcfa | Their bugs, in CI, also where the module is only not loaded. `--all` still refuses a skip | Try to load it first |
+| Finds with no script here: `writer_that_reads_view_starves`, `leader_damaged_at_peers_floor` and `spoiled_small_part_is_skipped` | Those bugs, or their return | Take them in |
+
+These were looser, and were mended within the range:
+
+| What passed | Now |
+|---|---|
+| A running replica's end on a full marker, in storms | The rig spares the marker, and the excuse is gone |
+| `40003` however early, in the patterns of `slow_lockers_fail_near_writers`, `slow_projection_holds_busy_row` and `handover_beside_entries_of_2mb` | An early one has another name, and fails. At the wait limit it is the same bug |
+| `old_fetch_error_hides_reader` waits for version 7, so an earlier position still omits that reader | An open script and S49 have that case |
+| The simulator's `40001` after any statement that named an expired position | It needs a lost savepoint command, and a statement that was not refused. The old check was wrong for that |
+| Any end of a node whose syncs fail, or that is being replaced | Its own output must give that cause |
+| 450 ms beside any three wrong clocks | 125 ms beyond their median |
+| `index_build_outlives_revoke` allowed later entries, which its finder did not | It counts them always |
+| Three finds had no script | They have |
+
+### The rest
+
+| Change | Verdict |
+|---|---|
+| `a_founding_that_stops_at_the_bundles_can_run_again` | As strict. It demanded R91, the loss of a link. It now also requires that the link stays |
+| `an_error_that_finds_no_room_...` | As strict. It demanded no record, against P87. It now requires exactly one, of under 128 bytes |
+| `second_prepare_revives_stale` | Stricter. Its checks changed only their order, and its pattern no longer allows 60 saved as 0. `older_statement_saves_other_value` has the old order |
+| The simulator's privileges at a later position | As strict. The check was wrong, and each answer is still judged as before when it comes |
+| The simulator tells two denials of one join apart, 5a042f86, and reboots a blank replica before it empties it again, 0bcc572e | As strict. The checks were wrong |
+| The simulator's `40001` after a `diff()` or a cancel, `met_stalled_disk`, the end of `is_shed_after_outcome` as an excuse, `full_log_trims_after_outage` and `older_peers.rs` | Stricter. They mend six looser rows of the last review |
+| `failed` and `57P03` beside failing syncs | As strict. Both must quote the I/O error, and `operations.md` promises that state |
+| Storms heal until their commands end; `tests/faults/run`, `scripts/release`, `record-cluster`, P3, P12 and P56, and cases added to other tests | Stricter |
+| `a_bulk_write_gets_its_turn...` runs on a virtual clock | As strict. Its load and limits stay |
+| `identity_leaves_the_queue`, `test_types.py`, the ports of stored clusters, and joins in `turns.rs`, `world.rs` and the simulator | As strict |
+| The control of `write_fails_for_unused_column` expects no error | As strict. The control was wrong |
+| R107's fix was taken out, 26bb6a5e | As strict as ae1ad1e2. That deleted two scripts of that fix |
+| The other scripts that have an original | As strict. One case of `old_statement_still_saves_wrong_value` became the open `unrun_prepare_revives_stale` |
+| `timed.txt` gains only new scripts | As strict. Those that are fixed run only with `--all`, which a release now needs |
+
+### Promises that got weaker, or gained a caveat
+
+| Where | What changed |
+|---|---|
+| `archive.md`, `backup.md` | After a rotation a backup needs `archive.key` too, and is lost with it. A machine without that file adds under the retired key. A stand-in also waits for those before it in line, and reads a part first. The status can lag by seconds |
+| `snapshots.md` | A full archive may lose the older of the two snapshots that its own log names (P160). The seeded tests refused that, and never fill an archive |
+| `roles.md` | A view's `IN (SELECT ...)` that can fail is run whole for a role that may not read its tables, and one bad row there fails its lookups |
+| `clients.md` | A doubtful binary argument ends its connection, even a right client's. PgBouncer can pass on a label until version 7. Prisma loses a connection at each failed `COMMIT` |
+| `transactions.md` | A large write's last pass holds up writers |
+| `failover.md` | The holders of a lost leader's locks get `40001` |
+| `reports.md`, `settings.md` | Writes share the cores with reports. A report's queue and the pacing of records do not count toward the wait limit |
+| `bulk-work.md` | Under an added key, work in parts can take a key twice after `TRUNCATE`, past the horizon, or if a row is updated to it |
+| `retries.md`, `read-log.md` | More repeats of 0.5.0's requests have their rows withheld. Its refusals with no statement are `possible` for every record |
+| `commands.md`, `console.md`, `history.md`, `pg-dump.md` | A load balancer hides a frozen projection. Records lists no grant of single columns. A dropped enum comes as `TEXT`. PostgreSQL refuses a foreign key on a domain over an enum |
+| Limits | R94, and answers that differ during an upgrade, against P141, no longer count as bugs |
+| Known issues in place of a fix | New: S91, H67, H68, R120, R121, R124, R125 and R128. S49, S50, S81, H47, R83, R91, W187 and W209 name new cases. The README's list follows them |
+
+## After that review
+
+The model that made these changes wrote this table.
+
+| Change | Why |
+|---|---|
+| `each_release_is_trimmed` writes until one limit both keeps each newest segment and trims on every replica | It failed in two loaded runs of CI. I first blamed 0.5.0, and began a new cluster once, which failed again. The status then showed that some replica had trimmed. The script took its limit from the largest segment of any replica, which can exceed all of another's. The retry is gone |
+| `restart_forgets_revocation` waits for its projection to serve | It connected during recovery, once |
+| `damaged_leader_keeps_empty_replica_out` and `leader_damaged_at_peers_floor` choose their replicas by their floors | The first assumed an order, and broke once |
+| `spoiled_small_part_is_skipped` stops waiting once the part is joined | Its finder's slept 60 s. The restore still judges it |
+| `policy_on_view_hides_good_rows` has two more views | One showed [W232](bugs/W232-policy-on-view-hides-good-rows.md) |
+| `machine.py` takes the new argument of `mark` | The types demanded it |
+
+The review's first and last rows are mended: S78 is listed, and the three scripts are in. `guarantees.md` now names a projection that fails. Its other looser rows stand.

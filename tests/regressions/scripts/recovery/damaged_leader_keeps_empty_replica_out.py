@@ -27,30 +27,31 @@ def check() -> list[str]:
             db.execute("INSERT INTO scans VALUES (%s, %b)", [next(keys), os.urandom(1 << 18)])
         wait_for("floors", lambda: min(archives.floors()) > 200)
         floors = archives.floors()
-        assert floors[1] < floors[0], floors
+        assert min(floors) < max(floors), floors
+        leader, empty, peer = sorted(c.logs, key=lambda name: floors[c.logs.index(name)])
         # So that the old entries leave their memory.
         c.stop(*c.logs)
         for folder in archives.one, archives.two:
             folder.rename(folder.with_suffix(".away"))
         c.start(*c.logs)
         c.settle()
-        daybook("lead", "log2", "--config", c.config).check_returncode()
+        daybook("lead", leader, "--config", c.config).check_returncode()
         if not CONTROL:
-            with min((c.dir / "log2").glob("*.open")).open("r+b") as file:
+            with min((c.dir / leader).glob("*.open")).open("r+b") as file:
                 byte = os.pread(file.fileno(), 1, 130)[0]
                 os.pwrite(file.fileno(), bytes([byte ^ 1]), 130)
-        c.kill("log3")
-        shutil.rmtree(c.dir / "log3")
-        c.start("log3")
+        c.kill(empty)
+        shutil.rmtree(c.dir / empty)
+        c.start(empty)
         try:
-            wait_for("log3", lambda: c.status()["log3"]["state"] == "serving", 25)
+            wait_for(empty, lambda: c.status()[empty]["state"] == "serving", 25)
             return []
         except TimeoutError:
             print(daybook("status", "--config", c.config).stdout)
-        daybook("lead", "log1", "--config", c.config).check_returncode()
-        wait_for("log3", lambda: c.status()["log3"]["state"] == "serving", 10)
+        daybook("lead", peer, "--config", c.config).check_returncode()
+        wait_for(empty, lambda: c.status()[empty]["state"] == "serving", 10)
         return [
-            f"with floors {floors[:2]}, log3 stayed out for 25 s, until log1 was made the leader"
+            f"with floors {floors}, {empty} stayed out for 25 s, until {peer} was made the leader"
         ]
 
 

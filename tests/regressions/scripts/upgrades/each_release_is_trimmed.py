@@ -30,14 +30,27 @@ class Unfilled(Archives):
         """The old release has filled the segments."""
 
 
-class NotSetUp(Exception):
-    """0.5.0 did not trim. This build has not run yet."""
+def sealed_bytes(c: Cluster) -> list[list[int]]:
+    return [[it.stat().st_size for it in sorted((c.dir / log).glob("*.sealed"))] for log in c.logs]
+
+
+def mib_for_newest(sizes: list[list[int]]) -> int:
+    return (max(it[-1] for it in sizes) >> 20) + 1
 
 
 def seal_three(c: Cluster) -> None:
+    """Segments grow while sealing lags. One limit must keep each newest, and trim on every replica."""
+
+    def is_enough() -> bool:
+        wait_for("sealing", lambda: all(len([*(c.dir / it).glob("*.open")]) < 2 for it in c.logs))
+        sizes = sealed_bytes(c)
+        return (
+            all(len(it) >= 3 for it in sizes) and min(map(sum, sizes)) > mib_for_newest(sizes) << 20
+        )
+
     with c.connect() as db:
         db.execute("CREATE TABLE scans (id TEXT PRIMARY KEY, scan TEXT)")
-        while any(len([*(c.dir / name).glob("*.sealed")]) < 3 for name in c.logs):
+        while not is_enough():
             scan = os.urandom(200_000).hex()
             db.execute("INSERT INTO scans VALUES (%s, %s)", [scan[:32], scan])
 
@@ -72,17 +85,14 @@ def check(release: str) -> list[str]:
         seal_three(c)
         c.stop(*c.ports)
         newest = [max((c.dir / name).glob("*.sealed")) for name in c.logs]
+        keep_mib = mib_for_newest(sealed_bytes(c))
         rig.DAYBOOK = os.environ["DAYBOOK_FIFTH"]
         c.start(*c.ports)
         c.settle()
         wait_for("version 6", lambda: c.status()["proj1"]["cluster_version"] >= 6)
         before, archives = evidence(c), Unfilled(c)
-        keep_mib = (max(file.stat().st_size for file in newest) >> 20) + 1
         archives.run("trim", "--keep-mib", keep_mib, "--keys", archives.safe).check_returncode()
-        try:
-            wait_for("floors", lambda: all(archives.floors()))
-        except TimeoutError as error:
-            raise NotSetUp(archives.run("status", "--json").stdout) from error
+        wait_for("floors", lambda: all(archives.floors()))
         assert all(file.exists() for file in newest)
 
         rig.DAYBOOK = NEW
@@ -106,12 +116,4 @@ def check(release: str) -> list[str]:
         return []
 
 
-def check_once_set_up(release: str) -> list[str]:
-    try:
-        return check(release)
-    except NotSetUp as status:
-        print(f"0.5.0 did not trim, so a new cluster is begun: {status}")
-        return check(release)
-
-
-run(lambda: [f"{release}: {line}" for release in RELEASES for line in check_once_set_up(release)])
+run(lambda: [f"{release}: {line}" for release in RELEASES for line in check(release)])
