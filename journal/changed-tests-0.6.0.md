@@ -271,3 +271,5 @@ The model that made these changes wrote this table.
 | `machine.py` takes the new argument of `mark` | The types demanded it |
 
 The review's first and last rows are mended: S78 is listed, and the three scripts are in. `guarantees.md` now names a projection that fails. Its other looser rows stand.
+
+Another model then read these. It found them as strict, but `each_release_is_trimmed` now seldom meets segments that a lag has enlarged. Three scripts are expected to fail again: two of S78, and `parts_take_moved_key_twice`. Two loops of set-up end only at the runner's limit.
