@@ -26,8 +26,11 @@ impl ClusterVersion {
     /// The first with the stored formats and messages of 0.6.0. Before it, a build stores only what
     /// 0.5.0 can read.
     pub const SEVENTH: Self = Self(7);
+    /// The first with the stored formats and messages of 0.7.0. Before it, a build stores only what
+    /// 0.6.0 can read, and refuses the features that need more.
+    pub const EIGHTH: Self = Self(8);
     /// A new cluster starts in this one.
-    pub const NEWEST: Self = Self::SEVENTH;
+    pub const NEWEST: Self = Self::EIGHTH;
 
     /// Reads the value of [`crate::key::VERSION`].
     pub fn decode(value: &[u8]) -> Result<Self, DecodeError> {
