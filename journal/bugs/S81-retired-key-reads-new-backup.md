@@ -23,8 +23,18 @@ Taking the key from the cluster was weighed too. If the operator has lost the fi
 The `archfix4` tester, a model, restored a backup from before a rotation. That cluster names no rotated key, so it used the retired one in silence. It now warns, as it does whenever the folder has a newer key or nobody can say: `archives/restored_cluster_backs_up_under_retired_key`.
 The folder's key is not simply taken, since a drill's would look the same.
 
-**What is left.** A machine without the file still writes under the retired key, and warns. It could be given the key, but nothing would then show that the operator has it.
-
 **Tests.** In `archives`: `retired_key_reads_new_backup`, `backup_takes_retired_key_silently` and `rotated_backups_are_restorable`, and the two above.
 
-The `lastfix4` tester, a model, found that the warning also comes when a log replica cannot tell the settings, though no key was ever rotated: `archives/backup_warns_of_key_never_rotated`. It errs safely, and is left.
+## A refusal in place of the warning
+
+The warning came after the parts were written, and a scheduled run that exits with 0 is read by nobody. So `backup` now refuses before it writes, unless it is given `--allow-retired-key`.
+Giving such a machine the key was not taken, since nothing would then show that the operator has it.
+
+A needless warning was harmless, but a needless refusal stops backups. So each reason was narrowed:
+
+- With no projection up, any removed member made the cluster pass for a restored one: `archives/backup_warns_of_key_never_rotated`. The first entry now tells.
+- A newer key in the folder counts only in a restored cluster. In any other it is another cluster's, or an unfinished rotation's: `archives/backup_takes_foreign_key`.
+
+Two gaps in time were closed by reading, and have no test. A log replica's word counts only once it has searched up to the commit point. The key is checked again once the run has its goal, since a rotation may come between.
+
+**Limits.** If the cluster was restored from before a rotation and the machine lacks the file, neither has a trace of it. A restored cluster with no projection and no archive of its own is refused even if no key was ever rotated: only a search of the whole log could tell.

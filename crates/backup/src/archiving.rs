@@ -96,7 +96,7 @@ impl Archiving {
 
     /// Such a cluster has retired members, and its first entry names another cluster. That entry
     /// is not fetched from an archive, which may be the very one that is failing.
-    fn may_be_restored(&self) -> Result<bool, BackupError> {
+    pub(crate) fn may_be_restored(&self) -> Result<bool, BackupError> {
         if self.operator.roster().retired.is_empty() {
             return Ok(false);
         }

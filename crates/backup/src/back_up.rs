@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use daybook_archive::{Checked, Extent, Log, Objects, Place, Scrub, Writer, blocking, claim};
+use daybook_archive::{
+    Checked, Extent, Keyring, Log, Objects, Place, Scrub, Writer, blocking, claim,
+};
 use daybook_format::{Position, Tip};
 
 use crate::BackupError;
@@ -10,6 +12,11 @@ use crate::BackupError;
 /// A cluster's committed log, whose answers block.
 pub trait Source: Log {
     fn commit_point(&self) -> Result<Position, BackupError>;
+
+    /// Refuses keys whose first may have been retired before this call.
+    fn check_key(&self, _: &Keyring) -> Result<(), BackupError> {
+        Ok(())
+    }
 }
 
 /// What one run has done so far.
@@ -46,6 +53,8 @@ pub fn back_up(
     if goal < ends.furthest() {
         return Err(BackupError::ClusterBehind { backup: ends.furthest(), cluster: goal });
     }
+    // The goal may lie after a rotation that came since the keys were chosen.
+    writer.log.check_key(writer.keys)?;
     blocking(writer.check_ends(ends))?;
     // If they stay, that costs only room.
     _ = blocking(writer.objects.delete_old_drafts());

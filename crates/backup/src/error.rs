@@ -9,6 +9,8 @@ use daybook_log::LogError;
 use daybook_node::NodeError;
 use daybook_store::StoreError;
 
+use crate::RetiredKey;
+
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
     #[error(transparent)]
@@ -32,6 +34,12 @@ pub enum BackupError {
         "there is no {0}, and no log replica gave the key of the backups; see `daybook status`"
     )]
     NoBackupKey(PathBuf),
+
+    #[error(
+        "nothing was added, since a retired key might open it: {0}. To back up all the same, add \
+         --allow-retired-key"
+    )]
+    RetiredKey(RetiredKey),
 
     #[error("{0} is not this cluster's, so its own keys would not open the backup")]
     OtherCheckpointKey(PathBuf),

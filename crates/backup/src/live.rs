@@ -5,7 +5,7 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use daybook_archive::{ArchiveError, KeyId, Keyring, Log, Settings, blocking};
+use daybook_archive::{ArchiveError, KeyId, Keyring, Log, blocking};
 use daybook_cluster::{Config, Home, KeyFile, Membership, Peer};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
 use daybook_format::{ClusterId, ClusterVersion, Hash, Header, Kind, Position};
@@ -16,8 +16,9 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
-use crate::keys::{archive_keys, backup_keys};
-use crate::{BackupError, Source, operators_keys};
+use crate::keys::backup_keys;
+use crate::rotation::{Named, may_be_restored};
+use crate::{BackupError, RetiredKey, Source, operators_keys};
 
 /// How long one question goes round the replicas. It outlasts a restart or an election.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -36,6 +37,8 @@ pub struct LiveLog {
     has_reads: Mutex<bool>,
     /// As the cluster last named them. `None` if it could not say.
     key_ids: Mutex<Option<Vec<KeyId>>>,
+    allows_retired_key: bool,
+    retired_key: Mutex<Option<RetiredKey>>,
     runtime: Runtime,
 }
 
@@ -112,6 +115,8 @@ impl LiveLog {
             is_current: Mutex::new(false),
             has_reads: Mutex::new(false),
             key_ids: Mutex::new(Some(Vec::new())),
+            allows_retired_key: false,
+            retired_key: Mutex::new(None),
             runtime: runtime()?,
             operator,
         })
@@ -154,54 +159,70 @@ impl LiveLog {
         }))
     }
 
+    /// Lets a backup be written with a key that may be retired.
+    pub fn allow_retired_key(&mut self) {
+        self.allows_retired_key = true;
+    }
+
+    /// Why the backup's key may be a retired one, if that was allowed.
+    pub fn retired_key(&self) -> Option<RetiredKey> {
+        self.retired_key.lock().clone()
+    }
+
     /// The keys to write a backup with. A rotated one leads only if the cluster names it, and this
     /// folder has it. It is never taken from the cluster: if the operator has lost it, a new backup is
     /// the way out.
     pub fn backup_keys(&self) -> Result<Keyring, BackupError> {
-        let keys = self.first_backup_keys()?;
-        let rotated = self.settings()?.and_then(|it| it.rotated_key());
-        Ok(rotated.and_then(|it| keys.led_by(it)).unwrap_or(keys))
+        let (keys, named) = (self.first_backup_keys()?, self.named_keys()?);
+        let keys = named.rotated().and_then(|it| keys.led_by(it)).unwrap_or(keys);
+        self.admit(&keys, &named).map(|()| keys)
     }
 
-    /// Whether what these keys have written may be open to one that `rotate-key` has retired.
-    pub fn is_retired(&self, keys: &Keyring) -> Result<bool, BackupError> {
-        if self.version()? < Some(ClusterVersion::SEVENTH) {
-            return Ok(false);
+    fn admit(&self, keys: &Keyring, named: &Named) -> Result<(), BackupError> {
+        match named.doubt_of(keys, self.operator.home())? {
+            Some(doubt) if !self.allows_retired_key => return Err(BackupError::RetiredKey(doubt)),
+            Some(doubt) => *self.retired_key.lock() = Some(doubt),
+            None => {}
         }
-        let (named, used) = (self.settings()?.and_then(|it| it.rotated_key()), keys.ids().next());
-        // A cluster that was restored from before a rotation does not know of it.
-        let own = archive_keys(self.operator.home())?;
-        let has_newer = own.is_some_and(|it| it.ids().count() > 1 && it.ids().next() != used);
-        Ok(has_newer || named.is_some_and(|it| Some(it) != used) || self.key_ids.lock().is_none())
+        Ok(())
     }
 
-    /// The archives' settings, from a projection or else a log replica. That one's may be a moment old,
-    /// and lack a parent's. Before cluster version 7 there are none, since the release before may
-    /// have to add to the backup.
-    fn settings(&self) -> Result<Option<Settings>, BackupError> {
+    /// Before cluster version 7 there are none, since the release before may have to add to the backup.
+    fn named_keys(&self) -> Result<Named, BackupError> {
         if self.version()? < Some(ClusterVersion::SEVENTH) {
-            return Ok(None);
+            return Ok(Named::Surely(None));
         }
+        let named = self.ask_for_settings()?;
+        *self.key_ids.lock() = named.key_ids();
+        Ok(named)
+    }
+
+    /// Asks the projections, or else a log replica that has searched every committed entry.
+    fn ask_for_settings(&self) -> Result<Named, BackupError> {
         let ask = async |name| Control::connect(&self.operator, name).await?.archives().await;
         let roster = self.operator.roster();
-        let answers = |of_logs| {
+        let first_answer = |of_logs, least| {
             let names = roster.node.iter().map(|it| it.name).filter(|it| it.is_log() == of_logs);
-            let asks = FuturesUnordered::from_iter(names.map(ask));
-            let end = tokio::time::sleep(RECORDS_PATIENCE);
-            asks.filter_map(|it| ready(it.ok())).take_until(end).boxed_local()
+            let answers = FuturesUnordered::from_iter(names.map(ask));
+            let mut fresh = answers.filter_map(|it| ready(it.ok().filter(|it| it.1 >= least)));
+            let first = async { tokio::time::timeout(RECORDS_PATIENCE, fresh.next()).await };
+            Some(self.runtime.block_on(first).ok()??.0)
         };
-        let (settings, is_sure) = self.runtime.block_on(async {
-            if let Some((settings, _)) = answers(false).next().await {
-                return (settings, true);
+        if let Some(settings) = first_answer(false, Position::ORIGIN) {
+            return Ok(Named::Surely(settings));
+        }
+        let (_, commit, _) =
+            self.runtime.block_on(self.find_commit_point(&mut self.replicas.lock()));
+        let deadline = Instant::now() + LEADER_PATIENCE;
+        while Instant::now() < deadline {
+            match first_answer(true, commit) {
+                // A replica does not look for the settings of the cluster that was restored.
+                Some(None) if may_be_restored(self.operator.home())? => break,
+                Some(settings) => return Ok(Named::Surely(settings)),
+                None => std::thread::sleep(ROUND_GAP),
             }
-            let all: Vec<_> = answers(true).collect().await;
-            (all.into_iter().max_by_key(|it| it.1).and_then(|it| it.0), false)
-        });
-        // Only a cluster with retired members can have been restored.
-        let is_known = is_sure || settings.is_some() || roster.retired.is_empty();
-        let key_ids = settings.iter().flat_map(|it| it.key_ids.clone());
-        *self.key_ids.lock() = is_known.then(|| key_ids.collect());
-        Ok(settings)
+        }
+        Ok(Named::Unknown)
     }
 
     /// A machine that has only the operator's TLS key gets the derived key from a replica, which
@@ -360,6 +381,10 @@ impl Log for LiveLog {
 }
 
 impl Source for LiveLog {
+    fn check_key(&self, keys: &Keyring) -> Result<(), BackupError> {
+        self.admit(keys, &self.named_keys()?)
+    }
+
     fn commit_point(&self) -> Result<Position, BackupError> {
         let mut has_passed_barrier = false;
         let (mut replicas, deadline) = (self.replicas.lock(), Instant::now() + LEADER_PATIENCE);

@@ -34,12 +34,19 @@ pub struct Args {
     /// Read only a share of the older parts, for frequent runs. Decay may then go unseen for a week
     #[arg(long)]
     quick: bool,
+    /// Back up even if this machine cannot use the key of the last `archive rotate-key`. Whoever had
+    /// the key before that can then read what is added
+    #[arg(long)]
+    allow_retired_key: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     // Its folder may be one that others can read.
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
-    let log = LiveLog::open(&args.config.home()?)?;
+    let mut log = LiveLog::open(&args.config.home()?)?;
+    if args.allow_retired_key {
+        log.allow_retired_key();
+    }
     if log.expires() < SystemTime::now() + Duration::from_secs(RENEW_WITHIN_SECONDS) {
         remark!(
             "warning: keys/operator/tls.crt expires within {} days, and backups then stop; run \
@@ -47,7 +54,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             RENEW_WITHIN_SECONDS / 86_400
         );
     }
-    let (place, keys) = (Place::create(&args.to)?, log.backup_keys()?);
+    let (keys, place) = (log.backup_keys()?, Place::create(&args.to)?);
     let (part_bytes, is_plain) = (PART_BYTES, log.may_go_back()?);
     let writer = Writer { objects: &place, log: &log, keys: &keys, part_bytes, is_plain };
     let progress = |Added { tip, goal, .. }: &Added| {
@@ -76,12 +83,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if checked.cold_parts > 0 {
         remark!("warning: {} parts are in cold storage, and were not read", checked.cold_parts);
     }
-    if log.is_retired(&keys)? {
-        remark!(
-            "warning: a retired key may open what was added. The newest is used only if this folder's \
-             keys/operator/archive.key has it, and a projection names it, as one does after `archive \
-             set`. If that file is lost, parts under its key cannot be restored: back up to a new place"
-        );
+    if let Some(reason) = log.retired_key() {
+        remark!("warning: a retired key may open what was added: {reason}");
     }
     if is_plain {
         say!("It is not encrypted, so that 0.4.0 can restore it, until every node is upgraded.");

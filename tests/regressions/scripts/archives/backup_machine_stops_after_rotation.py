@@ -1,6 +1,6 @@
 """After `rotate-key`, a machine that lacks the new key can no longer add to a shared backup.
 
-Promise: archive.md: "One that lacks it warns, and uses the retired key." backup.md: `backup` needs only the TLS key.
+Promise: archive.md: one that lacks it adds parts under the retired key, if it is allowed to. backup.md: `backup` needs only the TLS key.
 Steps: the operator's machine makes the whole runs, and a second machine, with only the TLS key, the quick ones.
 The key is rotated, and each makes one more run.
 Expected: the quick run saves the new write. Got: it exits with 1 and adds nothing, from then on.
@@ -29,7 +29,8 @@ def check() -> list[str]:
             ).check_returncode()
         daybook("backup", "--config", c.config, "--to", backup).check_returncode()
         db.execute("CREATE TABLE t (n INT)")
-        quick = daybook("backup", "--config", other / "cluster.toml", "--to", backup, "--quick")
+        flags = ["--quick", "--allow-retired-key"]
+        quick = daybook("backup", "--config", other / "cluster.toml", "--to", backup, *flags)
         return [quick.stderr.strip()] * bool(quick.returncode)
 
 

@@ -3,7 +3,7 @@
 Promise: backup.md: a run that exits with 0, with the operator's keys, restores every earlier write.
 Steps: a backup machine has served a trial cluster, and got its rotated `archive.key`, as `rotate-key` asks. It is
 pointed at the real cluster by copying the four files that backup.md names. It backs that up.
-Expected: a backup that the real cluster's keys restore, or a refusal. Got: exit 0, no warning, and `restore` fails.
+Expected: a backup that the real cluster's keys restore. Got: exit 0, no warning, and `restore` fails.
 CONTROL=1 leaves out the trial cluster's rotation.
 """
 
@@ -34,8 +34,7 @@ def check() -> list[str]:
         c.connect().execute("CREATE TABLE t (n INT)")
         done = daybook("backup", "--config", machine / "cluster.toml", "--to", backup)
         print(done.stdout, done.stderr)
-        if done.returncode:
-            return []
+        done.check_returncode()
         command = ["restore", "--from", backup, "--keys", c.dir, "--dir", c.scratch / "new"]
         made = daybook(*command, "--logs", 1, "--projections", 1, "--base-port", c.base_port + 10)
         return [f"backup gave 0, and restore: {made.stderr.strip()}"] * bool(made.returncode)

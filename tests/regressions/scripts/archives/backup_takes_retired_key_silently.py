@@ -1,8 +1,8 @@
 """`backup` uses the retired key with no warning, once archiving has stopped.
 
-Promise: archive.md: the new key "alone opens any write from after it returns", and a machine that lacks it "warns".
+Promise: archive.md: the new key "alone opens any write from after it returns", and a machine that lacks it refuses.
 Steps: the keys are copied to a backup machine. `rotate-key`, and then `archive stop`. That machine backs up a later write.
-Expected: the warning. Got: none, and the keys from before the rotation read the backup.
+Expected: a refusal that writes nothing, and with --allow-retired-key a warning. Got: neither, and the keys from before the rotation read the backup.
 CONTROL=1 leaves out `archive stop`.
 """
 
@@ -23,12 +23,14 @@ def check() -> list[str]:
         if os.environ.get("CONTROL") != "1":
             daybook("archive", "stop", "--config", c.config).check_returncode()
         db.execute("CREATE TABLE t (n INT)")
-        done = daybook("backup", "--config", other / "cluster.toml", "--to", backup)
+        command = ["backup", "--config", other / "cluster.toml", "--to", backup]
+        refused = daybook(*command)
+        if not refused.returncode or "--allow-retired-key" not in refused.stderr or backup.exists():
+            return [f"it was not refused before it wrote: {refused.stderr}"]
+        done = daybook(*command, "--allow-retired-key")
         done.check_returncode()
-        opens = daybook("verify", "--data", backup, "--keys", other).returncode == 0
-        return ["retired keys open the backup, and nothing warned"] * (
-            opens and "retired" not in done.stderr
-        )
+        daybook("verify", "--data", backup, "--keys", other).check_returncode()
+        return ["retired keys open the backup, and nothing warned"] * ("retired" not in done.stderr)
 
 
 run(check)

@@ -19,7 +19,7 @@ def check() -> list[str]:
             daybook("member", "remove", "proj2", "--config", c.config).check_returncode()
         c.stop("proj1")
         done = daybook("backup", "--config", c.config, "--to", c.scratch / "backup")
-        return [done.stderr.strip()] * ("retired" in done.stderr)
+        return [done.stderr.strip()] * ("retired" in done.stderr or "added" not in done.stdout)
 
 
 run(check)

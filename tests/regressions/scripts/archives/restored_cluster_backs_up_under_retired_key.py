@@ -1,23 +1,19 @@
 """A restored cluster's backups are open to the retired key, with no warning.
 
-Promise: archive.md: the new key "alone opens any write from after it returns"; a machine that lacks it "warns".
+Promise: archive.md: the new key "alone opens any write from after it returns"; a machine that lacks it refuses.
 Steps: backup, `rotate-key`, and then the site is lost. That backup is restored with the off-site copy, which has
 the new key. The new cluster is written to and backed up, from its own folder, which has that key too.
-Expected: the new key, as `archive set` there takes, or the warning. Got: neither; the retired keys read it.
-CASE=down: the backup is from after the rotation. The new cluster's projection is down, and the machine lacks archive.key.
-CONTROL=1 restores a backup from after the rotation, and keeps the projection up.
+Expected: a refusal that writes nothing, and the new key after `archive set`. Got: the retired keys read it.
+Then the same with a backup from after the rotation, while the projection is down and the machine lacks archive.key.
 """
 
-import os
 import shutil
 
 import psycopg
 from rig import Cluster, daybook, run
 
-CONTROL, DOWN = os.environ.get("CONTROL") == "1", os.environ.get("CASE") == "down"
 
-
-def check() -> list[str]:
+def attempt(is_down: bool) -> list[str]:
     with Cluster() as c:
         first, second, safe, retired, new = (
             c.scratch / it for it in ("first", "second", "safe", "retired", "new")
@@ -28,7 +24,7 @@ def check() -> list[str]:
             shutil.copy(c.config, folder)
         daybook("backup", "--config", c.config, "--to", first).check_returncode()
         daybook("archive", "rotate-key", "--config", c.config, "--keys", safe).check_returncode()
-        if CONTROL or DOWN:
+        if is_down:
             daybook("backup", "--config", c.config, "--to", first).check_returncode()
         c.kill(*c.ports)
         daybook(
@@ -41,16 +37,24 @@ def check() -> list[str]:
         c.settle()
         with psycopg.connect((new / "admin.url").read_text().strip(), autocommit=True) as db:
             db.execute("CREATE TABLE t (n INT)")
-        if DOWN:
-            (new / "keys/operator/archive.key").unlink()
-            if not CONTROL:
-                c.stop(names[1])
-        done = daybook("backup", "--config", c.config, "--to", second)
-        print(done.returncode, done.stderr)
+        key = new / "keys/operator/archive.key"
+        if is_down:
+            key.rename(c.scratch / "aside")
+            c.stop(names[1])
+        command = ["backup", "--config", c.config, "--to", second]
+        done = daybook(*command)
+        if not done.returncode or "--allow-retired-key" not in done.stderr or second.exists():
+            return [f"it was not refused before it wrote: {done.stderr}"]
+        if is_down:
+            (c.scratch / "aside").rename(key)
+            c.start(names[1])
+            c.settle()
+        else:
+            daybook("archive", "set", "--config", c.config, c.scratch / "next").check_returncode()
+        daybook(*command).check_returncode()
+        daybook("verify", "--data", second, "--keys", safe).check_returncode()
         opens = daybook("verify", "--data", second, "--keys", retired).returncode == 0
-        return ["retired keys open the backup, and nothing warned"] * (
-            opens and "retired" not in done.stderr
-        )
+        return ["retired keys open the backup"] * opens
 
 
-run(check)
+run(lambda: attempt(False) + attempt(True))

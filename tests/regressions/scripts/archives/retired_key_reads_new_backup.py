@@ -1,7 +1,7 @@
 """After `rotate-key`, a former auditor's keys still read every later write in a backup (P230).
 
 Steps: an auditor gets `archive key`. The key is rotated, a row is written, and an old and a new backup are added to.
-Expected: the off-site keys open both, and the auditor's neither. A folder that lacks the new key still backs up, and warns.
+Expected: the off-site keys open both, and the auditor's neither. A folder that lacks the new key backs up if allowed, and warns.
 Got: the auditor's keys open both. CONTROL=1 stops before that is tried.
 """
 
@@ -38,7 +38,7 @@ def check() -> list[str]:
             read = daybook("verify", "--data", backup, "--keys", public, "--archive-key", key)
             wrong += ["the retired key reads a later write"] * (not read.returncode)
         (c.dir / "keys/operator/archive.key").unlink()
-        said = ask("backup", "--to", c.scratch / "c")
+        said = ask("backup", "--to", c.scratch / "c", "--allow-retired-key")
         daybook("verify", "--data", c.scratch / "c", "--keys", c.dir).check_returncode()
         return wrong + ["no warning of the retired key"] * ("retired key" not in said)
 

@@ -33,7 +33,7 @@ def check() -> list[str]:
         time.sleep(1)
         for folder in () if CONTROL else (c.dir, safe):
             (folder / "keys/operator/archive.key").unlink()
-        ask("backup", "--to", backup := c.scratch / "backup")
+        ask("backup", "--to", backup := c.scratch / "backup", "--allow-retired-key")
         c.kill(*c.ports)
         shutil.rmtree(c.dir)
         daybook(

@@ -34,7 +34,8 @@ def check() -> list[str]:
         for n, folder in enumerate([c.dir, other, c.dir, other]):
             c.connect().execute(f"CREATE TABLE t{n} (id INT)")
             head = (shared / "head").read_bytes() if n == 2 else None
-            done = daybook("backup", "--config", folder / "cluster.toml", "--to", shared)
+            flags = ["--allow-retired-key"] * (folder == other)
+            done = daybook("backup", "--config", folder / "cluster.toml", "--to", shared, *flags)
             done.check_returncode()
             if head:
                 # As if that run had been killed before its last step.
