@@ -119,7 +119,7 @@ impl Prefix {
         self.runtime.block_on(async {
             let found = match self.store.get_opts(&Key::from(file), options).await {
                 Err(object_store::Error::NotFound { .. }) => return Ok(None),
-                Err(error) if error.to_string().contains(">InvalidObjectState<") => {
+                Err(error) if error.to_string().ends_with(": InvalidObjectState") => {
                     return Err(ArchiveError::Cold(self.path(file)));
                 }
                 found => found.map_err(self.failed("read", file))?,

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use memchr::memmem;
 use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use object_store::path::Path as Key;
 use object_store::{BackoffConfig, ClientOptions, RetryConfig};
+use reqwest::StatusCode;
 
 use super::prefix::NoRoom;
 use super::{Prefix, SLOWEST_BYTES_A_SECOND};
@@ -20,11 +23,15 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(45);
 const LONGEST_GAP: Duration = Duration::from_secs(3);
 /// How servers end the code of a quota's refusal, such as Ceph's and MinIO's. A full one says 507.
-const OVER_QUOTA: &str = "QuotaExceeded</Code>";
+const OVER_QUOTA: &str = "QuotaExceeded";
+const LONGEST_CODE: usize = 64;
 
 /// `object_store`'s own client follows redirects, and would carry the session token and the
 /// records to whatever host one names. Nor does it send a conditional write again. Here every
 /// request may be, since each write is read back.
+///
+/// Of an error's body it passes on only the code. The rest can repeat the session token or the
+/// signed request, and `object_store` would put it in messages that anyone may see.
 #[derive(Clone, Debug)]
 struct Transport {
     prompt: HttpClient,
@@ -51,18 +58,51 @@ impl Transport {
     async fn upload(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (parts, body) = self.uploads.execute(request).await?.into_parts();
         let body = body.bytes().await?;
+        let code = error_code(&body);
         // S3's word for a connection that stalled, under a status that is otherwise final.
-        if parts.status == 400 && String::from_utf8_lossy(&body).contains(">RequestTimeout<") {
+        if parts.status == 400 && code == "RequestTimeout" {
             return Err(passing(std::io::Error::other("400 RequestTimeout")));
         }
-        let is_over_quota =
-            parts.status.is_client_error() && String::from_utf8_lossy(&body).contains(OVER_QUOTA);
-        if parts.status == 507 || is_over_quota {
+        if parts.status == 507 || (parts.status.is_client_error() && code.ends_with(OVER_QUOTA)) {
             // That kind is not retried.
             return Err(HttpError::new(HttpErrorKind::Decode, NoRoom));
         }
-        Ok(HttpResponse::from_parts(parts, body.into()))
+        let body = censored(parts.status, body).into();
+        Ok(HttpResponse::from_parts(parts, body))
     }
+
+    async fn fetch(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let response = self.prompt.execute(request).await?;
+        if response.status().is_success() {
+            return Ok(response);
+        }
+        let (parts, body) = response.into_parts();
+        let body = censored(parts.status, body.bytes().await?).into();
+        Ok(HttpResponse::from_parts(parts, body))
+    }
+}
+
+/// The body of a reply that holds no file, with only the code of any error in it.
+fn censored(status: StatusCode, body: Bytes) -> Bytes {
+    if !status.is_success() {
+        error_code(&body).to_owned().into()
+    } else if memmem::find(&body, b"<Error").is_some() {
+        // A deletion can fail, whole or for one key, under the status 200.
+        format!("<Error><Code>{}</Code></Error>", error_code(&body)).into()
+    } else {
+        body
+    }
+}
+
+/// The code in an error's body, such as `AccessDenied`. It is empty unless there is one such word.
+fn error_code(body: &[u8]) -> &str {
+    let find = || {
+        let rest = &body[memmem::find(body, b"<Code>")? + "<Code>".len()..];
+        let code = rest[..memmem::find(rest, b"</Code>")?].trim_ascii();
+        let is_word = code.iter().all(|it| it.is_ascii_alphanumeric() || *it == b'.');
+        str::from_utf8(code).ok().filter(|_| is_word && code.len() <= LONGEST_CODE)
+    };
+    find().unwrap_or_default()
 }
 
 /// The kind of error that `object_store` retries for every request.
@@ -75,7 +115,7 @@ impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         use HttpErrorKind::{Interrupted, Timeout, Unknown};
         let outcome = match request.body().content_length() {
-            0 => self.prompt.execute(request).await,
+            0 => self.fetch(request).await,
             bytes => {
                 let sending = Duration::from_secs((bytes / SLOWEST_BYTES_A_SECOND) as u64);
                 let upload = tokio::time::timeout(SILENCE_LIMIT + sending, self.upload(request));
@@ -146,4 +186,27 @@ pub(crate) fn open(url: &str) -> Result<Prefix, ArchiveError> {
     }
     let bucket = builder.build().map_err(ArchiveError::failed("open", url))?;
     Prefix::new(url.into(), (bucket.clone(), bucket), prefix)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_code_of_an_error_is_passed_on() {
+        let error = "<Error><Key>a</Key><Code>AccessDenied</Code><Message>secret</Message></Error>";
+        let (short, deleted) = ("<Error><Code>AccessDenied</Code></Error>", "<DeleteResult/>");
+        for (status, body, expected) in [
+            (403, error, "AccessDenied"),
+            (200, error, short),
+            (200, &format!("<DeleteResult>{error}</DeleteResult>"), short),
+            (200, deleted, deleted),
+            (502, "<html>A proxy repeats the secret</html>", ""),
+            (400, "<Code>the secret, in a sentence</Code>", ""),
+            (400, &format!("<Code>{}</Code>", "secret".repeat(20)), ""),
+        ] {
+            let status = StatusCode::from_u16(status).unwrap();
+            assert_eq!(censored(status, body.to_owned().into()), expected, "{body}");
+        }
+    }
 }
