@@ -11,41 +11,16 @@ use daybook_cluster::{Address, Lane, Peer};
 use daybook_console::Places;
 use daybook_lock::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::descriptors::{Acceptor, Descriptors, Slot};
 use crate::node::Role;
+use crate::sniff::{Protocol, sniff};
 use crate::{Node, control, cosign, http};
 
 /// Thousands of clients may reconnect at once.
 const BACKLOG: u32 = 8192;
-const TLS_HANDSHAKE: u8 = 0x16;
-/// How a PostgreSQL client that starts with TLS names its protocol in the ClientHello.
-const POSTGRESQL_ALPN: &[u8] = b"\x0apostgresql";
 const REFUSAL_LOG_GAP: Duration = Duration::from_secs(5);
-
-#[derive(Debug, PartialEq, Eq)]
-enum Protocol {
-    Member,
-    Sql,
-    Http,
-    Https,
-}
-
-impl Protocol {
-    fn of(first: &[u8]) -> Self {
-        let names_postgresql =
-            || first.windows(POSTGRESQL_ALPN.len()).any(|w| w == POSTGRESQL_ALPN);
-        match first[0] {
-            byte if byte == handshake::MAGIC[0] => Self::Member,
-            // The high byte of a startup packet's length.
-            0 => Self::Sql,
-            TLS_HANDSHAKE if names_postgresql() => Self::Sql,
-            TLS_HANDSHAKE => Self::Https,
-            _ => Self::Http,
-        }
-    }
-}
 
 /// Listens at the first of the host's addresses that this machine has.
 pub async fn listen(address: &Address) -> io::Result<TcpListener> {
@@ -132,11 +107,4 @@ impl Front {
             }
         }
     }
-}
-
-async fn sniff(socket: &TcpStream) -> Option<Protocol> {
-    let mut first = vec![0; 4096];
-    let length =
-        timeout(daybook_wire::LOGIN_TIME_LIMIT, socket.peek(&mut first)).await.ok()?.ok()?;
-    (length > 0).then(|| Protocol::of(&first[..length]))
 }

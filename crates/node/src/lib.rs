@@ -33,6 +33,7 @@ mod prover;
 mod remote_log;
 pub mod report;
 mod slice;
+mod sniff;
 pub mod survey;
 mod trimming;
 mod upgrade;
