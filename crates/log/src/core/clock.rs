@@ -39,27 +39,42 @@ impl Bounds {
     }
 }
 
-/// Each peer's bounds, and when it was last heard.
+/// What is known of one peer's clock.
+#[derive(Clone, Copy, Debug)]
+struct Peer {
+    bounds: Bounds,
+    /// The last reading that was used lies between these two times.
+    asked: Time,
+    heard: Time,
+}
+
 #[derive(Debug, Default)]
-pub struct Clock(BTreeMap<LogId, (Bounds, Time)>);
+pub struct Clock(BTreeMap<LogId, Peer>);
 
 impl Clock {
     /// Takes a peer's clock, which it read no sooner than `asked` and before `now`.
     pub fn hear(&mut self, from: LogId, wall: Timestamp, asked: Time, now: Time) {
         let asked = if planted("late-clock-believed") { now } else { asked.min(now) };
         let read = Bounds { least: offset(wall, now), most: offset(wall, asked) };
-        let both = self.0.get(&from).map(|(known, _)| Bounds {
+        let known = self.0.get(&from);
+        // A straggler has wide bounds, which drift may have moved off the known ones. In their
+        // place, it would bear out any clock that is wrong by less than its delay.
+        if known.is_some_and(|known| asked < known.asked) {
+            return;
+        }
+        let both = known.map(|Peer { bounds: known, .. }| Bounds {
             least: known.least.max(read.least),
             most: known.most.min(read.most),
         });
         // If nothing fits both, that clock has been set or has drifted.
-        self.0.insert(from, (both.filter(|it| it.least <= it.most).unwrap_or(read), now));
+        let bounds = both.filter(|it| it.least <= it.most).unwrap_or(read);
+        self.0.insert(from, Peer { bounds, asked, heard: now });
     }
 
     /// What each peer bears out. A silent one's clock is carried forward on this replica's, which
     /// may drift. That uses up the tolerance, so after five seconds it has no say.
     fn ranges(&self, now: Time) -> impl Iterator<Item = (LogId, RangeInclusive<Offset>)> {
-        self.0.iter().filter_map(move |(&id, &(bounds, heard))| {
+        self.0.iter().filter_map(move |(&id, &Peer { bounds, heard, .. })| {
             let tolerance =
                 TOLERANCE_MICROS - (now.since(heard) / DRIFT_DIVISOR).as_micros() as i64;
             (tolerance >= 0).then(|| (id, bounds.bears_out(tolerance)))
@@ -208,6 +223,17 @@ mod tests {
         assert_eq!(outliers(&[150, 300]), [PEERS[1], LogId(0)]);
         assert_eq!(outliers(&[150, 150]), []);
         assert_eq!(outliers(&[150]), [], "a silent replica accuses nobody");
+    }
+
+    #[test]
+    fn a_straggler_does_not_bear_out_a_wrong_clock() {
+        let mut clock = Clock::default();
+        // The peer's clock gains 1%, so its reading at 1000 fits none that it gives at 1500.
+        hear(&mut clock, PEERS[0], 1500, 0, 5);
+        clock.hear(PEERS[0], wall(1000), time(1000), time(1585));
+        hear(&mut clock, PEERS[1], 1585, 0, HOUR);
+        assert_eq!(error(&clock, 1585, 0), Some(0));
+        assert!(error(&clock, 1585, -215).is_none_or(|it| it.abs() <= 100));
     }
 
     #[test]

@@ -8,6 +8,8 @@ mod reads;
 mod refusals;
 mod replay;
 mod tables;
+#[cfg(test)]
+mod tests;
 mod timeline;
 mod transcript;
 mod troubles;

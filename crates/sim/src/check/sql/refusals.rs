@@ -105,9 +105,9 @@ impl Ledger {
     fn has_lost_ground(&self, transcript: &Transcript) -> bool {
         let (timeline, oldest) = (&self.timeline, transcript.began.commit);
         let cursor = transcript.cursor_at(timeline, oldest);
-        let quoted = |at| transcript.quoted_at(timeline, at);
+        let inputs = transcript.inputs_of_errors(timeline, oldest);
         let is_changed = |at| {
-            quoted(at) != quoted(oldest)
+            transcript.inputs_of_errors(timeline, at) != inputs
                 || transcript.is_changed_at(timeline, at)
                 || transcript.cursor_at(timeline, at) != cursor
         };

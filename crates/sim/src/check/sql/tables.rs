@@ -109,6 +109,10 @@ impl Tables {
         &self.0[name]
     }
 
+    pub fn get(&self, name: Name) -> Option<&Rc<Table>> {
+        self.0.get(name)
+    }
+
     pub fn named_mut(&mut self, name: Name) -> &mut Table {
         Rc::make_mut(self.0.get_mut(name).expect("there is such a table"))
     }

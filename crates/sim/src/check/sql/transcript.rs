@@ -1,12 +1,14 @@
 //! What one try sent and was told, and whether running it alone at some position explains that.
 
+use std::rc::Rc;
+
 use daybook_format::{Position, Time};
 
 use super::refusals::is_modelled;
 use super::replay::Replay;
 use super::tables::{Answer, Table, TableId, Tables};
 use super::timeline::Timeline;
-use crate::sql::step::{Change, Query, Role, Step, TABLES, When, Write};
+use crate::sql::step::{Change, Name, Query, Role, Step, TABLES, When, Write};
 
 /// What all clients together know at one moment.
 #[derive(Clone, Copy, Default)]
@@ -32,6 +34,32 @@ impl Sent {
     pub fn new(step: Step, known: Known) -> Self {
         Self { step, known, told: None, is_cut_short: false }
     }
+
+    /// The tables whose rows its error may quote. A write's `YD003` may stand for a broken
+    /// constraint, whose record was late. A cancel may stand for the rows that had left before it.
+    fn quoted(&self, code: &str) -> Vec<Name> {
+        match self.step {
+            Step::Select(name, ..) if code == "57014" && self.is_cut_short => vec![name],
+            _ if code == "23503" || code == "YD003" && self.step.writes() => TABLES.into(),
+            Step::Write(name, _)
+            | Step::Alter(name, _)
+            | Step::Restore(name, _)
+            | Step::CopyData(name, _)
+                if is_modelled(code) || code == "57014" && self.is_cut_short =>
+            {
+                vec![name]
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+#[derive(PartialEq, Eq)]
+pub enum ErrorInput {
+    /// A denial names one of the tables that the role may not read.
+    Denials(Vec<bool>),
+    /// `None` in the middle of a swap of names.
+    Rows(Option<Rc<Table>>),
 }
 
 pub struct Transcript {
@@ -118,52 +146,47 @@ impl Transcript {
         Ok(replay.tables)
     }
 
-    /// Whether something that it has been told would be otherwise if it ran at `at`.
+    /// Whether an answer that it has been given would be otherwise if it ran at `at`.
     pub fn is_changed_at(&self, timeline: &Timeline, at: Position) -> bool {
-        let (mut replay, tables) = (Replay::new(timeline, at), timeline.at(at));
-        let is_changed = |Sent { step, told, .. }: &Sent| {
-            let reads = replay.reads(step);
-            // A denial names the first table that the role may not read.
-            let denied = |tables: &Tables| {
-                let is_denied = |&id: &TableId| !tables.with_id(id).clerk_may_read;
-                reads.iter().position(is_denied).filter(|_| self.role == Role::Clerk)
-            };
-            let is_denied = denied(tables).is_some();
-            let names_another = denied(tables) != denied(timeline.at(self.began.commit));
-            match told.as_ref().map(|(answer, _)| answer) {
-                None => false,
-                Some(Err(code)) if !is_modelled(code) => {
-                    code == "42501" && (!is_denied || names_another)
-                }
-                Some(told) => is_denied || *told != replay.run(step),
+        let mut replay = Replay::new(timeline, at);
+        self.answered().any(|(Sent { step, .. }, told)| {
+            let is_denied = self.denials(&replay.reads(step), timeline.at(at)).contains(&true);
+            match told {
+                Err(code) if !is_modelled(code) => code == "42501" && !is_denied,
+                told => is_denied || *told != replay.run(step),
             }
-        };
-        self.sent.iter().any(is_changed)
+        })
     }
 
-    /// The tables whose rows its errors quote. The model knows only an error's code. A write's
-    /// `YD003` may stand for such an error, whose record was late. So may a cancel for the rows
-    /// that had left before it.
-    pub fn quoted_at<'a>(&self, timeline: &'a Timeline, at: Position) -> Vec<&'a Table> {
-        let failed = self.sent.iter().filter_map(|sent| match &sent.told {
-            Some((Err(code), _)) if is_modelled(code) || code == "YD003" && sent.step.writes() => {
-                Some((&sent.step, code))
+    /// What the text of each of its errors is made from, if it ran at `at`. The model knows only an
+    /// error's code, but a transaction that runs again must get the whole error again.
+    pub fn inputs_of_errors(&self, timeline: &Timeline, at: Position) -> Vec<ErrorInput> {
+        let (mut replay, mut inputs) = (Replay::new(timeline, at), Vec::new());
+        for (sent, told) in self.answered() {
+            if let Err(code) = told {
+                if code == "42501" {
+                    let denials = self.denials(&replay.reads(&sent.step), timeline.at(at));
+                    inputs.push(ErrorInput::Denials(denials));
+                }
+                // The rows are its own, with cells that its earlier writes took from elsewhere.
+                let quoted = sent.quoted(code).into_iter().map(|name| replay.tables.get(name));
+                inputs.extend(quoted.map(|table| ErrorInput::Rows(table.cloned())));
             }
-            Some((Err(code), _)) if code == "57014" && sent.is_cut_short => {
-                Some((&sent.step, code))
+            if !matches!(told, Err(code) if !is_modelled(code)) {
+                _ = replay.run(&sent.step);
             }
-            _ => None,
-        });
-        let names = failed.flat_map(|(step, code)| match *step {
-            _ if code == "23503" || code == "YD003" => TABLES.into(),
-            Step::Write(name, _)
-            | Step::Alter(name, _)
-            | Step::Restore(name, _)
-            | Step::CopyData(name, _) => vec![name],
-            Step::Select(name, ..) if code == "57014" => vec![name],
-            _ => Vec::new(),
-        });
-        names.map(|name| timeline.at(at).named(name)).collect()
+        }
+        inputs
+    }
+
+    fn answered(&self) -> impl Iterator<Item = (&Sent, &Answer)> {
+        self.sent.iter().filter_map(|sent| Some((sent, &sent.told.as_ref()?.0)))
+    }
+
+    /// For each of these tables, whether its role may not read it.
+    fn denials(&self, reads: &[TableId], tables: &Tables) -> Vec<bool> {
+        let is_denied = |&id| self.role == Role::Clerk && !tables.with_id(id).clerk_may_read;
+        reads.iter().map(is_denied).collect()
     }
 
     /// The rows of the cursor that it has opened, if it ran at `at`.
@@ -187,9 +210,7 @@ impl Transcript {
         timeline: &Timeline,
         at: Position,
     ) -> Result<(), &'static str> {
-        let allows = |tables: &Tables| {
-            self.role == Role::Admin || reads.iter().all(|&id| tables.with_id(id).clerk_may_read)
-        };
+        let allows = |tables: &Tables| !self.denials(reads, tables).contains(&true);
         let verdicts = |from, to| timeline.span(from, to).iter().map(|(_, tables)| allows(tables));
         let is_local = matches!(step, Step::Select(_, _, When::AsOf(_) | When::AtLeast(_)));
         let oldest = if is_local { known.access } else { known.access.max(self.began.commit) };
@@ -209,13 +230,14 @@ impl Transcript {
             Some((Ok(lines), _)) if !self.is_first && (lines.is_empty() || !step.shows_rows()) => {
                 Ok(())
             }
-            // It was judged up to `now` when it came. At a later position its names may mean other tables.
+            // An answer or a denial was judged up to `now` when it came. At a later position its
+            // names may mean other tables.
             Some((Ok(_), now)) if !verdicts(oldest, at.max(*now)).any(|allows| allows) => {
                 Err("was answered after REVOKE had returned")
             }
             Some((Err(code), now))
                 if code == "42501"
-                    && verdicts(self.began.access, *now).all(|it| it)
+                    && verdicts(self.began.access, at.max(*now)).all(|it| it)
                     && !is_withheld(*now) =>
             {
                 Err("was denied to a role that had the privilege")
